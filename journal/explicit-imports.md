@@ -54,5 +54,5 @@ An import by `8a3900f3` was killed after 25,401 of 150,000 transactions. With it
 
 ## What stays the caller's word
 
-A transaction without a key is known by its place. The check refuses an input in which one has visibly moved: a transaction with a key now stands in its place, or its place is among the 4,096 past the end.
-If more than that are cut from an input that mixes both kinds, one that moves up into the place of one with a key counts as new. So does a copy under a new name.
+A transaction without a key is known by its place. It may not follow one with a key, [since it could then move unseen](bugs/W150-keyless-after-keyed.md).
+A copy under a new name counts as new.

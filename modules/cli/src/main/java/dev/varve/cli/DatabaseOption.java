@@ -42,9 +42,13 @@ final class DatabaseOption {
     }
   }
 
-  /** A request's file may say where its numbers come from, and the setting does not overrule it. */
+  /** A request's file may say where its numbers come from, and nothing overrules it. */
   void putIn(Map<String, @Nullable Object> fields) {
-    UUID database = fields.get("db") == null ? get() : given;
+    Object own = fields.get("db");
+    if (own != null && given != null && !given.toString().equalsIgnoreCase(own.toString())) {
+      throw VarveException.invalid("it is for database " + own + ", and --db says " + given);
+    }
+    UUID database = own == null ? get() : null;
     if (database != null) {
       fields.put("db", database.toString());
     }

@@ -84,14 +84,15 @@ final class ImportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     List<DataFile> inputs = inputs();
-    if (!inputs.isEmpty()) {
-      try (Host host = dirOption.get().adminUntilRecovery();
-          ImportFiles input = new ImportFiles(inputs, format, key == null)) {
-        Cluster cluster = dirOption.get().cluster();
-        numbering(host, cluster).requireOwn(database.get());
+    try (Host host = dirOption.get().adminUntilRecovery()) {
+      Cluster cluster = dirOption.get().cluster();
+      numbering(host, cluster).requireOwn(database.get());
+      if (!inputs.isEmpty()) {
         // With no --key the name makes no key, and only tells the writer's sessions apart.
         String name = key == null ? UUID.randomUUID().toString() : key;
-        new FileImport(host, cluster, input, name).run(anyOrder);
+        try (ImportFiles input = new ImportFiles(inputs, format, key == null)) {
+          new FileImport(host, cluster, input, name).run(anyOrder);
+        }
       }
     }
     if (finish) {

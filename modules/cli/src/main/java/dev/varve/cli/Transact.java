@@ -80,8 +80,7 @@ final class Transact implements Callable<Integer> {
       try {
         boolean isNew = key == null && items.get(i).isKeyless();
         if (items.get(i).isKeyless()) {
-          fields.put(
-              "key", i == 0 ? firstKey(client, runKey, items.size()) : runKey + "/" + (i + 1));
+          fields.put("key", i == 0 ? firstKey(client, runKey, items) : runKey + "/" + (i + 1));
         }
         byte[] reply = send(client, fields, options.format(), options.limit(fields), isNew);
         saved = true;
@@ -151,7 +150,7 @@ final class Transact implements Callable<Integer> {
    * A lone transaction has the caller's key as it is, and the first of several has a number too. An
    * earlier run may have had more or fewer, so the form that it saved comes first.
    */
-  private String firstKey(Client client, String runKey, int transactions) {
+  private String firstKey(Client client, String runKey, List<Item> items) {
     String numbered = runKey + "/1";
     if (runKey.startsWith(DRAWN)) {
       return numbered;
@@ -160,10 +159,11 @@ final class Transact implements Callable<Integer> {
     fields.put("query", "[:find [?key ...] :in $ [?key ...] :where [_ :db/txKey ?key]]");
     fields.put("args", List.of(List.of(runKey, numbered)));
     fields.put("sync", true);
+    fields.put("db", items.getFirst().fields().get("db"));
     Object result =
         client.call("/v1/query", fields, Format.JSON, options.limit(fields)).field("result");
     return result instanceof List<?> found && found.size() == 1
         ? String.valueOf(found.getFirst())
-        : transactions == 1 ? runKey : numbered;
+        : items.size() == 1 ? runKey : numbered;
   }
 }

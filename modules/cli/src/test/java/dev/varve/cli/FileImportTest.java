@@ -69,8 +69,8 @@ class FileImportTest {
     String keyed = "{\"key\": \"Z\", \"data\": []}\n";
     try {
       varve.ok("up", "--port", "0", "--storage", "1", "--transactors", "1", "--peers", "1");
-      assertThat(piped(varve, keyed + "[", "--key", "k")).contains("1 to 1 are saved");
-      assertThat(piped(varve, keyed + plain + "[", "--key", "k")).contains("1 to 2 are saved");
+      assertThat(piped(varve, plain + "[", "--key", "k")).contains("1 to 1 are saved");
+      assertThat(piped(varve, plain + keyed + "[", "--key", "k")).contains("1 to 2 are saved");
       assertThat(piped(varve, plain + "[", "--key", "l")).contains("saved nothing");
       assertThat(piped(varve, plain.repeat(72_000) + keyed, "--key", "l"))
           .contains("this is not saved", "saved nothing");
@@ -118,7 +118,7 @@ class FileImportTest {
     try {
       varve.ok("up", "--port", "0", "--storage", "1", "--transactors", "1", "--peers", "1");
       varve.ok("import", file("march", "ab"), "--key", "march");
-      varve.ok("import", file("mixed", "McNd"), file("long", hundreds), "--key", "two");
+      varve.ok("import", file("long", hundreds), file("mixed", "cdMN"), "--key", "two");
       varve.ok("backup", "--to", "backup");
       varve.ok("import", file("lost", "ef"), "--key", "lost");
       varve.ok("down");
@@ -130,7 +130,7 @@ class FileImportTest {
 
       assertThat(varve.run("import", file("march", "qq"), "--key", "march").err())
           .contains("other data");
-      assertThat(varve.ok("import", file("copy", "McNd" + hundreds), "--key", "two").out())
+      assertThat(varve.ok("import", file("copy", hundreds + "cdMN"), "--key", "two").out())
           .contains("imported 0 ");
       assertThat(varve.ok("import", file("march", "abg"), "--key", "march").out())
           .contains("imported 1 ");

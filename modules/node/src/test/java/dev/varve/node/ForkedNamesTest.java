@@ -3,9 +3,11 @@ package dev.varve.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.api.Basis;
 import dev.varve.api.Bookmark;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
+import dev.varve.api.ExportRequest;
 import dev.varve.api.Ident;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,6 +47,9 @@ class ForkedNamesTest {
     }
 
     try (Connection varve = Embedded.open(dir.resolve("child"))) {
+      ExportRequest byLaterName = ExportRequest.history(":claim/amount");
+      assertThatThrownBy(() -> varve.export(Basis.NEWEST.asOf(fork), byLaterName))
+          .hasMessageContaining("after the fork");
       for (Database past : List.of(varve.db().asOf(fork), varve.db().asOf(fork.t()))) {
         assertThat(varve.db().asOf(new Bookmark(child, fork.t())).query(AMOUNT)).isEqualTo(2L);
         assertThatThrownBy(() -> past.query(AMOUNT)).hasMessageContaining("after the fork");

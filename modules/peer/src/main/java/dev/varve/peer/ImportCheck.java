@@ -8,14 +8,12 @@ import dev.varve.model.VarveException;
 import dev.varve.peer.ImportEncoder.Entry;
 import dev.varve.peer.ImportLookups.Found;
 import dev.varve.runtime.Host;
-import dev.varve.tx.SavedKeys.Saved;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ImportCheck {
   private static final int PAGE = 1 << 16;
-  private static final int PLACES_PAST_THE_END = 4096;
 
   private final Import job;
   private final Importer writer;
@@ -37,7 +34,6 @@ final class ImportCheck {
   private Import.Mark passed = Import.Mark.START;
   private long distinct;
   private long lastT;
-  private long lastPlace;
 
   /** Is 0 unless another run has saved the first new transaction since this one looked. */
   private long firstNewT;
@@ -74,17 +70,6 @@ final class ImportCheck {
       checked.accept(ImportEncoder.batch(() -> nextAfter(first)));
     }
     encoder.throwAnyFailure();
-    if (first != null) {
-      // If some with keys were taken out, one without has moved up from a place past the end.
-      List<String> places =
-          LongStream.rangeClosed(lastPlace + 1, lastPlace + PLACES_PAST_THE_END)
-              .mapToObj(encoder::keyOf)
-              .toList();
-      List<Saved> saved = writer.saved(places);
-      for (int i = 0; i < places.size(); i++) {
-        requireNotBefore(first, places.get(i), saved.get(i).t());
-      }
-    }
   }
 
   /** A mark may come from another database, or from before a restore. */
@@ -133,7 +118,6 @@ final class ImportCheck {
       return null;
     }
     Found found = input.next();
-    lastPlace = found.entry().number();
     requireNotBefore(first, found.entry().key(), found.saved().t());
     return unchanged(found).entry();
   }

@@ -10,6 +10,7 @@ import dev.varve.runtime.Host;
 import dev.varve.tx.EncodedRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -46,7 +47,8 @@ final class ImportEncoder {
   }
 
   /** The entries before the first that failed, if one did. */
-  private record Batch(List<Entry> entries, long bytes, @Nullable RuntimeException failure) {}
+  private record Batch(
+      List<Entry> entries, BitSet keyless, long bytes, @Nullable RuntimeException failure) {}
 
   private static final Hasher64 HASHER = Hashing.komihash5_0();
   private static final int BATCH_BYTES = 256 << 10;
@@ -61,6 +63,7 @@ final class ImportEncoder {
   private int batchItems = 1;
   private long listed;
   private boolean isBroken;
+  private boolean hasSeenKey;
   private @Nullable RuntimeException failure;
 
   /**
@@ -113,8 +116,7 @@ final class ImportEncoder {
         return null;
       }
       Batch batch = host.await(batches.remove());
-      entries.addAll(batch.entries());
-      failure = batch.failure();
+      take(batch);
       long fitting = (long) BATCH_BYTES * batch.entries().size() / (batch.bytes() + 1);
       batchItems = Math.clamp(fitting, 1, Math.min(BATCH_ITEMS, 2 * batchItems));
     }
@@ -139,6 +141,26 @@ final class ImportEncoder {
   void throwAnyFailure() {
     if (failure != null) {
       throw failure;
+    }
+  }
+
+  /**
+   * A transaction without a key is known by its place. After some with keys it would move if those
+   * were cut, and be saved again.
+   */
+  private void take(Batch batch) {
+    failure = batch.failure();
+    for (int i = 0; i < batch.entries().size(); i++) {
+      Entry entry = batch.entries().get(i);
+      if (hasSeenKey && batch.keyless().get(i)) {
+        failure =
+            VarveException.invalid(
+                entry.place()
+                    + ": this has no key, and follows a transaction that has one. Give it a key, or import it separately");
+        return;
+      }
+      hasSeenKey = !batch.keyless().get(i);
+      entries.add(entry);
     }
   }
 
@@ -172,6 +194,7 @@ final class ImportEncoder {
 
   private Batch encode(List<ImportItem> batch, long before, @Nullable RuntimeException after) {
     List<Entry> encoded = new ArrayList<>(batch.size());
+    BitSet keyless = new BitSet();
     long bytes = 0;
     for (ImportItem item : batch) {
       long number = before + encoded.size() + 1;
@@ -179,15 +202,16 @@ final class ImportEncoder {
         TxRequest given = item.request();
         String key = given.key() == null ? keyOf(number) : given.key();
         EncodedRequest request = EncodedRequest.of(given.withKey(key));
+        keyless.set(encoded.size(), given.key() == null);
         encoded.add(Entry.of(item, number, request));
         bytes += request.body().length;
       } catch (VarveException e) {
         String message = item.place(number) + ": " + e.getMessage();
-        return new Batch(encoded, bytes, new VarveException(e.code(), message, e));
+        return new Batch(encoded, keyless, bytes, new VarveException(e.code(), message, e));
       } catch (RuntimeException e) {
-        return new Batch(encoded, bytes, e);
+        return new Batch(encoded, keyless, bytes, e);
       }
     }
-    return new Batch(encoded, bytes, after);
+    return new Batch(encoded, keyless, bytes, after);
   }
 }

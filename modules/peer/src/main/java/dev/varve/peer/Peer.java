@@ -278,8 +278,14 @@ public final class Peer implements Connection {
     numbering.checked(highest, numbering.named(basis.database()));
     // An auditor is told that the log is too short only if it is, and not if this peer lags.
     boolean isCut = basis.asOfT() != null || basis.asOfInstant() != null;
-    long t = db(isCut || highest <= follower.position().t() ? basis : basis.synced()).t();
+    PeerDatabase db =
+        (PeerDatabase) db(isCut || highest <= follower.position().t() ? basis : basis.synced());
+    long t = db.t();
     checkSince(request, t);
+    if (request.entity() != null) {
+      // This refuses a name from past a fork, unless the request names the database.
+      Histories.subject(db.db(), request.entity());
+    }
     return exports.export(follower.view().db().asOf(t), request);
   }
 

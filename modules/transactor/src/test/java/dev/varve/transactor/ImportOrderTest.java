@@ -34,17 +34,7 @@ class ImportOrderTest {
   private final Rig rig = new Rig(1, true, TransactorConfig.defaults());
 
   @ParameterizedTest
-  @CsvSource({
-    "AC, ABC",
-    "BC, ABC",
-    "AC, AbC",
-    "a, Ba",
-    "Ab, ACb",
-    "ABc, Ac",
-    "AZ, ABCDEZ",
-    "aB, Ba",
-    "Ab, ab"
-  })
+  @CsvSource({"AC, ABC", "BC, ABC", "C, aC", "a, Ba", "ab, aC", "AZ, ABCDEZ", "aB, Ba", "aB, abB"})
   void refusesWhatWasPutIntoOrTakenOutOfThePartThatIsSaved(String first, String second) {
     run(letters(first));
     for (Input input : Input.values()) {
@@ -53,15 +43,25 @@ class ImportOrderTest {
           .hasMessageMatching(".*this (is not saved|has changed).*");
     }
     assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(1 + first.length());
-    run(letters(first + "Yy"));
+    run(letters(first + "XY"));
     assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(3 + first.length());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneWithoutAKeyMayNotFollowOneWithAKey(Input input) {
+    for (Import job : List.of(letters("aBc"), letters("aBc").inAnyOrder())) {
+      assertThatThrownBy(() -> run(job, input))
+          .hasMessageStartingWith("transaction 3: this has no key");
+    }
+    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "f/1", "B");
   }
 
   @Test
   void findsAnInsertionAfterItsMarkAndFarFromWhatIsSaved() {
     Import.Mark mark = run(letters("A")).saved();
     run(letters("AZ"));
-    assertThatThrownBy(() -> run(letters("A" + "b".repeat(10_000) + "Z").from(mark)))
+    assertThatThrownBy(() -> run(letters("A" + "B".repeat(10_000) + "Z").from(mark)))
         .hasMessageStartingWith("transaction 2: this is not saved");
     assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "A", "Z");
   }
@@ -86,12 +86,12 @@ class ImportOrderTest {
   @Test
   void soIsOneBeforeATransactionThatIsOlderThanThoseBeforeIt() {
     run(letters("ZA"));
-    assertThatThrownBy(() -> run(letters("AbZ"))).hasMessageContaining("this is not saved");
+    assertThatThrownBy(() -> run(letters("ABZ"))).hasMessageContaining("this is not saved");
     assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "Z", "A");
   }
 
   @ParameterizedTest
-  @CsvSource({"a, abc", "A, ABC", "AC, ABC", "Ab, AbCA"})
+  @CsvSource({"a, abc", "A, ABC", "AC, ABC", "aB, aBCB"})
   void aMarkIsRefusedByADatabaseThatLacksSomeOfIt(String here, String marked) {
     Rig other = new Rig(2, true, TransactorConfig.defaults());
     Import.Mark mark =
@@ -100,7 +100,7 @@ class ImportOrderTest {
             .await(other.peer.spawn(() -> Importer.run(other.peer, other.cluster, letters(marked))))
             .saved();
     run(letters(here));
-    for (Import job : List.of(letters(marked + "z"), letters(marked + "z").inAnyOrder())) {
+    for (Import job : List.of(letters(marked + "Z"), letters(marked + "Z").inAnyOrder())) {
       assertThatThrownBy(() -> run(job.from(mark))).hasMessageContaining("does not have");
     }
     assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(1 + here.length());
@@ -119,7 +119,7 @@ class ImportOrderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"Z, a.Z", "AC, A.B.C", "BC, A.B.C", "AC, A.b.b.C", "a, B.a", "Ab, A.C.b", "Ab, a.b"})
+  @CsvSource({"Z, a.Z", "AC, A.B.C", "BC, A.B.C", "aC, a.b.b.C", "a, B.a", "ab, a.C"})
   void aPauseHidesNoInsertion(String first, String second) {
     run(letters(first));
     assertThatThrownBy(() -> run(passes(second), Input.PIPED))
@@ -129,8 +129,8 @@ class ImportOrderTest {
 
   @Test
   void aPipeIsReadOnceAndSavedAsAFileWouldBe() {
-    String letters = "aB" + "c".repeat(3000) + "DB";
-    run(letters("aB"));
+    String letters = "ab" + "c".repeat(3000) + "DD";
+    run(letters("ab"));
     Import.Progress done = run(passes(letters), Input.PIPED);
     assertThat(done.repeated()).isEqualTo(3);
     assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(3004).endsWith("f/3002", "D");
@@ -176,9 +176,9 @@ class ImportOrderTest {
   void aWriterSavesEachAsItIsAddedAndOutlastsAFailover() {
     run(letters("aZ"));
     ImportWriter writer = writer();
-    add(writer, "aB");
+    add(writer, "ab");
     rig.run(1000);
-    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "f/1", "Z", "B");
+    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "f/1", "Z", "f/2");
     rig.run(200_000);
     rig.a.host.kill();
     CompletableFuture<Unit> adding = add(writer, "c".repeat(10_000));

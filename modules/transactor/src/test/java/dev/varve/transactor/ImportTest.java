@@ -226,17 +226,23 @@ class ImportTest {
     ImportItem twice = () -> request("{:claim/count 1}").withKey("twice");
     ImportItem plain = () -> request("");
     Import.Progress done =
-        run(rig, Import.of("f", List.of(plain, plain, plain, twice, twice, plain)));
+        run(
+            rig,
+            Import.of(
+                "f",
+                List.of(plain, plain, plain, twice, twice, () -> request("").withKey("last"))));
     assertThat(done.repeated()).isEqualTo(1);
     assertThat(rig.logged(BuiltIns.TX_KEY))
-        .containsExactly("schema", "f/1", "f/2", "f/3", "twice", "f/6");
+        .containsExactly("schema", "f/1", "f/2", "f/3", "twice", "last");
   }
 
   @Test
   void reportsItsHighestTransactionWhenItEndsOnARepeat() {
     ImportItem twice = () -> request("{:claim/count 1}").withKey("twice");
     ImportItem plain = () -> request("");
-    assertThat(run(rig, Import.of("f", List.of(twice, plain, twice))).t()).isEqualTo(3);
+    assertThat(
+            run(rig, Import.of("f", List.of(twice, () -> request("").withKey("other"), twice))).t())
+        .isEqualTo(3);
     assertThat(run(rig, Import.of("g", List.of(plain, twice)).inAnyOrder()).t()).isEqualTo(4);
   }
 
