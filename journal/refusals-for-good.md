@@ -55,6 +55,9 @@ The calls `tx.transact` and `tx.relayedOffer`, which no peer of 8a3900f3 makes, 
 
 `forbidden` was not final for a copy on a new connection, and is now, for all but an admin. At first its reply was not kept. The simulation's seed 80 then had a copy told other words than the first, so it is kept like the others.
 
+The writer first flushed whenever it had enough pages. With the simulation's one-byte pages, seed 486 then put 170 segments a second, and `segments_misplaced` was never 0 on all keepers at once.
+It now flushes once a second at most, unless the journal is half full.
+
 A Java refusal was going to count as one above the highest attempt, to settle held HTTP attempts too. But two Java conflicts would then refuse a documented `"attempt": 1`. It counts as 0, as before.
 
 ## Measurements

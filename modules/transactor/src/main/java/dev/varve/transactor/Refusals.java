@@ -42,6 +42,9 @@ final class Refusals implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
 
+  /** Keepers that get new segments all the time never report that every one has its copies. */
+  private static final Duration FLUSH_EVERY = Duration.ofSeconds(1);
+
   private final Host host;
   private final RefusalConfig config;
   private final RefusalQueue queue;
@@ -59,6 +62,7 @@ final class Refusals implements AutoCloseable {
   private volatile boolean closed;
 
   // The task of the upkeep owns these.
+  private long flushedNs;
   private long sweptNs;
   private String lastTrouble = "";
 
@@ -82,6 +86,7 @@ final class Refusals implements AutoCloseable {
     this.compactor =
         new RefusalCompactor(host, store, tables, filters, expiry, config.keysPerPart());
     this.queue = new RefusalQueue(host, this::awaitJournal, this::append);
+    this.flushedNs = host.nowNs();
     // The first sweep comes early, or a run of short terms would never have one.
     this.sweptNs = host.nowNs() - config.sweepEvery().toNanos() * 9 / 10;
     journal.batches().forEach(batch -> batch.keys().forEach(this::raise));
@@ -226,9 +231,12 @@ final class Refusals implements AutoCloseable {
   private boolean flush() {
     RefusalJournal.Backlog backlog = journal.backlog();
     OldRefusals earlier = old;
-    if (earlier == null && backlog.pages().size() < config.flushPages()) {
+    boolean hasRested = host.nowNs() - flushedNs >= FLUSH_EVERY.toNanos();
+    int duePages = hasRested ? config.flushPages() : RefusalRefs.PAGES / 2;
+    if (earlier == null && backlog.pages().size() < duePages) {
       return false;
     }
+    flushedNs = host.nowNs();
     List<RefusedKey> keys = new ArrayList<>();
     Map<Long, List<Row>> replies = new TreeMap<>();
     if (earlier != null) {
