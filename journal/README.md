@@ -14,13 +14,16 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [The commit path](commit-path.md) | The collector's pauses, thread hops, and what a commit's tail is made of |
 | [Stops of commits](commit-stops.md) | One large array that stopped the whole writer, and log members that deleted together |
 | [Failover](failover.md) | A standby that rehearses, what it tells storage, and why overload keeps a short queue |
-| [What an import has saved](import-order.md) | Inserted transactions and renamed files |
+| [What an import has saved](import-order.md) | Inserted transactions and renamed files. Superseded |
 | [Bulk import](bulk-import.md) | Ordered batches and drafts, sharing the indexing, the collapse of a cold writer, and what limits it now |
 | [The writer's present](present.md) | Keeping current values in place of histories, so that the writer's memory does not follow the store |
 | [Making a refusal final](final-refusals.md) | Tickets, so that no attempt that was held up commits after its key was told of a conflict |
 | [A warm start from a file](warm-file.md) | Saving values that never stop changing, reading them only when needed, and retries that ate a cold writer |
 | [Taking over only when needed](takeovers.md) | Three ways to replace a live writer, and the evidence that a standby now needs |
 | [Warming up](warm-up.md) | What a new transactor fetches, and what is left in a commit's tail |
+| [Imports that guess nothing](explicit-imports.md) | Keys as the only identity, the check before saving, and the spool |
+| [Keeping refusals for good](refusals-for-good.md) | Refused keys in tables of segments, and erasing replies by deleting their keys |
+| [The type `date`](date-type.md) | Adding a value type without changing past answers, and what older nodes do with it |
 | [The feed](feed.md) | Why peers pull new transactions |
 
 ## Storing
@@ -78,6 +81,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [A library that imposes no versions](libraries.md) | Relocating Netty and the rest, and reading results as records |
 | [Broken nodes](broken-nodes.md) | Mending an unreadable sector safely, and naming a full disk |
 | [Local processes](local-processes.md) | Keeping track of ten processes with no supervisor |
+| [Naming a forked database](forks.md) | Why a request must name a restored database, and what no rule can catch |
 
 ## Testing
 
