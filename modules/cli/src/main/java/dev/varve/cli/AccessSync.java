@@ -7,6 +7,7 @@ import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.server.Server;
@@ -136,6 +137,9 @@ final class AccessSync {
       LockSupport.parkNanos(POLL.toNanos());
     }
     try (Host admin = dir.admin()) {
+      // With the list, it tells a majority the version, and so whoever commits from then on.
+      admin.await(
+          AccessWatch.start(admin, dir.cluster(), Revocations.beside(dir.clusterFile())).refresh());
       shutOutSilentWriter(admin);
     }
   }

@@ -355,7 +355,6 @@ class RunNode implements Callable<Integer> {
       if (peer == null) {
         return;
       }
-      access.guard(() -> peer.status().position().t());
       // The server is closed first, so that its calls can finish.
       parts.remove(server);
       keep(peer);

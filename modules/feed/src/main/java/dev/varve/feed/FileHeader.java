@@ -14,9 +14,16 @@ import java.util.BitSet;
  * @param newsEnd how many bytes of news have ever been written. They end at the status's t
  * @param topics those whose changes the news lists. Never changed
  * @param topicsAfterT it has listed all of them since this transaction
+ * @param accessVersion see {@link dev.varve.runtime.AccessVersion}. It is 0 if the relay wrote none
  */
 public record FileHeader(
-    Status status, int epoch, long schemaT, long newsEnd, BitSet topics, long topicsAfterT) {
+    Status status,
+    int epoch,
+    long schemaT,
+    long newsEnd,
+    BitSet topics,
+    long topicsAfterT,
+    long accessVersion) {
   public long t() {
     return status.position().t();
   }
@@ -24,7 +31,7 @@ public record FileHeader(
   public void write(ByteWriter out) {
     RelayProtocol.writeStatus(out, status);
     out.writeVarLong(epoch).writeVarLong(schemaT).writeVarLong(newsEnd);
-    out.writeBytes(topics.toByteArray()).writeVarLong(topicsAfterT);
+    out.writeBytes(topics.toByteArray()).writeVarLong(topicsAfterT).writeVarLong(accessVersion);
   }
 
   public static FileHeader read(ByteReader in) {
@@ -34,6 +41,7 @@ public record FileHeader(
         in.readVarLong(),
         in.readVarLong(),
         BitSet.valueOf(in.readBytes()),
-        in.readVarLong());
+        in.readVarLong(),
+        in.remaining() == 0 ? 0 : in.readVarLong());
   }
 }

@@ -7,6 +7,7 @@ import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.Batch;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -34,6 +35,8 @@ import org.slf4j.LoggerFactory;
  * <p>It asks for news at a relaxed pace, which keeps following cheap, and at once whenever someone
  * is waiting. It adopts a new root once it has reached the root's end. It jumps there only if too
  * much lies between, since a jump makes every cached history short.
+ *
+ * <p>It takes in no batch or root until the node holds the {@link AccessVersion} that came with it.
  */
 public final class Follower implements Following {
   private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
@@ -67,6 +70,7 @@ public final class Follower implements Following {
   private final LiveDb live;
   private final FeedConfig config;
   private final Route route;
+  private final AccessVersion access;
   private final Progress progress;
   private final Loop loop;
   private final LongAdder jumps;
@@ -98,6 +102,7 @@ public final class Follower implements Following {
     this.live = live;
     this.config = config;
     this.route = route;
+    this.access = AccessVersion.of(host);
     this.upstream = new Upstream(host, config, stored, route.servers());
     this.progress = new Progress(start);
     this.view = new View(live.latest(), start);
@@ -251,9 +256,21 @@ public final class Follower implements Following {
     }
   }
 
+  /** Blocks until all that has arrived may be shown. Returns false if it is stopped first. */
+  private boolean awaitAccessList() {
+    if (access.isHeld()) {
+      return true;
+    }
+    CompletableFuture<Unit> held = access.whenHeld();
+    while (!held.isDone() && !stopping) {
+      host.awaitAtMost(config.hold(), held);
+    }
+    return held.isDone();
+  }
+
   private void apply(Batch batch) {
     long held = live.latest().t();
-    if (held <= batch.end().t()) {
+    if (held <= batch.end().t() && awaitAccessList()) {
       batch.after(held).frames().forEach(live::append);
       route.applied(batch.after(position().t()), writer());
       moveTo(batch.end());
@@ -274,7 +291,7 @@ public final class Follower implements Following {
       return;
     }
     nextRoot = null;
-    if (next.runs().indexedT() >= live.indexedT()) {
+    if (next.runs().indexedT() >= live.indexedT() && awaitAccessList()) {
       live.adopt(next.runs());
       if (ahead) {
         jumps.increment();

@@ -83,10 +83,8 @@ public final class Nodes {
       }
       case RELAY -> {
         RelayConfig relay = config.relay();
-        Relay started =
-            Relay.start(host, cluster, stored(host, cluster, relay.runs()), relay, config.feed());
-        tokens.guard(started::t);
-        yield started::close;
+        yield Relay.start(host, cluster, stored(host, cluster, relay.runs()), relay, config.feed())
+            ::close;
       }
       case PEER, ADMIN ->
           throw new IllegalArgumentException(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
@@ -162,6 +163,42 @@ class TlsNetworkTest {
     assertThat(callers).map(BooleanSupplier::getAsBoolean).containsExactly(false, false);
     server.network().refuse(List.of(Revocations.entry(leaked)));
     assertThat(callers).map(BooleanSupplier::getAsBoolean).containsExactly(true, false);
+  }
+
+  @Test
+  void aCallThatWaitsThroughItsCallersRevocationIsNotAnswered(@TempDir Path directory) {
+    server.close();
+    Revocations revoked = Revocations.beside(directory.resolve("cluster.json"));
+    server = serve(authority.issue("server", Role.STORAGE, List.of()), revoked);
+    Credentials leaked = authority.issue("client", Role.PEER, List.of());
+    server
+        .network()
+        .serve(
+            WHO,
+            (_, _) -> {
+              revoked.addAll(List.of(Revocations.entry(leaked)));
+              return CompletableFuture.completedFuture("a newer fact");
+            });
+    Host thief = track(SystemHost.start("client", cluster, null, null, leaked));
+    assertFails(() -> call(thief, WHO, ""), ErrorCode.UNKNOWN_OUTCOME, "connection closed");
+  }
+
+  @Test
+  void theAccessVersionGoesWithRepliesAndAheadOfRequestsButNotFromAPeer() {
+    AccessVersion.of(server).hear(2);
+    Host peer = client(Role.PEER);
+    call(peer, WHO, "");
+    assertThat(AccessVersion.of(peer).heard()).isEqualTo(2);
+    AccessVersion.of(peer).hear(99);
+    call(peer, WHO, "");
+    assertThat(AccessVersion.of(server).heard()).isEqualTo(2);
+
+    Host writer = client(Role.TRANSACTOR);
+    for (long version = 3; version <= 4; version++) {
+      AccessVersion.of(writer).hear(version);
+      call(writer, APPEND, Unit.UNIT);
+      assertThat(AccessVersion.of(server).heard()).isEqualTo(version);
+    }
   }
 
   @Test

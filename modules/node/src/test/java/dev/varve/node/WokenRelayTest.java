@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The simulated network has no certificates, so this looks at what the real one would refuse. */
 class WokenRelayTest {
@@ -39,12 +38,11 @@ class WokenRelayTest {
               node("relay", Role.RELAY)));
 
   @Test
-  @ExpectedToFail(
-      value = "S32: a relay that wakes serves a revoked peer until it hears the list",
-      withExceptions = AssertionError.class)
   void itShowsARevokedPeerNoFactFromAfterTheRevocation(@TempDir Path dir) {
     NodeConfig config = NodeConfig.defaults();
-    Nodes.start(world.host(cluster.node("storage")), cluster, Role.STORAGE, config);
+    SimHost storage = world.host(cluster.node("storage"));
+    AccessWatch.start(storage, cluster, Revocations.beside(dir.resolve("cluster.json")));
+    Nodes.start(storage, cluster, Role.STORAGE, config);
     Nodes.start(world.host(cluster.node("writer")), cluster, Role.TRANSACTOR, config);
     SimHost admin = world.host("admin", Role.ADMIN);
     Nodes.create(admin, cluster, false);

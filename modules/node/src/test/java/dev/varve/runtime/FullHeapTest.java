@@ -3,6 +3,7 @@ package dev.varve.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.node.CertificateAuthority;
+import dev.varve.simhost.SimWorld;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.nio.NioIoOps;
@@ -72,6 +73,8 @@ class FullHeapTest {
               new Greeting(cluster.database(), Era.ANY),
               Revocations.NONE,
               new Metrics(),
+              new Dispatcher("peer", AccessVersion.of(new SimWorld(1).host("peer", Role.PEER))),
+              () -> 0,
               NOWHERE,
               loop,
               System.nanoTime() - Duration.ofMinutes(1).toNanos());

@@ -36,6 +36,7 @@ import dev.varve.model.text.Edn;
 import dev.varve.peer.relayed.RelayFollower;
 import dev.varve.query.Datalog;
 import dev.varve.query.Steering;
+import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
@@ -94,7 +95,10 @@ public final class Peer implements Connection {
     SegmentReader segments = Backoff.around(host, new SegmentClient(host, cluster, tail));
     if (cluster.nodes(Role.RELAY).isEmpty()) {
       this.stored = new StoredReader(host, tail, tail, segments, config.runs());
-      StoredDatabase.Opened root = open(() -> host.await(stored.newest()), config.connectTimeout());
+      StoredDatabase.Opened root =
+          open(
+              () -> host.await(stored.newest().thenCompose(AccessVersion.of(host)::release)),
+              config.connectTimeout());
       LiveDb live = new TieredDb(host, root.runs(), stored::newestRuns, config.db());
       this.info = root.root().database();
       this.follower = Follower.start(host, cluster, stored, root, live, config.feed());

@@ -2,6 +2,7 @@ package dev.varve.quorum;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
@@ -96,7 +97,8 @@ public final class LogNode implements AutoCloseable {
     serveLater(Protocol.REF, Acceptor::ref);
     serveLater(Protocol.POLL, Acceptor::poll);
     serveLater(Protocol.COPY, (a, afterT) -> a.reader().copy(afterT, config.copyBytes()));
-    serveLater(TailProtocol.READ, (a, read) -> a.reader().read(read));
+    AccessVersion access = AccessVersion.of(host);
+    serveLater(TailProtocol.READ, (a, read) -> a.reader().read(read).thenCompose(access::release));
     serveNow(Protocol.BEAT, Acceptor::beat);
     serveNow(Protocol.COPY_REF, Acceptor::copyRef);
     serveNow(Protocol.PROBE, (a, _) -> report(a));

@@ -2,7 +2,7 @@ package dev.varve.quorum;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.varve.model.ErrorCode;
+import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +30,6 @@ class AccessWatchTest {
       new AccessList(List.of(), List.of("leaked read 00"), List.of());
 
   private final Rig rig = Rig.of(3);
-  private final List<AccessWatch> shared = new ArrayList<>();
   private final Path dir;
 
   AccessWatchTest(@TempDir Path dir) {
@@ -114,11 +112,13 @@ class AccessWatchTest {
 
   @Test
   void aNodeThatStayedUpFollowsTheListAfterARecoveryHasPutItBack() {
-    AccessWatch watch = watch(rig.world.host("peer", Role.PEER));
+    Host peer = rig.world.host("peer", Role.PEER);
+    AccessWatch watch = watch(peer);
     var old = rig.world.disk("s1").copy();
     rig.host("s2").kill();
     revoke();
     rig.run(1000);
+    long before = AccessVersion.of(peer).held();
     rig.host("s3").kill();
     rig.startFrom("s1", old);
     rig.start("s2");
@@ -128,6 +128,7 @@ class AccessWatchTest {
     rig.await(rig.admin().refs().compareAndSet(AccessList.REF, 0, later.encode()));
     rig.run(3000);
     assertThat(watch.list()).isEqualTo(later.merge(REVOKED));
+    assertThat(AccessVersion.of(peer).held()).isGreaterThan(before);
   }
 
   @ParameterizedTest
@@ -143,95 +144,6 @@ class AccessWatchTest {
     rig.world.network().heal();
     rig.run(7000);
     assertThat(peer.age()).isLessThan(Duration.ofSeconds(2));
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"TRANSACTOR", "RELAY"})
-  void aPeerThatIsCutOffKnowsOfARevocationBeforeItShowsANewerFact(Role role) {
-    AccessWatch peer = watchThrough(role);
-    AtomicLong t = new AtomicLong(1);
-    peer.guard(t::get);
-    rig.run(1000);
-    List<String> others = List.of("s1", "s2", "s3", "between");
-    rig.world.network().partition(List.of("peer"), others);
-    revoke();
-    rig.run(AccessWatch.TAKES_HOLD.toMillis() - 1000);
-    assertThat(peer.vouch()).as("older facts").isDone();
-    assertThat(peer.isRecent()).isFalse();
-
-    rig.world.network().heal();
-    rig.world.network().partition(List.of("peer"), others.subList(0, 3));
-    t.set(2);
-    rig.await(peer.vouch());
-    assertThat(peer.revocations()).isEqualTo(REVOKED);
-    assertThat(peer.isRevoked("00")).isTrue();
-    assertThat(peer.vouch()).isDone();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 300, 600, 900})
-  void aPeerThatReachesNobodyGoesOnShowingAllThatCameBefore(int afterMs) {
-    AccessWatch peer = watchThrough(Role.TRANSACTOR);
-    AtomicLong t = new AtomicLong(1);
-    peer.guard(t::get);
-    rig.run(afterMs);
-    t.set(2);
-    rig.world.network().isolate("peer");
-    rig.run(9000);
-    assertThat(peer.vouch()).isCompleted();
-  }
-
-  @Test
-  void aPeerThatGetsANewerFactAndThenReachesNobodyShowsNothingUntilItDoes() {
-    AccessWatch peer = watchThrough(Role.TRANSACTOR);
-    AtomicLong t = new AtomicLong(1);
-    peer.guard(t::get);
-    rig.world.network().isolate("peer");
-    revoke();
-    rig.run(4000);
-    t.set(2);
-    assertThat(rig.failure(peer.vouch())).isEqualTo(ErrorCode.UNAVAILABLE);
-
-    rig.world.network().heal();
-    rig.run(3000);
-    rig.await(peer.vouch());
-    assertThat(peer.isRevoked("00")).isTrue();
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"TRANSACTOR", "RELAY"})
-  void aNodeThatIsCutOffTooVouchesOnlyForWhatItHadBefore(Role role) {
-    AccessWatch peer = watchThrough(role);
-    AtomicLong t = new AtomicLong(1);
-    peer.guard(t::get);
-    shared.getFirst().guard(() -> 2);
-    rig.world.network().partition(List.of("peer", "between"), List.of("s1", "s2", "s3"));
-    revoke();
-    rig.run(4000);
-    t.set(2);
-    rig.await(peer.vouch());
-    t.set(3);
-    assertThat(rig.failure(peer.vouch())).isEqualTo(ErrorCode.UNAVAILABLE);
-  }
-
-  @Test
-  void aRelayThatIsCutOffAsksTheTransactorsForItsPeer() {
-    Cluster cluster = clusterWith(node("writer", Role.TRANSACTOR), node("relay", Role.RELAY));
-    AtomicLong t = new AtomicLong(1);
-    watch(rig.world.host(cluster.node("writer")), cluster).share();
-    AccessWatch relay = watch(rig.world.host(cluster.node("relay")), cluster);
-    AccessWatch peer = watch(rig.world.host("peer", Role.PEER), cluster);
-    relay.share();
-    relay.guard(t::get);
-    peer.guard(t::get);
-    rig.await(peer.answered());
-    rig.world.network().partition(List.of("peer", "relay"), List.of("s1", "s2", "s3"));
-    rig.world.network().partition(List.of("peer"), List.of("writer"));
-    revoke();
-    rig.run(2000);
-    t.set(2);
-    rig.await(peer.vouch());
-    assertThat(peer.isRevoked("00")).isTrue();
   }
 
   @Test
@@ -282,8 +194,7 @@ class AccessWatchTest {
   /** Returns the watch of a peer whose cluster has one more node, which shares what it knows. */
   private AccessWatch watchThrough(Role role) {
     Cluster cluster = clusterWith(node("between", role));
-    shared.add(watch(rig.world.host(cluster.node("between"))));
-    shared.getFirst().share();
+    watch(rig.world.host(cluster.node("between"))).share();
     AccessWatch peer =
         AccessWatch.start(
             rig.world.host("peer", Role.PEER),

@@ -13,6 +13,7 @@ import dev.varve.model.Batch;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -73,14 +74,10 @@ public final class Relay implements AutoCloseable {
       Host host, Cluster cluster, StoredDatabase stored, RelayConfig config, FeedConfig feed) {
     Relay relay = new Relay(host, cluster, stored, config, feed);
     host.metrics()
-        .gauge("t", "The last transaction that this node holds", () -> (double) relay.t());
+        .gauge(
+            "t", "The last transaction that this node holds", () -> (double) relay.t.getAsLong());
     relay.open();
     return relay;
-  }
-
-  /** Returns the last transaction that it holds. */
-  public long t() {
-    return t.getAsLong();
   }
 
   @Override
@@ -92,6 +89,7 @@ public final class Relay implements AutoCloseable {
   private void open() {
     stored
         .newest()
+        .thenCompose(AccessVersion.of(host)::release)
         .whenComplete((root, failure) -> {
           if (failure == null) {
             serve(root);

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import dev.varve.feed.CacheFile;
 import dev.varve.feed.Cell;
 import dev.varve.model.DatabaseInfo;
+import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.SharedMemory;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,13 +32,15 @@ final class SharedCache implements AutoCloseable {
   private final LongAdder refusals;
   private volatile boolean damaged;
 
-  SharedCache(SharedMemory.Writer file, Metrics metrics) {
+  SharedCache(SharedMemory.Writer file, LongSupplier accessVersion, Metrics metrics) {
     this.file = file;
     refusals =
         metrics.counter("relay_shared_refusals", "Times that the cache's folder had no more room");
     table = new SharedTable(this, metrics);
     layout = new CacheFile(file.memory().byteSize());
-    news = new SharedNews(this, file.memory().asSlice(CacheFile.NEWS, layout.newsBytes()));
+    news =
+        new SharedNews(
+            this, file.memory().asSlice(CacheFile.NEWS, layout.newsBytes()), accessVersion);
   }
 
   /** Makes the file, or says why it cannot and returns null. */
@@ -67,7 +71,7 @@ final class SharedCache implements AutoCloseable {
         throw new IOException("there is no room for " + file.handle().path());
       }
       LOG.info("Sharing the cache in {}", file.handle().path());
-      return new SharedCache(file, host.metrics());
+      return new SharedCache(file, AccessVersion.of(host)::heard, host.metrics());
     } catch (IOException e) {
       LOG.warn(
           "Keeping the cache in private memory, so the peers on this machine will read more slowly: {}",

@@ -11,6 +11,7 @@ import dev.varve.feed.RelayProtocol.Status;
 import dev.varve.model.codec.ByteWriter;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ final class SharedNews {
 
   private final SharedCache file;
   private final MemorySegment ring;
+  private final LongSupplier accessVersion;
   private final Cell header = new Cell(CacheFile.HEADER_BYTES);
   private final ByteWriter out = new ByteWriter();
 
@@ -33,9 +35,10 @@ final class SharedNews {
   private long topicsAfterT;
   private long end;
 
-  SharedNews(SharedCache file, MemorySegment ring) {
+  SharedNews(SharedCache file, MemorySegment ring, LongSupplier accessVersion) {
     this.file = file;
     this.ring = ring;
+    this.accessVersion = accessVersion;
   }
 
   /** Has the news list the changes in some topics from now on. */
@@ -67,7 +70,15 @@ final class SharedNews {
           db.changedKeys(topics, afterT, t, (int) ring.byteSize()));
     }
     out.truncate(0);
-    new FileHeader(status, epoch, newest.schema().t(), end, topics, topicsAfterT).write(out);
+    new FileHeader(
+            status,
+            epoch,
+            newest.schema().t(),
+            end,
+            topics,
+            topicsAfterT,
+            accessVersion.getAsLong())
+        .write(out);
     header.fields.put(Cell.START, out.buffer(), 0, out.size());
     file.store(CacheFile.HEADER, header, Cell.START + out.size());
   }

@@ -52,7 +52,7 @@ class PagesTest {
   @Test
   void aFileThatWasEmptiedGivesNothingAndIsKnownToBeDamaged() {
     Cramped memory = new Cramped(8 << 20);
-    SharedCache file = new SharedCache(memory, new Metrics());
+    SharedCache file = new SharedCache(memory, () -> 0, new Metrics());
     FamilyStore store = new FamilyStore(new Pages(8 << 20, file), file.table, 1 << 20, 1 << 20);
     store.append(1, change(1, 1, 2000));
     assertThat(store.read(1)).isNotNull();
@@ -88,7 +88,7 @@ class PagesTest {
   @Test
   void aFolderThatFillsUpStopsTheStoreFromGrowing() {
     Metrics metrics = new Metrics();
-    SharedCache file = new SharedCache(new Cramped(2 << 20), metrics);
+    SharedCache file = new SharedCache(new Cramped(2 << 20), () -> 0, metrics);
     FamilyStore store = new FamilyStore(new Pages(8 << 20, file), file.table, 1 << 24, 1 << 20);
 
     for (long family = 1; family <= 5000; family++) {
@@ -103,7 +103,7 @@ class PagesTest {
 
   @Test
   void aFolderWithNoRoomLeavesTheStoreEmpty() {
-    SharedCache file = new SharedCache(new Cramped(0), new Metrics());
+    SharedCache file = new SharedCache(new Cramped(0), () -> 0, new Metrics());
     FamilyStore store = new FamilyStore(new Pages(8 << 20, file), file.table, 1 << 24, 1 << 20);
 
     assertThat(store.append(1, change(1, 1, 10))).isFalse();
@@ -112,7 +112,7 @@ class PagesTest {
 
   @Test
   void aFullTableDropsOldHistoriesBeforeThePlacesOfFamilies() {
-    SharedTable table = new SharedCache(new Cramped(8 << 20), new Metrics()).table;
+    SharedTable table = new SharedCache(new Cramped(8 << 20), () -> 0, new Metrics()).table;
     ByteWriter contents = new ByteWriter().writeRaw(new byte[200]);
     long family = Key.family(1).hash();
     table.put(family, CacheFile.Kind.PAGES, contents);

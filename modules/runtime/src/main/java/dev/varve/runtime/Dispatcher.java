@@ -24,7 +24,7 @@ public final class Dispatcher {
       ErrorCode code, String message, ConflictException.@Nullable Detail conflict) {}
 
   private record Route<Q, R>(Rpc<Q, R> rpc, Network.Handler<Q, R> handler) {
-    CompletableFuture<byte[]> run(Network.Caller caller, byte[] request) {
+    CompletableFuture<byte[]> run(Network.Caller caller, byte[] request, AccessVersion access) {
       if (!rpc.callers().contains(caller.role())) {
         throw new VarveException(
             ErrorCode.FORBIDDEN, "a " + caller.role().label() + " may not call " + rpc.name());
@@ -35,6 +35,9 @@ public final class Dispatcher {
             ByteWriter out = SCRATCH.get();
             out.truncate(0);
             rpc.reply().write(out.writeByte(OK), reply);
+            if (access.heard() > 0) {
+              out.writeVarLong(access.heard());
+            }
             if (out.size() > MOST_SCRATCH_BYTES) {
               SCRATCH.remove();
             }
@@ -57,10 +60,25 @@ public final class Dispatcher {
   private static final Codec<Failure> FAILURE = Codec.of(Failure.class);
 
   private final String node;
+  private final AccessVersion access;
   private final Map<String, Route<?, ?>> routes = new ConcurrentHashMap<>();
 
-  public Dispatcher(String node) {
+  public Dispatcher(String node, AccessVersion access) {
     this.node = node;
+    this.access = access;
+    serve(
+        AccessVersion.TELL,
+        (_, version) -> {
+          access.hear(version);
+          return Unit.done();
+        });
+  }
+
+  /** Takes a caller's {@link AccessVersion}, on a network that has no connection to send it on. */
+  public void tell(Network.Caller caller, long version) {
+    if (AccessVersion.TELL.callers().contains(caller.role())) {
+      access.hear(version);
+    }
   }
 
   public <Q, R> void serve(Rpc<Q, R> rpc, Network.Handler<Q, R> handler) {
@@ -74,17 +92,21 @@ public final class Dispatcher {
       if (route == null) {
         throw new VarveException(ErrorCode.UNAVAILABLE, node + " is not serving " + rpc);
       }
-      return route.run(caller, request).exceptionally(failure -> encode(rpc, failure));
+      return route.run(caller, request, access).exceptionally(failure -> encode(rpc, failure));
     } catch (RuntimeException e) {
       return CompletableFuture.completedFuture(encode(rpc, e));
     }
   }
 
   /** Completes a caller's future with an outcome that {@link #dispatch} encoded. */
-  public static <R> void complete(CompletableFuture<R> call, Rpc<?, R> rpc, ByteReader in) {
+  public <R> void complete(CompletableFuture<R> call, Rpc<?, R> rpc, ByteReader in) {
     try {
       if (in.readByte() == OK) {
-        call.complete(rpc.reply().read(in));
+        R reply = rpc.reply().read(in);
+        if (in.remaining() > 0) {
+          access.hear(in.readVarLong());
+        }
+        call.complete(reply);
         return;
       }
       Failure failure = FAILURE.read(in);

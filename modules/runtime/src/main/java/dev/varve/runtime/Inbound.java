@@ -65,7 +65,10 @@ final class Inbound extends Wire {
         .thenAccept(outcome -> {
           Runnable reply =
               () -> {
-                if (channel.isActive()) {
+                if (from.isRevoked().getAsBoolean()) {
+                  // A call that has waited may have found facts from after the revocation.
+                  channel.close();
+                } else if (channel.isActive()) {
                   send(channel, new ByteWriter(16).writeVarLong(id), outcome);
                 }
               };

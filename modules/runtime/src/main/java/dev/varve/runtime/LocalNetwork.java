@@ -52,7 +52,7 @@ public final class LocalNetwork {
       this.host = host;
       this.self = self;
       this.address = address;
-      this.dispatcher = new Dispatcher(self.name());
+      this.dispatcher = new Dispatcher(self.name(), AccessVersion.of(host));
       this.inbox = host.newLoop("network");
     }
 
@@ -89,7 +89,7 @@ public final class LocalNetwork {
               .dispatcher
               .dispatch(self, rpc.name(), bytes)
               .thenAcceptAsync(
-                  outcome -> Dispatcher.complete(reply, rpc, new ByteReader(outcome)), inbox));
+                  outcome -> dispatcher.complete(reply, rpc, new ByteReader(outcome)), inbox));
       return reply;
     }
 

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +53,7 @@ final class Outbound extends Wire {
     }
 
     void complete(ByteReader outcome) {
-      Dispatcher.complete(reply, rpc, outcome);
+      dispatcher.complete(reply, rpc, outcome);
       timeout.cancel(false);
     }
 
@@ -63,6 +64,8 @@ final class Outbound extends Wire {
     }
   }
 
+  private final Dispatcher dispatcher;
+  private final LongSupplier accessVersion;
   private final Address address;
   private final EventLoop loop;
   private final long openedNs;
@@ -73,6 +76,7 @@ final class Outbound extends Wire {
   private boolean retired;
   private long endedNs;
   private long nextId;
+  private long toldAccessVersion;
   private boolean expecting;
   private long expectingSinceNs;
 
@@ -80,10 +84,14 @@ final class Outbound extends Wire {
       Greeting greeting,
       Revocations revoked,
       Metrics metrics,
+      Dispatcher dispatcher,
+      LongSupplier accessVersion,
       Address address,
       EventLoop loop,
       long openedNs) {
     super(greeting, revoked, metrics);
+    this.dispatcher = dispatcher;
+    this.accessVersion = accessVersion;
     this.address = address;
     this.loop = loop;
     this.openedNs = openedNs;
@@ -201,7 +209,17 @@ final class Outbound extends Wire {
       expecting = true;
       expectingSinceNs = System.nanoTime();
     }
-    send(channel, new ByteWriter(48).writeVarLong(id).writeString(call.rpc.name()), request);
+    long version = accessVersion.getAsLong();
+    if (version > toldAccessVersion) {
+      // The other end takes this in before it reads the next request. Nobody awaits its reply.
+      request(channel, nextId++, AccessVersion.TELL, AccessVersion.TELL.request().encode(version));
+      toldAccessVersion = version;
+    }
+    request(channel, id, call.rpc, request);
+  }
+
+  private void request(Channel channel, long id, Rpc<?, ?> rpc, byte[] arguments) {
+    send(channel, new ByteWriter(48).writeVarLong(id).writeString(rpc.name()), arguments);
   }
 
   private void expire(long id, Duration timeout, int extensions) {

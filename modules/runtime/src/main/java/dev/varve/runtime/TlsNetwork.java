@@ -31,6 +31,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,7 @@ final class TlsNetwork implements SystemHost.Link {
   private final Greeting greeting;
   private final Revocations revoked;
   private final Dispatcher dispatcher;
+  private final LongSupplier accessToTell;
   private final LongAdder sentBytes;
   private final LongAdder receivedBytes;
   private final SslContext clientTls;
@@ -98,7 +100,11 @@ final class TlsNetwork implements SystemHost.Link {
     this.greeting = greeting;
     this.sentBytes = Wire.sentBytes(host.metrics());
     this.receivedBytes = Wire.receivedBytes(host.metrics());
-    this.dispatcher = new Dispatcher(host.name());
+    this.dispatcher = new Dispatcher(host.name(), AccessVersion.of(host));
+    this.accessToTell =
+        AccessVersion.TELL.callers().contains(credentials.holder().role())
+            ? AccessVersion.of(host)::heard
+            : () -> 0;
     this.resolver = new Resolver(InetAddress::getByName, host.threads("resolver"));
     this.clientTls =
         tls(
@@ -185,7 +191,7 @@ final class TlsNetwork implements SystemHost.Link {
     sentBytes.add(bytes.length);
     receivedBytes.add(outcome.remaining());
     CompletableFuture<R> reply = new CompletableFuture<>();
-    Dispatcher.complete(reply, rpc, outcome);
+    dispatcher.complete(reply, rpc, outcome);
     return host.await(reply);
   }
 
@@ -326,7 +332,15 @@ final class TlsNetwork implements SystemHost.Link {
 
     private Outbound open() {
       Outbound fresh =
-          new Outbound(greeting, revoked, host.metrics(), address, loop, System.nanoTime());
+          new Outbound(
+              greeting,
+              revoked,
+              host.metrics(),
+              dispatcher,
+              accessToTell,
+              address,
+              loop,
+              System.nanoTime());
       resolver
           .resolve(address.host())
           .whenCompleteAsync(

@@ -31,8 +31,10 @@ import org.jspecify.annotations.Nullable;
  * greeting = "VRVE" version:u8 database:uuid [era:i64]   first, from both ends
  * refusal  = "RVKD"                                      in its place, to a revoked certificate
  * request  = id:varint name:string arguments
- * reply    = id:varint outcome                           in any order
+ * reply    = id:varint outcome [access:varint]           in any order
  * </pre>
+ *
+ * <p>A successful reply ends with its sender's {@link AccessVersion}, unless that is 0.
  */
 abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int MAX_HEADER = 256;

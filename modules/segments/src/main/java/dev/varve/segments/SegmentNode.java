@@ -2,6 +2,7 @@ package dev.varve.segments;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
@@ -93,7 +94,8 @@ public final class SegmentNode implements AutoCloseable {
 
   public static SegmentNode start(Host host, Cluster cluster, Refs refs, SegmentConfig config) {
     SegmentNode node = new SegmentNode(host, cluster, refs, config);
-    node.serve(SegmentProtocol.READ, node::read);
+    AccessVersion access = AccessVersion.of(host);
+    node.serve(SegmentProtocol.READ, read -> node.read(read).thenCompose(access::release));
     node.serve(SegmentProtocol.PUT, node::put);
     node.serve(SegmentProtocol.PUT_SPARE, node::putSpare);
     node.serve(SegmentProtocol.SURVEY, node::survey);

@@ -2,12 +2,10 @@ package dev.varve.server;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.runtime.Unit;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.AccessWatch;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,11 +72,6 @@ public final class AcceptedTokens implements TokenSource {
       copy = current;
     }
     return current.tokens();
-  }
-
-  @Override
-  public CompletableFuture<Unit> vouch() {
-    return cluster.vouch();
   }
 
   private List<TokenFile.Token> read(@Nullable AccessList shared) {

@@ -9,8 +9,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** One admitted request: its body as it arrives, and then its fields. */
@@ -36,7 +34,6 @@ final class Call {
   private int bodyBytes;
   private int values;
   private int charged;
-  private @Nullable CompletableFuture<?> vouched;
   private volatile @Nullable Request request;
 
   Call(
@@ -89,33 +86,17 @@ final class Call {
     }
   }
 
-  /**
-   * Waits until {@link #checkToken} knows of any revocation that is older than the facts which a
-   * read has found, and throws if that cannot be learnt. All parts of a reply have one basis, so
-   * once is enough.
-   */
-  void awaitRevocations() {
-    if (client != null && route.kind() == Route.Kind.READ) {
-      if (vouched == null) {
-        vouched = client.vouch().get();
-      }
-      vouched.join();
-    }
-  }
-
-  /** Tells, without waiting, that the token may see all the facts that this node has. */
-  boolean isVouchedFor() {
+  boolean isStillAdmitted() {
     try {
-      boolean known = client == null || client.vouch().get().state() == Future.State.SUCCESS;
       checkToken();
-      return known;
+      return true;
     } catch (VarveException _) {
       return false;
     }
   }
 
   boolean isWorthHurrying() {
-    return route.hurried() && bodyBytes <= MAX_HURRIED_BODY_BYTES && isVouchedFor();
+    return route.hurried() && bodyBytes <= MAX_HURRIED_BODY_BYTES && isStillAdmitted();
   }
 
   /** Reads the fields, once. */

@@ -9,7 +9,6 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
@@ -65,7 +64,7 @@ final class Calls {
     long startNs = System.nanoTime();
     Response response =
         call.isWorthHurrying() ? Hurry.attempt(() -> run(call, startNs, null)) : null;
-    if (response != null && !call.isVouchedFor()) {
+    if (response != null && !call.isStillAdmitted()) {
       response.body().close();
       return null;
     }
@@ -95,11 +94,6 @@ final class Calls {
         share.slots().release();
       }
       share.timer().accept(System.nanoTime() - startNs);
-      try {
-        response = vouched(call, response);
-      } catch (CompletionException e) {
-        response = Response.error(call.replyFormat, VarveException.from(e));
-      }
       outlet.last(response);
     });
   }
@@ -164,7 +158,7 @@ final class Calls {
   private Response sendParts(Call call, StreamedReply rows, Response first, Outlet outlet) {
     Response part = first;
     while (!rows.hasEnded()) {
-      send(call, part, outlet);
+      outlet.part(part);
       part = encode(call, rows);
     }
     return part;
@@ -175,24 +169,9 @@ final class Calls {
       throw tooManyStreams();
     }
     try {
-      return reply.send(call.replyFormat, () -> buffer(call), part -> send(call, part, outlet));
+      return reply.send(call.replyFormat, () -> buffer(call), outlet::part);
     } finally {
       streams.release();
-    }
-  }
-
-  private static void send(Call call, Response part, Outlet outlet) {
-    outlet.part(vouched(call, part));
-  }
-
-  /** Returns a response once its token may see it, or else closes it and throws. */
-  private static Response vouched(Call call, Response response) {
-    try {
-      call.awaitRevocations();
-      return response;
-    } catch (CompletionException e) {
-      response.body().close();
-      throw e;
     }
   }
 

@@ -56,8 +56,7 @@ final class Gate {
                 token.name(),
                 token.access() == Access.ADMIN ? secret : null,
                 HexFormat.of().formatHex(token.hash()),
-                standing,
-                accepted::vouch);
+                standing);
         known = new Known(given, tokens, token, client);
       }
       check(known.token(), needed);

@@ -7,7 +7,6 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Role;
-import dev.varve.runtime.Unit;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A peer's server on a free port, and a client for it. */
@@ -62,7 +60,6 @@ final class TestServer implements AutoCloseable {
 
   volatile List<TokenFile.Token> tokens = List.of();
   volatile Map<String, CompletableFuture<Map<?, ?>>> others = Map.of();
-  volatile Supplier<CompletableFuture<Unit>> vouch = Unit::done;
   final ReadLog readLog;
   final Server server;
   String token;
@@ -83,17 +80,7 @@ final class TestServer implements AutoCloseable {
                 () -> new byte[0]),
             new Address("127.0.0.1", 0),
             () -> null,
-            new TokenSource() {
-              @Override
-              public List<TokenFile.Token> get() {
-                return tokens;
-              }
-
-              @Override
-              public CompletableFuture<Unit> vouch() {
-                return vouch.get();
-              }
-            },
+            () -> tokens,
             new ReadsCall(readLog, (_, _, _) -> others),
             config);
     if (connection != null) {

@@ -13,6 +13,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.IdRanges;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
@@ -153,7 +154,6 @@ public final class Transactor implements AutoCloseable {
     Transactor transactor =
         new Transactor(host, cluster, log, refs, segments, stored, tokens, config);
     tokens.confirmAfter(transactor::settled);
-    tokens.guard(() -> transactor.committed.get().t());
     transactor.serve();
     transactor.exportGauges();
     host.spawn(transactor::followRefusals);
@@ -469,6 +469,8 @@ public final class Transactor implements AutoCloseable {
         if (!informed.isDone()) {
           awaitUnlessClosing(informed);
         }
+        // Its clock may have stood still too, but the votes for its epoch named the version.
+        awaitUnlessClosing(AccessVersion.of(host).release(Unit.UNIT));
         progress.set(committer::committed);
         Refusals refusals = awaitUnlessClosing(inherited);
         RefusalGuard guard = new RefusalGuard(new Tickets(writer.epoch(), host::nowNs), refusals);

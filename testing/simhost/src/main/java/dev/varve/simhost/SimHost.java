@@ -98,7 +98,7 @@ public final class SimHost implements Host {
   private final Metrics metrics = new Metrics();
   private final Map<Class<?>, Object> shared = new ConcurrentHashMap<>();
   private final List<Scheduler.Event> overdue = new ArrayList<>();
-  private final long originNs;
+  private long originNs;
   private long skewMicros;
   private boolean alive = true;
   private boolean paused;
@@ -157,6 +157,11 @@ public final class SimHost implements Host {
     paused = false;
     overdue.forEach(event -> scheduler.enqueue(event, scheduler.random.nextInt(MAX_RESUME_NS)));
     overdue.clear();
+  }
+
+  /** Takes a pause off the monotonic clock, which stands still while a machine is suspended. */
+  public void sleptFor(Duration pause) {
+    originNs -= pause.toNanos();
   }
 
   /** Moves the wall clock, either way. */

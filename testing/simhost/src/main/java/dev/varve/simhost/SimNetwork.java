@@ -3,6 +3,7 @@ package dev.varve.simhost;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteReader;
+import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Dispatcher;
 import dev.varve.runtime.Network;
@@ -84,7 +85,7 @@ public final class SimNetwork {
 
     private Endpoint(SimHost host) {
       this.host = host;
-      dispatcher = new Dispatcher(host.name());
+      dispatcher = new Dispatcher(host.name(), AccessVersion.of(host));
     }
 
     @Override
@@ -100,7 +101,7 @@ public final class SimNetwork {
         return CompletableFuture.failedFuture(
             new VarveException(ErrorCode.TOO_LARGE, rpc.name() + " would take " + bytes.length));
       }
-      Call<R> call = new Call<>(host, to, rpc, bytes, timeout);
+      Call<R> call = new Call<>(this, to, rpc, bytes, timeout);
       if (host.alive()) {
         call.watch(request);
         call.send();
@@ -126,14 +127,18 @@ public final class SimNetwork {
   private final class Call<R> {
     final CompletableFuture<R> result = new CompletableFuture<>();
     private final SimHost caller;
+    private final Dispatcher replies;
+    private final long accessVersion;
     private final Address to;
     private final Rpc<?, R> rpc;
     private final byte[] request;
     private final Timer timer;
-    private BiConsumer<String, byte[]> onReply = (_, _) -> {};
+    private BiConsumer<Endpoint, byte[]> onReply = (_, _) -> {};
 
-    Call(SimHost caller, Address to, Rpc<?, R> rpc, byte[] request, Duration timeout) {
-      this.caller = caller;
+    Call(Endpoint from, Address to, Rpc<?, R> rpc, byte[] request, Duration timeout) {
+      this.caller = from.host;
+      this.replies = from.dispatcher;
+      this.accessVersion = AccessVersion.of(caller).heard();
       this.to = to;
       this.rpc = rpc;
       this.request = request;
@@ -151,10 +156,12 @@ public final class SimNetwork {
         onReply =
             (callee, outcome) -> {
               CompletableFuture<R> reply = new CompletableFuture<>();
-              Dispatcher.complete(reply, rpc, new ByteReader(outcome));
+              callee.dispatcher.complete(reply, rpc, new ByteReader(outcome));
               if (!reply.isCompletedExceptionally()) {
                 watcher.saw(
-                    new Message(callee, caller.name(), rpc.name(), true), sent, reply.join());
+                    new Message(callee.host.name(), caller.name(), rpc.name(), true),
+                    sent,
+                    reply.join());
               }
             };
       }
@@ -190,16 +197,17 @@ public final class SimNetwork {
     }
 
     private void handle(Endpoint callee, Runnable hangUp) {
+      callee.dispatcher.tell(caller.identity, accessVersion);
       callee
           .dispatcher
           .dispatch(caller.identity, rpc.name(), request)
           .thenAccept(outcome -> {
             if (callee.unanswered.remove(hangUp)) {
-              onReply.accept(callee.host.name(), outcome);
+              onReply.accept(callee, outcome);
               answer(
                   callee.host.name(),
                   outcome,
-                  () -> Dispatcher.complete(result, rpc, new ByteReader(outcome)));
+                  () -> replies.complete(result, rpc, new ByteReader(outcome)));
             }
           });
     }

@@ -68,7 +68,7 @@ final class ScriptReader {
   }
 
   private void readNews() {
-    News heard = file.news(new Heard(t, 0, topics));
+    News heard = file.news(new Heard(t, 0, topics), _ -> true);
     long nextT = heard == null ? Math.max(t, file.reach(0)) : heard.status().position().t();
     if (heard != null && heard.changed() != null && nextT > t) {
       require(heard.instants().length == nextT - t, "the count of instants");

@@ -38,7 +38,7 @@ final class ScriptWriter {
     SharedMemory.Writer memory =
         new SystemSharedMemory(Path.of(args[0]))
             .create(0, UUID.randomUUID(), "relay", CacheFile.LEAST_BYTES, null);
-    SharedCache file = new SharedCache(memory, new Metrics());
+    SharedCache file = new SharedCache(memory, () -> 0, new Metrics());
     Host host = new SimWorld(1).host("relay", Role.RELAY);
     Pages pages = new Pages(file.layout.pages() + PAGES * Pages.PAGE_BYTES, file);
     RelayDb db =

@@ -39,7 +39,6 @@ class CallsTest {
     assertThat(CALLS.stream().filter(rpc -> rpc.callers().contains(Role.PEER)).map(Rpc::name))
         .containsExactlyInAnyOrder(
             "access.revoked",
-            "access.vouch",
             "feed.poll",
             "log.glance",
             "log.group",

@@ -10,6 +10,7 @@ import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import java.time.Duration;
@@ -119,7 +120,8 @@ final class Direct implements AutoCloseable {
     }
     usedNs = host.nowNs();
     if (opening == null || opening.isCompletedExceptionally()) {
-      opening = stored.newest().thenApply(this::follow);
+      opening =
+          stored.newest().thenCompose(AccessVersion.of(host)::release).thenApply(this::follow);
     }
     return opening;
   }

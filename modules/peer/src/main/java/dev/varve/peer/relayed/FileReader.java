@@ -20,6 +20,7 @@ import dev.varve.runtime.SharedMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Copies histories out of a relay's {@link CacheFile}. Any doubt is a miss. Thread-safe. */
@@ -78,10 +79,14 @@ public final class FileReader implements AutoCloseable {
   /**
    * Returns what has happened since the peer last heard, or null if that takes a call. For one
    * thread at a time.
+   *
+   * @param mayShow judges the version of the access list that comes with the news
    */
-  public @Nullable News news(Heard heard) {
+  public @Nullable News news(Heard heard, LongPredicate mayShow) {
     FileHeader newest = header(Long.MAX_VALUE);
-    return newest == null ? null : news.after(heard, newest);
+    return newest == null || !mayShow.test(newest.accessVersion())
+        ? null
+        : news.after(heard, newest);
   }
 
   /** Finds the last transaction up to t that is at or before an instant, or returns -1. */

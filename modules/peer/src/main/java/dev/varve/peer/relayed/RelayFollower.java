@@ -110,7 +110,9 @@ public final class RelayFollower implements Following {
         relay -> {
           DatabaseInfo database = relay.call(Timed.OPEN, Unit.UNIT);
           Read poll = db.poll(new Wait(Position.start(false), 0, false));
-          db.hear(poll, relay.call(Timed.READ, poll));
+          while (!db.hear(poll, relay.call(Timed.READ, poll))) {
+            host.await(db.access.release(Unit.UNIT));
+          }
           return database;
         },
         () -> {
@@ -281,7 +283,9 @@ public final class RelayFollower implements Following {
 
   private void poll(int place, Position goal, boolean urgent, Duration limit) {
     Read poll = db.poll(new Wait(goal, (int) config.pace().toMillis(), urgent));
-    db.hear(poll, relays.poll(place, poll, limit));
+    if (!db.hear(poll, relays.poll(place, poll, limit))) {
+      host.awaitAtMost(config.hold(), db.access.whenHeld());
+    }
   }
 
   /**

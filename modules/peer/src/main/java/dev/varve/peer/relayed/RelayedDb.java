@@ -32,6 +32,7 @@ import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.peer.relayed.PeerCache.Held;
+import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.FifoCache;
 import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
@@ -77,6 +78,7 @@ final class RelayedDb implements Backend {
   private record Estimate(long datoms, long t, long madeNs, int weight) {}
 
   final LocalFile file;
+  final AccessVersion access;
   final Semaphore askingForNews = new Semaphore(MOST_ASKING_FOR_NEWS);
   private final Host host;
   private final Relays relays;
@@ -95,6 +97,7 @@ final class RelayedDb implements Backend {
 
   RelayedDb(Host host, Relays relays, Direct direct, long cacheBytes, ReadMemory readMemory) {
     this.host = host;
+    this.access = AccessVersion.of(host);
     this.relays = relays;
     this.direct = direct;
     this.readMemory = readMemory;
@@ -131,8 +134,11 @@ final class RelayedDb implements Backend {
     return new Read(cache.heard(List.of()), until, List.of(), null);
   }
 
-  /** Takes the news from a reply. */
-  void hear(Read request, Reply reply) {
+  /** Takes a reply's news, and tells whether it could: the access list has to come first. */
+  boolean hear(Read request, Reply reply) {
+    if (!access.isHeld()) {
+      return false;
+    }
     cache.apply(request.heard(), reply.news());
     if (schema().heapBytes() != schemaBytes) {
       schemaBytes = schema().heapBytes();
@@ -141,6 +147,7 @@ final class RelayedDb implements Backend {
     heardNs = host.nowNs();
     file.permit(true);
     progress.advance(state().view().position());
+    return true;
   }
 
   /**
@@ -156,7 +163,13 @@ final class RelayedDb implements Backend {
     try {
       Position before = state().view().position();
       Heard heard = cache.heard(List.of());
-      News news = shared.news(heard);
+      News news =
+          shared.news(
+              heard,
+              version -> {
+                access.hear(version);
+                return access.isHeld();
+              });
       if (news == null || !news.status().position().isAfter(before)) {
         return false;
       }

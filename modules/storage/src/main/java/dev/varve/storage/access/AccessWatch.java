@@ -1,7 +1,7 @@
 package dev.varve.storage.access;
 
-import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
@@ -18,9 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,9 +27,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps one node's copy of the {@link AccessList} current, for as long as it runs. Thread-safe.
  *
+ * <p>It asks the log group at a steady pace, and at once when the node hears of an {@link
+ * AccessVersion} that it lacks, since new facts are held back until then.
+ *
  * <p>Nobody can wait for every node, so a revocation is announced only after {@link #TAKES_HOLD}. A
- * copy that is younger than that lacks none that has been. A node with an older one asks again
- * before it lets a token save anything, or see anything new, and refuses if nobody can tell it.
+ * writer with an older copy than that asks again before it lets a token save anything.
  */
 public final class AccessWatch implements RevokedTokens {
   /** How often a node asks the log group. */
@@ -46,23 +46,19 @@ public final class AccessWatch implements RevokedTokens {
   /** How long after a change no node acts on a copy from before. A member may hear of it late. */
   public static final Duration TAKES_HOLD = SILENCE.plus(PACE);
 
-  /** Often enough that an outage finds the last facts before it vouched for. */
-  private static final Duration VOUCH_PACE = PACE.dividedBy(4);
-
   private static final int RELAYS_PER_ROUND = 2;
-  private static final Rpc<Unit, AccessList> REVOKED =
-      Rpc.open("access.revoked", Unit.class, AccessList.class);
 
-  /** The same, from a node that lacks no revocation that is older than a given transaction. */
-  private static final Rpc<Long, AccessList> VOUCH =
-      Rpc.open("access.vouch", Long.class, AccessList.class);
+  /** What a node knows to be revoked, which covers an {@link AccessVersion}. */
+  record Revoked(AccessList list, long accessVersion) {}
 
-  private record Waiter(long t, CompletableFuture<Unit> reached) {}
+  private static final Rpc<Unit, Revoked> REVOKED =
+      Rpc.open("access.revoked", Unit.class, Revoked.class);
 
   private final Host host;
   private final Cluster cluster;
   private final TailClient tail;
   private final Revocations revoked;
+  private final AccessVersion access;
   private final CompletableFuture<Unit> answered = new CompletableFuture<>();
   private volatile @Nullable AccessList list;
   private volatile long version;
@@ -73,19 +69,8 @@ public final class AccessWatch implements RevokedTokens {
   private volatile long heardNs;
   private volatile long confirmedVersion;
   private volatile Supplier<CompletableFuture<?>> settled = Unit::done;
-  private volatile LongSupplier newestT = () -> 0;
-
-  /** The facts up to here are older than any announced revocation that this node lacks. */
-  private final AtomicLong vouchedT = new AtomicLong();
-
-  /** Those who wait for that to reach a transaction. */
-  private final Set<Waiter> waiting = ConcurrentHashMap.newKeySet();
-
-  /** The roles from which this node gets facts, besides the log group. */
-  private volatile List<Role> upstream = List.of(Role.TRANSACTOR, Role.RELAY);
 
   private final Rounds refreshes = new Rounds(this::glanceBriefly);
-  private final Rounds inquiries = new Rounds(this::inquire);
 
   private AccessWatch(Host host, Cluster cluster, Revocations revoked) {
     this.host = host;
@@ -94,6 +79,7 @@ public final class AccessWatch implements RevokedTokens {
     this.heardNs = currentNs - TAKES_HOLD.toNanos();
     this.tail = new TailClient(host, cluster);
     this.revoked = revoked;
+    this.access = AccessVersion.of(host);
   }
 
   /** Starts following, and adds each revoked certificate to those that the host refuses. */
@@ -104,6 +90,7 @@ public final class AccessWatch implements RevokedTokens {
             "access_version",
             "The version of the tokens and revocations that this node has",
             () -> (double) watch.confirmedVersion);
+    watch.access.require(watch::fetch);
     watch.ask();
     watch.askOthers(0);
     return watch;
@@ -111,9 +98,13 @@ public final class AccessWatch implements RevokedTokens {
 
   /** Tells what is revoked to any node that reaches this one, and perhaps not the log group. */
   public void share() {
-    host.network().serve(REVOKED, (_, _) -> CompletableFuture.completedFuture(revocations()));
-    host.network().serve(VOUCH, (_, t) -> vouchFor(t).thenApply(_ -> revocations()));
-    upstream = List.of(Role.TRANSACTOR);
+    host.network()
+        .serve(
+            REVOKED,
+            (_, _) -> {
+              long held = access.held();
+              return CompletableFuture.completedFuture(new Revoked(revocations(), held));
+            });
   }
 
   /** Returns all that this node has heard to be revoked, from anybody. It holds no tokens. */
@@ -156,79 +147,24 @@ public final class AccessWatch implements RevokedTokens {
     settled = hasSettled;
   }
 
-  @Override
-  public void guard(LongSupplier t) {
-    newestT = t;
-    keepVouching();
+  private void fetch() {
+    CompletableFuture<Unit> held = access.whenHeld();
+    host.schedule(Duration.ZERO, this::glance);
+    fetchAgain(held, FIRST_PACE);
   }
 
-  private void keepVouching() {
-    host.schedule(VOUCH_PACE, this::keepVouching);
-    long t = newestT.getAsLong();
-    if (isCurrent()) {
-      advance(t);
-    }
-  }
-
-  /**
-   * Completes once this node has every revocation that was announced before its newest facts were
-   * saved. It fails within seconds if nobody can tell it.
-   */
-  public CompletableFuture<Unit> vouch() {
-    return isCurrent() ? Unit.done() : vouchFor(newestT.getAsLong());
-  }
-
-  private CompletableFuture<Unit> vouchFor(long t) {
-    if (isCurrent() || t <= vouchedT.get()) {
-      return Unit.done();
-    }
-    inquiries.next();
-    // A round that began too early may have to end first.
-    return vouched(t, SILENCE.multipliedBy(2));
-  }
-
-  private CompletableFuture<Unit> vouched(long t, Duration limit) {
-    CompletableFuture<Unit> reached = new CompletableFuture<>();
-    Waiter waiter = new Waiter(t, reached);
-    waiting.add(waiter);
-    if (t <= vouchedT.get()) {
-      reached.complete(Unit.UNIT);
-    }
-    return host.within(
-            limit,
-            reached,
-            () ->
-                new VarveException(
-                    ErrorCode.UNAVAILABLE,
-                    "this node has facts that are newer than its tokens, and reaches nobody who can tell it which have been revoked"))
-        .whenComplete((_, _) -> waiting.remove(waiter));
-  }
-
-  private void advance(long t) {
-    vouchedT.accumulateAndGet(t, Math::max);
-    for (Waiter waiter : waiting) {
-      if (waiter.t() <= t) {
-        waiter.reached().complete(Unit.UNIT);
-      }
-    }
-  }
-
-  private boolean isCurrent() {
-    return answered.isDone() && host.nowNs() - currentNs <= SILENCE.toNanos();
-  }
-
-  /** Asks all who may have brought the newest facts. One answer is enough. */
-  private CompletableFuture<Unit> inquire() {
-    long t = newestT.getAsLong();
-    if (t <= vouchedT.get()) {
-      return Unit.done();
-    }
-    glance();
-    upstream.stream()
-        .flatMap(role -> cluster.nodes(role).stream())
-        .filter(node -> !node.name().equals(host.name()))
-        .forEach(node -> ask(node, VOUCH, t).thenRun(() -> advance(t)));
-    return vouched(t, SILENCE);
+  /** The member that was asked may lag, or be out of reach. Whoever brought the facts will do. */
+  private void fetchAgain(CompletableFuture<Unit> held, Duration pause) {
+    host.scheduleSurely(
+        pause,
+        () -> {
+          if (!held.isDone()) {
+            glance();
+            cluster.nodes(Role.TRANSACTOR).forEach(this::ask);
+            cluster.nodes(Role.RELAY).forEach(this::ask);
+            fetchAgain(held, pause.compareTo(PACE.dividedBy(2)) < 0 ? pause.multipliedBy(2) : PACE);
+          }
+        });
   }
 
   private CompletableFuture<Unit> glanceBriefly() {
@@ -236,15 +172,18 @@ public final class AccessWatch implements RevokedTokens {
   }
 
   private CompletableFuture<?> glance() {
-    long t = newestT.getAsLong();
     long askedNs = host.nowNs();
     long known = version;
-    return tail.glance(AccessList.REF, known)
-        .thenAccept(answers -> hear(answers, known, askedNs, t));
+    return tail.glance(AccessList.REF, known).thenAccept(answers -> hear(answers, known, askedNs));
   }
 
-  private <Q> CompletableFuture<?> ask(Cluster.Node node, Rpc<Q, AccessList> rpc, Q request) {
-    return host.network().call(node.address(), rpc, request, SILENCE).thenAccept(this::revoke);
+  private void ask(Cluster.Node node) {
+    host.network()
+        .call(node.address(), REVOKED, Unit.UNIT, SILENCE)
+        .thenAccept(theirs -> {
+          revoke(theirs.list());
+          access.hold(theirs.accessVersion());
+        });
   }
 
   private void ask() {
@@ -265,8 +204,7 @@ public final class AccessWatch implements RevokedTokens {
       for (int i = 0; i < Math.min(RELAYS_PER_ROUND, relays.size()); i++) {
         asked.add(relays.get(Math.floorMod(round * RELAYS_PER_ROUND + i, relays.size())));
       }
-      asked.forEach(node -> ask(node, REVOKED, Unit.UNIT));
-      inquiries.next();
+      asked.forEach(this::ask);
     }
     host.scheduleSurely(PACE, () -> askOthers(round + 1));
   }
@@ -280,7 +218,7 @@ public final class AccessWatch implements RevokedTokens {
         AccessList::merge);
   }
 
-  private synchronized void hear(List<Glanced> answers, long known, long askedNs, long heldT) {
+  private synchronized void hear(List<Glanced> answers, long known, long askedNs) {
     long now = answers.stream().mapToLong(answer -> answer.group().recoveries()).max().orElse(0);
     if (now > recoveries) {
       // The ref may have gone back, and its versions will be given again.
@@ -288,7 +226,7 @@ public final class AccessWatch implements RevokedTokens {
       version = 0;
       confirmedVersion = 0;
     }
-    if (known > version) {
+    if (now < recoveries || known > version) {
       return;
     }
     for (Glanced answer : answers) {
@@ -304,12 +242,13 @@ public final class AccessWatch implements RevokedTokens {
         version = newer.version();
       }
     }
+    // This only rises, even when a recovery puts the ref back.
+    access.hold(recoveries << Integer.SIZE | version);
     heardNs = askedNs - heardNs > 0 ? askedNs : heardNs;
     if (isReliable(answers)) {
       currentNs = askedNs - currentNs > 0 ? askedNs : currentNs;
       revoked.complete();
       answered.complete(Unit.UNIT);
-      advance(heldT);
     }
     long held = version;
     if (held != confirmedVersion) {

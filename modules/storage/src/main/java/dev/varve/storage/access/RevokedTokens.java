@@ -2,7 +2,6 @@ package dev.varve.storage.access;
 
 import dev.varve.runtime.Unit;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** What a transactor or a relay has to do with peers' tokens. Thread-safe. */
@@ -29,7 +28,4 @@ public interface RevokedTokens {
    * @param settled completes when that is so of all until it was called
    */
   default void confirmAfter(Supplier<CompletableFuture<?>> settled) {}
-
-  /** Takes the last transaction that this node can show to a token, or pass on to a peer. */
-  default void guard(LongSupplier t) {}
 }
