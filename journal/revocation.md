@@ -42,6 +42,40 @@ now takes a majority that votes, or every member. The price is that a node which
 Storage nodes used to believe themselves, so that an operator could recover the last one, and a revoked admin could do the same. `varve recover` now signs credentials for that one run, with
 the authority's key. They are never stored, so they cannot be the ones that leaked.
 
+## Facts wait for the list
+
+S3, S26, S32 and S34 were one bug: each path judged by a clock whether its list was fresh, or did not judge at all. Now a fact cannot arrive ahead of the
+list's version, and a node shows it only once it holds that version. The list itself stays in its ref.
+
+| How the version travels | Why not |
+| --- | --- |
+| In the log's records | It changes a stored format |
+| A field in batches, news and log replies | It misses roots, sealed segments, and the votes from which a writer learns the version |
+| With the whole list | Every reply would grow with the list, or need to know what its caller has |
+| **After every reply, as a Lamport clock** | Chosen. It is written once, and earlier releases ignore what follows a reply |
+
+Facts also travel in requests, such as appends and new segments. Earlier releases refuse a request with bytes left over. So a caller sends the version as a call of its own,
+once for each connection and change, ahead of the next request. Peers and relays may not make that call. Otherwise any application's credentials could name a version that
+does not exist, and stop the feed everywhere. For the same reason a version starts only at a node that holds it, and not at a member that has merely accepted it.
+Its high bits count recoveries, which can put the ref back.
+
+Before it prints "Revoked", the command has either a writer that holds the version, or itself, call a majority of the log group. Every later commit needs a vote from one of those.
+
+The first plan was one check, in `Follower`. That covers a relay's feed, reads and file, and a peer with no relay. A peer that has a relay takes news without a `Follower`,
+so it checks replies and the file's header too. Storage checks before it gives out the log or blocks, and a transactor before it begins a term.
+The call `access.vouch` and the server's wait for it are gone.
+
+A reply grows by one byte, or two after 127 changes, and by five or more after a recovery. A batch costs one more read of a volatile field.
+After any change of the list, an added token included, each node holds new facts back for a round trip, or for 50 ms more if the member that it asks lags. None of this was timed.
+A peer that cannot get the list now goes on reading at its last basis, where it used to refuse every read.
+
+In a rolling upgrade from 8a3900f3, with a revocation under load after each role, all 904 reads were right, and old peers went on reading a new relay's file.
+
+What it does not cover:
+
+- A suspended peer shows a revoked token the facts that it already had, until it hears of the change. The five minutes of `--token-lease` do not count the suspension.
+- Whoever may open a relay's file can read it with a program of their own. Only the file's permissions stop that.
+
 ## HTTPS clients
 
 A revoked certificate could still pose as its hosts to curl or Python, and to the commands, which then sent it their token. OCSP needs a signing key on a node, and certificates that expire
