@@ -97,6 +97,28 @@ class ZoneTest {
     assertThat(putMore(w, 0)).allSatisfy(id -> assertThat(zonesOfCopies(w, id)).contains(1, 2));
   }
 
+  /** Calls from before the first zone returned keep timing out meanwhile. */
+  @Test
+  void aPutTurnsToAZoneThatHasJustReturnedWhenAnotherFallsSilent() {
+    for (int gapMs = 0; gapMs < 6000; gapMs += 500) {
+      SegmentWorld w = zoned(9);
+      keepersOf(w, 0).forEach(name -> w.hosts.get(name).powerLoss());
+      for (int call = 0; call < 30; call++) {
+        w.client.jobs();
+        w.world.runFor(Duration.ofMillis(200));
+      }
+      keepersOf(w, 0).forEach(w::start);
+      w.world.runFor(Duration.ofMillis(gapMs));
+      keepersOf(w, 1).forEach(name -> w.hosts.get(name).powerLoss());
+      Duration start = w.world.elapsed();
+
+      assertThat(zonesOfCopies(w, w.put(100, 100))).contains(0, 2);
+      assertThat(w.world.elapsed().minus(start))
+          .as("after %d ms", gapMs)
+          .isLessThan(Duration.ofSeconds(3));
+    }
+  }
+
   @Test
   void aZoneThatIsDownIsNotMadeUpForAndHoldsNothingUp() {
     for (int keepers : List.of(3, 12)) {

@@ -73,11 +73,15 @@ final class Roster {
 
   /** Makes a call, and notes whether the keeper answered. */
   <Q, R> CompletableFuture<R> call(Keeper keeper, Rpc<Q, R> rpc, Q request, Duration timeout) {
+    long sentNs = host.nowNs();
     CompletableFuture<R> call = host.network().call(keeper.address(), rpc, request, timeout);
     return call.whenComplete((_, failure) -> {
       ErrorCode code = failure == null ? null : VarveException.from(failure).code();
       if (code == ErrorCode.UNAVAILABLE || code == ErrorCode.UNKNOWN_OUTCOME) {
-        health(keeper).failed(VarveException.from(failure));
+        // A call from before a keeper came back times out long after, and says nothing of it now.
+        if (host.nowNs() - sentNs < timeout.toNanos() || !health(keeper).wasHeardSince(sentNs)) {
+          health(keeper).failed(VarveException.from(failure));
+        }
         refresh();
       } else {
         health(keeper).heard();
@@ -149,6 +153,10 @@ final class Roster {
       }
       silent = true;
       failed = true;
+    }
+
+    private synchronized boolean wasHeardSince(long thenNs) {
+      return heardNs - thenNs > 0;
     }
 
     private synchronized void heard() {

@@ -101,6 +101,20 @@ public final class SegmentClient implements SegmentStore {
     offers.forEach((keeper, offered) -> survey(keeper, keepers.version(), true, offered));
   }
 
+  /** A silent keeper must not cost every call its whole timeout. A late answer still revives it. */
+  private <T> CompletableFuture<T> brieflyIfDown(Keeper keeper, CompletableFuture<T> call) {
+    if (isUp(keeper)) {
+      return call;
+    }
+    CompletableFuture<T> brief = call.copy();
+    host.schedule(
+        config.maxHedgeDelay(),
+        () ->
+            brief.completeExceptionally(
+                new VarveException(ErrorCode.UNAVAILABLE, keeper.name() + " does not answer")));
+    return brief;
+  }
+
   private boolean isUp(Keeper keeper) {
     return !roster.health(keeper).down();
   }
@@ -146,7 +160,7 @@ public final class SegmentClient implements SegmentStore {
         keepers, ids, copies, (keeper, wanted) -> survey(keeper, keepers.version(), false, wanted));
   }
 
-  private static CompletableFuture<Boolean> haveCopies(
+  private CompletableFuture<Boolean> haveCopies(
       Keepers keepers,
       List<SegmentId> ids,
       int copies,
@@ -167,7 +181,7 @@ public final class SegmentClient implements SegmentStore {
     List<CompletableFuture<?>> surveys = new ArrayList<>();
     asks.forEach((keeper, wanted) ->
         surveys.add(
-            ask.apply(keeper, wanted)
+            brieflyIfDown(keeper, ask.apply(keeper, wanted))
                 .thenAccept(holdings -> {
                   if (countCopies(keeper, holdings, lacking, enough)) {
                     result.complete(true);
@@ -297,7 +311,8 @@ public final class SegmentClient implements SegmentStore {
     roster.refresh();
     List<CompletableFuture<R>> calls =
         roster.keepers().all().stream()
-            .map(keeper -> roster.call(keeper, rpc, request, config.callTimeout()))
+            .map(keeper ->
+                brieflyIfDown(keeper, roster.call(keeper, rpc, request, config.callTimeout())))
             .toList();
     return Unit.all(calls)
         .handle((_, failure) -> {

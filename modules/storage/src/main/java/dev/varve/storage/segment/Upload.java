@@ -58,6 +58,7 @@ final class Upload {
     private final SegmentProtocol.Put put;
     private final int needed = keepers.safeDomains();
     private final List<Keeper> untried = new ArrayList<>();
+    private final List<Keeper> passedOver = new ArrayList<>();
     private final List<Keeper> pending = new ArrayList<>();
     private final CompletableFuture<Unit> allAnswered = new CompletableFuture<>();
     private final List<Keeper> confirmed = new ArrayList<>();
@@ -77,6 +78,9 @@ final class Upload {
       Timer timer = host.schedule(config.standInDelay(), () -> step(this::widen));
       allAnswered.thenRun(timer::cancel);
       step(() -> {
+        if (keepers.areSafe(up)) {
+          takers.stream().filter(keeper -> !up.contains(keeper)).forEach(passedOver::add);
+        }
         // Megabytes are queued for a keeper that is down only if the put cannot do without it.
         Stream.concat(up.stream(), keepers.areSafe(up) ? Stream.empty() : takers.stream())
             .distinct()
@@ -93,6 +97,8 @@ final class Upload {
 
     private int widen() {
       slow = true;
+      // One that seemed down may have answered its probe, and be the only way into a second zone.
+      passedOver.stream().filter(keeper -> !roster.health(keeper).down()).forEach(untried::add);
       pending.forEach(keeper -> roster.health(keeper).late(sentNs));
       return needed - keepers.domainsOf(confirmed);
     }
