@@ -87,6 +87,9 @@ final class QuorumLog implements LogStore {
         host.await(electorate.ask(Protocol.PROMISE, new Promise(claim, force), Vote::granted));
     if (!promises.won()) {
       release(electorate, claim);
+      if (!force && 2 * promises.ayes().size() <= promises.replies().size()) {
+        giveWay();
+      }
       throw promises.unavailable("epoch " + claim.epoch());
     }
     electorate.view().requireSameEra();
@@ -100,6 +103,15 @@ final class QuorumLog implements LogStore {
       throw new VarveException(ErrorCode.UNAVAILABLE, e.getMessage(), e);
     }
     return writer;
+  }
+
+  /**
+   * Candidates that are far apart each win the members near them, and would split the vote again
+   * and again if they kept in step.
+   */
+  private void giveWay() {
+    long leaseNs = electorate.config().lease().toNanos();
+    host.await(host.delay(Duration.ofNanos(host.random().nextLong(leaseNs / 8, leaseNs / 2))));
   }
 
   private long nextEpoch(boolean force) {
