@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ public final class Indexer implements AutoCloseable {
 
   private volatile boolean closed;
   private volatile @Nullable Term term;
+  private volatile @Nullable Flusher activeFlusher;
   private volatile boolean elected;
   private volatile long reachedNs;
 
@@ -119,8 +121,13 @@ public final class Indexer implements AutoCloseable {
   }
 
   private @Nullable String trouble() {
-    return host.nowNs() - reachedNs > MOST_SILENCE.toNanos()
-        ? "the log group has not served it for over %d s, and so it cannot index"
+    if (host.nowNs() - reachedNs > MOST_SILENCE.toNanos()) {
+      return "the log group has not served it for over %d s, and so it cannot index"
+          .formatted(MOST_SILENCE.toSeconds());
+    }
+    Flusher flusher = activeFlusher;
+    return flusher != null && flusher.isStuck(MOST_SILENCE)
+        ? "it has been unable to index for over %d s, and its log says why"
             .formatted(MOST_SILENCE.toSeconds())
         : null;
   }
@@ -156,12 +163,18 @@ public final class Indexer implements AutoCloseable {
     long seenNs = 0;
     Catalog.Lease watched = null;
     String lastProblem = "";
+    CompletableFuture<?> learning = Unit.done();
     while (!closed) {
       Duration rest = seenVersion == 0 ? config.timing().poll() : beat;
       try {
         RefReader.Ref ref = host.await(refs.read(Catalog.REF));
         reachedNs = host.nowNs();
-        Catalog.Lease lease = Catalog.decode(ref).lease();
+        Catalog catalog = Catalog.decode(ref);
+        Catalog.Lease lease = catalog.lease();
+        if (learning.isDone() && !lease.holder().equals(host.name())) {
+          // Whatever takes the active indexer away may take the keepers of old runs too.
+          learning = workshop.learnSchema(catalog.root().runs());
+        }
         // A lease in this node's own name, found at start, is left from its last life.
         boolean vacant =
             lease.epoch() == 0 || (seenVersion == 0 && lease.holder().equals(host.name()));
@@ -234,12 +247,14 @@ public final class Indexer implements AutoCloseable {
       LOG.info("{} no longer indexes", host.name());
     } finally {
       next.end();
+      activeFlusher = null;
     }
   }
 
   private void startDuties(Term current) {
     Crew crew = new Crew(host, current, others, config);
     Flusher flusher = new Flusher(host, current, log, workshop, crew, config);
+    activeFlusher = flusher;
     Rebuilder rebuilder = new Rebuilder(host, current, log, store, config, unreachableSinceNs);
     Duration stallLimit = config.timing().lease().multipliedBy(STALL_LEASES);
     current.repeat(

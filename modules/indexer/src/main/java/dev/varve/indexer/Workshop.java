@@ -111,7 +111,12 @@ final class Workshop {
   }
 
   Schema schema(List<RunRef> indexed) {
-    return host.await(opener.open(indexed)).schema();
+    return host.await(learnSchema(indexed));
+  }
+
+  /** Reads what the runs that are new here say of the schema. It alone does not block. */
+  CompletableFuture<Schema> learnSchema(List<RunRef> indexed) {
+    return opener.schema(indexed);
   }
 
   /** Returns a run that lacks an index which the root's schema asks for, and could be given it. */

@@ -41,6 +41,23 @@ class RebuildTest {
   }
 
   @Test
+  void aStandbyFlushesThoughNoOldRunCanBeOpenedOrRebuilt() {
+    Rig rig = new Rig(1, false);
+    Rig.Node active = rig.start("a");
+    rig.write(100);
+    rig.settleAndCheck();
+    rig.start("b");
+    rig.world.runFor(Duration.ofSeconds(2));
+
+    active.host().kill();
+    rig.lose(List.copyOf(rig.segments.segments().keySet()));
+    rig.write(5);
+    rig.awaitIndexed();
+
+    assertThat(rig.catalog().root().indexed().t()).isEqualTo(105);
+  }
+
+  @Test
   void aRunThatLosesOneSegmentIsMadeAgainAndNothingElseIs() {
     SimHost host = rig.start("a").host();
     trickle(60);

@@ -42,6 +42,9 @@ public final class RunOpener {
   private long lists;
   private Schema newestSchema = Schema.BUILT_IN;
 
+  /** The newest schema has every change up to this transaction. */
+  private long schemaKnownT;
+
   public RunOpener(Host host, SegmentReader reader, RunConfig config) {
     Compression.load();
     this.host = host;
@@ -68,9 +71,29 @@ public final class RunOpener {
     return CompletableFuture.allOf(opening.toArray(CompletableFuture<?>[]::new))
         .thenCompose(_ -> {
           List<OpenRun> open = opening.stream().map(CompletableFuture::resultNow).toList();
-          Runs tiled = new TiledRuns(host, open, schemaOf(open), filters, config);
+          Runs tiled = new TiledRuns(host, open, schemaOf(runs, open), filters, config);
           return filters.follow(open).thenApply(_ -> tiled);
         });
+  }
+
+  /**
+   * Returns the schema after runs that tile (0, t]. It opens only those that end later than any
+   * that this opener has seen, so an old run may be out of reach.
+   */
+  public CompletableFuture<Schema> schema(List<RunRef> runs) {
+    RunRef.checkTiling(0, runs);
+    long knownT;
+    synchronized (this) {
+      knownT = schemaKnownT;
+    }
+    List<CompletableFuture<OpenRun>> opening =
+        runs.stream()
+            .filter(run -> run.lastT() > knownT)
+            .map(run -> OpenRun.open(fetcher, run))
+            .toList();
+    return CompletableFuture.allOf(opening.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> schemaOf(runs, opening.stream().map(CompletableFuture::resultNow).toList()));
   }
 
   /** Lists every segment of a run. */
@@ -152,13 +175,15 @@ public final class RunOpener {
   }
 
   /** Extends the newest schema, so that a new root costs only its own changes. */
-  private synchronized Schema schemaOf(List<OpenRun> runs) {
-    for (OpenRun run : runs) {
+  private synchronized Schema schemaOf(List<RunRef> runs, List<OpenRun> opened) {
+    for (OpenRun run : opened) {
       if (run.ref.lastT() > newestSchema.t()) {
         newestSchema = newestSchema.with(run.schemaDatoms);
       }
       run.schemaDatoms = SchemaDatoms.NONE;
     }
-    return newestSchema.asOf(runs.isEmpty() ? 0 : runs.getLast().ref.lastT());
+    long t = runs.isEmpty() ? 0 : runs.getLast().lastT();
+    schemaKnownT = Math.max(schemaKnownT, t);
+    return newestSchema.asOf(t);
   }
 }
