@@ -52,6 +52,19 @@ public final class Faults {
 
   @Command(
       description =
+          "Make a cluster in three zones, which die, are cut off and come back empty under load.")
+  int zones(
+      @Option(names = "--dir", required = true, description = "A new directory.") Path dir,
+      @Option(names = "--rounds", defaultValue = "3", description = "Default: 3.") int rounds,
+      @Mixin Pace pace)
+      throws IOException, InterruptedException {
+    Audit audit = LocalRun.inZones(dir, pace, rounds);
+    System.out.println(audit.report());
+    return audit.passed() ? 0 : 1;
+  }
+
+  @Command(
+      description =
           "Make a cluster on this machine, and time how long losing the writer stops writes.")
   int failover(
       @Option(names = "--dir", required = true, description = "A new directory.") Path dir,

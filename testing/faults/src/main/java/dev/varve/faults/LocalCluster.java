@@ -30,12 +30,16 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A cluster whose nodes are children of this process, so that no exit goes unseen. */
 final class LocalCluster implements Closeable {
+  static final List<String> ZONES = List.of("a", "b", "c");
+
   private static final String HOST = "127.0.0.1";
   private static final String TOKENS = "token-hashes";
   private static final Path CONF =
@@ -52,22 +56,26 @@ final class LocalCluster implements Closeable {
 
   /** Writes the files of a new cluster, as for separate machines but on free ports of this one. */
   LocalCluster(Path dir) throws IOException {
+    this(dir, false);
+  }
+
+  /** With zones there are nine storage nodes, and each role is dealt round three zones. */
+  LocalCluster(Path dir, boolean zones) throws IOException {
     this.dir = dir.toAbsolutePath();
     Files.createDirectories(dir.resolve("logs"));
     Files.createDirectories(dir.resolve("run"));
-    String two = HOST + "," + HOST;
     require(
         "init",
         "--storage",
-        two + "," + HOST,
+        hosts(zones ? 9 : 3, zones),
         "--transactors",
-        two,
+        hosts(2, zones),
         "--indexers",
-        two,
+        hosts(2, zones),
         "--relays",
-        two,
+        hosts(2, zones),
         "--peers",
-        HOST);
+        hosts(1, zones));
     cluster = ClusterFile.read(clusterFile());
     List<Cluster.Node> nodes = new ArrayList<>();
     for (Cluster.Node node : cluster.nodes()) {
@@ -93,6 +101,48 @@ final class LocalCluster implements Closeable {
     list(listed);
   }
 
+  /** Puts a {@link Link} round each zone, before its nodes start. Peers stay outside them all. */
+  void routeZonesThroughLinks() throws IOException {
+    List<Cluster.Node> direct = cluster.nodes();
+    List<Cluster.Node> listed = new ArrayList<>();
+    for (Cluster.Node node : direct) {
+      Link link = links.computeIfAbsent(node.zone(), _ -> new Link());
+      listed.add(
+          node.role() == Role.PEER ? node : node.at(link.leadingTo(node.address()), node.http()));
+    }
+    list(listed);
+    for (String zone : ZONES) {
+      List<Cluster.Node> seen = new ArrayList<>();
+      for (Cluster.Node node : listed) {
+        seen.add(
+            node.zone().equals(zone)
+                ? direct.get(seen.size())
+                : node.at(link(zone).leadingTo(node.address()), node.http()));
+      }
+      for (String name : inZone(zone)) {
+        writeOwnFile(name, seen);
+      }
+    }
+  }
+
+  /** Leaves out the peers, which stand for the applications in the other zones. */
+  List<String> inZone(String zone) {
+    return cluster.nodes().stream()
+        .filter(node -> node.zone().equals(zone) && node.role() != Role.PEER)
+        .map(Cluster.Node::name)
+        .toList();
+  }
+
+  String zoneOf(String name) {
+    return cluster.zoneOf(name);
+  }
+
+  private static String hosts(int count, boolean zones) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> zones ? HOST + "@" + ZONES.get(i % ZONES.size()) : HOST)
+        .collect(Collectors.joining(","));
+  }
+
   /** Starts every node, and creates the database. */
   void boot() throws IOException {
     copyTokensToPeers();
@@ -106,7 +156,7 @@ final class LocalCluster implements Closeable {
     return dir.resolve(name);
   }
 
-  /** Returns a transactor's link, or the one for the calls that a relay makes. */
+  /** Returns a transactor's or a zone's link, or the one for the calls that a relay makes. */
   Link link(String name) {
     return Objects.requireNonNull(links.get(name));
   }
@@ -359,6 +409,6 @@ final class LocalCluster implements Closeable {
   }
 
   private static Cluster.Node at(Cluster.Node node, Address address, Address http) {
-    return new Cluster.Node(node.name(), node.role(), address, http, node.log(), node.segments());
+    return node.at(address, http);
   }
 }

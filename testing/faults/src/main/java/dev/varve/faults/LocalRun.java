@@ -11,6 +11,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,8 +62,28 @@ final class LocalRun {
         }
         failures.addAll(workload.finish());
       }
-      failures.addAll(verify(cluster, nemesis, record(dir)));
+      failures.addAll(verify(cluster, nemesis::caused, record(dir)));
       return Audit.of(dir, record(dir), faults).with(failures).with(cluster.exits());
+    }
+  }
+
+  /** Takes whole zones away. No read at a known basis may fail. */
+  static Audit inZones(Path dir, Pace pace, int rounds) throws IOException, InterruptedException {
+    try (LocalCluster cluster = new LocalCluster(dir, true)) {
+      cluster.routeZonesThroughLinks();
+      cluster.boot();
+      List<String> failures = new ArrayList<>();
+      try (Workload workload = new Workload(dir, pace, record(dir))) {
+        ZoneNemesis nemesis = new ZoneNemesis(cluster, workload, pace.seed);
+        for (int i = 0; i < rounds && failures.isEmpty() && cluster.exits().isEmpty(); i++) {
+          failures.addAll(nemesis.round());
+        }
+        failures.addAll(workload.finish());
+      }
+      failures.addAll(verify(cluster, _ -> false, record(dir)));
+      return Audit.of(dir, record(dir), Checker.Faults.WRITERS_ONLY)
+          .with(failures)
+          .with(cluster.exits());
     }
   }
 
@@ -142,7 +163,7 @@ final class LocalRun {
    * Verifies every disk, and the checkpoints that were kept. A node mends a damaged segment when it
    * is shown one, so the first run may name the files that were damaged, and nothing else.
    */
-  private static List<String> verify(LocalCluster cluster, Nemesis nemesis, Path record)
+  private static List<String> verify(LocalCluster cluster, Predicate<String> caused, Path record)
       throws IOException {
     List<String> kept = Auditor.checkpoints(record);
     if (kept.isEmpty()) {
@@ -151,9 +172,7 @@ final class LocalRun {
     String[] command =
         Stream.concat(Stream.of("verify", "--checkpoint"), kept.stream()).toArray(String[]::new);
     Optional<List<String>> found = cluster.findings(command);
-    if (found
-        .filter(lines -> !lines.isEmpty() && lines.stream().allMatch(nemesis::caused))
-        .isPresent()) {
+    if (found.filter(lines -> !lines.isEmpty() && lines.stream().allMatch(caused)).isPresent()) {
       LOG.info("varve verify found the damage: {}", found.get());
       if (!Workload.eventually(() -> isMended(cluster))) {
         return List.of("the damage that varve verify found is not mended");

@@ -33,10 +33,19 @@ final class Lab extends ClassLoader {
 
   /** Takes the only faults to use. With none, it uses all of them, and outages too. */
   Outcome run(long seed, Fault... only) {
+    return play(Simulation.class, seed, only);
+  }
+
+  /** Runs a cluster whose zones fail whole. */
+  Outcome runInZones(long seed, Fault... only) {
+    return play(ZoneSimulation.class, seed, only);
+  }
+
+  private Outcome play(Class<?> simulation, long seed, Fault... only) {
     try {
       return (Outcome)
           ((LongFunction<?>)
-                  loadClass(Simulation.class.getName())
+                  loadClass(simulation.getName())
                       .getConstructor(List.class)
                       .newInstance(List.of(only)))
               .apply(seed);

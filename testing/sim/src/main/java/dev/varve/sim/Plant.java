@@ -17,6 +17,8 @@ public enum Plant {
   PUBLISHING_BEFORE_COMMIT,
   /** A restarted storage node votes at once. */
   VOTING_ON_AN_OLD_DISK,
+  /** The keepers are never told of the zones. */
+  IGNORING_ZONES,
   /** A peer answers from whatever basis it has. */
   IGNORING_MIN_T,
   /** A peer answers for a date without waiting for it to be settled. */
@@ -39,6 +41,10 @@ public enum Plant {
     ClassDesc committer = ClassDesc.of("dev.varve.transactor.Committer");
     return switch (this) {
       case NONE -> List.of();
+      case IGNORING_ZONES ->
+          List.of(
+              new Patch(
+                  "dev.varve.node.Nodes", "Cluster.hasZones", (code, _) -> code.pop().iconst_0()));
       case FENCING_OFF ->
           List.of(
               new Patch(

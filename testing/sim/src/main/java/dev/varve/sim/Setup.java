@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 record Setup(
     Cluster cluster, List<String> peers, NodeConfig nodes, PeerConfig peer, boolean importing) {
   static final String SPARE = "spare";
+  static final List<String> ZONES = List.of("a", "b", "c");
 
   /** Three storage nodes and two of everything else, with an indexer that is always busy. */
   static Setup plain() {
@@ -126,6 +127,16 @@ record Setup(
     return new Setup(cluster, peers, config, peer, importing);
   }
 
+  /** Returns these settings for a cluster whose roles are each dealt round the three zones. */
+  Setup inZones(int keepers, int members, int standbys, int relays) {
+    Cluster plain = cluster(keepers, members, 1 + standbys, 1 + standbys, relays);
+    List<Cluster.Node> dealt =
+        plain.nodes().stream()
+            .map(node -> node.in(ZONES.get(plain.nodes(node.role()).indexOf(node) % ZONES.size())))
+            .toList();
+    return new Setup(new Cluster(plain.database(), dealt), peers, nodes, peer, false);
+  }
+
   /** Also fixes every default that follows the size of the machine. */
   private static NodeConfig small() {
     NodeConfig config = Parts.with(NodeConfig.defaults(), "indexer", IndexerConfig.tiny());
@@ -199,6 +210,11 @@ record Setup(
     return role == Role.PEER
         ? peers
         : cluster.nodes(role).stream().map(Cluster.Node::name).toList();
+  }
+
+  /** Peers are in no zone: they stand for the applications that are left. */
+  List<String> inZone(String zone) {
+    return everyone().stream().filter(name -> cluster.zoneOf(name).equals(zone)).toList();
   }
 
   List<String> everyone() {

@@ -49,6 +49,11 @@ public final class Simulate implements Callable<Integer> {
       description = "Print the nodes' logs: info or debug.")
   private @Nullable String level;
 
+  @Option(
+      names = "--zones",
+      description = "Run in three zones, which die, are cut off and come back empty.")
+  private boolean zones;
+
   @Option(names = "--traces", description = "Print the trace hash of seeds that pass, too.")
   private boolean traces;
 
@@ -86,7 +91,8 @@ public final class Simulate implements Callable<Integer> {
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
       List<Future<Outcome>> outcomes =
           LongStream.range(first, first + count)
-              .mapToObj(seed -> pool.submit(() -> lab.run(seed, faults)))
+              .mapToObj(seed ->
+                  pool.submit(() -> zones ? lab.runInZones(seed, faults) : lab.run(seed, faults)))
               .toList();
       for (Future<Outcome> future : outcomes) {
         Outcome outcome = future.get();

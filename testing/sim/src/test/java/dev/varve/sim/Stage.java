@@ -48,7 +48,7 @@ final class Stage {
     play(2, Setup::sharing, race);
   }
 
-  private static void play(int seeds, Supplier<Setup> setup, Consumer<Stage> race) {
+  static void play(int seeds, Supplier<Setup> setup, Consumer<Stage> race) {
     LongStream.rangeClosed(1, seeds)
         .parallel()
         .forEach(seed -> {

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,7 @@ public final class SimNetwork {
 
   private static final class Link {
     boolean cut;
+    long freeNs = Long.MIN_VALUE;
     long lastArrivalNs;
   }
 
@@ -238,6 +240,8 @@ public final class SimNetwork {
   private final Map<String, Watcher> watchers = new HashMap<>();
   private long minDelayNs = 300_000;
   private long maxDelayNs = 900_000;
+  private BiFunction<String, String, Duration> distance = (_, _) -> Duration.ZERO;
+  private final Map<String, Long> limits = new HashMap<>();
   private double loss;
   private boolean reorder;
 
@@ -249,6 +253,16 @@ public final class SimNetwork {
   public void delay(Duration min, Duration max) {
     minDelayNs = min.toNanos();
     maxDelayNs = max.toNanos();
+  }
+
+  /** Adds to each message's delay a fixed time, which its sender and its receiver decide. */
+  public void distance(BiFunction<String, String, Duration> oneWay) {
+    distance = oneWay;
+  }
+
+  /** Limits what a host can send to each of the others. */
+  public void limit(String name, long bytesPerSecond) {
+    limits.put(name, bytesPerSecond);
   }
 
   /** Sets the chance that each message is lost. */
@@ -336,22 +350,29 @@ public final class SimNetwork {
       if (trap.chosen.test(message)) {
         trap.caught++;
         if (trap.keep) {
-          trap.held.add(() -> carry(message, arrive));
+          trap.held.add(() -> carry(message, bytes.length, arrive));
         }
         return;
       }
     }
-    carry(message, arrive);
+    carry(message, bytes.length, arrive);
   }
 
-  private void carry(Message message, Runnable arrive) {
+  private void carry(Message message, int size, Runnable arrive) {
     Link link = link(message.from(), message.to());
     boolean cut = link.cut || isolated.contains(message.from()) || isolated.contains(message.to());
     boolean lost = cut || (loss > 0 && scheduler.random.nextDouble() < loss);
     if (lost && !message.from().equals(message.to())) {
       return;
     }
-    long arrivalNs = scheduler.nowNs() + scheduler.random.nextLong(minDelayNs, maxDelayNs + 1);
+    long sentNs = scheduler.nowNs();
+    Long bytesPerSecond = limits.get(message.from());
+    if (bytesPerSecond != null) {
+      sentNs = Math.max(sentNs, link.freeNs) + size * 1_000_000_000L / bytesPerSecond;
+      link.freeNs = sentNs;
+    }
+    long arrivalNs = sentNs + scheduler.random.nextLong(minDelayNs, maxDelayNs + 1);
+    arrivalNs += distance.apply(message.from(), message.to()).toNanos();
     if (!reorder) {
       arrivalNs = Math.max(arrivalNs, link.lastArrivalNs);
       link.lastArrivalNs = arrivalNs;
