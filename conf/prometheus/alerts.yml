@@ -73,6 +73,13 @@ groups:
         annotations:
           summary: "Segments on {{ $labels.instance }} lack a copy. Look for a storage node that is down or full."
 
+      - alert: VarveDataInOneZone
+        expr: varve_segments_in_one_zone{job="varve"} > 0 or varve_log_in_one_zone{job="varve"} > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} knows of data that the loss of one zone could lose. Start any storage node that is down, and run varve verify."
+
       - alert: VarveNodeBehind
         # Nodes are scraped at different moments, so each is compared with the writer of a minute ago.
         expr: >-

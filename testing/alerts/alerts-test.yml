@@ -34,6 +34,9 @@ tests:
       - { series: 'varve_segment_disk_failures_total{job="varve",instance="s2"}', values: 0+1x80 }
       - { series: 'varve_segments_damaged{job="varve",instance="s2"}', values: 1x80 }
       - { series: 'varve_segments_misplaced{job="varve",instance="s2"}', values: 7x80 }
+      - { series: 'varve_segments_in_one_zone{job="varve",instance="s2"}', values: 7x80 }
+      - { series: 'varve_segments_in_one_zone{job="varve",instance="s3"}', values: 0x80 }
+      - { series: 'varve_log_in_one_zone{job="varve",instance="s3"}', values: 1x80 }
       - { series: 'varve_t{job="varve",instance="t2"}', values: 9x80 }
       - { series: 'varve_t{job="varve",instance="p1"}', values: 8x80 }
       - { series: 'varve_basis_age_seconds{job="varve",instance="p2"}', values: 0+30x80 }
@@ -47,6 +50,8 @@ tests:
         eval_time: 40m
         exp_samples:
           - { labels: '{alertname="VarveNodeDown",instance="t1"}', value: 1 }
+          - { labels: '{alertname="VarveDataInOneZone",instance="s2"}', value: 1 }
+          - { labels: '{alertname="VarveDataInOneZone",instance="s3"}', value: 1 }
           - { labels: '{alertname="VarveNoWriter"}', value: 1 }
           - { labels: '{alertname="VarveNoIndexer"}', value: 1 }
           - { labels: '{alertname="VarveIndexerFailing"}', value: 1 }

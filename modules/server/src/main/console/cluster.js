@@ -7,10 +7,12 @@ import { plot } from "./plot.js";
 /**
  * @typedef {{name: string, role: string, up: boolean, problem?: string, t?: number,
  *   indexedT?: number, unindexedFacts?: number, active?: boolean, indexing?: boolean,
- *   peerLag?: number, member?: boolean, voting?: boolean, misplacedSegments?: number}} Node
+ *   peerLag?: number, member?: boolean, voting?: boolean, misplacedSegments?: number,
+ *   zone?: string, segmentsInOneZone?: number, logInOneZone?: boolean}} Node
  * @typedef {{ms: number, t?: number, rate?: number, unindexed?: number, lag?: number}} Sample
  */
 
+const ONE_ZONE = "default";
 const EVERY_MS = 1000;
 // The peer waits 2 s for each of the other nodes.
 const PATIENCE_MS = 4000;
@@ -85,6 +87,24 @@ export function sample(nodes, ms, last) {
   };
 }
 
+/** Names the zones that are down, and those whose loss could lose data. @param {Node[]} nodes */
+export function zoneTroubles(nodes) {
+  const zones = [...new Set(nodes.map((node) => node.zone))].filter((zone) => zone !== ONE_ZONE);
+  const troubles = zones.flatMap((zone) => {
+    const inside = nodes.filter((node) => node.zone === zone);
+    return [
+      inside.every((node) => !node.up) && `The zone ${zone} is down.`,
+      inside.some((node) => node.segmentsInOneZone) &&
+        `Losing the zone ${zone} could lose data: no other is known to have some of its segments.`,
+    ];
+  });
+  return [
+    ...troubles,
+    nodes.some((node) => node.logInOneZone) &&
+      "One zone holds a majority of the log group, so losing it could lose transactions.",
+  ].filter(Boolean);
+}
+
 /** @param {Node[]} nodes */
 function verdict(nodes) {
   const down = nodes.filter((node) => !node.up).length;
@@ -93,6 +113,7 @@ function verdict(nodes) {
     !nodes.some((node) => node.indexing) && "No indexer is active.",
     nodes.some((node) => node.member && !node.voting) && "A member of the log group is not voting.",
     down > 0 && `Down or failing: ${down} of ${count(nodes.length, "node")}.`,
+    ...zoneTroubles(nodes),
   ].filter(Boolean);
   return troubles.length > 0
     ? h("p", { class: "problem" }, troubles.join(" "))
@@ -158,7 +179,7 @@ function nodeRows(nodes, writerT) {
       return h(
         "tr",
         {},
-        h("td", {}, node.name),
+        h("td", {}, node.zone === ONE_ZONE ? node.name : `${node.name} in ${node.zone}`),
         h(
           "td",
           {},

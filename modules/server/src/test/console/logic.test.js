@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { send } from "../../main/console/api.js";
-import { sample } from "../../main/console/cluster.js";
+import { sample, zoneTroubles } from "../../main/console/cluster.js";
 import { changesCsv, csv } from "../../main/console/csv.js";
 import { Numeral, parseEdn } from "../../main/console/edn.js";
 import { tenureBy } from "../../main/console/holders.js";
@@ -215,6 +215,17 @@ test("the plots follow the newest writer and the slowest peer", () => {
   const relay = { name: "relay", role: "relay", up: true, t: 158, peerLag: 40 };
   assert.equal(sample([...nodes, relay], 3000).lag, 42);
   assert.deepEqual(sample(nodes.slice(2), 3000), { ms: 3000 });
+});
+
+test("the cluster page names a zone that is down, and one that alone has data", () => {
+  const nodes = ["a", "b", "c"].map((zone) => ({ name: zone, role: "storage", up: true, zone }));
+  assert.deepEqual(zoneTroubles(nodes), []);
+  const hurt = [
+    { ...nodes[0], up: false },
+    { ...nodes[1], segmentsInOneZone: 4 },
+    { ...nodes[2], logInOneZone: true },
+  ];
+  assert.match(zoneTroubles(hurt).join(" "), /zone a is down.*Losing the zone b.*majority/);
 });
 
 test("a reply is given up for its silence, and not for its length", async (t) => {
