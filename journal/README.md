@@ -95,6 +95,9 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [The same of 5672bfd0](record-5672bfd0.md) | All nine groups of faults, and a table of the promises |
 | [The same of 9a72bac0](record-9a72bac0.md) | Seven groups of faults, trials of functions and exports, and a table of the promises |
 | [Runs repeated](reruns.md) | Four fault runs that had failed, and the checks of every known bug |
+| [Running the tests in lanes](test-lanes.md) | Why CI idled, the build folders, and each lane's time |
+| [Three checks that had been loosened](loosened-checks.md) | Reads by date, the plant that never syncs, repeated conflicts, and reads that fail between faults |
+| [Failures that nobody has explained](unexplained-failures.md) | Rare sightings with no proved cause |
 | [Bugs](bugs/) | One file for each bug: who found it, its cause, its fix and its test |
 | [Checking answers](checking-answers.md) | Checking every answer of a benchmark without a copy of the store |
 | [Comparing with Datomic](datomic-comparison.md) | Random queries on both systems, and what they found in each |

@@ -86,7 +86,7 @@ async function run({ q, args = "", at, db }, newest) {
   const { result, next } = await call(
     "v1/query",
     { ...request, limit: SHOWN_ROWS },
-    { edn: true, instant: (instant) => formatExactly(instant, zone()) },
+    { edn: true, instant: (text, tag) => (tag === "#date" ? text : formatExactly(text, zone())) },
   );
   const shape = findShape(q);
   const targets = shape.columns.map((column) => target(q, column, moment));

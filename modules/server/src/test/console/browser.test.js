@@ -660,6 +660,15 @@ test("a comparison and its CSV agree across a reused value and a renamed party",
   }
 });
 
+test("a date is the same day in every zone", async () => {
+  const q = encodeURIComponent('[:find ?d :where [(date "2024-03-01") ?d]]');
+  await page.goto(`${start.origin}/#/query?zone=America/New_York&q=${q}`);
+  await see("1 row");
+  assert.deepEqual(await texts("tbody td"), ["2024-03-01"]);
+  await page.getByLabel("Dates and times in").selectOption("Europe/London");
+  await see("in Europe/London");
+});
+
 test("records are named under :keys and in a distinct set", async () => {
   for (const find of ["?c :keys claim", "(distinct ?c)"]) {
     await follow("Find");

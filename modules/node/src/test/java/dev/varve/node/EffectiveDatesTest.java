@@ -84,6 +84,7 @@ class EffectiveDatesTest {
       Long misspelled = varve.transact(entry.formatted(2000, "2024-3-16")).tempids().get("e");
 
       varve.transact(blocks.getFirst());
+      varve.transact("[[:db/retract :reserve/key :db/unique]]");
       assertThatThrownBy(() -> varve.transact(Edn.print(varve.db().query(upgrade))))
           .hasMessageContaining("\"2024-3-16\" is not of type date");
       varve.transact(
@@ -100,6 +101,10 @@ class EffectiveDatesTest {
       assertThat(Edn.print(varve.db().query(blocks.getLast(), "2024-02-01")))
           .as("a correction finds the upgraded entry")
           .isEqualTo("[[\"C-1\" 1000M]]");
+      for (String day : List.of("2024-06-01", "2024-07-01")) {
+        varve.transact(blocks.get(3).replace("2024-03-01", day));
+      }
+      assertThat(varve.db().query("[:find (count ?e) . :where [?e :reserve/start]]")).isEqualTo(4L);
     }
   }
 

@@ -109,6 +109,12 @@ final class ReadRow {
     if (plain.length() > MAX_BYTES) {
       return;
     }
+    if (data instanceof String || data instanceof BigDecimal || data instanceof Double) {
+      String usual = Spellings.usual(data.toString());
+      if (!usual.equals(data.toString())) {
+        plain.append(usual).append(' ');
+      }
+    }
     switch (data) {
       case Map<?, ?> map -> map.values().forEach(value -> spell(value, every, plain));
       case Collection<?> items -> items.forEach(item -> spell(item, every, plain));

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,9 +94,16 @@ public record ReadsCall(ReadLog log, Others others) {
     String client = request.text("client");
     List<?> given = request.optional("mentions") == null ? List.of() : request.list("mentions");
     if (given.size() > MAX_MENTIONS || given.contains("")) {
-      throw VarveException.invalid("mentions takes up to " + MAX_MENTIONS + " values, none empty");
+      throw VarveException.invalid(
+          "mentions takes up to " + MAX_MENTIONS + " values at a time, none empty");
     }
-    List<String> mentions = given.stream().map(ReadsCall::inJson).toList();
+    List<String> mentions =
+        given.stream()
+            .map(String::valueOf)
+            .flatMap(text -> Stream.of(text, Spellings.usual(text)))
+            .distinct()
+            .map(ReadsCall::inJson)
+            .toList();
     String byClient = client == null ? "" : "\"client\":\"" + inJson(client) + "\",\"call\":";
     return line -> {
       int from = ReadRow.sentAt(line);

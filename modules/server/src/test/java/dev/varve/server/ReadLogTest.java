@@ -184,6 +184,15 @@ class ReadLogTest {
   }
 
   @Test
+  void aValueIsFoundInAnySpelling() {
+    String uuid = "ABCDEF01-0000-4000-8000-00000000000A";
+    List.of("2024-03-01T10:00:00+01:00", uuid, "280.500").forEach(this::pull);
+    String mentions =
+        "['2024-03-01T09:00:00.000Z', '%s', '280.50']".formatted(uuid.replace('A', 'a'));
+    assertThat(http.ok("reads", "{'mentions': " + mentions + "}", admin).column("call")).hasSize(3);
+  }
+
+  @Test
   void noRequestBreaksASearch() {
     for (String odd : List.of("{:a 1 'a' 2}", "[".repeat(197) + "]".repeat(197))) {
       http.post(
