@@ -62,11 +62,11 @@ class Host:
         self.work = Path(os.environ["VARVE_WORK"])
         self.folder = self.work / "results" / run
         self.log = self.work / "logs" / f"{run}.log"
-        self.listed = [line.split() for line in (HERE / "hosts").read_text().splitlines() if line.split()]
+        self.listed = [line.split()[:2] for line in (HERE / "hosts").read_text().splitlines() if line.split()]
         self.roles = [role for host, role in self.listed if host == address]
         if not self.roles:
             sys.exit(f"{address} is not in {HERE / 'hosts'}")
-        cluster = json.loads((HERE / "cluster/cluster.json").read_text())
+        cluster = json.loads((self.work / "cluster/cluster.json").read_text())
         self.nodes = [node for node in cluster["nodes"] if node["address"].rsplit(":", 1)[0] == address]
 
     def with_role(self, role: str) -> list[str]:
@@ -81,15 +81,16 @@ class Host:
 
 def get(node: dict, path: str) -> str:
     """Returns a node's reply over HTTP, or nothing if it gives none."""
+    cluster = Path(os.environ["VARVE_WORK"], "cluster")
     host, port = node["http"].rsplit(":", 1)
     try:
         if ipaddress.ip_address(socket.gethostbyname(host)).is_loopback:
             connection = http.client.HTTPConnection(host, int(port), timeout=2)
         else:
             tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-            tls.load_verify_locations(HERE / "cluster/credentials/authority.crt")
+            tls.load_verify_locations(cluster / "credentials/authority.crt")
             connection = http.client.HTTPSConnection(host, int(port), timeout=2, context=tls)
-        token = (HERE / "cluster/token").read_text().strip()
+        token = (cluster / "token").read_text().strip()
         connection.request("GET", path, headers={"Authorization": f"Bearer {token}", "Connection": "close"})
         return connection.getresponse().read().decode()
     except (OSError, http.client.HTTPException) as failure:
@@ -166,19 +167,21 @@ def inflict(host: Host, fault: str, timed_from: float, seconds: int) -> None:
             node
             for node in host.nodes
             if node["name"] == victim
-            or (victim == "transactors" and node["role"] == "transactor")
+            or (victim in ("transactors", "relays") and victim == node["role"] + "s")
             or (victim == "writer" and node["role"] == "transactor" and '"active":true' in get(node, "/health"))
         ]
         sleep_until(timed_from + first)
         for node in nodes:
             print(f"{action} {node['name']} at second {first:g}", flush=True)
-            os.kill(host.pid(node), signal.SIGKILL if action == "kill" else signal.SIGSTOP)
+            os.kill(host.pid(node), signal.SIGSTOP if action == "pause" else signal.SIGKILL)
         sleep_until(timed_from + first + lasting)
         for node in nodes:
-            if action == "kill":
-                host.step("start", node["name"])
-            else:
+            if action == "wipe":
+                shutil.rmtree(host.work / node["name"], ignore_errors=True)
+            if action == "pause":
                 os.kill(host.pid(node), signal.SIGCONT)
+            else:
+                host.step("start", node["name"])
         first += every
 
 
@@ -317,7 +320,8 @@ def merged(folders: list[Path], first: int, last: int) -> dict:
         command = [HERE / "bin/bench", "report", "--out", scratch, f"--from={first}", f"--to={last}"]
         done = subprocess.run(command, capture_output=True, text=True)
         for file in Path(scratch).glob("report*.json"):
-            return json.loads(file.read_text())
+            costs = re.search(r"^Peer us/read.*^Driver us/read.*?$", done.stdout, re.MULTILINE | re.DOTALL)
+            return json.loads(file.read_text()) | {"costs": costs[0]}
         sys.exit(f"bench report failed: {done.stderr[:500]}")
 
 
@@ -334,6 +338,8 @@ def describe(title: str, folders: list[Path], options: argparse.Namespace) -> bo
     heading = f"{title}, seconds {first} to {last}"
     if not drivers:
         print(heading, *processors, sep="\n")
+        if any("relay" in machine["roles"] for machine in machines):
+            print(storage_reads_line(machines, first, last))
         return True
     report = merged(folders, first, last)
     whole = report["whole"]
@@ -351,6 +357,8 @@ def describe(title: str, folders: list[Path], options: argparse.Namespace) -> bo
     measure = "CLAIM" if reads else "COMMIT"
     windows = " ".join(f"{window['waits'][measure]['p99Ms']:.1f}" for window in report["windows"])
     lines += [f"{ROWS[measure]} p99 by {WINDOW_S} s: {windows}", *processors]
+    if reads:
+        lines.append(report["costs"])
     if any("peers" in machine["roles"] for machine in machines):
         lines.append(storage_line(machines, whole["waits"]["CLAIM"]["count"], first, last))
         lines.append(storage_reads_line(machines, first, last))
@@ -402,7 +410,7 @@ def report_all(root: Path, options: argparse.Namespace) -> bool:
 
 
 def fault(text: str) -> str:
-    if not re.fullmatch(r"[\w-]+:(kill|pause|halve)(:[1-9]\d*){2,3}", text):
+    if not re.fullmatch(r"[\w.-]+:(kill|wipe|pause|halve)(:[1-9]\d*){2,3}", text) or re.match(r"storage.*:wipe", text):
         raise ValueError(text)
     return text
 
@@ -432,8 +440,8 @@ def main() -> None:
         type=fault,
         action="append",
         default=[],
-        metavar="NODE:kill|pause|halve:AT:FOR[:EVERY]",
-        help="in timed seconds. NODE is a name, writer or transactors. For halve it is a host's address",
+        metavar="NODE:kill|wipe|pause|halve:AT:FOR[:EVERY]",
+        help="in timed seconds. NODE is a name, writer, transactors or relays. For halve it is a host's address",
     )
     parser.add_argument(
         "--then",

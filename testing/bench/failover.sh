@@ -12,7 +12,7 @@ set -euo pipefail
 here=$(dirname "$(readlink -f "$0")")
 address=${1:?an address} step=${2:?a step} work=${VARVE_WORK:?a folder for data and logs}
 shift 2
-cluster=$here/cluster
+cluster=$work/cluster
 apart=14 away=3
 
 read -r name < <(python3 -c '

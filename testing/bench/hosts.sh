@@ -1,44 +1,60 @@
 #!/usr/bin/env bash
 # Runs the standard load on separate machines. docs/benchmarking.md has the steps.
 #
-#   hosts.sh pack HOSTS BUNDLE       in a checkout. Copy the bundle to every host
-#   BUNDLE/hosts.sh ADDRESS STEP …   on the host with that address
+#   hosts.sh pack HOSTS BUNDLE [PRODUCT]   in a checkout. Copy the bundle to every host
+#   BUNDLE/hosts.sh ADDRESS STEP …         on the host with that address
+#   BUNDLE/hosts.sh ADDRESS floor STEP …   the same, for the yardstick
 #
-# Each line of HOSTS is an address and a role: log, segments, transactor, indexer, peers, which
-# also get a relay, remote-peers, which get none, or writers, whose drivers make all the writes.
-# A host may have several lines.
-# A host keeps its data and logs in $VARVE_WORK.
+# Each line of HOSTS is an address, a role and perhaps a zone. The roles are log, segments, transactor,
+# indexer, relay, remote-peers, peers, which also get a relay, and writers, whose drivers make all the
+# writes. A host may have several lines. It writes only in $VARVE_WORK, and never in the bundle.
 set -euo pipefail
 here=$(dirname "$(readlink -f "$0")")
 
-with_role() { awk -v role="$1" '$2 == role { print $1 }' "$hosts"; }
-listed() { with_role "$1" | paste -sd,; }
-
-# Packing again replaces the programs and keeps the cluster's identity.
+# Packing again replaces the programs and the list of hosts, and keeps BUNDLE/cluster.
 if [[ ${1:?pack or an address} == pack ]]; then
-  hosts=$2 bundle=$3 home=$here/../..
-  "$home/bin/bench" --help >/dev/null
-  mkdir -p "$bundle"/{bin,lib}
-  cp -p "$home"/bin/{varve,bench,find-jdk.sh} "$bundle/bin"
-  cp -p "$home"/target/builds/current/{varve.jar,varve.aot,bench.jar} "$bundle/lib"
-  rm -rf "$bundle/conf"
-  cp -r "$home/conf" "$here"/{hosts.sh,failover.sh,flags.sh,density.py} "$bundle"
+  hosts=${2:?a list of hosts} bundle=${3:?a folder} home=$here/../..
+  "$home/bin/bench" --product "${4:-$home}" install "$bundle"
+  cp --remove-destination "$here"/{hosts.sh,failover.sh,flags.sh,density.py} "$bundle"
   cp "$hosts" "$bundle/hosts"
-  [[ -d $bundle/cluster ]] || "$home/bin/varve" init --dir "$bundle/cluster" --importing --one-zone \
-    --storage "$(listed log)" --segments "$(listed segments)" --transactors "$(listed transactor)" \
-    --indexers "$(listed indexer)" --relays "$(listed peers)" >/dev/null
   exit
 fi
 
 address=$1 step=${2:?a step} hosts=$here/hosts work=${VARVE_WORK:?a folder for data and logs}
 shift 2
-cluster=$here/cluster
+cluster=$work/cluster
 access=(--cluster "$cluster/cluster.json" --credentials "$cluster/credentials/peer.pem")
 results=$work/results
+node=("$here/bin/varve")
+[[ -z ${VARVE_FLOOR:-} ]] || node=("$here/bin/bench" floor)
 mkdir -p "$work/logs"
 
 # shellcheck source=testing/bench/flags.sh
 source "$here/flags.sh"
+
+refuse() {
+  echo "$1" >&2
+  exit 2
+}
+
+with_role() { awk -v role="$1" '$2 == role { print $1 }' "$hosts"; }
+
+# Only the directory that "varve init" made can create the database, so it is made on the host that imports.
+init() {
+  local into=${1:?a folder for the copy that goes to the other hosts} listed
+  mapfile -t listed < <(awk '
+    BEGIN {
+      flag["log"] = "storage"; flag["segments"] = "segments"; flag["transactor"] = "transactors"
+      flag["indexer"] = "indexers"; flag["relay"] = flag["peers"] = "relays"
+    }
+    $2 in flag { print "--" flag[$2] "=" $1 ($3 == "" ? "" : "@" $3); zoned += $3 != "" }
+    END { if (!zoned) print "--one-zone" }' "$hosts")
+  "$here/bin/varve" init --dir "$cluster" --importing "${listed[@]}" "${@:2}" >"$work/logs/init.log" 2>&1 ||
+    refuse "$(<"$work/logs/init.log")"
+  mkdir -p "$into"
+  cp -r "$cluster/." "$into"
+  echo "Copy $into to BUNDLE/cluster on the other hosts."
+}
 
 # Prints the name and role of each node on this host, or of those with the given names or roles.
 nodes() {
@@ -53,8 +69,9 @@ for node in json.load(open(sys.argv[1]))["nodes"]:
 start() {
   nodes "$@" | while read -r name role; do
     flags='' options=()
-    [[ $role == relay ]] && flags=$relay_flags options=("${relay_options[@]}")
-    VARVE_JAVA_OPTS="$flags ${VARVE_JAVA_OPTS:-}" setsid "$here/bin/varve" "$role" --dir "$cluster" --name "$name" \
+    [[ -n ${VARVE_FLOOR:-} && $role == indexer ]] && continue
+    [[ -z ${VARVE_FLOOR:-} && $role == relay ]] && flags=$relay_flags options=("${relay_options[@]}")
+    VARVE_JAVA_OPTS="$flags ${VARVE_JAVA_OPTS:-}" setsid "${node[@]}" "$role" --dir "$cluster" --name "$name" \
       --data "$work/$name" --pid-file "$work/$name.pid" "${options[@]}" >>"$work/logs/$name.log" 2>&1 </dev/null &
   done
 }
@@ -72,9 +89,47 @@ restart() {
   start "$@"
 }
 
+# Runs a step in a session of its own, which outlives a caller that may not wait so long.
+# Calling again waits for the same one.
+detached() {
+  local name=$1 files=$work/logs/$1 status
+  shift
+  if [[ ! -f $files.pid ]]; then
+    rm -f "$files.status"
+    # shellcheck disable=SC2016
+    setsid bash -c '"$@"; echo $? >"$0"' "$files.status" "$@" >"$files.log" 2>&1 </dev/null &
+    echo $! >"$files.pid"
+  fi
+  if ! timeout "${VARVE_WAIT:-570}" tail --pid "$(<"$files.pid")" -f /dev/null; then
+    tail -n 3 "$files.log"
+    echo "The $name is still running. Give the same command to wait for it."
+    return
+  fi
+  rm "$files.pid"
+  status=$(cat "$files.status" 2>/dev/null || echo 1)
+  { grep -v $'^\t' "$files.log" || true; } | tail -n 5
+  return "$status"
+}
+
 import() {
-  "$here/bin/varve" create --dir "$cluster"
+  detached import "$here/hosts.sh" "$address" preload "$@"
+}
+
+preload() {
+  if [[ ! -f $work/created ]]; then
+    "$here/bin/varve" create --dir "$cluster"
+    touch "$work/created"
+  fi
   "$here/bin/bench" preload "${access[@]}" "$@"
+  "$here/bin/varve" import --dir "$cluster" --finish
+}
+
+# Ends the import where it is. Plans then take what it saved as the whole past.
+finish() {
+  local pid
+  if pid=$(cat "$work/logs/import.pid" 2>/dev/null) && kill -KILL -- "-$pid" 2>/dev/null; then
+    rm -f "$work/logs/import.pid"
+  fi
   "$here/bin/varve" import --dir "$cluster" --finish
 }
 
@@ -90,7 +145,7 @@ plan() {
     done
   }
   seat writers 8900 2
-  set -- --writers "${#all[@]}" "$@"
+  set -- --writers "${#all[@]}" ${VARVE_FLOOR:+--floor} "$@"
   seat peers 9000 "$each"
   seat remote-peers 9500 "${VARVE_REMOTE_PEERS:-$each}"
   "$here/bin/bench" plan "${access[@]}" --out "$results/$run" "${all[@]/#/--drivers=}" "$@"
@@ -123,7 +178,7 @@ report() {
 }
 
 complete() {
-  "$here/bin/bench" complete "${access[@]}" --out "$results"
+  [[ -n ${VARVE_FLOOR:-} ]] || "$here/bin/bench" complete "${access[@]}" --out "$results"
 }
 
 sweep() {
@@ -134,15 +189,34 @@ audit() {
   local drivers part
   mapfile -t drivers < <({ with_role peers && with_role remote-peers && with_role writers; } | awk '!seen[$0]++')
   for part in "${!drivers[@]}"; do
-    [[ ${drivers[part]} == "$address" ]] && break
+    if [[ ${drivers[part]} == "$address" ]]; then
+      detached audit "$here/bin/bench" audit "${access[@]}" --out "$results" --part "$part" --parts "${#drivers[@]}"
+    fi
   done
-  "$here/bin/bench" audit "${access[@]}" --out "$results" --part "$part" --parts "${#drivers[@]}"
 }
 
+# The floor's nodes have the real ones' hosts and credentials, and ports 500 higher, so both can be up at once.
+floor() {
+  if [[ ! -d $work/floor/cluster ]]; then
+    mkdir -p "$work/floor"
+    cp -r "$cluster" "$work/floor"
+    python3 -c '
+import re, sys
+print(re.sub(r"(?<=\w:)\d+(?=\")", lambda port: str(int(port[0]) + 500), sys.stdin.read()))' \
+      <"$cluster/cluster.json" >"$work/floor/cluster/cluster.json"
+  fi
+  VARVE_FLOOR=1 VARVE_WORK=$work/floor exec "$here/hosts.sh" "$address" "$@"
+}
+
+unknown=$(awk 'NF && $2 !~ /^(log|segments|transactor|indexer|relay|peers|remote-peers|writers)$/' "$hosts")
+[[ -z $unknown ]] || refuse "This line of $hosts has no known role: $unknown"
+if [[ $step != init && ! -d $cluster ]]; then
+  [[ -d $here/cluster ]] || refuse "Run the step init on the host that will import, and copy its folder to $here/cluster."
+  cp -r "$here/cluster" "$cluster"
+fi
+
 case $step in
-start | stop | restart | import | density | report | plan | drive | summarize | complete | sweep | audit) "$step" "$@" ;;
-*)
-  echo "The steps are start, import, density, report, plan, drive, summarize, complete, sweep, audit, restart and stop." >&2
-  exit 2
-  ;;
+init | start | stop | restart | import | preload | finish | density | report | floor) "$step" "$@" ;;
+plan | drive | summarize | complete | sweep | audit) "$step" "$@" ;;
+*) refuse "The steps are init, start, import, finish, density, report, audit, restart, stop and floor." ;;
 esac

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = CommandLine.ScopeType.INHERIT,
-    subcommands = Sweep.class)
+    subcommands = {Sweep.class, FloorCommand.class})
 public final class Bench {
   /** The folder that the parts of a run share. */
   static final class Out {
@@ -52,6 +53,13 @@ public final class Bench {
     CommandLine command = new CommandLine(new Bench());
     // The parts of a run use only the public API, so that they can drive any release. The other
     // commands may not even load beside another release's jar.
+    if (arguments.length > 0 && arguments[0].equals("run")) {
+      command
+          .addSubcommand(LocalRun.class)
+          .setOverwrittenOptionsAllowed(true)
+          .setCaseInsensitiveEnumValuesAllowed(true);
+      System.exit(command.execute(Scenarios.expand(arguments)));
+    }
     if (arguments.length == 0 || !command.getSubcommands().containsKey(arguments[0])) {
       List.of(
               LocalRun.class,
@@ -98,9 +106,14 @@ public final class Bench {
               description = "In place of --start-in, so that each machine can make the same plan.")
           @Nullable Instant startAt)
       throws IOException {
+    Supplier<Instant> start = () -> startAt != null ? startAt : Instant.now().plusSeconds(startIn);
+    if (pace.floor) {
+      out.folder().save(Plan.first(size.scale(), pace, pace.stages(), drivers, start.get()));
+      return;
+    }
     try (Connection connection = access.connect()) {
-      Instant start = startAt != null ? startAt : Instant.now().plusSeconds(startIn);
-      out.folder().save(Plan.next(connection, size.scale(), pace, drivers, start, 0));
+      out.folder()
+          .save(Plan.next(connection, size.scale(), pace, pace.stages(), drivers, start.get(), 0));
     }
   }
 
@@ -135,9 +148,11 @@ public final class Bench {
       throws IOException, InterruptedException, ExecutionException {
     Plan plan = out.folder().plan();
     try (Target target =
-            url == null
-                ? new EmbeddedTarget(access.connect())
-                : new HttpTarget(url, Files.readString(token).strip());
+            plan.floor()
+                ? new FloorTarget(FloorCommand.servers(access.cluster, access.credentials), index)
+                : url == null
+                    ? new EmbeddedTarget(access.connect())
+                    : new HttpTarget(url, Files.readString(token).strip());
         Runaways _ = new Runaways(plan, target, runaways)) {
       Driver.run(plan, index, target, out.path);
     }

@@ -1,5 +1,7 @@
 package dev.varve.bench;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
@@ -12,6 +14,17 @@ import java.util.function.LongSupplier;
 final class Crew {
   private static final int AHEAD = 6;
 
+  /**
+   * Calls are prepared this much at a time. One by one, each would find the code and tables that it
+   * needs gone from the processor's caches.
+   */
+  private static final long BATCH_NS = Plan.SECOND_NS / 10;
+
+  private static final int LARGEST_BATCH = 32;
+
+  private record Call(long intendedNs, Runnable action) {}
+
+  private final Deque<Call> prepared = new ArrayDeque<>();
   private final RunClock clock;
   private final LongSupplier arrivals;
   private final LongFunction<Runnable> calls;
@@ -51,26 +64,41 @@ final class Crew {
    */
   private boolean callNext() {
     boolean due;
-    long intendedNs = take();
-    Runnable call;
+    Call call;
+    awaitTurn();
     try {
-      call = intendedNs == Long.MAX_VALUE ? () -> {} : calls.apply(intendedNs);
-      due = clock.reach(intendedNs);
+      call = next();
+      due = clock.reach(call.intendedNs);
     } finally {
       handOver();
     }
     if (due) {
-      call.run();
+      call.action.run();
     }
     return due;
   }
 
-  private long take() {
+  private Call next() {
+    synchronized (prepared) {
+      if (prepared.isEmpty()) {
+        long ns;
+        do {
+          ns = arrivals.getAsLong();
+          prepared.add(new Call(ns, ns == Long.MAX_VALUE ? () -> {} : calls.apply(ns)));
+        } while (ns != Long.MAX_VALUE
+            && ns - prepared.getFirst().intendedNs < BATCH_NS
+            && prepared.size() < LARGEST_BATCH);
+      }
+      return prepared.remove();
+    }
+  }
+
+  private void awaitTurn() {
     while (true) {
       synchronized (this) {
         if (holding < AHEAD) {
           holding++;
-          return arrivals.getAsLong();
+          return;
         }
         resting++;
       }

@@ -34,7 +34,16 @@ final class Driver {
             }));
     try (Tally tally = new Tally(plan, index, out.resolve(name + Tally.SUFFIX));
         Evidence evidence = new Evidence(out.resolve(name + Evidence.SUFFIX))) {
-      play(new Seat(index, plan, StandardLoad.of(plan.scale()), target, clock, tally, evidence));
+      play(
+          new Seat(
+              index,
+              plan,
+              StandardLoad.of(plan.scale()),
+              target,
+              clock,
+              tally,
+              evidence,
+              new DriverMeter()));
       tally.ended();
     } finally {
       saved.complete(null);
@@ -44,16 +53,20 @@ final class Driver {
   private static void play(Seat seat) throws IOException, InterruptedException, ExecutionException {
     Reads reads = new Reads(seat);
     Visibility visibility = new Visibility(seat);
-    try (ExecutorService threads = Executors.newCachedThreadPool();
+    try (ExecutorService threads = Executors.newCachedThreadPool(DriverThreads::unstarted);
         Neighbours neighbours = new Neighbours(seat, reads)) {
-      Writes writes = new Writes(seat, neighbours, visibility);
+      Writes writes = new Writes(seat, reads, neighbours, visibility);
       List<Future<?>> parts =
           List.of(
               threads.submit(reads::first),
               threads.submit(reads::run),
               threads.submit(writes::run),
-              threads.submit(visibility::run));
-      Watch.run(seat);
+              threads.submit(visibility::run),
+              threads.submit(() -> seat.meter().run(seat)),
+              threads.submit(() -> {
+                Watch.run(seat);
+                return seat;
+              }));
       for (Future<?> part : parts) {
         part.get();
       }

@@ -5,6 +5,7 @@ import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.api.HistoryRequest;
 import dev.varve.api.PeerStatus;
+import dev.varve.feed.RelayProtocol.Found;
 import dev.varve.model.Ids;
 import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
@@ -74,6 +75,11 @@ record EmbeddedTarget(Connection connection) implements Target {
   @Override
   public Optional<PeerStatus> status() {
     return Optional.of(connection.status());
+  }
+
+  @Override
+  public Map<Cost, Long> costs() {
+    return Cost.among(connection.metrics());
   }
 
   @Override

@@ -5,9 +5,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
 /** A cluster on this machine, run by the {@code varve} command as a user would. */
@@ -34,19 +32,6 @@ public record LocalCluster(Path command, Path dir) implements AutoCloseable {
         .filter(node -> node.required("role").asString().equals("peer"))
         .map(node -> node.required("url").asString())
         .toList();
-  }
-
-  /** Returns every node's process, by name. Each must be running. */
-  Map<String, ProcessHandle> processes() throws IOException {
-    Map<String, ProcessHandle> processes = new LinkedHashMap<>();
-    for (JsonNode node : nodes()) {
-      String name = node.required("name").asString();
-      processes.put(
-          name,
-          ProcessHandle.of(node.required("pid").asLong(-1))
-              .orElseThrow(() -> new IOException(name + " is not running")));
-    }
-    return processes;
   }
 
   @Override

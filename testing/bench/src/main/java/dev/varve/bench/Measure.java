@@ -1,5 +1,7 @@
 package dev.varve.bench;
 
+import java.util.List;
+
 /** What a wait is counted under. A whole-claim read counts under several. */
 enum Measure {
   CLAIM("whole claim"),
@@ -20,6 +22,9 @@ enum Measure {
   VISIBLE("  to any one peer"),
   /** How old the peer's settled date is, at random moments. Needs clocks that agree. */
   STALENESS("age of a peer's basis");
+
+  /** Every read counts under exactly one of these. */
+  static final List<Measure> READS = List.of(CLAIM, DATALOG, HISTORY);
 
   private final String label;
 

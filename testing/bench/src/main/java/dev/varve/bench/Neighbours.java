@@ -5,11 +5,9 @@ import dev.varve.model.VarveException;
 import dev.varve.oracle.Dice;
 import dev.varve.oracle.load.Claim;
 import dev.varve.oracle.load.Write;
-import dev.varve.runtime.Address;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -131,10 +129,10 @@ final class Neighbours implements AutoCloseable {
     this.reads = reads;
     server = new ServerSocket();
     server.bind(address(seat.index()));
-    Thread.ofPlatform().daemon().start(this::accept);
+    DriverThreads.start(this::accept);
     for (int neighbour : seat.plan().neighboursOf(seat.index()).toArray()) {
       InetSocketAddress address = address(neighbour);
-      Thread.ofPlatform().daemon().start(() -> link(address));
+      DriverThreads.start(() -> link(address));
     }
   }
 
@@ -246,8 +244,7 @@ final class Neighbours implements AutoCloseable {
           }
         };
     return CompletableFuture.allOf(
-        Stream.generate(
-                () -> CompletableFuture.runAsync(listener, Thread.ofPlatform().daemon()::start))
+        Stream.generate(() -> CompletableFuture.runAsync(listener, DriverThreads::start))
             .limit(threads)
             .toArray(CompletableFuture[]::new));
   }
@@ -294,8 +291,7 @@ final class Neighbours implements AutoCloseable {
     LOG.warn("no driver ever listened at {}", address);
   }
 
-  private InetSocketAddress address(int driver) throws IOException {
-    Address address = Address.parse(seat.plan().drivers().get(driver));
-    return new InetSocketAddress(InetAddress.getByName(address.host()), address.port());
+  private InetSocketAddress address(int driver) {
+    return Node.resolve(seat.plan().drivers().get(driver));
   }
 }

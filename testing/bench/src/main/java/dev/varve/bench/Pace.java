@@ -72,28 +72,80 @@ final class Pace {
       description = "Triple the writes and reads for 60 s from this timed second.")
   @Nullable Integer burstAt;
 
+  @Option(
+      names = "--overload",
+      paramLabel = "AT:FOR:TIMES",
+      description = "Multiply the reads for some timed seconds.")
+  @Nullable String overload;
+
+  @Option(
+      names = "--find-rate",
+      paramLabel = "P99_MS",
+      description =
+          "Raise the reads in steps of --seconds, to find the highest rate at which whole claims hold this p99.")
+  @Nullable Double findRate;
+
+  @Option(names = "--floor", description = "Drive the yardstick, a model with no database in it.")
+  boolean floor;
+
+  /** Some timed seconds with a multiple of the rates. */
+  record Overload(int at, int lasting, double timesTheWrites, double timesTheReads) {}
+
+  @Nullable Overload overload() {
+    if (overload == null) {
+      return burstAt == null
+          ? null
+          : new Overload(burstAt, BURST_SECONDS, BURST_TIMES, BURST_TIMES);
+    }
+    if (burstAt != null || !overload.matches("\\d{1,6}:\\d{1,6}:\\d+(\\.\\d+)?")) {
+      throw VarveException.invalid(
+          "--overload takes AT:FOR:TIMES, and does not go with --burst-at");
+    }
+    String[] parts = overload.split(":", -1);
+    return new Overload(
+        Integer.parseInt(parts[0]), Integer.parseInt(parts[1]), 1, Double.parseDouble(parts[2]));
+  }
+
+  @Nullable RateSearch search() {
+    return findRate == null ? null : new RateSearch(findRate);
+  }
+
   /** Returns the warm-up, and then the timed stages. */
   List<Stage> stages() {
     List<Stage> given =
         stages.isEmpty()
             ? List.of(new Stage(seconds, writesPerSecond, readsPerSecond, routeByClaim))
             : stages.stream().map(Stage::parse).toList();
-    List<Stage> all = new ArrayList<>(List.of(given.getFirst().lasting(warmupSeconds, 1)));
-    int untilBurst = burstAt == null ? Integer.MAX_VALUE / 2 : burstAt;
+    List<Stage> all = new ArrayList<>(List.of(given.getFirst().lasting(warmupSeconds, 1, 1)));
+    Overload burst = overload();
+    if (findRate != null) {
+      if (burst != null || !stages.isEmpty() || seconds % Summary.WINDOW_SECONDS != 0) {
+        throw VarveException.invalid(
+            "--find-rate makes its own stages, and needs --seconds in tens");
+      }
+      given = RateSearch.steps(given.getFirst());
+    }
+    all.addAll(burst == null ? given : with(burst, given));
+    return all;
+  }
+
+  private static List<Stage> with(Overload burst, List<Stage> given) {
+    List<Stage> pieces = new ArrayList<>();
+    int untilBurst = burst.at;
     for (Stage stage : given) {
       int from = Math.clamp(untilBurst, 0, stage.seconds());
-      int to = Math.clamp((long) untilBurst + BURST_SECONDS, 0, stage.seconds());
+      int to = Math.clamp((long) untilBurst + burst.lasting, 0, stage.seconds());
       Stream.of(
-              stage.lasting(from, 1),
-              stage.lasting(to - from, BURST_TIMES),
-              stage.lasting(stage.seconds() - to, 1))
+              stage.lasting(from, 1, 1),
+              stage.lasting(to - from, burst.timesTheWrites, burst.timesTheReads),
+              stage.lasting(stage.seconds() - to, 1, 1))
           .filter(piece -> piece.seconds() > 0)
-          .forEach(all::add);
+          .forEach(pieces::add);
       untilBurst -= stage.seconds();
     }
-    if (burstAt != null && (burstAt < 0 || untilBurst >= 0)) {
-      throw VarveException.invalid("--burst-at is outside the timed seconds");
+    if (burst.at < 0 || untilBurst >= 0) {
+      throw VarveException.invalid("--burst-at or --overload is outside the timed seconds");
     }
-    return all;
+    return pieces;
   }
 }

@@ -21,7 +21,7 @@ final class Parallel {
   static void each(int jobs, int threads, IntConsumer job) {
     AtomicInteger next = new AtomicInteger();
     AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
-    try (ExecutorService pool = Executors.newCachedThreadPool()) {
+    try (ExecutorService pool = Executors.newCachedThreadPool(DriverThreads::unstarted)) {
       for (int thread = 0; thread < Math.min(jobs, threads); thread++) {
         pool.execute(() -> {
           try {

@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
  *
  * @param stages the warm-up, and then the timed stages
  * @param uniformClosed whether the uniform share of reads is drawn from closed claims alone
+ * @param floor whether a {@link FloorTarget} is driven, whose answers cannot be checked
  * @param writers how many drivers, the first ones, only write. With 0, all write and read
  * @param workers how many reads a driver makes at once
  * @param drivers the {@code host:port} at which each driver takes own-write reads
@@ -33,6 +34,7 @@ record Plan(
     int rampSeconds,
     int retellOneIn,
     boolean uniformClosed,
+    boolean floor,
     int writers,
     int workers,
     List<String> drivers,
@@ -51,19 +53,20 @@ record Plan(
   /** Plans a run that carries on from whatever the store holds a second before its start. */
   static Plan next(
       Connection connection,
-      Scale scale,
+      Scale planned,
       Pace pace,
+      List<Stage> stages,
       List<String> drivers,
       Instant start,
       int tailSeconds) {
+    Database newest = connection.db(Patience.SYNCED);
+    if (!connection.status().position().live()) {
+      throw VarveException.invalid(
+          "the store is not ready: run bench preload, then varve import --finish");
+    }
+    Scale scale = Preload.imported(newest, planned);
     StandardLoad load = StandardLoad.of(scale);
     Past past = load.past();
-    Database newest = connection.db(Patience.SYNCED);
-    Preload.requireSameStore(newest, past);
-    if (newest.t() < past.lastT() || !connection.status().position().live()) {
-      throw VarveException.invalid(
-          "the store is not ready: run bench preload to its end, then varve import --finish");
-    }
     // A machine that plans late must not count what the others' drivers have written since.
     Instant before = start.minusSeconds(1);
     Database db =
@@ -81,19 +84,58 @@ record Plan(
           long t = past.lastT() + Math.max(1, Math.ceilDiv(earlier * mark, EARLIER_MARKS));
           marks[mark] = Patience.get(() -> EmbeddedTarget.microsOf(db, t));
         });
+    return of(
+        scale,
+        pace,
+        stages,
+        drivers,
+        start,
+        tailSeconds,
+        past.ticksAt(db.t()),
+        LongStream.of(marks).boxed().toList());
+  }
+
+  /** Plans the first run after an import, without asking a database. */
+  static Plan first(
+      Scale scale, Pace pace, List<Stage> stages, List<String> drivers, Instant start) {
+    return of(scale, pace, stages, drivers, start, 0, scale.pastTicks(), List.of());
+  }
+
+  private static Plan of(
+      Scale scale,
+      Pace pace,
+      List<Stage> stages,
+      List<String> drivers,
+      Instant start,
+      int tailSeconds,
+      long firstTick,
+      List<Long> earlierMicros) {
     return new Plan(
         scale,
-        past.ticksAt(db.t()),
+        firstTick,
         Instants.toMicros(start),
-        pace.stages(),
+        stages,
         tailSeconds,
-        Math.min(pace.rampSeconds, pace.warmupSeconds),
+        Math.min(pace.rampSeconds, stages.getFirst().seconds()),
         pace.retellOneIn,
         pace.uniformClosed,
+        pace.floor,
         pace.writers,
         pace.workers,
         drivers,
-        LongStream.of(marks).boxed().toList());
+        earlierMicros);
+  }
+
+  /** Returns when a timed second begins, counted from the start. */
+  long nsAt(int second) {
+    return (warmupSeconds() + second) * SECOND_NS;
+  }
+
+  /** Returns the timed second at which each window ends, those of the warm-up included. */
+  int[] windowEnds() {
+    return IntStream.rangeClosed(1 - warmupSeconds(), seconds())
+        .filter(second -> second % Summary.WINDOW_SECONDS == 0 || second == seconds())
+        .toArray();
   }
 
   int warmupSeconds() {

@@ -5,6 +5,7 @@ import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.api.Import;
 import dev.varve.api.ImportItem;
+import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
 import dev.varve.model.VarveException;
 import dev.varve.oracle.load.Past;
@@ -78,8 +79,19 @@ final class Preload {
     return Math.round(facts * 1e9 / nanos);
   }
 
+  /** Returns the store that a finished import left, which is smaller if it was cut short. */
+  static Scale imported(Database db, Scale planned) {
+    Past past = StandardLoad.of(planned).past();
+    boolean written =
+        db.t() > 0 && EmbeddedTarget.microsOf(db, db.t()) > Instants.toMicros(Past.END);
+    long lastT =
+        Math.min(past.lastT(), written ? Patience.get(() -> db.asOf(Past.END).t()) : db.t());
+    requireSameStore(db.asOf(lastT), past);
+    return planned.cutAt(past.ticksAt(lastT));
+  }
+
   /** Refuses a database whose transactions so far are not those of this past. */
-  static void requireSameStore(Database db, Past past) {
+  private static void requireSameStore(Database db, Past past) {
     long t = Math.min(db.t(), past.lastT());
     if (t == 0) {
       return;

@@ -1,6 +1,7 @@
 package dev.varve.bench;
 
 import dev.varve.api.Basis;
+import dev.varve.api.HistoryRequest;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.oracle.Dice;
@@ -12,9 +13,8 @@ import java.lang.management.ManagementFactory;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.function.BiConsumer;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** One driver's reads: a Poisson stream of its own, and own-write reads for its neighbours. */
 final class Reads {
@@ -45,6 +45,12 @@ final class Reads {
 
   private final BitSet seen = new BitSet(SEEN_BITS);
 
+  /** The highest t of any answer from the newest basis. */
+  private final AtomicLong shownT = new AtomicLong();
+
+  /** The highest t that this peer has acknowledged. */
+  private final AtomicLong writtenT = new AtomicLong();
+
   Reads(Seat seat) {
     this.seat = seat;
     plan = seat.plan();
@@ -64,7 +70,10 @@ final class Reads {
       Target.Pulled answer = Patience.get(() -> seat.target().pull(claim, Basis.NEWEST));
       seat.tally().firstAnswer(ManagementFactory.getRuntimeMXBean().getUptime());
       markSeen(claim);
-      checker.checkClaim(claim, Basis.NEWEST, answer);
+      shownT.accumulateAndGet(answer.t(), Math::max);
+      if (!plan.floor()) {
+        checker.checkClaim(claim, Basis.NEWEST, answer);
+      }
     } catch (RuntimeException e) {
       seat.tally().failed(-1, e, Measure.CLAIM);
     }
@@ -74,6 +83,11 @@ final class Reads {
     if (seat.index() >= plan.writers()) {
       new Crew(seat.clock(), arrivals, this::draw).run(plan.workers());
     }
+  }
+
+  /** Takes a transaction that this peer has acknowledged. */
+  void written(long t) {
+    writtenT.accumulateAndGet(t, Math::max);
   }
 
   /** Waits for the own-write reads in flight. */
@@ -94,11 +108,19 @@ final class Reads {
       Target.Pulled answer = null;
       turns.acquireUninterruptibly();
       try {
-        answer = seat.target().pull(write.claim(), basis);
+        DriverMeter.Stopwatch stopwatch = seat.meter().start();
+        try {
+          answer = seat.target().pull(write.claim(), basis);
+        } finally {
+          stopwatch.lap(Cost.IN_CLAIMS);
+        }
         done.accept(true);
-        if (checker.checkClaim(write.claim(), basis, answer) < write.version()) {
+        shownT.accumulateAndGet(answer.t(), Math::max);
+        stopwatch = seat.meter().start();
+        if (!plan.floor() && checker.checkClaim(write.claim(), basis, answer) < write.version()) {
           throw new WrongAnswer("%s is missing at t = %d", write, answer.t());
         }
+        stopwatch.lap(Cost.CHECKING);
       } catch (RuntimeException e) {
         if (answer == null) {
           done.accept(false);
@@ -115,8 +137,7 @@ final class Reads {
   /** Returns how many ticks this peer can be expected to hold. */
   private long ticks(Stage stage) {
     long reordered = Writes.TICKS_PER_BLOCK + (long) (stage.writesPerSecond() * REORDERING_SECONDS);
-    return Math.max(
-        plan.firstTick(), seat.load().past().ticksAt(seat.target().knownT()) - reordered);
+    return Math.max(plan.firstTick(), seat.load().past().ticksAt(shownT.get()) - reordered);
   }
 
   private Runnable draw(long intendedNs) {
@@ -133,38 +154,13 @@ final class Reads {
         moment == Measure.NEWEST
             ? Basis.NEWEST
             : past(readers.tickInLife(dice, claim, ticks), moment, dice);
-    Target target = seat.target();
     if (kind < DATALOG_SHARE) {
-      Question question = dice.pick(QUESTIONS);
-      String argument = question.argument(seat.load().people(), claim);
-      return () ->
-          read(
-              intendedNs,
-              basis,
-              () -> target.query(question.edn, argument, basis),
-              (owed, answer) -> queryChecker.check(question, claim, owed, answer),
-              Measure.DATALOG,
-              question.measure);
+      return new Query(intendedNs, claim, basis, dice.pick(QUESTIONS));
     }
     Measure novelty = markSeen(claim) ? Measure.READ_BEFORE : Measure.FIRST_READ;
-    if (kind < DATALOG_SHARE + HISTORY_SHARE) {
-      return () ->
-          read(
-              intendedNs,
-              basis,
-              () -> target.history(claim, basis),
-              (owed, answer) -> checker.checkHistory(claim, owed, answer),
-              Measure.HISTORY);
-    }
-    return () ->
-        read(
-            intendedNs,
-            basis,
-            () -> target.pull(claim, basis),
-            (owed, answer) -> checker.checkClaim(claim, owed, answer),
-            Measure.CLAIM,
-            moment,
-            novelty);
+    return kind < DATALOG_SHARE + HISTORY_SHARE
+        ? new History(intendedNs, claim, basis)
+        : new WholeClaim(intendedNs, claim, basis, moment, novelty);
   }
 
   private Basis past(long tick, Measure moment, Dice dice) {
@@ -178,33 +174,13 @@ final class Reads {
             : plan.dateOf(tick));
   }
 
-  private <T> void read(
-      long intendedNs,
-      Basis basis,
-      Supplier<T> call,
-      BiConsumer<Basis, T> check,
-      Measure... measures) {
-    turns.acquireUninterruptibly();
-    try {
-      double behind =
-          arrivals.perSecond(plan.stageAt(intendedNs))
-              * (seat.clock().nowNs() - intendedNs)
-              / Plan.SECOND_NS;
-      if (behind > Calls.MOST_IN_FLIGHT) {
-        throw new VarveException(
-            ErrorCode.OVERLOADED, "the driver is " + Calls.MOST_IN_FLIGHT + " reads behind");
-      }
-      // The newest basis never goes back, so it must cover what the peer has shown already.
-      Basis owed = basis.equals(Basis.NEWEST) ? basis.atLeast(seat.target().knownT()) : basis;
-      T answer = call.get();
-      long doneNs = seat.clock().nowNs();
-      check.accept(owed, answer);
-      seat.tally().waited(intendedNs, doneNs, measures);
-    } catch (RuntimeException e) {
-      seat.tally().failed(intendedNs, e, measures);
-    } finally {
-      turns.release();
-    }
+  /** The newest basis never goes back, and holds the peer's own writes. */
+  private Basis owed(Basis basis) {
+    return isNewest(basis) ? basis.atLeast(Math.max(shownT.get(), writtenT.get())) : basis;
+  }
+
+  private static boolean isNewest(Basis basis) {
+    return basis.asOfT() == null && basis.asOfInstant() == null;
   }
 
   /** Returns whether the claim had been read here already. */
@@ -213,5 +189,121 @@ final class Reads {
     boolean before = seen.get(bit);
     seen.set(bit);
     return before;
+  }
+
+  /** A read that has been drawn, and is made, checked and tallied when it falls due. */
+  private abstract class Read<T> implements Runnable {
+    final Claim claim;
+    final Basis basis;
+    private final long intendedNs;
+    private final long hopelessNs;
+    private final Measure[] measures;
+
+    Read(long intendedNs, Claim claim, Basis basis, Measure... measures) {
+      this.intendedNs = intendedNs;
+      this.claim = claim;
+      this.basis = basis;
+      this.measures = measures;
+      hopelessNs =
+          intendedNs
+              + (long)
+                  (Calls.MOST_IN_FLIGHT
+                      * Plan.SECOND_NS
+                      / arrivals.perSecond(plan.stageAt(intendedNs)));
+    }
+
+    abstract T call();
+
+    /** Returns the t of a right answer. */
+    abstract long check(Basis owed, T answer);
+
+    @Override
+    public void run() {
+      turns.acquireUninterruptibly();
+      try {
+        if (seat.clock().nowNs() > hopelessNs) {
+          throw new VarveException(
+              ErrorCode.OVERLOADED, "the driver is " + Calls.MOST_IN_FLIGHT + " reads behind");
+        }
+        Basis owed = owed(basis);
+        DriverMeter.Stopwatch stopwatch = seat.meter().start();
+        T answer;
+        long doneNs;
+        try {
+          answer = call();
+          doneNs = seat.clock().nowNs();
+        } finally {
+          stopwatch.lap(Cost.inside(measures[0]));
+        }
+        if (!plan.floor()) {
+          long t = check(owed, answer);
+          if (isNewest(basis)) {
+            shownT.accumulateAndGet(t, Math::max);
+          }
+          stopwatch.lap(Cost.CHECKING);
+        }
+        seat.tally().waited(intendedNs, doneNs, measures);
+      } catch (RuntimeException e) {
+        seat.tally().failed(intendedNs, e, measures);
+      } finally {
+        turns.release();
+      }
+    }
+  }
+
+  private final class WholeClaim extends Read<Target.Pulled> {
+    WholeClaim(long intendedNs, Claim claim, Basis basis, Measure moment, Measure novelty) {
+      super(intendedNs, claim, basis, Measure.CLAIM, moment, novelty);
+    }
+
+    @Override
+    Target.Pulled call() {
+      return seat.target().pull(claim, basis);
+    }
+
+    @Override
+    long check(Basis owed, Target.Pulled answer) {
+      checker.checkClaim(claim, owed, answer);
+      return answer.t();
+    }
+  }
+
+  private final class History extends Read<HistoryRequest.Page> {
+    History(long intendedNs, Claim claim, Basis basis) {
+      super(intendedNs, claim, basis, Measure.HISTORY);
+    }
+
+    @Override
+    HistoryRequest.Page call() {
+      return seat.target().history(claim, basis);
+    }
+
+    @Override
+    long check(Basis owed, HistoryRequest.Page answer) {
+      checker.checkHistory(claim, owed, answer);
+      return answer.t();
+    }
+  }
+
+  private final class Query extends Read<Target.Found> {
+    private final Question question;
+    private final String argument;
+
+    Query(long intendedNs, Claim claim, Basis basis, Question question) {
+      super(intendedNs, claim, basis, Measure.DATALOG, question.measure);
+      this.question = question;
+      argument = question.argument(seat.load().people(), claim);
+    }
+
+    @Override
+    Target.Found call() {
+      return seat.target().query(question.edn, argument, basis);
+    }
+
+    @Override
+    long check(Basis owed, Target.Found answer) {
+      queryChecker.check(question, claim, owed, answer);
+      return answer.t();
+    }
   }
 }

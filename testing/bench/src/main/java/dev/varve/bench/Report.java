@@ -44,6 +44,8 @@ record Report(
     long wrongAnswers,
     long[] firstAnswerMillis,
     long peakResidentMiB) {
+  static final int PROMPT_MS = 50;
+
   record Waits(long count, long failed, double p50Ms, double p99Ms, double p999Ms, double maxMs) {
     static Waits of(Histogram micros) {
       return new Waits(
@@ -64,7 +66,8 @@ record Report(
    * The calls that were due from one second up to another.
    *
    * @param readsPerSecond those answered meanwhile, whenever they were due. Likewise for commits
-   * @param driverCores the processor time of all drivers, checks included
+   * @param promptPerSecond the reads that were answered within {@link #PROMPT_MS}
+   * @param costs of all drivers' processes
    */
   record Stretch(
       int from,
@@ -72,7 +75,29 @@ record Report(
       Map<Measure, Waits> waits,
       double readsPerSecond,
       double commitsPerSecond,
-      double driverCores) {
+      double promptPerSecond,
+      Map<Cost, Long> costs) {
+    int seconds() {
+      return to - from;
+    }
+
+    long spent(Cost cost) {
+      return costs.getOrDefault(cost, 0L);
+    }
+
+    /** Shares an amount among the reads that were answered. */
+    double perRead(long amount) {
+      return amount / Math.max(1, readsPerSecond * seconds());
+    }
+
+    double driverCores() {
+      return (spent(Cost.PROCESS) + spent(Cost.WRITERS)) / 1e9 / seconds();
+    }
+
+    long failedReads() {
+      return Measure.READS.stream().mapToLong(kind -> of(kind).failed()).sum();
+    }
+
     Waits of(Measure measure) {
       return Objects.requireNonNull(waits.get(measure));
     }
@@ -91,6 +116,13 @@ record Report(
         paramLabel = "SECOND",
         description = "Stop before this second. Both are widened to whole windows.")
     @Nullable Integer to;
+
+    static Range of(int from, int to) {
+      Range range = new Range();
+      range.from = from;
+      range.to = to;
+      return range;
+    }
   }
 
   static Report merge(List<Summary> parts, Range range) {
@@ -198,7 +230,11 @@ record Report(
           waits,
           sum.reads / seconds,
           sum.commits / seconds,
-          sum.cpuMillis / 1000.0 / seconds);
+          Measure.READS.stream()
+                  .mapToLong(kind -> sum.waits(kind).getCountBetweenValues(0, PROMPT_MS * 1000L))
+                  .sum()
+              / seconds,
+          sum.costs);
     }
   }
 }

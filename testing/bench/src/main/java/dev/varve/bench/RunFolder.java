@@ -25,6 +25,13 @@ record RunFolder(Path path) {
     Json.save(path.resolve(PLAN), plan);
   }
 
+  /** Moves the evidence of an earlier run here, so that this run's audit covers it. */
+  void adoptEvidence(RunFolder earlier) throws IOException {
+    for (Path file : earlier.files(Evidence.SUFFIX)) {
+      Files.move(file, path.resolve("earlier-" + file.getFileName()));
+    }
+  }
+
   Plan plan() {
     return Json.MAPPER.readValue(path.resolve(PLAN), Plan.class);
   }

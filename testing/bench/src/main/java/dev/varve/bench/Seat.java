@@ -10,4 +10,5 @@ record Seat(
     Target target,
     RunClock clock,
     Tally tally,
-    Evidence evidence) {}
+    Evidence evidence,
+    DriverMeter meter) {}

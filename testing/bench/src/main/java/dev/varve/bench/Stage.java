@@ -27,9 +27,9 @@ record Stage(int seconds, double writesPerSecond, double readsPerSecond, boolean
         parts.length > 3);
   }
 
-  Stage lasting(int otherSeconds, int timesTheRates) {
+  Stage lasting(int otherSeconds, double timesTheWrites, double timesTheReads) {
     return new Stage(
-        otherSeconds, timesTheRates * writesPerSecond, timesTheRates * readsPerSecond, routed);
+        otherSeconds, timesTheWrites * writesPerSecond, timesTheReads * readsPerSecond, routed);
   }
 
   @Override

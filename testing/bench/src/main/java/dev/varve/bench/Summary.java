@@ -73,7 +73,7 @@ record Summary(
 
   private static final class Merger implements Tally.Listener {
     private static final Measure[] MEASURES = Measure.values();
-    private static final int READS = Measure.bits(Measure.CLAIM, Measure.DATALOG, Measure.HISTORY);
+    private static final int READS = Measure.bits(Measure.READS.toArray(Measure[]::new));
 
     private final Plan plan;
     private final int windowSeconds;
@@ -123,10 +123,14 @@ record Summary(
     }
 
     @Override
-    public void sampled(int atMillis, long unindexedFacts, int cpuMillis, int peakResidentMiB) {
+    public void sampled(int atMillis, long unindexedFacts, int peakResidentMiB) {
       unindexed.merge(Math.floorDiv(atMillis, 1000), unindexedFacts, Math::max);
-      at(atMillis).cpuMillis += cpuMillis;
       residentMiB = Math.max(residentMiB, peakResidentMiB);
+    }
+
+    @Override
+    public void spent(int atMillis, Cost cost, long amount) {
+      at(atMillis).costs.merge(cost, amount, Long::sum);
     }
 
     @Override

@@ -43,15 +43,15 @@ final class Sweep implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    StandardLoad load = StandardLoad.of(size.scale());
-    Past past = load.past();
-    if (threads < 1
-        || date.isBefore(past.instant(past.tOf(0)))
-        || !date.isBefore(past.instant(past.lastT()))) {
-      throw VarveException.invalid("a sweep needs a thread, and a date in the ten imported years");
-    }
     try (Connection connection = access.connect()) {
-      Preload.requireSameStore(connection.db(), past);
+      StandardLoad load = StandardLoad.of(Preload.imported(connection.db(), size.scale()));
+      Past past = load.past();
+      if (threads < 1
+          || date.isBefore(past.instant(past.tOf(0)))
+          || !date.isBefore(past.instant(past.lastT()))) {
+        throw VarveException.invalid(
+            "a sweep needs a thread, and a date in the ten imported years");
+      }
       Target target = new EmbeddedTarget(connection);
       Basis basis = Basis.NEWEST.asOf(date);
       long ticks = past.ticksAt(connection.db(basis).t());

@@ -4,6 +4,7 @@ import dev.varve.oracle.load.Scale;
 import java.util.Formatter;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,10 @@ final class Tables {
 
   /** Returns a short table, with the number that matters most on its last line. */
   static String of(Report report) {
+    return waits(report) + costs(report.whole()) + verdict(report);
+  }
+
+  static String waits(Report report) {
     Plan plan = report.plan();
     Report.Stretch whole = report.whole();
     Formatter out = new Formatter(Locale.ROOT);
@@ -22,11 +27,6 @@ final class Tables {
         plan.firstTick() * Scale.MEAN_FACTS_PER_WRITE,
         plan.scale().openClaims(),
         plan.drivers().size());
-    if (report.ended() < plan.drivers().size()) {
-      out.format(
-          "INCOMPLETE: %d drivers left a tally, and %d have ended%n",
-          report.drivers(), report.ended());
-    }
     for (Report.Stretch stage : report.stages()) {
       out.format(
           "Seconds %d to %d: %s%n",
@@ -81,13 +81,60 @@ final class Tables {
           outage.at(), after(outage.resumed()), after(outage.fullRate()), after(outage.caughtUp()));
     }
     report.problems().forEach((kind, count) -> out.format("%,d of %s%n", count, kind));
+    return out.toString();
+  }
+
+  /**
+   * Returns what each answered read cost the drivers' processes, with the load's own part apart.
+   */
+  static String costs(Report.Stretch stretch) {
+    Formatter out = new Formatter(Locale.ROOT);
+    ToDoubleFunction<Cost> each = cost -> stretch.perRead(stretch.spent(cost));
+    ToDoubleFunction<Cost> micros = cost -> each.applyAsDouble(cost) / 1e3;
+    double inside = Measure.READS.stream().map(Cost::inside).mapToDouble(micros).sum();
+    double driver = micros.applyAsDouble(Cost.DRIVER_THREADS) - inside;
+    double peer = micros.applyAsDouble(Cost.PROCESS) - driver;
+    double compiling = micros.applyAsDouble(Cost.COMPILING);
+    double collecting = micros.applyAsDouble(Cost.COLLECTING);
+    out.format(
+        "Peer us/read: %.0f (in the call %.0f, compiling %.0f, collecting %.0f, other %.0f)%n",
+        peer, inside, compiling, collecting, peer - inside - compiling - collecting);
+    out.format("  us in a call:");
+    for (Measure kind : Measure.READS) {
+      out.format(
+          " %s %.0f",
+          kind.label(),
+          stretch.spent(Cost.inside(kind))
+              / 1e3
+              / Math.max(1, stretch.of(kind).count() - stretch.of(kind).failed()));
+    }
+    out.format(
+        "%n  a read: %.2f calls to relays, %.2f to storage, %.2f file reads, %.1f KB in, %.2f out%n",
+        each.applyAsDouble(Cost.RELAY_CALLS),
+        each.applyAsDouble(Cost.STORAGE_CALLS),
+        each.applyAsDouble(Cost.FILE_READS),
+        each.applyAsDouble(Cost.BYTES_IN) / 1e3,
+        each.applyAsDouble(Cost.BYTES_OUT) / 1e3);
+    out.format(
+        "Driver us/read: %.0f (checking %.0f)%n", driver, micros.applyAsDouble(Cost.CHECKING));
+    return out.toString();
+  }
+
+  static String verdict(Report report) {
+    Plan plan = report.plan();
+    Formatter out = new Formatter(Locale.ROOT);
+    if (report.ended() < plan.drivers().size()) {
+      out.format(
+          "INCOMPLETE: %d drivers left a tally, and %d have ended%n",
+          report.drivers(), report.ended());
+    }
     out.format(
         "Wrong answers: %,d%s%n",
         report.wrongAnswers(),
         plan.retellOneIn() == 1
             ? ""
             : ", with every value checked in one answer of " + plan.retellOneIn());
-    out.format("Whole-claim read p99: %.2f ms", whole.of(Measure.CLAIM).p99Ms());
+    out.format("Whole-claim read p99: %.2f ms", report.whole().of(Measure.CLAIM).p99Ms());
     return out.toString();
   }
 

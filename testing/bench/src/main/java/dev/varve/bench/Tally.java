@@ -4,6 +4,7 @@ import dev.varve.model.VarveException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -31,6 +32,8 @@ final class Tally implements AutoCloseable {
   private static final int ANSWERED = 6;
   private static final int ENDED = 7;
   private static final int ACKNOWLEDGED = 8;
+  private static final int SPENT = 9;
+  private static final List<Cost> COSTS = List.of(Cost.values());
 
   /** Is told what a tally holds. */
   interface Listener {
@@ -41,7 +44,9 @@ final class Tally implements AutoCloseable {
 
     void failed(int atMillis, boolean wrong, String problem);
 
-    void sampled(int atMillis, long unindexedFacts, int cpuMillis, int peakResidentMiB);
+    void sampled(int atMillis, long unindexedFacts, int peakResidentMiB);
+
+    void spent(int atMillis, Cost cost, long amount);
 
     void saw(long t, int atMillis, int micros);
 
@@ -72,8 +77,8 @@ final class Tally implements AutoCloseable {
             case BEGAN -> listener.began(in.readLong(), in.readInt());
             case WAITED -> listener.waited(in.readInt(), in.readInt(), in.readInt());
             case FAILED -> listener.failed(in.readInt(), in.readBoolean(), in.readUTF());
-            case SAMPLED ->
-                listener.sampled(in.readInt(), in.readLong(), in.readInt(), in.readInt());
+            case SAMPLED -> listener.sampled(in.readInt(), in.readLong(), in.readInt());
+            case SPENT -> listener.spent(in.readInt(), COSTS.get(in.readByte()), in.readLong());
             case SAW -> listener.saw(in.readLong(), in.readInt(), in.readInt());
             case ANSWERED -> listener.firstAnswer(in.readLong());
             case ACKNOWLEDGED -> listener.acknowledged(in.readInt());
@@ -131,15 +136,14 @@ final class Tally implements AutoCloseable {
     }
   }
 
-  /** Takes the processor time since the last sample. */
-  void sampled(long ns, long unindexedFacts, int cpuMillis, int peakResidentMiB) {
+  void sampled(long ns, long unindexedFacts, int peakResidentMiB) {
     file.add(
-        SAMPLED,
-        out ->
-            out.putInt(millis(ns))
-                .putLong(unindexedFacts)
-                .putInt(cpuMillis)
-                .putInt(peakResidentMiB));
+        SAMPLED, out -> out.putInt(millis(ns)).putLong(unindexedFacts).putInt(peakResidentMiB));
+  }
+
+  /** Takes what was used since the last time. */
+  void spent(long ns, Cost cost, long amount) {
+    file.add(SPENT, out -> out.putInt(millis(ns)).put((byte) COSTS.indexOf(cost)).putLong(amount));
   }
 
   /** Notes when a transaction that every driver waits for became visible here. */

@@ -34,6 +34,11 @@ interface Target extends AutoCloseable {
   /** Returns the peer's progress if it runs in this process. */
   Optional<PeerStatus> status();
 
+  /** Returns the calls and bytes so far of a peer that runs in this process. */
+  default Map<Cost, Long> costs() {
+    return Map.of();
+  }
+
   @Override
   void close();
 }

@@ -1,11 +1,9 @@
 package dev.varve.bench;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.varve.api.PeerStatus;
 import dev.varve.model.Instants;
 import dev.varve.oracle.Dice;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,14 +11,13 @@ import java.time.Instant;
 
 /** Samples a driver and its peer at a random moment of each second, and saves its files. */
 final class Watch {
-  private static final int SAVE_SECONDS = 5;
+  static final int SAVE_SECONDS = 5;
 
   private Watch() {}
 
   /** Returns when the run ends. */
   static void run(Seat seat) throws IOException {
     Dice dice = new Dice(seat.index());
-    long cpuMillis = cpuMillis();
     int residentMiB = peakResidentMiB();
     for (long second = 0; second < seat.plan().endNs() / Plan.SECOND_NS; second++) {
       long atNs = second * Plan.SECOND_NS + dice.below(Plan.SECOND_NS);
@@ -34,27 +31,14 @@ final class Watch {
             .waited(
                 atNs, atNs + Math.min(ageMicros, Tally.FAILED_MICROS) * 1000, Measure.STALENESS);
       }
-      long before = cpuMillis;
-      cpuMillis = cpuMillis();
-      seat.tally()
-          .sampled(
-              atNs,
-              status == null ? 0 : status.unindexedFacts(),
-              (int) (cpuMillis - before),
-              residentMiB);
+      seat.tally().sampled(atNs, status == null ? 0 : status.unindexedFacts(), residentMiB);
       if ((second + seat.index()) % SAVE_SECONDS == 0) {
         residentMiB = peakResidentMiB();
         seat.tally().flush();
         seat.evidence().flush();
       }
     }
-    seat.tally().sampled(seat.plan().endNs() - 1, 0, 0, peakResidentMiB());
-  }
-
-  private static long cpuMillis() {
-    return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
-            .getProcessCpuTime()
-        / 1_000_000;
+    seat.tally().sampled(seat.plan().endNs() - 1, 0, peakResidentMiB());
   }
 
   /** Returns 0 on systems other than Linux. */

@@ -14,13 +14,13 @@ final class Window {
   record Saved(
       Map<Measure, byte[]> waits,
       Map<String, Long> problems,
-      long cpuMillis,
+      Map<Cost, Long> costs,
       long reads,
       long commits) {}
 
   private final Map<Measure, Histogram> waits = new EnumMap<>(Measure.class);
   final Map<String, Long> problems = new TreeMap<>();
-  long cpuMillis;
+  final Map<Cost, Long> costs = new EnumMap<>(Cost.class);
 
   /** Calls that succeeded in this stretch, whenever they were due. */
   long reads;
@@ -42,7 +42,7 @@ final class Window {
           }
         });
     other.problems().forEach((kind, count) -> problems.merge(kind, count, Long::sum));
-    cpuMillis += other.cpuMillis();
+    other.costs().forEach((cost, amount) -> costs.merge(cost, amount, Long::sum));
     reads += other.reads();
     commits += other.commits();
   }
@@ -54,6 +54,6 @@ final class Window {
       int length = histogram.encodeIntoCompressedByteBuffer(buffer);
       encoded.put(measure, Arrays.copyOf(buffer.array(), length));
     });
-    return new Saved(encoded, problems, cpuMillis, reads, commits);
+    return new Saved(encoded, problems, costs, reads, commits);
   }
 }

@@ -28,6 +28,7 @@ final class Writes {
 
   private final Seat seat;
   private final Plan plan;
+  private final Reads reads;
   private final Neighbours neighbours;
   private final Calls calls = new Calls(Thread::startVirtualThread);
   private final Visibility visibility;
@@ -35,7 +36,8 @@ final class Writes {
   /** Whether the last write sent to each claim was saved, while that is not known to be so. */
   private final Map<Claim, CompletableFuture<Boolean>> unfinished = new ConcurrentHashMap<>();
 
-  Writes(Seat seat, Neighbours neighbours, Visibility visibility) {
+  Writes(Seat seat, Reads reads, Neighbours neighbours, Visibility visibility) {
+    this.reads = reads;
     this.visibility = visibility;
     this.seat = seat;
     this.neighbours = neighbours;
@@ -112,6 +114,7 @@ final class Writes {
         TxResult result = seat.target().transact(tx);
         long doneNs = seat.clock().nowNs();
         seat.tally().acknowledged(doneNs);
+        reads.written(result.t());
         if (!refused) {
           seat.tally().waited(intendedNs, doneNs, Measure.COMMIT);
           visibility.committed(sentNs, result.instantMicros());

@@ -21,6 +21,7 @@ class PlanTest {
         0,
         1,
         false,
+        false,
         0,
         32,
         Collections.nCopies(drivers, "a:1"),

@@ -73,7 +73,7 @@ class ReportTest {
       fast.waited(0, Plan.SECOND_NS, Measure.CLAIM);
       IntStream.range(0, 98).forEach(_ -> fast.waited(EARLY, EARLY + 100_000, Measure.CLAIM));
       fast.visible(7, EARLY, EARLY + 100_000);
-      fast.sampled(PLAN.endNs() - 1, 0, 0, 0);
+      fast.sampled(PLAN.endNs() - 1, 0, 0);
       failing.visible(7, EARLY, EARLY + 200_000);
       failing.failed(LATE, new VarveException(ErrorCode.OVERLOADED, "busy"), Measure.CLAIM);
       failing.failed(LATE, new WrongAnswer("planted"), Measure.CLAIM);

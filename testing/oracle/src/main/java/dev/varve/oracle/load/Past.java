@@ -14,7 +14,10 @@ import java.util.Map;
  */
 public final class Past {
   private static final Instant START = Instant.parse("2016-01-01T00:00:00Z");
-  private static final Instant END = Instant.parse("2026-01-01T00:00:00Z");
+
+  /** Every imported transaction is dated before this, and every later one after it. */
+  public static final Instant END = Instant.parse("2026-01-01T00:00:00Z");
+
   private static final long SPAN_MICROS = ChronoUnit.MICROS.between(START, END);
   private static final int PEOPLE_PER_TRANSACTION = 100;
 
@@ -71,7 +74,7 @@ public final class Past {
   }
 
   static Instant instantOf(Scale scale, long tick) {
-    long micros = tick * (SPAN_MICROS / scale.pastTicks());
+    long micros = tick * (SPAN_MICROS / scale.decadeTicks());
     return START.plus(micros, ChronoUnit.MICROS);
   }
 

@@ -4,9 +4,10 @@ package dev.varve.oracle.load;
  * All that decides a store's contents.
  *
  * @param openClaims how many claims are open at a time, which is the number of Zipf ranks
- * @param pastTicks how many writes make up the ten years before the first run
+ * @param pastTicks how many writes were imported before the first run
+ * @param decadeTicks how many make up ten years. That is more if the import was cut short
  */
-public record Scale(long seed, int openClaims, long pastTicks) {
+public record Scale(long seed, int openClaims, long pastTicks, long decadeTicks) {
   public static final int MEAN_FACTS_PER_WRITE = 22;
 
   public Scale {
@@ -15,6 +16,15 @@ public record Scale(long seed, int openClaims, long pastTicks) {
           "a store needs 4 to %d open claims and 220 facts for each, not %d claims and %d facts"
               .formatted(Claim.RANK_LIMIT, openClaims, pastTicks * MEAN_FACTS_PER_WRITE));
     }
+  }
+
+  public Scale(long seed, int openClaims, long pastTicks) {
+    this(seed, openClaims, pastTicks, pastTicks);
+  }
+
+  /** Returns the store that has only the first writes of this one's past. */
+  public Scale cutAt(long ticks) {
+    return new Scale(seed, openClaims, ticks, decadeTicks);
   }
 
   /**

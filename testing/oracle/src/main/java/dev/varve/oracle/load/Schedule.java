@@ -119,7 +119,7 @@ public final class Schedule {
 
     Line(int rank) {
       firstCard = new Dice(scale.seed(), rank).below(Deck.CARDS);
-      double waitingTurns = AMENDMENT_DELAY * scale.pastTicks() * turns.share(rank);
+      double waitingTurns = AMENDMENT_DELAY * scale.decadeTicks() * turns.share(rank);
       lag = (int) Math.ceil(waitingTurns / deck.meanSteps());
     }
 

@@ -1,0 +1,104 @@
+package dev.varve.bench;
+
+import dev.varve.api.Basis;
+import dev.varve.api.HistoryRequest;
+import dev.varve.api.PeerStatus;
+import dev.varve.bench.floor.Facts;
+import dev.varve.bench.floor.FloorNode;
+import dev.varve.bench.floor.Link;
+import dev.varve.bench.floor.Pool;
+import dev.varve.bench.floor.Servers;
+import dev.varve.feed.RelayProtocol.Found;
+import dev.varve.model.Instants;
+import dev.varve.model.TxResult;
+import dev.varve.oracle.load.Claim;
+import dev.varve.oracle.load.Tx;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Stream;
+
+/**
+ * A peer of the {@link dev.varve.bench.floor floor}. Its answers have a claim's size, and no
+ * meaning.
+ */
+final class FloorTarget implements Target {
+  /** What a real peer finds in its own cache, when any peer may get any read. */
+  private static final double CACHED_SHARE = 0.2;
+
+  private static final double CLOSED_SHARE = 0.05;
+  private static final int CACHED_CLAIMS = 5_500;
+  private static final int RESULTS_IN_A_LIST = 8;
+
+  private final Servers servers;
+  private final Pool relay;
+  private final AtomicReferenceArray<byte[]> cache = new AtomicReferenceArray<>(CACHED_CLAIMS);
+
+  FloorTarget(Servers servers, int index) {
+    this.servers = servers;
+    relay = servers.relays().get(index % servers.relays().size());
+    for (int claim = 0; claim < CACHED_CLAIMS; claim++) {
+      cache.set(claim, Facts.random(Facts.bytesOf(claim)));
+    }
+  }
+
+  @Override
+  public TxResult transact(Tx tx) {
+    byte[] t = servers.writer().call(Link.Verb.COMMIT, 0, new byte[FloorNode.TRANSACTION_BYTES]);
+    return new TxResult(ByteBuffer.wrap(t).getLong(), Instants.toMicros(Instant.now()), Map.of());
+  }
+
+  @Override
+  public Found query(String edn, Object argument, Basis basis) {
+    byte[] facts = fetch(argument.hashCode(), basis);
+    return new Found(
+        0, Stream.generate(() -> Facts.build(facts)).limit(RESULTS_IN_A_LIST).toList());
+  }
+
+  @Override
+  public Pulled pull(Claim claim, Basis basis) {
+    return new Pulled(0, Facts.build(fetch(claim.hashCode(), basis)));
+  }
+
+  @Override
+  public HistoryRequest.Page history(Claim claim, Basis basis) {
+    return new HistoryRequest.Page(
+        Facts.build(fetch(claim.hashCode(), basis)).size(), List.of(), null);
+  }
+
+  /** It takes no news, so only the read of an own write names a t. */
+  @Override
+  public long knownT() {
+    return 0;
+  }
+
+  @Override
+  public Optional<PeerStatus> status() {
+    return Optional.empty();
+  }
+
+  @Override
+  public Map<Cost, Long> costs() {
+    return Map.of(Cost.RELAY_CALLS, relay.calls(), Cost.BYTES_IN, relay.bytesIn());
+  }
+
+  @Override
+  public void close() {}
+
+  private byte[] fetch(int claim, Basis basis) {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    double luck = random.nextDouble() * (1 - Reads.OWN_WRITE_SHARE);
+    boolean own = basis.minT() > 0;
+    if (!own && luck < CACHED_SHARE) {
+      return cache.get(Math.floorMod(claim, CACHED_CLAIMS));
+    }
+    Link.Verb verb = !own && luck < CACHED_SHARE + CLOSED_SHARE ? Link.Verb.CLOSED : Link.Verb.OPEN;
+    byte[] facts = relay.call(verb, claim, ByteBuffer.allocate(8).putLong(basis.minT()).array());
+    cache.set(random.nextInt(CACHED_CLAIMS), facts);
+    return facts;
+  }
+}

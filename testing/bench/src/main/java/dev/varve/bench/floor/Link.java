@@ -1,0 +1,69 @@
+package dev.varve.bench.floor;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * One connection, which carries one call at a time.
+ *
+ * <pre>
+ * request = verb number length bytes
+ * reply   = length bytes
+ * </pre>
+ */
+public final class Link implements AutoCloseable {
+  /** What a request asks for. */
+  public enum Verb {
+    /** The claim of that number, once the relay has the t in the bytes. */
+    OPEN,
+    /** The same, from storage. */
+    CLOSED,
+    /** The t of a new transaction, once it is saved. */
+    COMMIT,
+    /** Nothing, once the bytes are synced. */
+    APPEND,
+    /** The newest t and the transactions after that number, once there are some. */
+    FEED
+  }
+
+  private static final List<Verb> VERBS = List.of(Verb.values());
+
+  private final Socket socket;
+  private final DataInputStream in;
+
+  Link(Socket socket) throws IOException {
+    this.socket = socket;
+    socket.setTcpNoDelay(true);
+    in = new DataInputStream(socket.getInputStream());
+  }
+
+  void ask(Verb verb, long number, byte[] bytes) throws IOException {
+    send(
+        ByteBuffer.allocate(13 + bytes.length).put((byte) VERBS.indexOf(verb)).putLong(number),
+        bytes);
+  }
+
+  byte[] receive() throws IOException {
+    byte[] bytes = new byte[in.readInt()];
+    in.readFully(bytes);
+    return bytes;
+  }
+
+  void answerNext(FloorNode node) throws IOException, InterruptedException {
+    byte[] reply = node.answer(VERBS.get(in.readByte()), in.readLong(), receive());
+    send(ByteBuffer.allocate(4 + reply.length), reply);
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+
+  private void send(ByteBuffer head, byte[] bytes) throws IOException {
+    head.putInt(bytes.length).put(bytes);
+    socket.getOutputStream().write(head.array(), head.arrayOffset(), head.position());
+  }
+}
