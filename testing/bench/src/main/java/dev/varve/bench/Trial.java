@@ -28,6 +28,9 @@ final class Trial {
   private final List<Process> drivers = new ArrayList<>();
   private final Map<Fault, Future<OptionalDouble>> faults = new LinkedHashMap<>();
 
+  /** A search stops its drivers early, and what follows its last step is left out. */
+  private final Report.Range played = new Report.Range();
+
   Trial(Fleet fleet, RunFolder folder) {
     this.fleet = fleet;
     this.folder = folder;
@@ -76,7 +79,7 @@ final class Trial {
   /** Prints the tables and then the digest. Returns whether every driver ended, and was right. */
   boolean print(Pace pace, String audit) throws IOException {
     RateSearch search = pace.search();
-    Report report = folder.report(new Report.Range(), Summary.WINDOW_SECONDS);
+    Report report = folder.report(played, Summary.WINDOW_SECONDS);
     Digest digest = new Digest(folder.summary(1));
     Report.Stretch judged = undisturbed(pace).orElse(report.whole());
     if (search == null) {
@@ -138,6 +141,7 @@ final class Trial {
       int second = (int) (plan.endNs(stage) / Plan.SECOND_NS) - plan.warmupSeconds();
       Summary soFar = folder.summary(Summary.WINDOW_SECONDS);
       if (search.isOver(Report.merge(List.of(soFar), Report.Range.of(0, second)).stages())) {
+        played.to = second;
         clock.stop();
         drivers.forEach(Process::destroy);
         return;
