@@ -102,6 +102,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Checking answers](checking-answers.md) | Checking every answer of a benchmark without a copy of the store |
 | [Comparing with Datomic](datomic-comparison.md) | Random queries on both systems, and what they found in each |
 | [The baseline](baseline.md) | The first whole system under the standard load |
+| [The read path's baseline](read-baseline.md) | What a read costs with relays apart, and how the path collapses |
 
 [`experiments/`](experiments/) holds the options that lost, and the programs that measured them, outside
 the build. Each folder's README names the commit that it applies to.
