@@ -81,6 +81,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [A library that imposes no versions](libraries.md) | Relocating Netty and the rest, and reading results as records |
 | [Broken nodes](broken-nodes.md) | Mending an unreadable sector safely, and naming a full disk |
 | [Local processes](local-processes.md) | Keeping track of ten processes with no supervisor |
+| [Zones](zones.md) | Where copies go, and repairs and trimming while a zone is down |
 | [Naming a forked database](forks.md) | Why a request must name a restored database, and what no rule can catch |
 
 ## Testing
