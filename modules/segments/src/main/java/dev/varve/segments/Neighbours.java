@@ -123,6 +123,10 @@ final class Neighbours {
     if (sentNs - neighbour.newestNs < 0) {
       return;
     }
+    if (sentNs - neighbour.newestNs > patience.toNanos()) {
+      // This node stood still, and may have missed deletions.
+      onChange.run();
+    }
     neighbour.newestNs = sentNs;
     if (neighbour.answers != (echo != null)) {
       neighbour.answers = echo != null;

@@ -11,8 +11,10 @@ import dev.varve.runtime.Disk;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimHost;
+import dev.varve.simhost.SimNetwork;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.segment.SegmentClient;
+import dev.varve.storage.segment.SegmentProtocol;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -195,6 +197,24 @@ class PutTest {
       w.start("s0");
       w.check(w.client, id);
     }
+  }
+
+  @Test
+  void aKeeperThatWasFrozenThroughADeletionLearnsOfItOnWaking() {
+    SegmentWorld w = new SegmentWorld(6, 3);
+    SegmentId id = w.fill(1).getFirst();
+    w.world.runFor(Duration.ofSeconds(5));
+    w.hosts.get("s0").pause();
+    w.world
+        .network()
+        .drop(
+            SimNetwork.requests(SegmentProtocol.DELETE.name())
+                .and(message -> message.to().equals("s0")));
+    w.world.await(w.client.delete(List.of(id.job())));
+    w.world.runFor(Duration.ofSeconds(10));
+    w.hosts.get("s0").resume();
+    w.world.runFor(Duration.ofSeconds(3));
+    assertThat(w.holders(id)).isEmpty();
   }
 
   @Test
