@@ -7,3 +7,8 @@
 Numbering those without keys among themselves would have kept such inputs working, but would give other keys to an import that the last release began, and so save it twice.
 
 Test: `ImportOrderTest`.
+
+## W153
+
+The refusal first advised importing that transaction separately. One that the last release had saved from its old place was then saved again.
+The refusal now names the key of that place.

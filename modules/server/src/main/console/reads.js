@@ -15,6 +15,7 @@ import { text, when } from "./values.js";
  * @typedef {{result: Read[], next?: string, missing: {peer: string, problem: string}[]}} Found
  */
 
+const MENTIONS_PER_CALL = 200;
 const PLUMBING = ["db", "timeoutMs", "limit", "cursor"];
 
 /** @param {Record<string, string>} params */
@@ -52,8 +53,7 @@ async function search(params) {
       .filter(Boolean),
     before: asOf,
   };
-  /** @type {Found} */
-  const { result, next, missing } = await call("v1/reads", request);
+  const { result, next, missing } = await find(request);
   return h(
     "section",
     {},
@@ -91,6 +91,39 @@ async function search(params) {
       ),
     ),
   );
+}
+
+/**
+ * Searches in as many calls as the values need, and ends the page where the shortest answer does.
+ * @param {{mentions: string[]}} request @returns {Promise<Found>}
+ */
+async function find({ mentions, ...rest }) {
+  /** @type {Found[]} */
+  const pages = [];
+  do {
+    const some = mentions.slice(pages.length * MENTIONS_PER_CALL).slice(0, MENTIONS_PER_CALL);
+    pages.push(await call("v1/reads", { ...rest, mentions: some }));
+  } while (pages.length * MENTIONS_PER_CALL < mentions.length);
+  const next = pages
+    .flatMap((page) => page.next ?? [])
+    .sort(newestFirst)
+    .at(0);
+  const reads = new Map(
+    pages.flatMap((page) => page.result.map((read) => [read.peer + read.at, read])),
+  );
+  return {
+    result: [...reads.values()]
+      .filter((read) => next === undefined || newestFirst(read.at, next) <= 0)
+      .sort((a, b) => newestFirst(a.at, b.at)),
+    next,
+    missing: pages.flatMap((page) => page.missing),
+  };
+}
+
+/** Compares instants of three or six decimals. @param {string} a @param {string} b */
+function newestFirst(a, b) {
+  const [x, y] = [a, b].map((instant) => instant.slice(0, -1));
+  return Number(x < y) - Number(x > y);
 }
 
 /** @param {Read} read */

@@ -777,6 +777,11 @@ test("an admin sees who read a claim, on every peer", async () => {
   await follow("Who read it");
   await page.locator("tr", { hasText: "/v1/pull" }).filter({ hasText: '"T-new"' }).waitFor();
 
+  const many = [...Array.from({ length: 250 }, (_, i) => `none-${i}`), "C-1001"];
+  await page.getByLabel("Naming any").fill(many.join("\n"));
+  await press("Search");
+  await page.locator("tr", { hasText: "claim/status" }).filter({ hasText: "peer-2" }).waitFor();
+
   const ids = Array.from({ length: 2000 }, (_, i) => i);
   varve("query", "[:find (count ?n) . :in [?n ...]]", JSON.stringify(ids));
   await follow("Reads");

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.varve.api.Import;
 import dev.varve.api.ImportItem;
+import dev.varve.model.Coercion;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
@@ -156,7 +157,9 @@ final class ImportEncoder {
         failure =
             VarveException.invalid(
                 entry.place()
-                    + ": this has no key, and follows a transaction that has one. Give it a key, or import it separately");
+                    + ": this has no key, and follows a transaction that has one. Give it the key "
+                    + Coercion.describe(entry.key())
+                    + ", under which an earlier run may have saved it");
         return;
       }
       hasSeenKey = !batch.keyless().get(i);

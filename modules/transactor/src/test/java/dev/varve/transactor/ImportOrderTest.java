@@ -52,7 +52,8 @@ class ImportOrderTest {
   void oneWithoutAKeyMayNotFollowOneWithAKey(Input input) {
     for (Import job : List.of(letters("aBc"), letters("aBc").inAnyOrder())) {
       assertThatThrownBy(() -> run(job, input))
-          .hasMessageStartingWith("transaction 3: this has no key");
+          .hasMessageStartingWith("transaction 3: this has no key")
+          .hasMessageContaining("Give it the key \"f/3\"");
     }
     assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "f/1", "B");
   }
