@@ -77,7 +77,6 @@ def selected_tests(test_class: TestClass, names: list[str]) -> list[str]:
 
 def plan(rows: list[Row], names: list[str], properties: list[str]) -> list[Lane]:
     planned = []
-    left_out = {"named"} if os.environ.get("VARVE_TEST_ALL") else {"named", "ci"}
     for row in rows:
         if row.classes:
             tests = [test for each in row.classes for test in selected_tests(each, [] if row.name in names else names)]
@@ -85,7 +84,7 @@ def plan(rows: list[Row], names: list[str], properties: list[str]) -> list[Lane]
                 module = row.classes[0].module
                 command = junit.command(module, tests, properties, LOGS / row.name)
                 planned.append(Lane(row.name, row.cores, command, module, CLASSES, "online" in row.flags))
-        elif row.name in names or (not names and not row.flags & left_out):
+        elif row.name in names or not names:
             after = None if "early" in row.flags else COMMANDS
             planned.append(Lane(row.name, row.cores, ["bash", "-c", row.command], Path(), after, "online" in row.flags))
     return planned
@@ -159,7 +158,8 @@ def main() -> None:
         signal.signal(stop, lambda *_: sys.exit("Stopped."))
 
     tree = junit.find_classes()
-    rows = read_table(tree)
+    left_out = {"named"} if os.environ.get("VARVE_TEST_ALL") else {"named", "ci"}
+    rows = [row for row in read_table(tree) if names or not row.flags & left_out]
     for name in names:
         if not plan(rows, [name], properties):
             sys.exit(f"No module with tests, test class or lane is named {name}. See bin/test --help.")
@@ -174,7 +174,9 @@ def main() -> None:
     print(f"The run took {time.monotonic() - began:.0f} s.")
 
     compiled = not any(lane.name == CLASSES and lane.status for lane in planned)
-    sys.exit(not report(planned, [each for each in tree if compiled and selected_tests(each, names)]))
+    sys.exit(
+        not report(planned, [each for row in rows for each in row.classes if compiled and selected_tests(each, names)])
+    )
 
 
 if __name__ == "__main__":
