@@ -24,7 +24,7 @@ def reserve(peer: Peer, date: str, db: str | None = None) -> Reply:
 def read_restored(backup: Path, folder: Path, date: str) -> Reply:
     db = new_identity(cli("restore", "--from", backup, "--dir", folder, "--port", 0))
     with cluster(folder=folder) as child:
-        cli("import", "--dir", folder, "--finish", check=False)
+        cli("import", "--dir", folder, "--finish", "--db", db, check=False)
         return reserve(child.peers()[0], date, db)
 
 
