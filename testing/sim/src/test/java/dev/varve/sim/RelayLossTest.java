@@ -3,6 +3,7 @@ package dev.varve.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
+import dev.varve.feed.Timed;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Role;
@@ -91,6 +92,51 @@ class RelayLossTest {
       stage.rig.start("r1");
       assertThat(direct.caught()).isZero();
       direct.close();
+    });
+  }
+
+  @Test
+  void aPeerDoesNotTurnToACutOffRelayThatAnswersAnOldReadFirst() {
+    Stage.play(stage -> {
+      settle(stage).close();
+      SimNetwork.Trap feed =
+          stage.network.hold(message -> message.to().equals("r2") && message.reply());
+      SimNetwork.Trap slow =
+          stage.network.hold(
+              Stage.from("p1", Timed.READ.name()).and(message -> message.to().equals("r1")));
+      CompletableFuture<Boolean> answered = read(stage, 3);
+      stage.trial.write("p1", Claims.setReserve(0, 5));
+      stage.world.runFor(Duration.ofMillis(2500));
+      assertThat(slow.caught()).isPositive();
+      assertThat(stage.rig.figure("p1", "peer_relays_passed")).isZero();
+      slow.close();
+      feed.close();
+      assertThat(stage.world.await(answered)).isTrue();
+    });
+  }
+
+  @Test
+  void aReadDoesNotSpendAllItsTimeOnARelayThatLacksItsTransaction() {
+    Stage.play(stage -> {
+      settle(stage).close();
+      SimNetwork.Trap feed =
+          stage.network.hold(message -> message.to().equals("r2") && message.reply());
+      stage.trial.write("p1", Claims.setReserve(0, 5));
+      assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(0))).isTrue();
+      // A late timer makes the peer as patient as it can be.
+      stage.rig.host("p1").pause();
+      stage.world.runFor(STARVED);
+      stage.rig.host("p1").resume();
+      stage.rig.host("r1").kill();
+      Question claim = Question.claim(4);
+      Question brief =
+          new Question(
+              claim.name(),
+              db -> claim.ask().apply(db.within(Duration.ofSeconds(3))),
+              claim.expect());
+      assertThat(stage.answers("p1", Basis.NEWEST, brief)).isTrue();
+      feed.close();
+      stage.rig.start("r1");
     });
   }
 

@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -218,7 +219,7 @@ final class Relays {
         // A relay that lacks the read's t, or whose connection was replaced, may be only slow.
         boolean slow =
             e.code() == ErrorCode.NOT_READY
-                ? waited.compareTo(watchdog.grace()) < 0
+                ? waited.compareTo(watchdog.grace()) < 0 && spareNs(waited) > 0
                 : e.code() == ErrorCode.UNKNOWN_OUTCOME && !overdue && breaks++ == 0;
         if (current != first && !overdue) {
           first = current;
@@ -240,9 +241,15 @@ final class Relays {
    */
   <Q, R> R callIfPrompt(int place, Rpc<Timed<Q>, R> rpc, Q request) {
     long startNs = host.nowNs();
-    long patienceNs =
-        Math.max(SOONEST_OPINION.toNanos(), host.timeLeftNs() - STORAGE_OPINION_AFTER.toNanos());
+    long patienceNs = spareNs(Duration.ZERO);
     return call(place, rpc, request, () -> patienceNs - (host.nowNs() - startNs));
+  }
+
+  /** Returns how much longer this thread's read can wait for a relay, and still do without it. */
+  private long spareNs(Duration waited) {
+    return Math.max(
+        SOONEST_OPINION.minus(waited).toNanos(),
+        host.timeLeftNs() - STORAGE_OPINION_AFTER.toNanos());
   }
 
   /** Watches a call that has no answer yet. Any thread may ask. */
@@ -277,6 +284,16 @@ final class Relays {
     }
   }
 
+  /** A relay that is cut off still answers old reads, so an answer alone does not recommend it. */
+  private <Q, R> R callIfUpToDate(int place, Rpc<Timed<Q>, R> rpc, Q request) {
+    CompletableFuture<Boolean> upToDate = isUpToDate(place, _ -> true);
+    R reply = call(place, rpc, request, Watch.NONE);
+    if (!host.await(upToDate)) {
+      throw new VarveException(ErrorCode.NOT_READY, at(place).node() + " is behind this peer");
+    }
+    return reply;
+  }
+
   /** Waits for the next try of a refused call, which comes sooner if its watch is due. */
   private void pause(int place, CompletableFuture<Unit> over, Watch watch, VarveException refusal) {
     long startNs = host.nowNs();
@@ -306,8 +323,7 @@ final class Relays {
 
     <Q, R> R call(Rpc<Timed<Q>, R> rpc, Q request) {
       SecondOpinion opinion =
-          new SecondOpinion(
-              place, () -> Relays.this.call(place + 1, rpc, request, Watch.NONE), direct);
+          new SecondOpinion(place, () -> callIfUpToDate(place + 1, rpc, request), direct);
       R reply = Relays.this.call(place, rpc, request, opinion);
       opinion.answered = true;
       return reply;
@@ -416,14 +432,18 @@ final class Relays {
 
   /** Asks whether a relay is worth turning to. The future may also fail. */
   CompletableFuture<Boolean> isFit(int place) {
+    // Even a cold relay is better than none, since its peers share what it fetches.
+    return isUpToDate(place, status -> status.warm() || current == order.size());
+  }
+
+  /** Asks whether a relay has reached this peer's position, with a status that will do. */
+  private CompletableFuture<Boolean> isUpToDate(int place, Predicate<Status> willDo) {
     Read request = probe.get();
     return host.network()
         .call(at(place), RelayProtocol.READ, request, watchdog.grace())
         .thenApply(reply -> {
           Status status = reply.news().status();
-          // Even a cold relay is better than none, since its peers share what it fetches.
-          return !request.until().goal().isAfter(status.position())
-              && (status.warm() || current == order.size());
+          return !request.until().goal().isAfter(status.position()) && willDo.test(status);
         });
   }
 
