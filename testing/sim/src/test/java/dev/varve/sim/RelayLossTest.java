@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A peer leaves a relay that has stopped, and stays with one that is slow. Peer p1 is beside r1.
@@ -123,10 +124,7 @@ class RelayLossTest {
           stage.network.hold(message -> message.to().equals("r2") && message.reply());
       stage.trial.write("p1", Claims.setReserve(0, 5));
       assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(0))).isTrue();
-      // A late timer makes the peer as patient as it can be.
-      stage.rig.host("p1").pause();
-      stage.world.runFor(STARVED);
-      stage.rig.host("p1").resume();
+      makePatient(stage);
       stage.rig.host("r1").kill();
       Question claim = Question.claim(4);
       Question brief =
@@ -137,6 +135,35 @@ class RelayLossTest {
       assertThat(stage.answers("p1", Basis.NEWEST, brief)).isTrue();
       feed.close();
       stage.rig.start("r1");
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C161: a peer that has seen a delay gives each relay 4 s to move on",
+      withExceptions = AssertionError.class)
+  void aPeerThatWasLateReadsItsOwnWriteWhileItsRelaysAreBehind() {
+    Stage.play(stage -> {
+      settle(stage).close();
+      makePatient(stage);
+      stage.world.runFor(Duration.ofMillis(200));
+      SimNetwork.Trap feed =
+          stage.network.hold(message -> message.to().startsWith("r") && message.reply());
+      stage.trial.write("p1", Claims.setReserve(0, 5));
+      assertThat(stage.answers("p1", Basis.NEWEST)).as("its own write is read").isTrue();
+      feed.close();
+    });
+  }
+
+  @Test
+  void aPeerReadsItsOwnWriteWhileEveryRelayIsCutOff() {
+    Stage.play(stage -> {
+      settle(stage).close();
+      SimNetwork.Trap feed =
+          stage.network.hold(message -> message.to().startsWith("r") && message.reply());
+      stage.trial.write("p1", Claims.setReserve(0, 5));
+      assertThat(stage.answers("p1", Basis.NEWEST)).isTrue();
+      feed.close();
     });
   }
 
@@ -222,6 +249,13 @@ class RelayLossTest {
     stage.world.runFor(RUNNING);
     assertThat(stage.world.await(answered)).isTrue();
     return passed;
+  }
+
+  /** One late timer makes p1 as patient as it can be. */
+  private static void makePatient(Stage stage) {
+    stage.rig.host("p1").pause();
+    stage.world.runFor(STARVED);
+    stage.rig.host("p1").resume();
   }
 
   private static CompletableFuture<Boolean> read(Stage stage, int claim) {

@@ -73,6 +73,9 @@ public final class RelayFollower implements Following {
   private volatile long heardFromFileNs;
   private volatile @Nullable Position logged;
 
+  /** What the log had when a relay was last left for standing still. A fit relay has it too. */
+  private volatile Position missed = Position.start(false);
+
   // These belong to the loop.
   private Position lastSeen = Position.start(false);
   private int lastPlace;
@@ -197,8 +200,8 @@ public final class RelayFollower implements Following {
   }
 
   private Read probe() {
-    Read poll =
-        db.poll(new Wait(db.state().view().position(), (int) config.hold().toMillis(), false));
+    Position goal = db.state().view().position().max(missed);
+    Read poll = db.poll(new Wait(goal, (int) config.hold().toMillis(), false));
     return new Read(poll.heard().withoutNews(), poll.until(), poll.wants(), null);
   }
 
@@ -307,6 +310,7 @@ public final class RelayFollower implements Following {
       Position end = logged;
       logged = null;
       if (end != null && end.isAfter(now)) {
+        missed = end;
         relays.leave(place, "it stays at " + now.t() + " while the log has moved on");
       } else {
         stored.log(now.t(), 1).thenAccept(batch -> logged = batch.end());
