@@ -17,12 +17,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The proposer's half of CASPaxos: prepare a ballot, apply the change to the latest value found,
  * have it accepted, and tell the members that it was chosen so that they can show it to readers.
  */
 final class QuorumRefs implements Refs {
+  /** How one ballot ended. */
+  private record Round(@Nullable Value chosen, Outcome<RefVote> outcome) {}
+
   private final Electorate electorate;
   private final Host host;
   private final RefReader reader;
@@ -41,13 +45,7 @@ final class QuorumRefs implements Refs {
 
   @Override
   public CompletableFuture<Ref> read(String name) {
-    return host.spawn(() -> {
-      Outcome<RefVote> outcome = ask(new Protocol.Query(name));
-      // If the latest value that a quorum has is known to be chosen, there is none newer.
-      return outcome.won() && latest(outcome).register().isSettled()
-          ? latest(outcome).accepted().toRef()
-          : change(name, UnaryOperator.identity()).toRef();
-    });
+    return host.spawn(() -> current(name).toRef());
   }
 
   @Override
@@ -58,6 +56,41 @@ final class QuorumRefs implements Refs {
   @Override
   public long recoveries() {
     return electorate.view().group().recoveries();
+  }
+
+  /**
+   * The latest value that a quorum has is no older than any that was chosen before, so it is the
+   * answer once it is known to be committed. Its proposer gets a tick to see to that: a ballot from
+   * here would interrupt a busy one, or lose to it every time.
+   */
+  private Value current(String name) {
+    Outcome<RefVote> outcome = ask(new Protocol.Query(name));
+    Retry retry = new Retry(electorate);
+    Value awaited = null;
+    long sinceNs = 0;
+    while (true) {
+      if (outcome.won()) {
+        RefVote latest = latest(outcome);
+        if (latest.register().isSettled()) {
+          return latest.accepted();
+        }
+        int age = awaited == null ? -1 : latest.accepted().versionsSince(awaited.id());
+        int chosenAge = latest.accepted().versionsSince(latest.register().chosenId());
+        if (awaited == null || age < 0) {
+          awaited = latest.accepted();
+          sinceNs = host.nowNs();
+        } else if (chosenAge >= 0 && chosenAge <= age) {
+          return awaited;
+        } else if (host.nowNs() - sinceNs >= electorate.config().tick().toNanos()) {
+          Round round = propose(name, UnaryOperator.identity());
+          if (round.chosen != null) {
+            return round.chosen;
+          }
+        }
+      }
+      retry.pauseOrThrow(outcome.unavailable("a value for " + name));
+      outcome = ask(new Protocol.Query(name));
+    }
   }
 
   private boolean swap(String name, long expectedVersion, byte[] bytes) {
@@ -88,18 +121,26 @@ final class QuorumRefs implements Refs {
   private Value change(String name, UnaryOperator<Value> change) {
     Retry retry = new Retry(electorate);
     while (true) {
-      Ballot ballot = new Ballot(highestRound.incrementAndGet(), host.random().nextLong());
-      Outcome<RefVote> outcome = ask(new Protocol.Prepare(name, ballot));
-      if (outcome.won()) {
-        Value value = change.apply(latest(outcome).accepted());
-        outcome = ask(new Protocol.Accept(name, ballot, value));
-        if (outcome.won()) {
-          ask(new Protocol.Learn(name, value.id()));
-          return value;
-        }
+      Round round = propose(name, change);
+      if (round.chosen != null) {
+        return round.chosen;
       }
-      retry.pauseOrThrow(outcome.unavailable("a value for " + name));
+      retry.pauseOrThrow(round.outcome.unavailable("a value for " + name));
     }
+  }
+
+  private Round propose(String name, UnaryOperator<Value> change) {
+    Ballot ballot = new Ballot(highestRound.incrementAndGet(), host.random().nextLong());
+    Outcome<RefVote> outcome = ask(new Protocol.Prepare(name, ballot));
+    if (outcome.won()) {
+      Value value = change.apply(latest(outcome).accepted());
+      outcome = ask(new Protocol.Accept(name, ballot, value));
+      if (outcome.won()) {
+        ask(new Protocol.Learn(name, value.id()));
+        return new Round(value, outcome);
+      }
+    }
+    return new Round(null, outcome);
   }
 
   private Outcome<RefVote> ask(RefCall call) {

@@ -45,6 +45,11 @@ final class Registers {
       return new Value(version + 1, ids, content);
     }
 
+    /** Returns how many versions back an id is in the lineage, or -1 if it is not there. */
+    int versionsSince(long id) {
+      return Arrays.stream(lineage).boxed().toList().indexOf(id);
+    }
+
     RefReader.Ref toRef() {
       return version == 0 ? RefReader.Ref.ABSENT : new RefReader.Ref(version, bytes);
     }

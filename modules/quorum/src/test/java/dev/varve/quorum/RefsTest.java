@@ -5,10 +5,13 @@ import static dev.varve.quorum.Rig.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.ErrorCode;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.storage.Refs;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +37,34 @@ class RefsTest {
             .map(rival -> rival.compareAndSet("r", 0, bytes("x")))
             .toList();
     assertThat(tries.stream().filter(rig::await)).hasSize(1);
+  }
+
+  @Test
+  void aBusyRefIsReadWithoutABallot() {
+    Host indexer = rig.host("indexer");
+    AtomicLong version = new AtomicLong();
+    CompletableFuture<Long> writing =
+        indexer.spawn(() -> {
+          while (indexer.await(refs.compareAndSet("r", version.get(), bytes("a")))) {
+            version.incrementAndGet();
+          }
+          return version.get();
+        });
+    for (int i = 0; i < 50; i++) {
+      rig.run(7);
+      long before = version.get();
+      Refs reader = rig.client("reader" + i, Role.INDEXER).refs();
+      assertThat(rig.await(reader.read("r")).version()).isBetween(before, version.get() + 1);
+    }
+    assertThat(writing).isNotDone();
+    Protocol.RefVote vote =
+        rig.await(
+            indexer
+                .network()
+                .call(rig.cluster.node("s1").address(), Protocol.REF, new Protocol.Query("r"), Duration.ofSeconds(1)));
+    assertThat(vote.register().accepted().round())
+        .as("one ballot for each change")
+        .isEqualTo(vote.accepted().version());
   }
 
   @Test

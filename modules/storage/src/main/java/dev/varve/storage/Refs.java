@@ -13,7 +13,7 @@ public interface Refs extends RefReader {
    */
   String PURGE = WRITERS + "purge";
 
-  /** Returns the newest committed value. */
+  /** Returns a committed value that was the newest at some moment during this call. */
   CompletableFuture<Ref> read(String name);
 
   /**
