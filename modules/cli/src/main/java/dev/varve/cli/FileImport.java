@@ -8,6 +8,7 @@ import dev.varve.peer.ImportQueue;
 import dev.varve.peer.Importer;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.tx.TxRules;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -100,14 +101,13 @@ final class FileImport {
   /** Other errors may leave calls unanswered. */
   private String outcome(VarveException e) {
     long saved = progress.saved().transactions();
-    return switch (e.code()) {
-      case INVALID, CONFLICT, TOO_LARGE ->
-          saved == 0
-              ? ". This run saved nothing"
-              : ". Transactions 1 to %d are saved: mend the input and run this again to go on"
-                  .formatted(saved);
-      default -> saved == 0 ? "" : ". At least transactions 1 to %d are saved".formatted(saved);
-    };
+    if (!TxRules.isVerdict(e)) {
+      return saved == 0 ? "" : ". At least transactions 1 to %d are saved".formatted(saved);
+    }
+    return saved == 0
+        ? ". This run saved nothing"
+        : ". Transactions 1 to %d are saved: mend the input and run this again to go on"
+            .formatted(saved);
   }
 
   private static String advice(VarveException e) {

@@ -5,13 +5,13 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.server.Format;
 import dev.varve.tx.TxProtocol;
+import dev.varve.tx.TxRules;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +26,6 @@ import picocli.CommandLine.Parameters;
 final class Transact implements Callable<Integer> {
   /** Starts the keys that this command draws. */
   private static final String DRAWN = "varve-run-";
-
-  private static final Set<ErrorCode> FINAL =
-      Set.of(ErrorCode.CONFLICT, ErrorCode.INVALID, ErrorCode.TOO_LARGE);
 
   @Mixin private final CallOptions options = new CallOptions();
 
@@ -118,7 +115,7 @@ final class Transact implements Callable<Integer> {
     try {
       return client.call("/v1/transact", fields, format, limit).body();
     } catch (VarveException e) {
-      if (isNew || !FINAL.contains(e.code())) {
+      if (isNew || !TxRules.isVerdict(e)) {
         throw e;
       }
       return sendAnew(client, fields, format, limit, e);
@@ -141,7 +138,7 @@ final class Transact implements Callable<Integer> {
       fields.put("attempt", Long.parseLong(String.valueOf(e.detail().actual())) + 1);
     } catch (VarveException e) {
       // The peer has turned it away, and the first reply says why.
-      throw FINAL.contains(e.code()) ? first : e;
+      throw TxRules.isVerdict(e) ? first : e;
     }
     return client.call("/v1/transact", fields, format, limit).body();
   }

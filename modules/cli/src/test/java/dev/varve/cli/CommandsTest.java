@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -54,6 +55,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CommandsTest {
   private static final String CLAIM = "claim/number=C-1001";
+  private static final UUID FOREIGN = UUID.fromString("00000000-0000-4000-8000-000000000000");
 
   private static Path home;
   private static Shell varve;
@@ -331,6 +333,47 @@ class CommandsTest {
             () -> new Client(dir).call("/v1/transact", heldUp, Format.JSON, Duration.ofMinutes(1)))
         .hasMessageContaining("no entity has the ident");
     varve.ok("transact", "early.json", "--key", "early");
+  }
+
+  @Test
+  @Order(4)
+  void aForbiddenTransactionCanBeMendedUnderItsKey() throws Exception {
+    Files.writeString(home.resolve("mend.edn"), "[[:db/add :claim/reserve :db/index true]]");
+    String admin = Files.readString(dir.adminToken());
+    String writer = varve.ok("token add", "mender", "--role", "write").out().strip();
+    Files.writeString(dir.adminToken(), writer);
+    try {
+      for (int run = 0; run < 2; run++) {
+        assertThat(varve.run("transact", "mend.edn", "--key", "mend").err())
+            .contains("forbidden", "db/index of :claim/reserve");
+      }
+      Files.writeString(home.resolve("mend.edn"), "[{:db/doc \"mended\"}]");
+      varve.ok("transact", "mend.edn", "--key", "mend");
+    } finally {
+      Files.writeString(dir.adminToken(), admin);
+    }
+  }
+
+  @Test
+  @Order(4)
+  void finishingAnImportIsRefusedForAnotherDatabase() throws Exception {
+    Result refused = varve.run("import", "--finish", "--db", FOREIGN.toString());
+    assertThat(refused.status()).isEqualTo(1);
+    assertThat(refused.err()).contains(FOREIGN.toString());
+  }
+
+  @Test
+  @Order(4)
+  void aKeyedTransactionGoesToTheDatabaseThatItsFileNames() throws Exception {
+    Object own = varve.ok("log", "--limit", "1").at("db");
+    Files.writeString(
+        home.resolve("own.json"),
+        "{\"db\": \"%s\", \"data\": [{\"db/doc\": \"own\"}]}".formatted(own));
+    assertThat(varve.run("transact", "own.json", "--key", "own", "--db", FOREIGN.toString()).err())
+        .contains("it is for database " + own);
+    Shell elsewhere = new Shell(home);
+    elsewhere.name(FOREIGN);
+    assertThat(elsewhere.ok("transact", "own.json", "--key", "own").at("db")).isEqualTo(own);
   }
 
   /** An earlier run's clock was ahead. One request of its own was refused, and the next held up. */
