@@ -61,7 +61,11 @@ class RefsTest {
         rig.await(
             indexer
                 .network()
-                .call(rig.cluster.node("s1").address(), Protocol.REF, new Protocol.Query("r"), Duration.ofSeconds(1)));
+                .call(
+                    rig.cluster.node("s1").address(),
+                    Protocol.REF,
+                    new Protocol.Query("r"),
+                    Duration.ofSeconds(1)));
     assertThat(vote.register().accepted().round())
         .as("one ballot for each change")
         .isEqualTo(vote.accepted().version());
