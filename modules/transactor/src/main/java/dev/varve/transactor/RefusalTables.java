@@ -125,8 +125,7 @@ final class RefusalTables {
   private void relist() {
     List<KeyTable> keys = new ArrayList<>();
     for (KeyTable table : listed.keys()) {
-      BlockRequest first = HashSegment.filterOf(table.segments().getFirst());
-      if (!host.await(readUnlessGone(store, first)).isEmpty()) {
+      if (host.await(store.unseen(table.segments())).stream().noneMatch(this::isGone)) {
         keys.add(table);
       }
     }
@@ -138,5 +137,10 @@ final class RefusalTables {
       }
     }
     publish(new Tables(listed.firstPage(), refs.recoveries(), keys, listed.replies()));
+  }
+
+  /** Throws if keepers that may have it do not answer. */
+  private boolean isGone(SegmentId segment) {
+    return host.await(readUnlessGone(store, HashSegment.filterOf(segment))).isEmpty();
   }
 }

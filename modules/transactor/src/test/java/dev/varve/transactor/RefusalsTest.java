@@ -17,6 +17,7 @@ import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
+import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentStore;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -130,6 +131,28 @@ class RefusalsTest {
     refuseInTurn(writer, 200, 3000);
     world.runFor(Duration.ofSeconds(30));
     writer.close();
+    refs.putBack(RefusalRefs.TABLES.name(), early);
+    recoveries++;
+    assertKnowsAll(takeOver());
+  }
+
+  /** One keeper missed the deletion of a table that had been merged. */
+  @Test
+  void aRecoveryDropsATableOfWhichOnlyTheFirstPartIsLeft() {
+    Refusals writer = takeOver();
+    refuseInTurn(writer, 0, 600);
+    RefReader.Ref early = refs.read(RefusalRefs.TABLES.name()).join();
+    var stored = segments.segments();
+    refuseInTurn(writer, 600, 5000);
+    world.runFor(Duration.ofSeconds(30));
+    writer.close();
+    SegmentId left =
+        RefusalRefs.TABLES.decode(early).keys().stream()
+            .filter(table -> table.parts() > 1 && !segments.jobs().join().contains(table.job()))
+            .map(table -> table.segments().getFirst())
+            .findFirst()
+            .orElseThrow();
+    segments.put(left, stored.get(left)).join();
     refs.putBack(RefusalRefs.TABLES.name(), early);
     recoveries++;
     assertKnowsAll(takeOver());
