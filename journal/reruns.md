@@ -8,7 +8,7 @@ Each ran once, on a 32-core machine whose other cores were busy.
 | --- | --- | --- |
 | `bin/simulate 1 10000` | `d6ede7ab` | Passed: no invariant was broken. A seed belongs to a commit, so 6334 is no longer the run that failed |
 | `bin/faults run --seed 7 --rounds 2 --writes 700 --reads 1000`, on ten cores | `d6ede7ab` | Passed, with 377,322 transactions. Writes stopped for up to 18 s |
-| `bin/faults run --spare-storage --rounds 4 --writes 700 --reads 1000`, on ten cores | `d6ede7ab` | **Failed**: 663 reads at a known basis failed. It reported nothing else. Every read that timed out did so in the first minute of five, from the load's first seconds on. The likely cause is JVMs that were still compiling, as in [C24](bugs/C24-starved-cores.md). It was not traced |
+| `bin/faults run --spare-storage --rounds 4 --writes 700 --reads 1000`, on ten cores | `d6ede7ab` | **Failed**: 663 reads at a known basis failed. It reported nothing else. Every read that timed out did so in the first minute of five, from the load's first seconds on. The likely cause is JVMs that were still compiling, as in [C24](bugs/C24-starved-cores.md). It was traced later, as [C161](bugs/C161-reads-while-relays-fail.md) |
 | The same, on twelve cores, while the host took 22% of the machine in one sample | `74d436ce` | **Failed**: 1,529 reads at a known basis failed, and nothing else was reported. The time-outs again began with the load |
 | `bin/faults failover --trials 3 --writes 1000 --reads 1000`, on two cores | `5672bfd0`, and `9ce102c8` | **Failed** both times: no standby took over. See [C24](bugs/C24-starved-cores.md) |
 

@@ -1,0 +1,72 @@
+# C161: reads at a known basis fail while only relays and the writer are hurt
+Status: open. Three bugs that the trace found are fixed.
+
+## How it showed
+
+`bin/faults run --spare-storage --rounds 4 --writes 700 --reads 1000` [failed 663 and then 1,529 reads](../reruns.md), from the load's first seconds on.
+The guess was [C24](C24-starved-cores.md). But this run has no warm-up: its first fault, a cut-off relay, also begins with the load.
+
+## The trace
+
+[Temporary instruments](../experiments/read-trace/README.md) sampled each slow read's state and stack twice a second, and each thread's wait for a core.
+Each run was made once, at `6b5aa725`. None lost a write or gave a wrong answer.
+
+| Run | Cores | Writes, reads a second | Rounds | Differs by | Failed reads |
+| --- | --- | --- | --- | --- | --- |
+| A | 4 | 280, 400 | 1 | 40 swaps a second | 382, of which 207 `not-ready` |
+| B | 4 | 30, 60 | 1 | 5 swaps a second | 0 |
+| C | 4 | 280, 400 | 1 | As A, with the harness's links on platform threads | 347, of which 7 `not-ready` |
+| D | 8, of which other work took half | 700, 1,000 | 4 | | 2,987 |
+| E | 8 | 700, 1,000 | 4 | The three fixes | 862 |
+
+D and E had different shares of their cores, so they do not measure the fixes.
+
+| Samples of the failed reads | A | C | D | E |
+| --- | --- | --- | --- | --- |
+| Waiting for storage | 76 | 110 | 731 | 1,678 |
+| For another read's fetch of the same key | 186 | 132 | 344 | 934 |
+| For their basis | 1,091 | 49 | 60 | 431 |
+| For a relay's reply | 303 | 200 | 1,562 | 69 |
+| For the peer's own follower to catch up | 126 | 3 | 3 | 0 |
+| For a lock | 56 | 7 | 87 | 66 |
+| Runnable, with no carrier | 386 | 107 | 129 | 206 |
+| Anything else | 110 | 27 | 47 | 58 |
+
+No sample was in a back-off from a relay, or waiting for memory. A back-off from storage would count as a wait for storage.
+The sampler was starved too: it caught 1,875 of the failed reads of D, and all those of E.
+
+## Causes that are fixed
+
+Each fails in the simulation, where no core is short. The tests are in `RelayLossTest`.
+
+| Bug | Evidence | Fix |
+| --- | --- | --- |
+| A peer left a slow relay for one that was cut off, because that one answered an old read first | In C, a peer left a relay at t = 337 for one at 86. In the next three seconds it began 244 reads that timed out | The next relay must also have reached the peer's position |
+| A read waited for a relay that lacked its t for up to 4.4 s, whatever its own limit | In the simulation, a read with a limit of 3 s failed while storage was idle | With under 3 s left, and after 1 s, it asks elsewhere |
+| With every relay cut off, a peer never came to storage. A probe asked only for the peer's own position, which stood as still as the relays', so the peer went back to the first before it had given up the last | In the simulation, a peer could not read its own write for 60 s | A probe also asks for what the log had when the peer left |
+
+## Causes that are left
+
+They belong to the redesign of the read path.
+
+1. **A peer's first turn to storage overloads it.** In E, 844 of the 862 failures came in two bursts of 7 and 10 s, each on one peer, around a first turn to storage.
+   In the second burst, the other embedded peer turned to storage in the same second and the same process, and failed no read. Its own way there was still open and warm from the first burst.
+   So it is not the cores alone. Every read in flight moves at once to an empty cache, and nothing bounds them. Whether they then queue in the peer's lanes or in the keepers was not traced.
+2. **One read moves the whole peer.** The first burst came when storage answered one read before a relay that had no fault. In D, peers also did so seconds after returning to a relay that had restarted.
+3. **Patience outgrows the read's limit.** A timer that is 250 ms late makes a peer give each relay two periods of 2 s to move on. A read has 5 s.
+   A peer whose write was acknowledged knows that this t exists, and does not use that. `aPeerThatWasLateReadsItsOwnWriteWhileItsRelaysAreBehind` shows it, and is expected to fail.
+4. **The cores are full, as in C24.** In E's first minute none was idle, compilers took about 38% of them, and the clients' carriers waited about seven times as long as they ran.
+   All of E's failures came in its first 50 s. The three later rounds had the same faults and up to 22% idle. They failed no read, though the slowest took 4.9 s.
+   B's cores were about as full as A's, and it passed.
+
+The harness adds a fault of its own. A relay's calls pass through virtual threads of the clients' process. In A a new virtual thread waited up to 5 s for a carrier, and the peers stood at one t for over 5 s.
+C, with those links on platform threads, had 7 `not-ready` failures for A's 207, but about as many failures in all. So the guess that the links explain C161 was wrong. The harness is unchanged.
+
+## Cost
+
+A second opinion makes one more small call, at the same time as its read. A patient peer whose relay is over 2 s behind a read now leaves it sooner, perhaps for storage.
+A read that its relay answers does no more work than before.
+
+## Tests
+
+`bin/test relay-faults` runs the command, by `reads_while_relays_fail.py`. It is expected to fail.
