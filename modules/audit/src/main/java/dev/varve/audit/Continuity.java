@@ -8,8 +8,10 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +24,9 @@ final class Continuity {
   private static final String PATH = SignedSoFar.FOLDER + "/voters";
   private static final Duration PACE = Duration.ofSeconds(1);
 
+  /** Indexers that start together take a moment to hear each other. */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
   private record Voters(Map<String, Long> incarnations) {}
 
   private static final Codec<Voters> VOTERS = Codec.of(Voters.class);
@@ -32,18 +37,22 @@ final class Continuity {
   private final SignedSoFar signed;
   private volatile Map<String, Long> voters = Map.of();
   private Map<String, Long> saved = Map.of();
+  private long vouchedNs;
+  private volatile @Nullable String trouble;
 
   private Continuity(Host host, QuorumClient log, Disk disk, SignedSoFar signed) {
     this.host = host;
     this.log = log;
     this.disk = disk;
     this.signed = signed;
+    this.vouchedNs = host.nowNs();
   }
 
   /** Follows the log's members for as long as the host runs, if there is another notary. */
   static Continuity start(Host host, QuorumClient log, Disk disk, SignedSoFar signed) {
     Continuity continuity = new Continuity(host, log, disk, signed);
     if (signed.hasOthers()) {
+      host.metrics().watch(() -> continuity.trouble);
       host.spawn(continuity::follow);
     }
     return continuity;
@@ -52,6 +61,12 @@ final class Continuity {
   /** Asks a quorum of the log group. Blocks. */
   boolean isUnbroken() {
     return host.await(log.hasRunSince(voters));
+  }
+
+  /** Says why a notary cannot sign while these others are silent. Its name goes in front. */
+  static String mustHear(List<String> silent) {
+    return "must first hear what %s signed, since the log may have been put back. Start each, or take it out of the cluster file if it is gone for good"
+        .formatted(silent);
   }
 
   private Unit follow() {
@@ -76,8 +91,13 @@ final class Continuity {
   private void step() throws IOException {
     Map<String, Long> now = new TreeMap<>(voters);
     now.putAll(host.await(log.voters()));
-    if (!now.equals(voters) && (isUnbroken() || signed.swapPatiently().isEmpty())) {
+    List<String> awaited = now.equals(voters) || isUnbroken() ? List.of() : signed.swapPatiently();
+    if (awaited.isEmpty()) {
       voters = now;
+      vouchedNs = host.nowNs();
+      trouble = null;
+    } else if (host.nowNs() - vouchedNs > PATIENCE.toNanos()) {
+      trouble = "it signs nothing, and " + mustHear(awaited);
     }
     if (!voters.equals(saved) && signed.isSaved()) {
       disk.replace(PATH, VOTERS.encode(new Voters(voters)));

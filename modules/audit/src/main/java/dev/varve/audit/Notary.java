@@ -34,6 +34,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,6 +64,9 @@ public final class Notary {
   private final Continuity continuity;
   private final Turns checkpoints;
   private final Turns exports;
+
+  /** The checkpoint that the log was last found to contradict, which stops all signing. */
+  private volatile @Nullable Checkpoint contradicted;
 
   private Notary(
       Host host,
@@ -111,6 +115,7 @@ public final class Notary {
             (_, t) -> notary.checkpoint(t, host.nowNs() + NotaryProtocol.SIGN_TIMEOUT.toNanos()));
     Ledger ledger = new Ledger(host, stored, new LedgerFiles(disk), pieceEntries);
     host.metrics().watch(ledger::trouble);
+    host.metrics().watch(notary::trouble);
     host.spawn(() -> notary.keepUp(ledger));
     Exporter exporter = new Exporter(host, stored, ledger);
     host.network().serve(NotaryProtocol.EXPORT, (_, wanted) -> notary.export(exporter, wanted));
@@ -159,6 +164,7 @@ public final class Notary {
     while (true) {
       Duration rest = LEDGER_REST;
       try {
+        noticeRekey();
         rest = host.await(exports.take(step)) ? LEDGER_PACE : LEDGER_REST;
         lastProblem = null;
       } catch (VarveException e) {
@@ -288,15 +294,30 @@ public final class Notary {
     }
     if (!silent.isEmpty() && !continuity.isUnbroken()) {
       throw new VarveException(
-          ErrorCode.UNAVAILABLE,
-          "%s must first hear what %s signed, since the log may have been put back. Start each, or take it out of the cluster file if it is gone for good"
-              .formatted(host.name(), silent));
+          ErrorCode.UNAVAILABLE, host.name() + " " + Continuity.mustHear(silent));
     }
     signed.add(largest);
+    contradicted = null;
     return made;
   }
 
-  private static VarveException contradiction(String name, Checkpoint checkpoint) {
+  private @Nullable String trouble() {
+    Checkpoint checkpoint = contradicted;
+    return checkpoint == null
+        ? null
+        : "it signs nothing, since the log no longer agrees with the checkpoint at t = %d: run varve verify, and see varve rekey"
+            .formatted(checkpoint.size());
+  }
+
+  private void noticeRekey() {
+    Checkpoint checkpoint = contradicted;
+    if (checkpoint != null && !key.get().publicKey().signed(checkpoint)) {
+      contradicted = null;
+    }
+  }
+
+  private VarveException contradiction(String name, Checkpoint checkpoint) {
+    contradicted = checkpoint;
     LOG.error("The log no longer agrees with this checkpoint:\n{}", checkpoint);
     return VarveException.corrupt(
         "the log no longer agrees with the checkpoint that %s signed at t = %d: run varve verify. If this is known and accepted, varve rekey lets signing go on"

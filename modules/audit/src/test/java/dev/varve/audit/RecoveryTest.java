@@ -104,7 +104,9 @@ class RecoveryTest {
       assertWaitsForRekey(() -> peer.checkpoint(Basis.NEWEST));
       peer.transact(Rig.note(100 + i));
     }
+    assertThat(troublesSoon("indexer-1") + troublesSoon("indexer-2")).contains("no longer agrees");
     rig.key = SigningKey.generate(parent);
+    assertThat(troublesSoon("indexer-1") + troublesSoon("indexer-2")).isEmpty();
     assertThat(peer.export(Basis.NEWEST, history).checkpoint().size()).isEqualTo(14);
   }
 
@@ -131,8 +133,10 @@ class RecoveryTest {
     peer.transact(Rig.note(101));
     assertThatThrownBy(() -> peer.checkpoint(Basis.NEWEST))
         .hasMessageContaining("must first hear what [indexer-1] signed");
+    assertThat(troublesSoon("indexer-2")).contains("must first hear what [indexer-1] signed");
 
     rig.start(node -> node.name().equals("indexer-1"));
+    assertThat(troublesSoon("indexer-2")).isEmpty();
     assertWaitsForRekey(() -> peer.checkpoint(Basis.NEWEST));
   }
 
@@ -147,6 +151,12 @@ class RecoveryTest {
     rig.host("storage-1").pause();
     rig.write(2);
     assertThat(rig.peer().checkpoint(Basis.NEWEST).size()).isEqualTo(13);
+    assertThat(troublesSoon("indexer-2")).isEmpty();
+  }
+
+  private String troublesSoon(String node) {
+    rig.world.runFor(Duration.ofSeconds(15));
+    return String.join("; ", rig.host(node).metrics().troubles());
   }
 
   private static void assertWaitsForRekey(ThrowingCallable signing) {
