@@ -660,6 +660,7 @@ components:
         misplacedSegments: { type: integer, format: int64 }
         segmentsInOneZone: { type: integer, format: int64 }
         logInOneZone: { type: boolean }
+        zoneLossStopsWrites: { type: boolean }
         keeperListFormat: { type: integer, format: int64 }
     Health:
       type: object
@@ -684,6 +685,7 @@ components:
         misplacedSegments: { type: integer, format: int64 }
         segmentsInOneZone: { type: integer, format: int64 }
         logInOneZone: { type: boolean }
+        zoneLossStopsWrites: { type: boolean }
         keeperListFormat: { type: integer, format: int64 }
     Error:
       type: object

@@ -80,6 +80,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} knows of data that the loss of one zone could lose. Start any storage node that is down, and run varve verify."
 
+      - alert: VarveZoneLossStopsWrites
+        expr: varve_zone_loss_stops_writes{job="varve"} > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} says that the loss of one zone would stop writes. Run varve verify."
+
       - alert: VarveNodeBehind
         # Nodes are scraped at different moments, so each is compared with the writer of a minute ago.
         expr: >-

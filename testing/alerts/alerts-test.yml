@@ -36,6 +36,8 @@ tests:
       - { series: 'varve_segments_misplaced{job="varve",instance="s2"}', values: 7x80 }
       - { series: 'varve_segments_in_one_zone{job="varve",instance="s2"}', values: 7x80 }
       - { series: 'varve_segments_in_one_zone{job="varve",instance="s3"}', values: 0x80 }
+      - { series: 'varve_zone_loss_stops_writes{job="varve",instance="s1"}', values: 1x80 }
+      - { series: 'varve_zone_loss_stops_writes{job="varve",instance="s2"}', values: 0x80 }
       - { series: 'varve_log_in_one_zone{job="varve",instance="s3"}', values: 1x80 }
       - { series: 'varve_t{job="varve",instance="t2"}', values: 9x80 }
       - { series: 'varve_t{job="varve",instance="p1"}', values: 8x80 }
@@ -52,6 +54,7 @@ tests:
           - { labels: '{alertname="VarveNodeDown",instance="t1"}', value: 1 }
           - { labels: '{alertname="VarveDataInOneZone",instance="s2"}', value: 1 }
           - { labels: '{alertname="VarveDataInOneZone",instance="s3"}', value: 1 }
+          - { labels: '{alertname="VarveZoneLossStopsWrites",instance="s1"}', value: 1 }
           - { labels: '{alertname="VarveNoWriter"}', value: 1 }
           - { labels: '{alertname="VarveNoIndexer"}', value: 1 }
           - { labels: '{alertname="VarveIndexerFailing"}', value: 1 }

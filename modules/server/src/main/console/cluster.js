@@ -8,7 +8,8 @@ import { plot } from "./plot.js";
  * @typedef {{name: string, role: string, up: boolean, problem?: string, t?: number,
  *   indexedT?: number, unindexedFacts?: number, active?: boolean, indexing?: boolean,
  *   peerLag?: number, member?: boolean, voting?: boolean, misplacedSegments?: number,
- *   zone?: string, segmentsInOneZone?: number, logInOneZone?: boolean}} Node
+ *   zone?: string, segmentsInOneZone?: number, logInOneZone?: boolean,
+ *   zoneLossStopsWrites?: boolean}} Node
  * @typedef {{ms: number, t?: number, rate?: number, unindexed?: number, lag?: number}} Sample
  */
 
@@ -102,6 +103,8 @@ export function zoneTroubles(nodes) {
     ...troubles,
     nodes.some((node) => node.logInOneZone) &&
       "One zone holds a majority of the log group, so losing it could lose transactions.",
+    nodes.some((node) => node.zoneLossStopsWrites) &&
+      "Losing one zone could stop writes. Run varve verify to see why.",
   ].filter(Boolean);
 }
 

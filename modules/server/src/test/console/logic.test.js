@@ -223,9 +223,10 @@ test("the cluster page names a zone that is down, and one that alone has data", 
   const hurt = [
     { ...nodes[0], up: false },
     { ...nodes[1], segmentsInOneZone: 4 },
-    { ...nodes[2], logInOneZone: true },
+    { ...nodes[2], logInOneZone: true, zoneLossStopsWrites: true },
   ];
   assert.match(zoneTroubles(hurt).join(" "), /zone a is down.*Losing the zone b.*majority/);
+  assert.match(zoneTroubles(hurt).join(" "), /could stop writes/);
 });
 
 test("a reply is given up for its silence, and not for its length", async (t) => {

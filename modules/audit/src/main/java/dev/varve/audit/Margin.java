@@ -67,7 +67,7 @@ public final class Margin {
 
   /** Returns a sentence for each reason why a storage node must stay, or none. Blocks. */
   public List<String> objections(String node) {
-    return objectionsTo(Set.of(node));
+    return objectionsTo(Set.of(node), false);
   }
 
   /** The same for all the storage nodes of a zone at once. */
@@ -76,16 +76,17 @@ public final class Margin {
         cluster.nodes(Role.STORAGE).stream()
             .filter(node -> node.zone().equals(zone))
             .map(Cluster.Node::name)
-            .collect(Collectors.toSet()));
+            .collect(Collectors.toSet()),
+        true);
   }
 
-  private List<String> objectionsTo(Set<String> going) {
+  private List<String> objectionsTo(Set<String> going, boolean byZone) {
     List<String> objections = new ArrayList<>();
     try {
       objections.addAll(ofLog(going));
       Keepers keepers = keepers();
-      if (going.size() > 1) {
-        objections.addAll(ZoneCheck.unapplied(cluster, keepers));
+      if (byZone) {
+        ZoneCheck.disagreement(cluster, keepers).ifPresent(objections::add);
       }
       objections.addAll(ofSegments(keepers, going, Question.MAY_FAIL));
       // Reading takes long, so it comes last.

@@ -1,6 +1,7 @@
 package dev.varve.cli;
 
 import dev.varve.audit.Margin;
+import dev.varve.audit.ZoneCheck;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.quorum.LogConfig;
@@ -163,6 +164,7 @@ final class Members {
       admin.keepers().add(node.name(), node.address());
       if (log) {
         admin.changeLog(null, node);
+        Zones.noteHalf(dir.cluster(), admin);
       }
     }
     dir.set(ADDING + node.name(), null);
@@ -233,9 +235,13 @@ final class Members {
     }
   }
 
-  /** Refuses a change after which the loss of one zone could lose data. */
+  /**
+   * Refuses a change after which the loss of one zone could lose data, or that leaves too few
+   * zones.
+   */
   private static void checkZones(
       ClusterDir dir, Cluster.@Nullable Node old, @Nullable Newcomer newcomer, boolean joinsLog) {
+    checkHasCurrentZones(dir);
     String zone = newcomer == null ? null : zoneOf(dir, newcomer, old);
     if (!dir.cluster().hasZones()) {
       return;
@@ -259,14 +265,25 @@ final class Members {
         Zones.checkLog(members);
       }
       Keepers keepers = admin.keepers().list();
-      if (old != null && keepers.hasZones()) {
-        KeeperAdmin.checkZones(
-            keepers.next(
-                keepers.all().stream()
-                    .map(k ->
-                        !k.name().equals(old.name()) ? k : zone == null ? k.drained() : k.in(zone))
-                    .toList()));
+      if (old != null && keepers.named(old.name()).isPresent()) {
+        Set<String> zones = new TreeSet<>();
+        keepers.all().stream()
+            .filter(keeper -> !keeper.draining() && !keeper.name().equals(old.name()))
+            .forEach(keeper -> zones.add(keeper.zone()));
+        if (zone != null) {
+          zones.add(zone);
+        }
+        Zones.checkSpread("segments", List.copyOf(zones));
       }
+    }
+  }
+
+  private static void checkHasCurrentZones(ClusterDir dir) {
+    try (Admin admin = Admin.of(dir)) {
+      ZoneCheck.disagreement(dir.cluster(), admin.keepers().list())
+          .ifPresent(problem -> {
+            throw VarveException.invalid(problem);
+          });
     }
   }
 
@@ -340,6 +357,7 @@ final class Members {
             ErrorCode.UNAVAILABLE, "another command has made " + old.name() + " a member again");
       }
       admin.host().await(admin.quorum().noteDeparture(old.name()));
+      Zones.noteHalf(dir.cluster(), admin);
       revoke(dir, admin, old);
     }
     try (LocalNodes local = new LocalNodes(dir)) {

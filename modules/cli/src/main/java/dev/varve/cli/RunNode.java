@@ -315,6 +315,9 @@ class RunNode implements Callable<Integer> {
               indexAfter == null ? config : config.withIndexAfter(indexAfter),
               access));
     }
+    if (role == Role.STORAGE) {
+      ZoneMonitor.start(host, current, file);
+    }
     Survey survey =
         new Survey(
             new Client(beside, cluster, new Trust(credentials::authority, () -> revoked)),

@@ -1,5 +1,6 @@
 package dev.varve.cli;
 
+import dev.varve.audit.ZoneCheck;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
@@ -48,12 +49,11 @@ final class Zones {
       return;
     }
     checkEachHasOne(nodes);
-    checkSpread("the log", zonesOf(nodes, member));
-    checkSpread("segments", zonesOf(nodes, keeper));
     checkLog(
         nodes.stream()
             .filter(member)
             .collect(Collectors.toMap(Cluster.Node::name, Cluster.Node::zone)));
+    checkSpread("segments", zonesOf(nodes, keeper));
     for (Role role : List.of(Role.TRANSACTOR, Role.INDEXER)) {
       List<String> zones = zonesOf(nodes, node -> node.role() == role);
       if (zones.size() == 1) {
@@ -64,8 +64,13 @@ final class Zones {
     }
   }
 
-  /** Refuses a log group that could commit inside one zone. Takes each member's zone. */
+  /**
+   * Refuses a log group that is in too few zones, or could commit inside one. Half of it may be in
+   * one, since three zones allow no other way between three members and five. Takes each member's
+   * zone.
+   */
   static void checkLog(Map<String, String> members) {
+    checkSpread("the log", members.values().stream().distinct().sorted().toList());
     for (String zone : members.values()) {
       List<String> inside =
           members.keySet().stream()
@@ -78,6 +83,18 @@ final class Zones {
                     + " put more of them in other zones")
                 .formatted(zone, inside.size(), members.size(), String.join(", ", inside)));
       }
+    }
+  }
+
+  /** Says so if a command has left half of the log group in one zone. */
+  static void noteHalf(Cluster cluster, Members.Admin admin) {
+    if (cluster.hasZones()) {
+      admin
+          .host()
+          .await(admin.quorum().steadyGroup())
+          .zoneNeededForQuorum(ZoneCheck.zones(cluster, admin.keepers().list()))
+          .ifPresent(zone ->
+              Console.note("One more step is needed, since " + ZoneCheck.holdsHalf(zone) + "."));
     }
   }
 
@@ -102,10 +119,10 @@ final class Zones {
     }
   }
 
-  private static void checkSpread(String what, List<String> zones) {
+  static void checkSpread(String what, List<String> zones) {
     if (zones.size() < FEWEST) {
       throw VarveException.invalid(
-          "the nodes that keep %s must be in at least %d zones to outlast one, and are only in %s"
+          "the nodes that keep %s must be in at least %d zones to outlast one, and would be only in %s"
               .formatted(what, FEWEST, String.join(" and ", zones)));
     }
   }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,10 +47,12 @@ final class ZonesCommand implements Callable<Integer> {
     dir.cluster();
     try (LocalNodes _ = new LocalNodes(dir);
         Members.Admin admin = Members.Admin.of(dir)) {
-      Cluster zoned = zoned(dir);
+      Map<String, String> named = named(dir);
+      Cluster zoned = zoned(dir.cluster(), named);
       Members.checkIsCurrent(dir);
       Group group = admin.host().await(admin.quorum().steadyGroup());
       Keepers before = admin.keepers().list();
+      checkMovesOnly(named.keySet(), before, zoned);
       Zones.check(
           dir.unretired(zoned),
           node -> group.includes(node.name()),
@@ -60,6 +63,7 @@ final class ZonesCommand implements Callable<Integer> {
       // The list comes first, so that the file never names zones that the keepers do not act on.
       new KeeperAdmin(admin.host(), zoned, admin.quorum().refs()).applyZones();
       dir.update(zoned.nodes());
+      Zones.noteHalf(zoned, admin);
     }
     Console.print(
         oneZone
@@ -71,7 +75,22 @@ final class ZonesCommand implements Callable<Integer> {
     return 0;
   }
 
-  private Cluster zoned(ClusterDir dir) {
+  /** An older copy of the cluster file would put other keepers back in their former zones. */
+  private static void checkMovesOnly(Set<String> named, Keepers before, Cluster zoned) {
+    for (Keepers.Keeper keeper : before.all()) {
+      Cluster.Node node = zoned.node(keeper.name());
+      if (keeper.hasZone()
+          && node.hasZone()
+          && !node.zone().equals(keeper.zone())
+          && !named.contains(node.name())) {
+        throw VarveException.invalid(
+            "%1$s is in the zone %2$s, but the cluster file says %3$s: add %1$s@%2$s or %1$s@%3$s"
+                .formatted(node.name(), keeper.zone(), node.zone()));
+      }
+    }
+  }
+
+  private Map<String, String> named(ClusterDir dir) {
     Map<String, String> zones = new HashMap<>();
     for (String text : places) {
       Zones.Place place = Zones.Place.parse(text);
@@ -94,7 +113,10 @@ final class ZonesCommand implements Callable<Integer> {
         }
       }
     }
-    Cluster cluster = dir.cluster();
+    return zones;
+  }
+
+  private Cluster zoned(Cluster cluster, Map<String, String> zones) {
     return new Cluster(
         cluster.database(),
         cluster.nodes().stream()

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** The commands that give nodes their zones, and keep to them. */
 class ZonesTest {
   private static final String OTHERS = " --transactors=t1@a,t2@b --indexers=i1@a,i2@b";
+  private static final String PLACES =
+      "transactor-1@a transactor-2@b indexer-1@a indexer-2@b relay-1@a peer-1@a storage-4@a";
 
   @TempDir Path home;
 
@@ -59,13 +61,96 @@ class ZonesTest {
         .containsExactlyInAnyOrder(0, 3, 4);
   }
 
+  private void awaitHealth(String field, boolean value) throws InterruptedException {
+    ClusterDir dir = new ClusterDir(home.resolve("db"));
+    Client client = new Client(dir);
+    for (int tries = 0; client.health(dir.node("storage-1")).is(field) != value; tries++) {
+      assertThat(tries).as("tries until %s is %s", field, value).isLessThan(100);
+      Thread.sleep(200);
+    }
+  }
+
+  @Test
+  void theLogKeepsThreeZonesAndTellsOfTheStepBetweenThreeAndFive()
+      throws IOException, InterruptedException {
+    ok("up", "--port=0 --zones=3 --peers=1");
+    try {
+      String half = "zone-1 holds half of the log group";
+      assertThat(new Shell(home).ok("member add", "--log", "--zone=zone-1").err()).contains(half);
+      Shell.Result verified = new Shell(home).run("verify");
+      assertThat(verified.status()).isNotZero();
+      assertThat(verified.out()).contains(half);
+      awaitHealth("zoneLossStopsWrites", true);
+      assertThat(refusal("member add", "--log --zone=zone-1")).contains("3 of the log's 5 members");
+
+      ok("member add", "--log --zone=zone-2");
+      awaitHealth("zoneLossStopsWrites", false);
+      assertThat(refusal("member remove", "storage-3")).contains("the log must be in at least 3");
+      new Shell(home).ok("verify");
+
+      assertThat(new Shell(home).ok("member remove", "storage-5").err()).contains(half);
+      assertThat(new Shell(home).ok("member remove", "storage-4").err()).doesNotContain("half");
+    } finally {
+      new Shell(home).run("down");
+    }
+  }
+
+  @Test
+  void keepersStayInThreeZonesApartFromTheLog() throws IOException, InterruptedException {
+    String layout = "--storage=H@a,H@b,H@c --segments=H@a,H@b,H@c --transactors=H@a --indexers=H@a";
+    ok("init", (layout + " --peers=H@a --port=0").replace("H", "127.0.0.1"));
+    try {
+      new Shell(home).ok("up");
+      assertThat(refusal("member remove", "storage-6")).contains("segments must be in at least 3");
+
+      Cluster right = cluster();
+      ClusterDir dir = new ClusterDir(home.resolve("db"));
+      dir.update(right.nodes().stream().map(node -> node.log() ? node.in("a") : node).toList());
+      awaitHealth("logInOneZone", true);
+      dir.update(right.nodes());
+      awaitHealth("zoneLossStopsWrites", false);
+
+      try (Members.Admin admin = Members.Admin.of(dir)) {
+        admin.keepers().drain("storage-6");
+      }
+      awaitHealth("zoneLossStopsWrites", true);
+      assertThat(new Shell(home).run("verify").out()).contains("fewer than three zones");
+    } finally {
+      new Shell(home).run("down");
+    }
+  }
+
+  @Test
+  void anOlderClusterFileTurnsNoGuardOff() throws IOException, InterruptedException {
+    ok("up", "--port=0 --peers=1");
+    try {
+      ok("member add", "--log");
+      Path file = home.resolve("db/cluster.json");
+      Cluster plain = cluster();
+      ok("zones", PLACES + " storage-1@a storage-2@b storage-3@c");
+      Cluster first = cluster();
+
+      ClusterFile.write(file, plain);
+      assertThat(refusal("member remove", "storage-2")).contains("older copy");
+      assertThat(new Shell(home).run("verify").out()).contains("older copy", "a holds half");
+      awaitHealth("zoneLossStopsWrites", true);
+
+      ClusterFile.write(file, first);
+      ok("zones", "storage-4@d");
+      ClusterFile.write(file, first);
+      assertThat(refusal("zones", "peer-1@b")).contains("storage-4 is in the zone d");
+      assertThat(refusal("can-lose", "--zone=c")).contains("copies are not placed by that");
+      awaitHealth("zoneLossStopsWrites", false);
+    } finally {
+      new Shell(home).run("down");
+    }
+  }
+
   @Test
   void aRunningClusterIsGivenZonesAndKeepsToThem() throws IOException, InterruptedException {
     ok("up", "--port=0 --storage=4 --peers=1 --index-after=1");
     try {
-      String others =
-          "transactor-1@a transactor-2@b indexer-1@a indexer-2@b relay-1@a peer-1@a storage-4@a";
-      assertThat(refusal("zones", others + " storage-1@a storage-2@a storage-3@c"))
+      assertThat(refusal("zones", PLACES + " storage-1@a storage-2@a storage-3@c"))
           .contains("at least 3 zones");
       Cluster plain = cluster();
       Path file = home.resolve("db/cluster.json");
@@ -76,12 +161,11 @@ class ZonesTest {
           .contains("copies are not placed by that", "holds a majority of the log group");
       ClusterFile.write(file, plain);
 
-      ok("zones", others + " storage-1@a storage-2@b storage-3@c");
+      ok("zones", PLACES + " storage-1@a storage-2@b storage-3@c");
       assertThat(ok("can-lose", "--zone=a --wait")).contains("Yes");
       assertThat(new Shell(home).ok("status", "--json").at("nodes", 1, "zone")).isEqualTo("b");
       assertThat(refusal("member add", "--log")).contains("--zone");
-      assertThat(refusal("member replace", "storage-2 --zone=a"))
-          .contains("2 of the log's 3 members");
+      assertThat(refusal("member replace", "storage-2 --zone=a")).contains("at least 3 zones");
       ok("member replace", "storage-2");
       assertThat(cluster().zoneOf("storage-5")).isEqualTo("b");
       new Shell(home).ok("verify");

@@ -21,7 +21,6 @@ import dev.varve.segments.SegmentNode;
 import dev.varve.storage.Refs;
 import dev.varve.storage.access.RevokedTokens;
 import dev.varve.storage.segment.SegmentClient;
-import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.transactor.Transactor;
 import java.time.Duration;
@@ -145,12 +144,6 @@ public final class Nodes {
     SegmentNode segments =
         SegmentNode.start(
             host, cluster, new QuorumClient(host, cluster, config.log()).refs(), config.segments());
-    GroupView view = GroupView.of(host, cluster);
-    host.metrics()
-        .gauge(
-            "log_in_one_zone",
-            "1 while one zone holds a majority of the log group; 0 without zones",
-            () -> view.group().zoneWithMajority(cluster).isPresent() ? 1 : 0);
     return () -> {
       segments.close();
       log.close();

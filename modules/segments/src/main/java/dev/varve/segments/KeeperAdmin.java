@@ -132,7 +132,7 @@ public final class KeeperAdmin {
   }
 
   /** Refuses a list with which no put could reach two zones. */
-  public static void checkZones(Keepers list) {
+  private static void checkZones(Keepers list) {
     if (!list.hasZones()) {
       return;
     }

@@ -18,6 +18,7 @@ enum Figure {
   MISPLACED_SEGMENTS("misplacedSegments", "segments_misplaced", false),
   SEGMENTS_IN_ONE_ZONE("segmentsInOneZone", "segments_in_one_zone", false),
   LOG_IN_ONE_ZONE("logInOneZone", "log_in_one_zone", true),
+  ZONE_LOSS_STOPS_WRITES("zoneLossStopsWrites", "zone_loss_stops_writes", true),
   KEEPER_LIST_FORMAT("keeperListFormat", "keeper_list_format", false);
 
   private final String field;

@@ -186,6 +186,11 @@ public final class Keepers {
     return hasZones;
   }
 
+  /** Tells whether the loss of a zone would leave too few to store a new segment in. */
+  public boolean needsEveryZone() {
+    return hasZones && zoneCount <= SAFE_COPIES;
+  }
+
   /** Returns the zone of each keeper that has one. */
   public Map<String, String> zones() {
     return all.stream()

@@ -5,7 +5,9 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -108,13 +110,15 @@ public record Group(long generation, List<Member> members, List<Member> next) {
   }
 
   /** Returns the zone, if there is one, whose members could commit with no copy in another. */
-  public Optional<String> zoneWithMajority(Cluster cluster) {
-    return cluster.nodes().stream()
-        .filter(Cluster.Node::hasZone)
-        .map(Cluster.Node::zone)
-        .distinct()
-        .filter(zone -> isQuorum(name -> cluster.zoneOf(name).equals(zone)))
-        .findFirst();
+  public Optional<String> zoneWithMajority(Map<String, String> zoneOfNode) {
+    return new TreeSet<>(zoneOfNode.values())
+        .stream().filter(zone -> isQuorum(name -> zone.equals(zoneOfNode.get(name)))).findFirst();
+  }
+
+  /** Returns a zone, if there is one, without which there is no quorum. */
+  public Optional<String> zoneNeededForQuorum(Map<String, String> zoneOfNode) {
+    return new TreeSet<>(zoneOfNode.values())
+        .stream().filter(zone -> !isQuorum(name -> !zone.equals(zoneOfNode.get(name)))).findFirst();
   }
 
   public static boolean isMajority(List<Member> members, Predicate<String> nodes) {
