@@ -192,8 +192,7 @@ public final class Answer implements Iterable<@Nullable Object> {
     tuples.forEach(tuple -> rows.add(columnsOf(tuple)));
     for (Puller puller : pullers) {
       long[] entities = new long[rows.size()];
-      Arrays.setAll(
-          entities, i -> puller.db().resolve(Given.of(rows.get(i)[puller.column()]).raw()));
+      Arrays.setAll(entities, i -> puller.db().resolve(Inputs.of(rows.get(i)[puller.column()])));
       List<@Nullable Map<Keyword, Object>> pulled =
           Pull.pullWithin(within.allowance(), puller.db(), puller.pattern(), entities);
       for (int i = 0; i < entities.length; i++) {

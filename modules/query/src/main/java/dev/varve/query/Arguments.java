@@ -6,14 +6,12 @@ import dev.varve.model.codec.ValueCodec;
 import dev.varve.runtime.Unit;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Pairs a query's arguments with its {@code :in}, and makes the first rows from them. */
@@ -21,10 +19,10 @@ final class Arguments {
   private static final int COPY_BYTES = 64;
   private static final long TYPED_BYTES = 32;
 
-  private record Bound(Symbol name, Binding binding, Given value) {}
+  private record Bound(Symbol name, Binding binding, Object value) {}
 
   /** Each way in which one argument binds, with a value for each of its terms. */
-  private record Typed(List<Term> terms, List<@Nullable Object[]> ways) {}
+  private record Typed(List<Term> terms, List<Object[]> ways) {}
 
   private final Budget budget;
   private final Map<Symbol, Object> named = new HashMap<>();
@@ -56,18 +54,11 @@ final class Arguments {
         && call.function().name().equals("ground")
         && call.binding() != null
         && call.args().getFirst() instanceof Term.Constant constant
-        && Given.plain(constant.value()) != null;
+        && Nil.unwrap(constant.value()) != null;
   }
 
   Map<Symbol, Object> named() {
     return named;
-  }
-
-  /** Returns the variables that are bound in the first rows. */
-  BitSet bound() {
-    BitSet slots = new BitSet();
-    bindings.forEach(bound -> slots.or(Term.slots(bound.binding().terms())));
-    return slots;
   }
 
   boolean makeOneRow() {
@@ -75,8 +66,8 @@ final class Arguments {
   }
 
   /** Returns every value that each variable is given. */
-  Map<Term, List<Given>> values() {
-    Map<Term, List<Given>> values = new HashMap<>();
+  Map<Term, List<Object>> values() {
+    Map<Term, List<Object>> values = new HashMap<>();
     for (Bound bound : bindings) {
       Syntax.at(
           "the argument for " + bound.name(),
@@ -88,7 +79,7 @@ final class Arguments {
                     budget,
                     (term, part) -> {
                       if (term instanceof Term.Variable) {
-                        values.computeIfAbsent(term, _ -> new ArrayList<>(1)).add((Given) part);
+                        values.computeIfAbsent(term, _ -> new ArrayList<>(1)).add(part);
                       }
                     });
             return Unit.UNIT;
@@ -97,31 +88,41 @@ final class Arguments {
     return values;
   }
 
-  /** Finds what each value means in the query's body. */
-  void type(TypeGraph graph, Body body) {
+  /** Converts each value, once for each type in which the query needs it. */
+  void convert(Context context, TypedQuery query) {
     for (Bound bound : bindings) {
-      List<Term> terms = bound.binding().terms();
-      List<TypeGraph.Node> nodes = terms.stream().map(term -> graph.node(body, term)).toList();
+      List<Term> terms = new ArrayList<>();
+      List<List<TypedQuery.Copy>> copies = new ArrayList<>();
       // A slot for each term, so that a variable that comes twice is compared once it is typed.
-      int[] slots = {0};
-      Binding apart = bound.binding().renamed(_ -> new Term.Variable(bound.name(), slots[0]++));
-      List<@Nullable Object[]> ways = new ArrayList<>();
+      Binding apart =
+          bound
+              .binding()
+              .renamed(term -> {
+                copies.add(query.arguments().getOrDefault(term, List.of()));
+                copies.getLast().forEach(copy -> terms.add(copy.variable()));
+                return new Term.Variable(bound.name(), copies.size() - 1);
+              });
+      List<Object[]> ways = new ArrayList<>();
       Consumer<@Nullable Object[]> keep =
-          way -> {
-            for (int i = 0; i < way.length; i++) {
-              way[i] =
-                  Typing.of(
-                      graph, nodes.get(i), (Given) Objects.requireNonNull(way[i]), false, budget);
+          written -> {
+            Object[] way = new Object[terms.size()];
+            int next = 0;
+            for (int i = 0; i < written.length; i++) {
+              for (TypedQuery.Copy copy : copies.get(i)) {
+                way[next++] =
+                    Counted.of(
+                        copy.conversion().apply(context, Objects.requireNonNull(written[i])));
+              }
             }
-            budget.hold(TYPED_BYTES * way.length);
+            budget.hold(TYPED_BYTES * Math.max(1, way.length));
             ways.add(way);
           };
-      Syntax.at(
-          "the argument for " + bound.name(),
-          () -> {
-            apart.bind(new Object[terms.size()], bound.value(), budget, (_, part) -> part, keep);
-            return typed.add(new Typed(terms, ways));
-          });
+      try {
+        apart.bind(new Object[copies.size()], bound.value(), budget, keep);
+      } catch (VarveException e) {
+        throw Syntax.placed("the argument for " + bound.name(), e);
+      }
+      typed.add(new Typed(terms, ways));
     }
   }
 
@@ -137,14 +138,26 @@ final class Arguments {
       return;
     }
     List<Term> terms = left.getFirst().terms();
-    for (@Nullable Object[] way : left.getFirst().ways()) {
+    for (Object[] way : left.getFirst().ways()) {
       budget.tick();
       @Nullable Object[] next = row.clone();
-      if (IntStream.range(0, way.length)
-          .allMatch(i -> Rows.unify(next, terms.get(i), Objects.requireNonNull(way[i])))) {
+      if (fill(next, terms, way)) {
         combine(next, left.subList(1, left.size()), out);
       }
     }
+  }
+
+  /** Returns false if a variable that is given twice has two different values. */
+  private static boolean fill(@Nullable Object[] row, List<Term> terms, Object[] values) {
+    for (int i = 0; i < values.length; i++) {
+      Object held = terms.get(i).in(row);
+      if (!Rows.unify(row, terms.get(i), values[i])
+          && !Operand.same(
+              new Operand(held, held, false), new Operand(values[i], values[i], false), null)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**
@@ -172,7 +185,7 @@ final class Arguments {
     }
     holdCopies(value, 0);
     if (input.binding() != null) {
-      bindings.add(new Bound(input.name(), input.binding(), Given.of(value)));
+      bindings.add(new Bound(input.name(), input.binding(), Inputs.of(value)));
     } else if (Syntax.isSource(input.name()) && !(value instanceof Source)) {
       named.put(input.name(), tuples(value));
       return Unit.UNIT;
@@ -182,7 +195,7 @@ final class Arguments {
   }
 
   private static Source tuples(Object value) {
-    if (!(Given.normal(value, 0) instanceof Collection<?> rows)
+    if (!(Inputs.normal(value, 0) instanceof Collection<?> rows)
         || !rows.stream().allMatch(List.class::isInstance)) {
       throw VarveException.invalid("a source is a database or a list of tuples");
     }

@@ -7,7 +7,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +58,7 @@ sealed interface Binding {
         List<Object> slots = parts(value, "a tuple");
         if (slots.size() < bindings.size()) {
           throw VarveException.invalid(
-              Coercion.describe(Given.plain(value))
+              Coercion.describe(Nil.unwrap(value))
                   + " is too short for a tuple of "
                   + bindings.size());
         }
@@ -70,30 +69,22 @@ sealed interface Binding {
     }
   }
 
-  /**
-   * Passes on a row for each way in which a checked value fits. The parts of an argument are given
-   * too.
-   *
-   * @param held makes what the row holds of a term's part
-   */
+  /** Passes on a row for each way in which a checked value fits. */
   default void bind(
-      @Nullable Object[] row,
-      Object value,
-      Budget budget,
-      BiFunction<Term, Object, Object> held,
-      Consumer<@Nullable Object[]> out) {
+      @Nullable Object[] row, Object value, Budget budget, Consumer<@Nullable Object[]> out) {
+
     budget.tick();
     switch (this) {
       case Scalar(Term term) -> {
         @Nullable Object[] next = row.clone();
-        if (Rows.unify(next, term, held.apply(term, value))) {
+        if (Rows.unify(next, term, value)) {
           out.accept(next);
         }
       }
       case Each(Binding each) ->
-          parts(value, "a collection").forEach(part -> each.bind(row, part, budget, held, out));
+          parts(value, "a collection").forEach(part -> each.bind(row, part, budget, out));
       case Tuple(List<Binding> bindings) ->
-          bindEach(bindings, parts(value, "a tuple"), row, budget, held, out);
+          bindEach(bindings, parts(value, "a tuple"), row, budget, out);
     }
   }
 
@@ -103,7 +94,6 @@ sealed interface Binding {
       List<?> values,
       @Nullable Object[] row,
       Budget budget,
-      BiFunction<Term, Object, Object> held,
       Consumer<@Nullable Object[]> out) {
     if (bindings.isEmpty()) {
       out.accept(row);
@@ -114,37 +104,26 @@ sealed interface Binding {
               row,
               values.getFirst(),
               budget,
-              held,
               next ->
                   bindEach(
                       bindings.subList(1, bindings.size()),
                       values.subList(1, values.size()),
                       next,
                       budget,
-                      held,
                       out));
     }
   }
 
   /** A map is a collection of pairs. */
   private static List<Object> parts(Object value, String wanted) {
-    Object passed = value instanceof Given given ? given.parts() : null;
-    Object each =
-        passed instanceof Map<?, ?> pairs
-            ? pairs.values().stream().map(pair -> Given.tuple((List<?>) pair)).toList()
-            : passed != null
-                ? passed
-                : Given.plain(value) instanceof Map<?, ?> map
-                    ? Ordering.items(map)
-                    : Given.plain(value);
+    Object each = value instanceof Map<?, ?> map ? Ordering.items(map) : value;
     if (!(each instanceof Collection<?> items)) {
-      throw VarveException.invalid(Coercion.describe(Given.plain(value)) + " is not " + wanted);
+      throw VarveException.invalid(Coercion.describe(Nil.unwrap(value)) + " is not " + wanted);
     }
-    boolean untyped = value instanceof Given given && !given.isPassed();
+
     List<Object> parts = new ArrayList<>(items.size());
     for (Object item : items) {
-      Object part = item == null ? Given.Nil.NIL : item;
-      parts.add(untyped ? new Given(part) : part);
+      parts.add(Nil.wrap(item));
     }
     return parts;
   }

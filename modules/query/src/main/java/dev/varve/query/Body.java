@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +39,10 @@ record Body(List<Term.Variable> head, List<Clause> clauses, List<Symbol> variabl
     return missing.isEmpty() ? null : "no clause binds " + missing;
   }
 
-  /** Returns the parameters that are not among the settled ones. */
-  List<Term.Variable> asked(BitSet settled) {
+  /** Returns the parameters that are not among the known ones. */
+  List<Term.Variable> asked(BitSet known) {
     List<Term.Variable> asked = new ArrayList<>(head.size());
-    for (int i = settled.nextClearBit(0); i < head.size(); i = settled.nextClearBit(i + 1)) {
+    for (int i = known.nextClearBit(0); i < head.size(); i = known.nextClearBit(i + 1)) {
       asked.add(head.get(i));
     }
     return asked;
@@ -76,11 +75,7 @@ record Body(List<Term.Variable> head, List<Clause> clauses, List<Symbol> variabl
         @Nullable Object[] row, List<Term.Variable> asked, @Nullable VarveException failure) {
       List<@Nullable Object> values = new ArrayList<>(asked.size());
       for (Term.Variable variable : asked) {
-        Object held = variable.in(row);
-        values.add(
-            held instanceof Given
-                ? Objects.requireNonNullElse(Given.passedOn(held), Given.Nil.NIL)
-                : held);
+        values.add(variable.in(row));
       }
       return new Outcome(values, failure);
     }

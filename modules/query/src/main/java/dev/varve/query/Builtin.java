@@ -25,25 +25,34 @@ record Builtin(
     @Nullable Object apply(Arguments args);
   }
 
+  Builtin with(Implementation other) {
+    return new Builtin(name, minArgs, maxArgs, readsDatabase, other);
+  }
+
   /**
    * The arguments of one call.
    *
-   * @param held as they are in the row, given or not
+   * @param held as they are in the row, or for a comparison an {@link Operand}
    * @param db the source named in the call, or else the clause's own if it is a database
    * @param work hears of a long call's steps, as {@link Budget#work} does
    */
-  record Arguments(List<@Nullable Object> held, @Nullable Db db, LongConsumer work) {
+  record Arguments(
+      List<@Nullable Object> held, @Nullable Db db, LongConsumer work, Context context) {
+    Arguments with(List<@Nullable Object> others) {
+      return new Arguments(others, db, work, context);
+    }
+
     int size() {
       return held.size();
     }
 
     @Nullable Object value(int i) {
-      return Given.plain(held.get(i));
+      return Operand.plain(held.get(i));
     }
 
     List<@Nullable Object> values() {
       List<@Nullable Object> values = new ArrayList<>(size());
-      held.forEach(one -> values.add(Given.plain(one)));
+      held.forEach(one -> values.add(Operand.plain(one)));
       return values;
     }
 
@@ -67,23 +76,6 @@ record Builtin(
       return itemsOf(value(i));
     }
 
-    /** Returns an argument as it is passed on. */
-    @Nullable Object passed(int i) {
-      return Given.passedOn(held.get(i));
-    }
-
-    /** Returns the {@link #items} as they are passed on. */
-    Collection<?> passedItems(int i) {
-      return switch (held.get(i) instanceof Given given ? given.parts() : null) {
-        case List<?> items -> items;
-        case Map<?, ?> pairs ->
-            pairs.values().stream()
-                .<@Nullable Object>map(pair -> ((List<?>) pair).getFirst())
-                .toList();
-        case null, default -> items(i);
-      };
-    }
-
     static Collection<?> itemsOf(@Nullable Object value) {
       return switch (value) {
         case Collection<?> items -> items;
@@ -101,44 +93,32 @@ record Builtin(
     Arguments alike() {
       List<@Nullable Object> typed = new ArrayList<>(held);
       for (int i = 0; i < size(); i++) {
-        if (held.get(i) instanceof Given given
+        if (held.get(i) instanceof Operand given
             && given.value() instanceof String text
-            && !Given.namesEntity(text)) {
+            && !Inputs.isName(text)) {
           Object value = text;
           for (int other = 0;
               other < size() && (value instanceof String || value instanceof Long);
               other++) {
             work.accept(1);
-            Object like = Given.like(given, held.get(other), db);
+            Object like = Operand.like(given, value(other), db);
             value = like instanceof String ? value : like;
           }
           if (value instanceof Long && text.contains(".")) {
-            value = Given.like(given, BigDecimal.ZERO, db);
+            value = Operand.like(given, BigDecimal.ZERO, db);
           }
           typed.set(i, value instanceof String ? given : value);
         }
       }
-      return new Arguments(typed, db, work);
+      return with(typed);
     }
 
     boolean same(int i, int j) {
-      return Ordering.same(held.get(i), held.get(j), db);
+      return Operand.same(held.get(i), held.get(j), db);
     }
 
     int compare(int i, int j) {
-      Object a = Given.like(held.get(i), held.get(j), db);
-      Object b = Given.like(held.get(j), held.get(i), db);
-      if (a instanceof Number x && b instanceof Number y) {
-        // A name with no entity sorts before every number.
-        return Ordering.namesNobody(held.get(i), x)
-            ? -1
-            : Ordering.namesNobody(held.get(j), y) ? 1 : Numbers.compare(x, y);
-      }
-      if (a != null && b != null && Given.typeOf(a) != Given.typeOf(b)) {
-        throw VarveException.invalid(
-            "cannot compare " + Coercion.describe(a) + " with " + Coercion.describe(b));
-      }
-      return Ordering.compare(a, b);
+      return Operand.compare(held.get(i), held.get(j), db);
     }
   }
 }

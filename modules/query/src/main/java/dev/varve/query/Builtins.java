@@ -9,10 +9,12 @@ import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
+import dev.varve.query.Type.Computed;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +37,10 @@ final class Builtins {
   private static final int MAX_RANGE = 100_000;
   private static final Map<String, Builtin> ALL = new HashMap<>();
 
+  private static final Map<String, Computed> RESULTS = new HashMap<>();
+
   static {
+    results();
     comparisons();
     arithmetic();
     dates();
@@ -66,8 +71,39 @@ final class Builtins {
   }
 
   static boolean isTrue(@Nullable Object result) {
-    Object value = Given.plain(result);
+    Object value = Nil.unwrap(result);
     return value != null && !value.equals(false);
+  }
+
+  /** Returns the type of what a function makes. {@link TypeGraphBuilder} knows the others. */
+  static Computed resultOf(Builtin function) {
+    return Objects.requireNonNull(
+        function.name().endsWith("?")
+            ? new Computed(ValueType.BOOLEAN)
+            : RESULTS.get(function.name()),
+        function.name());
+  }
+
+  private static void results() {
+    gives(Computed.NUMBER, "+ * - / quot rem mod inc dec abs Math/floor Math/ceil");
+    gives(new Computed(ValueType.LONG), "long Math/round Long/parseLong inst-ms count .indexOf");
+    gives(new Computed(ValueType.LONG), "year quarter month day");
+
+    gives(new Computed(ValueType.DOUBLE), "double Math/sqrt Math/pow");
+    gives(new Computed(ValueType.BIGDEC), "bigdec");
+    gives(new Computed(ValueType.BOOLEAN), "not boolean .equalsIgnoreCase .matches");
+    gives(new Computed(ValueType.STRING), "str subs name namespace re-pattern .trim .replace");
+    gives(new Computed(ValueType.STRING), "clojure.string/lower-case clojure.string/upper-case");
+    gives(new Computed(ValueType.STRING), "clojure.string/trim clojure.string/join");
+    gives(
+        new Computed(ValueType.STRING, true, Type.Role.VALUE),
+        "clojure.string/split re-find re-matches");
+    gives(new Computed(ValueType.LONG, true, Type.Role.VALUE), "range");
+    gives(new Computed(ValueType.LONG, false, Type.Role.TRANSACTION), "tx->t");
+  }
+
+  private static void gives(Computed type, String names) {
+    List.of(names.split(" ", -1)).forEach(name -> RESULTS.put(name, type));
   }
 
   private static void comparisons() {
@@ -251,13 +287,13 @@ final class Builtins {
   }
 
   private static void collections() {
-    define("ground untuple", 1, 1, args -> args.passed(0));
-    ALL.put("identity", new Builtin("ground", 1, 1, false, Builtins::identity));
+    define("ground untuple", 1, 1, args -> args.value(0));
+    ALL.put("identity", new Builtin("ground", 1, 1, false, args -> args.value(0)));
     define(
         "tuple vector list",
         0,
         ANY,
-        args -> Given.tuple(args.held().stream().<@Nullable Object>map(Given::passedOn).toList()));
+        args -> Collections.<@Nullable Object>unmodifiableList(args.values()));
     define(
         "count .length",
         1,
@@ -271,7 +307,7 @@ final class Builtins {
         args -> args.value(0) instanceof String text ? text.isEmpty() : args.items(0).isEmpty());
     define("first", 1, 1, args -> item(args, 0));
     define("second", 1, 1, args -> item(args, 1));
-    define("last", 1, 1, args -> item(args, args.passedItems(0).size() - 1));
+    define("last", 1, 1, args -> item(args, args.items(0).size() - 1));
     define(
         "nth", 2, 2, args -> item(args, Objects.checkIndex(args.whole(1), args.items(0).size())));
     define(
@@ -281,7 +317,7 @@ final class Builtins {
         args -> {
           Object found =
               args.value(0) instanceof Map<?, ?> map ? get(map, args) : item(args, args.whole(1));
-          return found == null && args.size() == 3 ? args.passed(2) : found;
+          return found == null && args.size() == 3 ? args.value(2) : found;
         });
     define("contains?", 2, 2, Builtins::contains);
     define(
@@ -306,9 +342,7 @@ final class Builtins {
         2,
         2,
         args -> {
-          Object held = args.held().get(1);
-          Object name =
-              held instanceof Given given && given.kind() == Given.Kind.TUPLE ? given.raw() : held;
+          Object name = args.value(1);
           long e =
               name instanceof Keyword || name instanceof String || name instanceof List
                   ? Objects.requireNonNull(args.db()).resolve(name)
@@ -326,7 +360,7 @@ final class Builtins {
             throw VarveException.invalid("the default cannot be nil");
           }
           Datom found = sole(args, 2);
-          return found != null ? found.v() : isNobody(args) ? null : args.passed(3);
+          return found != null ? found.v() : isNobody(args) ? null : args.value(3);
         });
     reading(
         "get-some",
@@ -341,32 +375,19 @@ final class Builtins {
                 .orElse(null));
   }
 
-  /** A name that has no entity matches nothing, here as in a data pattern. */
-  private static @Nullable Object identity(Builtin.Arguments args) {
-    return args.held().getFirst() instanceof Given given && given.isNameOfNothing()
-        ? null
-        : args.passed(0);
-  }
-
   private static long entity(Builtin.Arguments args) {
-    if (args.held().get(1) instanceof Keyword keyword) {
-      throw VarveException.invalid(
-          "the keyword " + keyword + " is not an entity: find the one that it names with entid");
-    }
-    return Probe.entity(
-        Objects.requireNonNull(args.db()), Objects.requireNonNull(args.held().get(1)));
+    return Probe.entity(Objects.requireNonNull(args.held().get(1)));
   }
 
   /** A lookup ref that finds nothing has no values, and lacks none. */
   private static boolean isNobody(Builtin.Arguments args) {
-    return (args.held().get(1) instanceof Given || args.value(1) instanceof List)
-        && entity(args) == Ids.NONE;
+    return Inputs.isName(args.value(1));
   }
 
   private static List<Datom> facts(Builtin.Arguments args, int attributeAt) {
     Db db = Objects.requireNonNull(args.db());
     Attribute attribute =
-        db.attribute(Objects.requireNonNullElse(args.value(attributeAt), Given.Nil.NIL));
+        db.attribute(Objects.requireNonNullElse(args.value(attributeAt), Nil.NIL));
     long e = entity(args);
     return attribute == null || e == Ids.NONE ? List.of() : db.facts(e, attribute.id());
   }
@@ -374,7 +395,7 @@ final class Builtins {
   private static @Nullable Datom sole(Builtin.Arguments args, int attributeAt) {
     Attribute attribute =
         Objects.requireNonNull(args.db())
-            .attribute(Objects.requireNonNullElse(args.value(attributeAt), Given.Nil.NIL));
+            .attribute(Objects.requireNonNullElse(args.value(attributeAt), Nil.NIL));
     if (attribute != null && attribute.many()) {
       throw VarveException.invalid(attribute.ident() + " is many-valued");
     }
@@ -388,46 +409,40 @@ final class Builtins {
   }
 
   private static @Nullable Object get(Map<?, ?> map, Builtin.Arguments args) {
-    Object found = under(args.value(1), map, args);
+    Object found = map.get(args.value(1));
     Object key = found == null ? member(args) : null;
     if (key != null) {
       for (Map.Entry<?, ?> entry : map.entrySet()) {
-        if (Ordering.same(key, entry.getKey(), args.db())) {
-          return under(entry.getKey(), map, args);
+        if (Operand.same(key, entry.getKey(), args.db())) {
+          return entry.getValue();
         }
       }
     }
     return found;
   }
 
-  private static @Nullable Object under(
-      @Nullable Object key, Map<?, ?> map, Builtin.Arguments args) {
-    return args.held().getFirst() instanceof Given given
-            && given.parts() instanceof Map<?, ?> pairs
-            && pairs.get(key) instanceof List<?> pair
-        ? pair.getLast()
-        : map.get(key);
-  }
-
   /**
    * Finds the key or member of the first argument that equals the second, or returns null. Those
    * that meet several types have been given only one, so they are also tried as they were written.
    */
+  @SuppressWarnings("ReferenceEquality")
   private static @Nullable Object member(Builtin.Arguments args) {
     Object held = args.held().getFirst();
     // No function makes a map or a set, so the caller wrote it.
-    Given given =
-        held instanceof Given whole
-            ? whole.kind() == Given.Kind.TUPLE ? null : whole
-            : held instanceof Map || held instanceof Set ? new Given(held) : null;
+    Operand input =
+        held instanceof Operand whole
+            ? whole
+            : held instanceof Map || held instanceof Set ? new Operand(held, held, false) : null;
+    Object typed = Nil.wrap(args.value(0));
     for (Object items :
-        given != null && given.varies()
-            ? List.of(given.value(), given.raw())
-            : List.of(given == null ? args.passedItems(0) : args.items(0))) {
-      for (Object item : Builtin.Arguments.itemsOf(items)) {
-        Object member = given != null && item != null ? given.part(item, item) : item;
-        if (Ordering.same(member, args.held().get(1), args.db())) {
-          return Objects.requireNonNullElse(member, Given.Nil.NIL);
+        input == null || input.raw() == typed
+            ? List.of(typed)
+            : List.of(typed, Nil.wrap(input.raw()))) {
+      for (Object item : Builtin.Arguments.itemsOf(Nil.unwrap(items))) {
+        Object member =
+            input != null && item != null ? new Operand(item, item, input.lookedUp()) : item;
+        if (Operand.same(member, args.held().get(1), args.db())) {
+          return Objects.requireNonNullElse(member, Nil.NIL);
         }
       }
     }
@@ -435,7 +450,7 @@ final class Builtins {
   }
 
   private static @Nullable Object item(Builtin.Arguments args, long index) {
-    List<?> items = new ArrayList<>(args.passedItems(0));
+    List<?> items = new ArrayList<>(args.items(0));
     return index >= 0 && index < items.size() ? items.get((int) index) : null;
   }
 

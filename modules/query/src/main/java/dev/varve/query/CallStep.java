@@ -9,7 +9,6 @@ import dev.varve.model.VarveException;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -27,10 +26,15 @@ final class CallStep implements Step {
   private final Term[] args;
   private final Failures failures;
   private final LongConsumer work;
-  private final @Nullable Defaults defaults;
-  private final BitSet written;
+  private final boolean converts;
+
   private long rowsSeen;
   private @Nullable SingleValues bulk;
+
+  /** What a conversion was last given and made of it, since most rows have the same input. */
+  private @Nullable Object lastInput;
+
+  private @Nullable Object lastResult;
 
   CallStep(Stage.Plan plan, Clause.Call call, Failures failures) {
     this.plan = plan;
@@ -39,8 +43,7 @@ final class CallStep implements Step {
     this.args = call.args().toArray(new Term[0]);
     this.failures = failures;
     this.work = context.budget()::work;
-    this.written = context.bodies().written(call);
-    this.defaults = call.function().name().equals("get-else") ? new Defaults() : null;
+    this.converts = call.function().name().equals(Conversion.FUNCTION);
   }
 
   @Override
@@ -96,7 +99,7 @@ final class CallStep implements Step {
     List<Scan> scans = new ArrayList<>(rows.size());
     for (@Nullable Object[] row : rows) {
       try {
-        long e = Probe.entity(db, Objects.requireNonNull(call.args().get(1).in(row)));
+        long e = Probe.entity(Objects.requireNonNull(call.args().get(1).in(row)));
         Attribute only =
             READ_ONE_ATTRIBUTE.contains(call.function().name())
                 ? Probe.attribute(db, Objects.requireNonNull(call.args().get(2).in(row)))
@@ -118,8 +121,7 @@ final class CallStep implements Step {
     Binding binding = call.binding();
     Object result;
     try {
-      result =
-          call.function().implementation().apply(new Builtin.Arguments(arguments(row), db, work));
+      result = result(row, db);
       if (binding != null && result != null && !(binding instanceof Binding.Scalar)) {
         binding.check(result, context.budget(), (_, _) -> {});
       }
@@ -147,28 +149,32 @@ final class CallStep implements Step {
     if (binding == null && Builtins.isTrue(result)) {
       out.add(row, null);
     } else if (binding instanceof Binding.Scalar(Term term) && result != null) {
-      if (Rows.unify(row, term, context.givers().held(call, term, result))) {
+      if (Rows.unify(row, term, result)) {
         out.add(row, result);
       }
     } else if (binding != null && result != null) {
-      long bytes = Rows.bytes(Given.plain(result));
+      long bytes = Rows.bytes(Nil.unwrap(result));
       context.budget().hold(bytes);
-      binding.bind(
-          row,
-          result,
-          context.budget(),
-          (term, part) -> context.givers().held(call, term, part),
-          out::add);
+      binding.bind(row, result, context.budget(), out::add);
+
       context.budget().hold(-bytes);
     }
   }
 
-  /** A number that the caller wrote is still compared by value once it has been passed on. */
-  private @Nullable Object asGiven(@Nullable Object held, int place) {
-    return held instanceof Number
-            || (held instanceof List && place == 0 && call.function().name().equals("contains?"))
-        ? new Given(held)
-        : held;
+  @SuppressWarnings("ReferenceEquality")
+  private @Nullable Object result(@Nullable Object[] row, @Nullable Db db) {
+    if (converts && args[0].in(row) == lastInput) {
+      return lastResult;
+    }
+    Object result =
+        call.function()
+            .implementation()
+            .apply(new Builtin.Arguments(arguments(row), db, work, context));
+    if (converts) {
+      lastInput = args[0].in(row);
+      lastResult = result;
+    }
+    return result;
   }
 
   /**
@@ -179,17 +185,15 @@ final class CallStep implements Step {
     @Nullable Object[] held = new Object[args.length];
     long made = 0;
     for (int i = 0; i < held.length; i++) {
-      held[i] = written.get(i) ? asGiven(args[i].in(row), i) : args[i].in(row);
-      made += Rows.bytes(Given.plain(held[i]));
+      held[i] = args[i].in(row);
+      made += Rows.bytes(Nil.unwrap(held[i]));
       if (made > MAX_ARGUMENT_BYTES && call.binding() != null && i > 0) {
         throw VarveException.invalid(
             "its arguments take over " + (MAX_ARGUMENT_BYTES >> 20) + " MiB");
       }
     }
     context.budget().read(made);
-    if (defaults != null) {
-      held[3] = defaults.of(Objects.requireNonNull(context.database(call)), held[2], held[3]);
-    }
+
     return Arrays.asList(held);
   }
 }

@@ -2,9 +2,9 @@ package dev.varve.query;
 
 import dev.varve.db.Db;
 import dev.varve.db.Lookups;
+import dev.varve.db.Names;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
-import dev.varve.model.Ids;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Unit;
@@ -25,18 +25,18 @@ final class Checks {
   private record Typed(Db db, Attribute attribute) {}
 
   private final Context context;
-  private final Map<Term, List<Given>> given;
+  private final Map<Term, List<Object>> given;
   private final Map<Term, Typed> types = new HashMap<>();
 
-  private Checks(Context context, Map<Term, List<Given>> given) {
+  private Checks(Context context, Map<Term, List<Object>> given) {
     this.context = context;
     this.given = given;
   }
 
   /** Checks a body, and the rules that it hands its given values to. */
-  static void run(Context context, Program query, Map<Term, List<Given>> arguments) {
+  static void run(Context context, Program query, Map<Term, List<Object>> arguments) {
     new Checks(context, arguments).check(query.body(), 4);
-    query.passed().checkUnlessSame(context, query.body(), arguments.keySet());
+
     for (Rule rule : query.rules()) {
       rule.bodies.forEach(body -> new Checks(context, Map.of()).check(body, 0));
     }
@@ -53,7 +53,7 @@ final class Checks {
         Syntax.at(clause.text(), () -> checkCall(call));
       } else if (clause instanceof Clause.Use use && depth > 0) {
         for (Body inner : use.rule().bodies) {
-          Map<Term, List<Given>> passed = new HashMap<>();
+          Map<Term, List<Object>> passed = new HashMap<>();
           for (int i = 0; i < use.args().size(); i++) {
             passed.put(inner.head().get(i), values(use.args().get(i)));
           }
@@ -72,17 +72,17 @@ final class Checks {
       }
       resolve(db, values(pattern.at(Probe.E)));
       resolve(db, values(pattern.at(Probe.TX)));
-      values(pattern.at(Probe.TX)).forEach(Checks::checkTransaction);
-      values(pattern.at(Probe.ADDED)).forEach(added -> Coercion.to(ValueType.BOOLEAN, added.raw()));
-      List<Given> names = values(pattern.at(Probe.A));
-      names.forEach(name -> Probe.attribute(db, name));
-      Attribute attribute = names.size() == 1 ? Probe.attribute(db, names.getFirst()) : null;
+
+      values(pattern.at(Probe.ADDED)).forEach(added -> Coercion.to(ValueType.BOOLEAN, added));
+      List<Object> names = values(pattern.at(Probe.A));
+      names.forEach(name -> db.attribute(name));
+      Attribute attribute = names.size() == 1 ? db.attribute(names.getFirst()) : null;
       if (attribute != null) {
         types.put(pattern.at(Probe.V), new Typed(db, attribute));
         if (attribute.isRef()) {
           resolve(db, values(pattern.at(Probe.V)));
         } else {
-          values(pattern.at(Probe.V)).forEach(value -> Probe.value(db, attribute, value));
+          values(pattern.at(Probe.V)).forEach(value -> Names.known(db).coerce(attribute, value));
         }
       }
     }
@@ -97,9 +97,7 @@ final class Checks {
           call.function().name().equals("get-some")
               ? call.args().size()
               : Math.min(3, call.args().size());
-      call.args()
-          .subList(2, end)
-          .forEach(arg -> values(arg).forEach(name -> Probe.attribute(db, name)));
+      call.args().subList(2, end).forEach(arg -> values(arg).forEach(name -> db.attribute(name)));
     } else if (COMPARISONS.contains(call.function().name())) {
       for (Term side : call.args()) {
         Typed typed = types.get(side);
@@ -112,44 +110,30 @@ final class Checks {
     return Unit.UNIT;
   }
 
-  /** A pattern binds a transaction's entity, so its number would match nothing. */
-  private static void checkTransaction(Given tx) {
-    if (tx.raw() instanceof Long number && !Ids.isTransaction(number)) {
-      throw VarveException.invalid(
-          number
-              + " is not a transaction's entity: turn a transaction's number into one with t->tx");
-    }
-  }
-
-  private static void checkComparable(Typed typed, Given value) {
+  private static void checkComparable(Typed typed, Object value) {
     boolean numbers =
-        value.raw() instanceof Number
+        value instanceof Number
             && EnumSet.of(ValueType.LONG, ValueType.BIGINT, ValueType.BIGDEC, ValueType.REF)
                 .contains(typed.attribute().type());
-    if (!numbers && typed.attribute().type() != ValueType.TUPLE && Given.plain(value) != null) {
-      Probe.value(typed.db(), typed.attribute(), value);
+    if (!numbers && typed.attribute().type() != ValueType.TUPLE && Nil.unwrap(value) != null) {
+      Names.known(typed.db()).coerce(typed.attribute(), value);
     }
   }
 
   /** Resolves entities, fetching their lookup refs together. */
-  private void resolve(Db db, List<Given> entities) {
+  private void resolve(Db db, List<Object> entities) {
     for (int from = 0; from < entities.size(); from += PatternJoin.FETCH_TOGETHER) {
-      List<Given> some =
+      List<Object> some =
           entities.subList(from, Math.min(entities.size(), from + PatternJoin.FETCH_TOGETHER));
       try (var _ = context.budget().allowance().scope()) {
-        Db near =
-            some.size() == 1
-                ? db
-                : context
-                    .budget()
-                    .fetch(db, Lookups.scans(db, some.stream().map(Given::raw).toList()));
-        some.forEach(entity -> Probe.entity(near, entity));
+        Db near = some.size() == 1 ? db : context.budget().fetch(db, Lookups.scans(db, some));
+        some.forEach(Names.known(near)::resolve);
       }
     }
   }
 
-  private List<Given> values(Term term) {
-    List<Given> values =
+  private List<Object> values(Term term) {
+    List<Object> values =
         term instanceof Term.Constant constant
             ? List.of(constant.value())
             : given.getOrDefault(term, List.of());

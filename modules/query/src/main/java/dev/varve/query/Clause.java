@@ -4,6 +4,7 @@ import dev.varve.model.Symbol;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One condition of a body. */
@@ -26,11 +27,24 @@ sealed interface Clause {
     };
   }
 
+  /** Returns the terms that it binds or tests for equality: all but a call's arguments. */
+  default List<Term> matched() {
+    return switch (this) {
+      case Pattern pattern -> pattern.terms();
+      case Call call -> call.binding() == null ? List.of() : call.binding().terms();
+      case Use use -> use.args();
+    };
+  }
+
   /** Returns the same clause with other terms. */
   default Clause renamed(UnaryOperator<Term> rename) {
     return switch (this) {
       case Pattern pattern ->
-          new Pattern(text(), pattern.source(), pattern.terms().stream().map(rename).toList());
+          new Pattern(
+              text(),
+              pattern.source(),
+              pattern.terms().stream().map(rename).toList(),
+              pattern.reading());
       case Use use ->
           new Use(text(), use.rule(), use.args().stream().map(rename).toList(), use.negated());
       case Call call ->
@@ -43,8 +57,21 @@ sealed interface Clause {
     };
   }
 
+  /**
+   * How a data pattern takes its value. With a variable attribute, each one reads an input anew.
+   */
+  enum Reading {
+    TYPED,
+    IF_IT_FITS,
+    MUST_FIT
+  }
+
   /** {@code [e a v tx added]}, or the columns of a source that is a list of tuples. */
-  record Pattern(String text, Symbol source, List<Term> terms) implements Clause {
+  record Pattern(String text, Symbol source, List<Term> terms, Reading reading) implements Clause {
+    Pattern(String text, Symbol source, List<Term> terms) {
+      this(text, source, terms, Reading.TYPED);
+    }
+
     Term at(int position) {
       return position < terms.size() ? terms.get(position) : Term.Blank.BLANK;
     }
@@ -56,7 +83,9 @@ sealed interface Clause {
 
     @Override
     public boolean canRun(BitSet bound) {
-      return true;
+      return reading == Reading.TYPED
+          || (at(Probe.V).isBound(bound)
+              && (reading == Reading.IF_IT_FITS || at(Probe.A).isBound(bound)));
     }
   }
 
@@ -64,6 +93,29 @@ sealed interface Clause {
   record Call(
       String text, Symbol source, Builtin function, List<Term> args, @Nullable Binding binding)
       implements Clause {
+    /** Returns the source of a function that reads a database. */
+    Symbol read() {
+      return ((Term.SourceName) args.getFirst()).name();
+    }
+
+    /** Tells whether an argument, or a part of it, may come out in the result as it is. */
+    boolean passes(int place) {
+      return switch (function.name()) {
+        case "ground", "tuple", "first", "second", "last" -> true;
+        case "nth", "get" -> place != 1;
+        case "get-else" -> place == 3;
+        default -> false;
+      };
+    }
+
+    List<Term> passed() {
+      return IntStream.range(0, args.size()).filter(this::passes).mapToObj(args::get).toList();
+    }
+
+    boolean picksExtreme() {
+      return function.name().equals("min") || function.name().equals("max");
+    }
+
     @Override
     public BitSet slots() {
       BitSet slots = Term.slots(args);

@@ -181,7 +181,7 @@ final class ClauseParser {
           isSource
               ? new Term.SourceName(
                   Syntax.DEFAULT_SOURCE.equals(arg) ? source : (Symbol) Objects.requireNonNull(arg))
-              : arg == null ? new Term.Constant(Given.of(null)) : term(arg));
+              : arg == null ? new Term.Constant(Inputs.of(null)) : term(arg));
     }
     return new Clause.Call(
         text,
@@ -217,7 +217,7 @@ final class ClauseParser {
     }
     return Syntax.isVariable(form)
         ? variable(form)
-        : Syntax.is(form, "_") ? Term.Blank.BLANK : new Term.Constant(Given.of(form));
+        : Syntax.is(form, "_") ? Term.Blank.BLANK : new Term.Constant(Inputs.of(form));
   }
 
   private List<Symbol> sharedWithOthers(List<?> form, List<?> clauses) {

@@ -1,6 +1,7 @@
 package dev.varve.query;
 
 import dev.varve.db.Db;
+import dev.varve.db.Names;
 import dev.varve.model.Symbol;
 import dev.varve.model.VarveException;
 import java.util.Comparator;
@@ -8,16 +9,23 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What one run of a query is given: its named arguments, its budget and its clauses. */
-record Context(Map<Symbol, Object> named, Budget budget, Steering steering, TypedBodies bodies) {
-  Givers givers() {
-    return bodies.givers();
-  }
+record Context(Map<Symbol, Object> named, Budget budget, Steering steering, Bodies bodies) {
 
   Source source(Symbol name) {
     if (named.get(name) instanceof Source source) {
       return source;
     }
     throw VarveException.invalid("the source " + name + " is not in :in");
+  }
+
+  /** Returns a source that is known to be a database or a history. */
+  Db facts(Symbol name) {
+    return ((Source.Facts) source(name)).db();
+  }
+
+  /** Takes whether the names that were given after the basis count. */
+  Names names(Symbol source, boolean later) {
+    return later ? Names.known(facts(source)) : Names.knownThen(facts(source));
   }
 
   /** Returns a source that must show what holds. */
@@ -33,16 +41,21 @@ record Context(Map<Symbol, Object> named, Budget budget, Steering steering, Type
    * its own source, or else the first.
    */
   @Nullable Db database(Clause.Call call) {
+    Symbol source = sourceOf(call);
+    return source == null
+        ? null
+        : call.function().readsDatabase() ? database(source) : facts(source);
+  }
+
+  @Nullable Symbol sourceOf(Clause.Call call) {
     if (call.function().readsDatabase()) {
-      return database(((Term.SourceName) call.args().getFirst()).name());
+      return call.read();
     }
-    if (named.get(call.source()) instanceof Source.Facts facts) {
-      return facts.db();
-    }
-    return named.entrySet().stream()
-        .filter(entry -> entry.getValue() instanceof Source.Facts)
-        .min(Comparator.comparing(entry -> entry.getKey().text()))
-        .map(entry -> ((Source.Facts) entry.getValue()).db())
-        .orElse(null);
+    return named.get(call.source()) instanceof Source.Facts
+        ? call.source()
+        : named.keySet().stream()
+            .filter(name -> named.get(name) instanceof Source.Facts)
+            .min(Comparator.comparing(Symbol::text))
+            .orElse(null);
   }
 }

@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -151,23 +150,18 @@ public final class Datalog {
   }
 
   private Answer run(
-      Program written, Arguments arguments, Limits limits, boolean streamed, Budget budget) {
-    Context context = new Context(arguments.named(), budget, steering, new TypedBodies());
-    Find find = written.find();
-    Map<Term, List<Given>> given = arguments.values();
-    Checks.run(context, written, given);
-    List<Answer.Puller> pullers = pullers(context, find);
-    TypeGraph types = new TypeGraph(context, written, given);
-    context.bodies().fill(context, types, arguments.bound());
-    Optional<Program> copied = RuleCopies.of(written, context.bodies().varying(), budget);
-    Program query = copied.orElse(written);
-    if (copied.isPresent()) {
-      types = new TypeGraph(context, query, given);
-      context.bodies().fill(context, types, arguments.bound());
-    }
-    int slots = query.flat().variables().size();
-    arguments.type(types, query.flat());
-    context.bodies().findGivers(types, budget);
+      Program query, Arguments arguments, Limits limits, boolean streamed, Budget budget) {
+    Context untyped = new Context(arguments.named(), budget, steering, Bodies.NONE);
+    Find find = query.find();
+    Map<Term, List<Object>> given = arguments.values();
+    Checks.run(untyped, query, given);
+    List<Answer.Puller> pullers = pullers(untyped, find);
+    TypedQuery typed = TypeChecker.typed(untyped, query, given);
+    Body body = typed.body();
+    Context context =
+        new Context(arguments.named(), budget, steering, new Bodies(typed.spellings()));
+    typed.prepare(context, given);
+    arguments.convert(context, typed);
 
     long start = Math.min(find.offset(), MOST_ROWS) + Math.min(limits.skip(), MOST_ROWS);
     long end =
@@ -176,14 +170,13 @@ public final class Datalog {
                 Math.min(limits.rows(), find.limit()), find.shape().isSingle() ? 1 : MOST_ROWS);
     boolean oneFirstRow = (streamed || find.aggregates()) && arguments.makeOneRow();
     boolean mayRepeat =
-        find.aggregates()
-            && !(oneFirstRow && Distinctness.isCertain(context, query, arguments.bound()));
+        find.aggregates() && !(oneFirstRow && Distinctness.isCertain(context, body, typed.bound()));
     Results results =
         new Results(
-            query,
+            find,
+            body,
             budget,
             column -> count(context, column),
-            pullers,
             mayRepeat,
             end + 1,
             streamed || start > 0);
@@ -192,23 +185,22 @@ public final class Datalog {
         new Stage.Plan(
             context,
             null,
-            Term.slots(query.body().head()),
+            Term.slots(body.head()),
             results,
             false,
             steering.uses(Steering.Method.PAGE, true) ? results.page() : null,
             (entity, rows) ->
                 pullers.stream()
-                    .filter(puller ->
-                        rows <= end
-                            && find.columns().get(puller.column()).variable().equals(entity))
+                    .filter(
+                        puller -> rows <= end && body.head().get(puller.column()).equals(entity))
                     .flatMapToInt(
                         puller -> IntStream.of(Pull.selected(puller.db(), puller.pattern()))),
             0);
-    Stage first = new Stage(plan, context.bodies().of(query.flat()), arguments.bound());
+    Stage first = new Stage(plan, context.bodies().of(body), typed.bound());
     if (oneFirstRow && (find.aggregates() || end >= MOST_ROWS)) {
       first.allow(new Split(plan, results));
     }
-    arguments.rows(slots, new Rows.Out(budget, first));
+    arguments.rows(body.variables().size(), new Rows.Out(budget, first));
     first.finish();
 
     Sorter sorted = results.finish();
@@ -220,7 +212,7 @@ public final class Datalog {
         budget,
         pullers,
         first,
-        new EntityColumns(query, types, budget));
+        new EntityColumns(query, typed.graph(), budget));
   }
 
   private static List<Answer.Puller> pullers(Context context, Find find) {
@@ -241,7 +233,7 @@ public final class Datalog {
     if (column.count() == null) {
       return null;
     }
-    if (Given.normal(argument(context, column.count()), 0) instanceof Long count && count >= 0) {
+    if (Inputs.normal(argument(context, column.count()), 0) instanceof Long count && count >= 0) {
       return count;
     }
     throw VarveException.invalid(column.text() + ": the count is a whole number, 0 or more");

@@ -17,10 +17,10 @@ final class Distinctness {
   private Distinctness() {}
 
   /** Takes the variables to which the arguments give a single value. */
-  static boolean isCertain(Context context, Program query, BitSet fixed) {
-    BitSet decided = Term.slots(query.body().head());
+  static boolean isCertain(Context context, Body body, BitSet fixed) {
+    BitSet decided = Term.slots(body.head());
     decided.or(fixed);
-    return decidesAll(context, query, decided, false);
+    return decidesAll(context, body, decided, false);
   }
 
   /**
@@ -28,29 +28,25 @@ final class Distinctness {
    * row: it would if no entity were among the many values of two others, as a payment belongs to
    * one claim. The schema does not promise that, so the caller must watch for a repeat.
    */
-  static int witness(Context context, Program query, BitSet fixed) {
-    List<Term.Variable> head = query.body().head();
+  static int witness(Context context, Body body, BitSet fixed) {
+    List<Term.Variable> head = body.head();
     for (int place = head.size() - 1; place >= 0; place--) {
       BitSet decided = (BitSet) fixed.clone();
       decided.set(head.get(place).slot());
-      if (decidesAll(context, query, decided, true)) {
+      if (decidesAll(context, body, decided, true)) {
         return place;
       }
     }
     return NO_WITNESS;
   }
 
-  private static boolean decidesAll(
-      Context context, Program query, BitSet decided, boolean oneParent) {
-    if (context.givers().anyIn(context.bodies().of(query.flat()))) {
-      // A clause that runs ahead of a giver may match in several ways.
-      return false;
-    }
-    List<Clause> left = new ArrayList<>(query.flat().clauses());
+  private static boolean decidesAll(Context context, Body body, BitSet decided, boolean oneParent) {
+
+    List<Clause> left = new ArrayList<>(body.clauses());
     while (left.removeIf(clause -> decides(context, clause, decided, oneParent))) {
       // Each pass may decide variables that an earlier clause needed.
     }
-    return left.isEmpty() && decided.cardinality() == query.flat().variables().size();
+    return left.isEmpty() && decided.cardinality() == body.variables().size();
   }
 
   /**

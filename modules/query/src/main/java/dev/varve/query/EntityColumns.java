@@ -43,12 +43,12 @@ final class EntityColumns {
   }
 
   private boolean meetsEntities(Place place) {
-    Term variable = query.find().columns().get(place.column()).variable();
+
     try (Budget rest = budget.rest()) {
-      TypeGraph.Node node = graph.node(query.flat(), variable);
+      TypeGraph.Node node = graph.columns.get(place.column());
       return graph.met(node, place.path(), rest).stream()
               .map(TypeGraph.Met::type)
-              .anyMatch(type -> TypeGraph.isEntity(type) || type instanceof TypeGraph.AnyFact)
+              .anyMatch(type -> type.isEntity() || type instanceof Type.AnyFact)
           && !TypeGraph.isPlain(node, place.path(), rest);
     }
   }

@@ -114,11 +114,11 @@ final class Fixpoint {
     private final List<Stage> stages = new ArrayList<>();
     private final Map<List<?>, Goal> goals = new HashMap<>();
 
-    private Table(Rule rule, BitSet parameters, BitSet settled) {
+    private Table(Rule rule, BitSet parameters) {
       this.rule = rule;
       this.known = parameters.stream().toArray();
       for (Body body : rule.bodies) {
-        List<Term.Variable> asked = body.asked(settled);
+        List<Term.Variable> asked = body.asked(parameters);
         Stage.Plan plan =
             new Stage.Plan(context, Fixpoint.this, Term.slots(asked), new End(this, asked), false);
         context.budget().work(body.clauses().size());
@@ -182,7 +182,7 @@ final class Fixpoint {
     }
   }
 
-  private record Question(Rule rule, BitSet known, BitSet settled) {}
+  private record Question(Rule rule, BitSet known) {}
 
   private final Context context;
   private final Map<Question, Table> tables = new LinkedHashMap<>();
@@ -197,9 +197,8 @@ final class Fixpoint {
     this.context = context;
   }
 
-  Table table(Rule rule, BitSet known, BitSet settled) {
-    return tables.computeIfAbsent(
-        new Question(rule, known, settled), _ -> new Table(rule, known, settled));
+  Table table(Rule rule, BitSet known) {
+    return tables.computeIfAbsent(new Question(rule, known), _ -> new Table(rule, known));
   }
 
   /**

@@ -38,7 +38,7 @@ final class Hints {
     for (Clause clause : left) {
       if (clause instanceof Clause.Call call
           && call.binding() == null
-          && call.args().size() == 2
+          && Math.min(call.args().size(), call.function().maxArgs()) == 2
           && COMPARISONS.contains(call.function().name())) {
         addLimits(pattern.at(Probe.V), call, bound);
       } else if (clause instanceof Clause.Pattern other
@@ -67,12 +67,10 @@ final class Hints {
     Scan.Bound to = null;
     for (Limit limit : limits) {
       Object held = Objects.requireNonNull(limit.term().in(row));
-      // A comparison takes a name for the entity that it means, in whichever source that was found.
       Object value =
-          Probe.valueIfItFits(
-              db,
+          Probe.value(
               attribute,
-              attribute.isRef() && held instanceof Given given ? given.value() : held);
+              held instanceof Number number ? limit(attribute, number, limit.term()) : held);
       if (value != null
           && limit.lower()
           && (from == null || Values.compare(value, from.value()) > 0)) {
@@ -84,6 +82,12 @@ final class Hints {
       }
     }
     return from == null && to == null ? null : Scan.range(attribute.id(), from, to);
+  }
+
+  /** An input is compared with a float as the nearest float, and any other number exactly. */
+  private static Number limit(Attribute attribute, Number number, Term term) {
+    Number typed = Numbers.exactly(attribute.type(), number);
+    return term instanceof Term.Constant || Numbers.compare(typed, number) == 0 ? typed : number;
   }
 
   /**
@@ -115,14 +119,16 @@ final class Hints {
                 || attribute.isUnique()
                 || !(attribute.indexed() || attribute.isRef())
             ? null
-            : Probe.valueIfItFits(db, attribute, held);
+            : test.reading() == Clause.Reading.TYPED
+                ? Probe.value(attribute, held)
+                : Inputs.valueIfItFits(db, attribute, held);
     return attribute == null || value == null ? null : new Held(attribute.id(), value);
   }
 
   private static @Nullable Object common(Term term, List<Probe> probes) {
     Object first = term.in(probes.getFirst().row());
     for (int i = 1; term instanceof Term.Variable && i < probes.size(); i++) {
-      if (!Objects.equals(Rows.keyOf(first), Rows.keyOf(term.in(probes.get(i).row())))) {
+      if (!Objects.equals(Values.spelling(first), Values.spelling(term.in(probes.get(i).row())))) {
         return null;
       }
     }

@@ -25,7 +25,7 @@ final class LaterReads {
     for (Clause clause : left) {
       if (!(clause instanceof Clause.Pattern other
           && other.at(Probe.E).equals(entity)
-          && other.at(Probe.A) instanceof Term.Constant(Given name)
+          && other.at(Probe.A) instanceof Term.Constant(Object name)
           && !other.at(Probe.V).isBound(bound))) {
         onlyReads = false;
         return;

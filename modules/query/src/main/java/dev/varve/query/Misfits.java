@@ -26,23 +26,21 @@ final class Misfits {
     this.budget = budget;
   }
 
-  /** As {@link Probe#valueIfItFits}. */
+  /** As {@link Inputs#valueIfItFits}. */
   @Nullable Object valueIfItFits(Attribute attribute, Object held) {
-    if (!(held instanceof Given given)
-        || (given.isNameOfEntity() && attribute.isRef())
-        || !(given.raw() instanceof Comparable)) {
-      return Probe.valueIfItFits(db, attribute, held);
+    if (!(held instanceof Comparable)) {
+      return Inputs.valueIfItFits(db, attribute, held);
     }
-    Set<ValueType> misfits = known.get(given.raw());
+    Set<ValueType> misfits = known.get(held);
     if (misfits != null && misfits.contains(attribute.type())) {
       return null;
     }
-    Object value = Probe.valueIfItFits(db, attribute, held);
+    Object value = Inputs.valueIfItFits(db, attribute, held);
     if (value == null && misfits != null) {
       misfits.add(attribute.type());
     } else if (value == null && known.size() < MOST_VALUES) {
       budget.hold(ENTRY_BYTES);
-      known.put(given.raw(), EnumSet.of(attribute.type()));
+      known.put(held, EnumSet.of(attribute.type()));
     }
     return value;
   }

@@ -76,10 +76,28 @@ final class Numbers {
   private Numbers() {}
 
   static Number of(@Nullable Object value) {
-    if (Given.plain(value) instanceof Number number) {
+    if (Operand.plain(value) instanceof Number number) {
       return number;
     }
-    throw VarveException.invalid(Coercion.describe(Given.plain(value)) + " is not a number");
+    throw VarveException.invalid(Coercion.describe(Operand.plain(value)) + " is not a number");
+  }
+
+  /** Returns the equal number of a type, or the number itself if the type has none. */
+  static Number exactly(ValueType type, Number number) {
+    if (Inputs.typeOf(number) == type) {
+      return number;
+    }
+    BigDecimal value = decimal(number);
+    if ((type == ValueType.LONG || type == ValueType.BIGINT)
+        && value.stripTrailingZeros().scale() > 0) {
+      return number;
+    }
+    return Inputs.ifItFits(type, () -> Coercion.to(type, value)) instanceof Number typed
+            && (typed instanceof Float ? new BigDecimal(typed.toString()) : decimal(typed))
+                    .compareTo(value)
+                == 0
+        ? typed
+        : number;
   }
 
   static Number modulo(Number a, Number b) {

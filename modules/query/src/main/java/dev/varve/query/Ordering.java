@@ -1,7 +1,5 @@
 package dev.varve.query;
 
-import dev.varve.db.Db;
-import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Values;
 import java.math.BigDecimal;
@@ -64,21 +62,9 @@ final class Ordering {
     return Boolean.compare(a.hasNext(), b.hasNext());
   }
 
-  /** Tells whether two things in rows are one value. A given one first takes the other's type. */
-  static boolean same(@Nullable Object left, @Nullable Object right, @Nullable Db db) {
-    Object a = Given.like(left, right, db);
-    Object b = Given.like(right, left, db);
-    if (a instanceof Number x
-        && b instanceof Number y
-        && (left instanceof Given || right instanceof Given)) {
-      return Numbers.compare(x, y) == 0 && !namesNobody(left, x) && !namesNobody(right, y);
-    }
-    return compare(a, b) == 0;
-  }
-
-  /** A name with no entity is typed as {@link Ids#NONE}, but is not that number. */
-  static boolean namesNobody(@Nullable Object held, Number typed) {
-    return held instanceof Given given && Given.namesEntity(given.raw()) && typed.equals(Ids.NONE);
+  /** Tells whether two things in rows are one value. */
+  static boolean same(@Nullable Object left, @Nullable Object right) {
+    return compare(Nil.unwrap(left), Nil.unwrap(right)) == 0;
   }
 
   /** Chooses between spellings of one value, such as 1.0 and 1.00, whichever was met first. */

@@ -182,7 +182,7 @@ final class PatternJoin implements Step {
 
   private Hints hints() {
     if (hints == null) {
-      hints = new Hints(db, pattern, plan.context().givers().settled(left), bound);
+      hints = new Hints(db, pattern, left, bound);
     }
     return hints;
   }
@@ -259,7 +259,7 @@ final class PatternJoin implements Step {
       case ENTITY -> probe.e();
       case VALUE -> Objects.requireNonNull(probe.v());
       case TRANSACTION ->
-          Probe.entity(db, Objects.requireNonNull(pattern.at(Probe.TX).in(probe.row())));
+          Probe.entity(Objects.requireNonNull(pattern.at(Probe.TX).in(probe.row())));
       case NONE -> Unit.UNIT;
     };
   }
@@ -456,7 +456,7 @@ final class PatternJoin implements Step {
     if (!history) {
       return from.scan(scan, steering.uses(Steering.Method.LEAP, true) ? sieve : Sieve.OPEN);
     }
-    long id = tx == null ? Ids.NONE : Probe.entity(db, tx);
+    long id = tx == null ? Ids.NONE : Probe.entity(tx);
     if (Ids.isTransaction(id) && Ids.t(id) <= from.t()) {
       return from.asOf(Ids.t(id)).history(scan, Ids.t(id) - 1);
     }
@@ -477,9 +477,9 @@ final class PatternJoin implements Step {
     if ((probe.e() != Ids.NONE || Rows.unify(row, pattern.at(Probe.E), datom.e()))
         && (pattern.at(Probe.A).isBound(bound)
             || Rows.unify(row, pattern.at(Probe.A), (long) datom.a()))
-        && (value.in(probe.row()) instanceof Given || Rows.unify(row, value, datom.v()))
+        && (pattern.reading() != Clause.Reading.TYPED || Rows.unify(row, value, datom.v()))
         && (pattern.terms().size() <= Probe.TX
-            || (fillTx(row, Ids.transaction(datom.t()))
+            || (Rows.unify(row, pattern.at(Probe.TX), Ids.transaction(datom.t()))
                 && Rows.unify(row, pattern.at(Probe.ADDED), datom.added())))) {
       out.add(row, datom.v());
     }
@@ -499,12 +499,5 @@ final class PatternJoin implements Step {
       row[value.slot()] = datom.v();
     }
     out.add(row, datom.v());
-  }
-
-  private boolean fillTx(@Nullable Object[] row, long tx) {
-    Term term = pattern.at(Probe.TX);
-    return term.in(row) instanceof Given given
-        ? Probe.entity(db, given) == tx
-        : Rows.unify(row, term, tx);
   }
 }

@@ -96,22 +96,23 @@ final class Planner {
   }
 
   /**
-   * An open value is sought in several attributes, and each without an index is guessed to hold it
-   * in a tenth of its datoms. Many such values share one pass over those datoms, which must not
-   * look dearer than multiplying them with something unrelated. Returns by how much the guess is
-   * too high.
+   * An input of several types is sought in several attributes, and each without an index is guessed
+   * to hold it in a tenth of its datoms. Many such values share one pass over those datoms, which
+   * must not look dearer than multiplying them with something unrelated. Returns by how much the
+   * guess is too high.
    */
   private static double sharing(Clause clause, List<@Nullable Object[]> rows) {
     if (rows.size() <= PatternJoin.GUESSED_VALUES) {
       return 1;
     }
     long values =
-        clause.slots().stream()
-            .filter(slot ->
-                rows.getFirst()[slot] instanceof Given given
-                    && given.kind() != Given.Kind.CLOSED
-                    && given.value() instanceof Comparable)
-            .mapToLong(slot -> rows.stream().map(row -> Given.plain(row[slot])).distinct().count())
+        clause.matched().stream()
+            .filter(term ->
+                clause instanceof Clause.Use
+                    && term instanceof Term.Variable variable
+                    && variable.keepsSpelling())
+            .mapToLong(term ->
+                rows.stream().map(term::in).filter(Comparable.class::isInstance).distinct().count())
             .max()
             .orElse(0);
     return Math.max(1, values / PatternJoin.GUESSED_VALUES);

@@ -3,15 +3,12 @@ package dev.varve.query;
 import dev.varve.db.Db;
 import dev.varve.db.Names;
 import dev.varve.model.Attribute;
-import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.ValueType;
-import dev.varve.model.VarveException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +42,7 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
     for (@Nullable Object[] row : rows) {
       budget.tick();
       Object entity = entityTerm.in(row);
-      long e = entity == null ? Ids.NONE : entity(db, entity);
+      long e = entity == null ? Ids.NONE : entity(entity);
       if (entity != null && e == Ids.NONE) {
         continue;
       }
@@ -77,13 +74,8 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
     Object value = pattern.at(V).in(row);
     if (name != null) {
       Attribute attribute = attribute(db, name);
-      // Another plan would have tried the value on every attribute, unless this one is given.
       Object v =
-          attribute == null || value == null
-              ? null
-              : name instanceof Given given && !given.isPassed() && !isPassed(value)
-                  ? value(db, attribute, value)
-                  : misfits.valueIfItFits(attribute, value);
+          attribute == null || value == null ? null : read(db, pattern, attribute, value, misfits);
       if (attribute != null && (value == null || v != null)) {
         out.add(new Probe(row, e, attribute, v));
       }
@@ -91,7 +83,7 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
       out.add(new Probe(row, e, null, null));
     } else {
       for (Attribute attribute : db.schema().attributes()) {
-        Object v = misfits.valueIfItFits(attribute, value);
+        Object v = read(db, pattern, attribute, value, misfits);
         if (v != null) {
           out.add(new Probe(row, e, attribute, v));
         }
@@ -99,106 +91,29 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
     }
   }
 
-  private static boolean isPassed(Object held) {
-    return held instanceof Given given && given.isPassed();
+  private static @Nullable Object read(
+      Db db, Clause.Pattern pattern, Attribute attribute, Object held, Misfits misfits) {
+    return switch (pattern.reading()) {
+      case TYPED -> value(attribute, held);
+      case IF_IT_FITS -> misfits.valueIfItFits(attribute, held);
+      case MUST_FIT -> Names.known(db).coerce(attribute, held);
+    };
   }
 
-  /** A name that is passed on stays the entity that it has found. */
-  private static boolean isFound(Given given) {
-    return given.kind() == Given.Kind.PASSED && given.isNameOfEntity();
-  }
-
-  /** Returns the entity that something in a row stands for, or {@link Ids#NONE}. */
-  static long entity(Db db, Object held) {
-    if (held instanceof Given given && (isFound(given) || given.kind() == Given.Kind.TUPLE)) {
-      return entity(db, given.value());
-    }
-    if (held instanceof Given given && given.isPassed() && !given.isNameOfEntity()) {
-      try {
-        return Names.knownThen(db).resolve(given.raw());
-      } catch (VarveException e) {
-        if (isMisfit(e, ValueType.REF)) {
-          return Ids.NONE;
-        }
-        throw e;
-      }
-    }
-    if (held instanceof Given given) {
-      return Names.known(db).resolve(given.raw());
-    }
+  /** Returns something in a row as an entity, or {@link Ids#NONE}. */
+  static long entity(Object held) {
     return held instanceof Long id && id >= 0 && id < Ids.LIMIT ? id : Ids.NONE;
   }
 
   static @Nullable Attribute attribute(Db db, Object held) {
-    if (held instanceof Given given && given.isPassed()) {
-      return given.value() instanceof Long id ? db.schema().attribute(id) : named(db, given.raw());
-    }
-    if (held instanceof Given given) {
-      return db.attribute(given.raw());
-    }
     return held instanceof Long id ? db.schema().attribute(id) : null;
   }
 
-  private static @Nullable Attribute named(Db db, Object name) {
-    try {
-      return Names.knownThen(db).attribute(name);
-    } catch (VarveException e) {
-      if (isMisfit(e, ValueType.KEYWORD)) {
-        return null;
-      }
-      throw e;
-    }
-  }
-
   /** Returns something in a row as a value of an attribute, or null if no datom can have it. */
-  static @Nullable Object value(Db db, Attribute attribute, Object held) {
-    if (held instanceof Given given) {
-      return given.isPassed()
-          ? valueIfItFits(db, attribute, held)
-          : Names.known(db).coerce(attribute, given.raw());
-    }
-    return Given.typeOf(held) == (attribute.isRef() ? ValueType.LONG : attribute.type())
+  static @Nullable Object value(Attribute attribute, Object held) {
+    return Inputs.typeOf(held) == (attribute.isRef() ? ValueType.LONG : attribute.type())
         ? held
         : null;
-  }
-
-  /** As {@link #value}, with null for a mistake too. Only the names of the basis count. */
-  static @Nullable Object valueIfItFits(Db db, Attribute attribute, Object held) {
-    if (!(held instanceof Given given)) {
-      return value(db, attribute, held);
-    }
-    if (attribute.isRef() && (isFound(given) || given.kind() == Given.Kind.TUPLE)) {
-      return value(db, attribute, given.value());
-    }
-    try {
-      Object value = Names.knownThen(db).coerce(attribute, given.raw());
-      return given.kind() != Given.Kind.TUPLE || keepsPlainParts(given, value) ? value : null;
-    } catch (VarveException e) {
-      if (isMisfit(e, attribute.type())) {
-        // Typing has taken a later name if the cell was an error without it.
-        return attribute.isRef() && given.isPassed() && given.isNameOfEntity()
-            ? given.value()
-            : null;
-      }
-      throw e;
-    }
-  }
-
-  /** Only the given parts of a tuple that a function has made take other types. */
-  private static boolean keepsPlainParts(Given tuple, @Nullable Object typed) {
-    return typed instanceof List<?> slots
-        && tuple.parts() instanceof List<?> parts
-        && IntStream.range(0, slots.size())
-            .allMatch(i ->
-                parts.get(i) instanceof Given || Ordering.compare(parts.get(i), slots.get(i)) == 0);
-  }
-
-  /**
-   * A text may be too long for a number. Only a name, which takes a read, is too large otherwise.
-   */
-  static boolean isMisfit(VarveException e, ValueType type) {
-    return e.code() == ErrorCode.INVALID
-        || (e.code() == ErrorCode.TOO_LARGE && type != ValueType.REF && type != ValueType.TUPLE);
   }
 
   /** Tells whether one short stretch of an index answers this. */

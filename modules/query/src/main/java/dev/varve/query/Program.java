@@ -4,6 +4,7 @@ import dev.varve.model.Symbol;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param flat the body as it is run, from the {@link Inliner}
  * @param bound the variables that the arguments bind
  * @param rules every rule that the body uses, at any depth
- * @param passed the one part that changes
+ * @param typed the query as it was last typed, which is the one part that changes
  */
 record Program(
     Find find,
@@ -21,7 +22,7 @@ record Program(
     Body flat,
     BitSet bound,
     Set<Rule> rules,
-    EntityJoins.Passed passed) {
+    AtomicReference<@Nullable TypedQuery> typed) {
   /** One entry of {@code :in}. A source, the rules and a pull pattern have only a name. */
   record Input(Symbol name, @Nullable Binding binding) {}
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +96,7 @@ final class QueryParser {
         Inliner.flatten(body),
         bound,
         used,
-        new EntityJoins.Passed());
+        new AtomicReference<>());
   }
 
   private Find find(ClauseParser parser) {
@@ -229,7 +230,7 @@ final class QueryParser {
       return otherwise;
     }
     if (section(name).size() == 1
-        && Given.normal(section(name).getFirst(), 0) instanceof Long number
+        && Inputs.normal(section(name).getFirst(), 0) instanceof Long number
         && number >= 0) {
       return number;
     }

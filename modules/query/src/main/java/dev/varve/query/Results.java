@@ -1,6 +1,5 @@
 package dev.varve.query;
 
-import dev.varve.model.Ids;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -11,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the rows that satisfy a query into its distinct, grouped and ordered tuples. */
 final class Results implements Rows.Sink {
-  private final Program query;
+  private final Body body;
   private final Find find;
   private final List<Term.Variable> variables;
   private final Function<Find.Aggregated, @Nullable Long> count;
-  private final List<Answer.Puller> pullers;
+
   private final long wanted;
   private final boolean wantsAll;
   private final Sorter answer;
@@ -40,18 +39,18 @@ final class Results implements Rows.Sink {
    * @param spills false if all of those have to end up in memory
    */
   Results(
-      Program query,
+      Find find,
+      Body body,
       Budget budget,
       Function<Find.Aggregated, @Nullable Long> count,
-      List<Answer.Puller> pullers,
       boolean mayRepeat,
       long wanted,
       boolean spills) {
-    this.query = query;
-    this.find = query.find();
-    this.variables = query.body().head();
+    this.body = body;
+    this.find = find;
+    this.variables = body.head();
     this.count = count;
-    this.pullers = pullers;
+
     this.wanted = wanted;
     this.recentBytes = budget.batchBytes();
     this.wantsAll = spills && wanted > Integer.MAX_VALUE;
@@ -121,7 +120,7 @@ final class Results implements Rows.Sink {
 
   /** Returns the place of a variable that can be watched in place of sorting tuples, if any. */
   int witness(Context context, BitSet fixed) {
-    return distinct == null ? Distinctness.NO_WITNESS : Distinctness.witness(context, query, fixed);
+    return distinct == null ? Distinctness.NO_WITNESS : Distinctness.witness(context, body, fixed);
   }
 
   /**
@@ -131,7 +130,7 @@ final class Results implements Rows.Sink {
   Results sibling(Budget budget, int witness) {
     boolean watches = witness != Distinctness.NO_WITNESS;
     Results part =
-        new Results(query, budget, count, pullers, distinct != null && !watches, wanted, true);
+        new Results(find, body, budget, count, distinct != null && !watches, wanted, true);
     part.witness = witness;
     part.witnessed = watches ? new SeenIds(budget) : null;
     return part;
@@ -184,22 +183,8 @@ final class Results implements Rows.Sink {
     }
   }
 
-  /** Only a plain column shows a name. Whatever counts, pulls or keeps rows apart takes the id. */
   private @Nullable Object valueIn(@Nullable Object[] row, int position) {
-    Object held = row[variables.get(position).slot()];
-    if (!(held instanceof Given given)) {
-      return Given.plain(held);
-    }
-    for (Answer.Puller puller : pullers) {
-      if (puller.column() == position && given.isNameOfEntity()) {
-        // The name may have another holder in the pull's source than in the rest of the query.
-        long e = Probe.entity(puller.db(), given);
-        return e == Ids.NONE ? given.raw() : e;
-      }
-    }
-    return position < find.columns().size() && find.columns().get(position) instanceof Find.Plain
-        ? Given.asNamed(held)
-        : Given.plain(held);
+    return Nil.unwrap(row[variables.get(position).slot()]);
   }
 
   private List<Sorter> sorters() {

@@ -12,7 +12,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +29,13 @@ final class RowCodec {
   private static final int LIST = 5;
   private static final int SET = 6;
   private static final int MAP = 7;
-  private static final int GIVEN = 8;
+
   private static final int NIL = 9;
   private static final int TALLY = 10;
   private static final int STORABLE = 11;
   private static final int TEXT = 12;
-  private static final int KEYWORD = 13;
+  private static final int KEYWORD = 8;
   private static final int DIGITS_IN_A_LONG = 18;
-  private static final List<Given.Kind> KINDS = List.of(Given.Kind.values());
 
   private final @Nullable Object[] last;
 
@@ -101,13 +99,8 @@ final class RowCodec {
         out.writeByte(CHARACTERS).writeVarLong(text.length());
         text.chars().forEach(out::writeVarLong);
       }
-      case Given given -> {
-        writeValue(out.writeByte(GIVEN), given.raw());
-        writeValue(out, given.isNameOfNothing() ? null : given.value());
-        out.writeByte(given.namesNothing() ? 1 : 0).writeByte(given.varies() ? 1 : 0);
-        writeValue(out.writeByte(given.kind().ordinal()), given.parts());
-      }
-      case Given.Nil _ -> out.writeByte(NIL);
+
+      case Nil _ -> out.writeByte(NIL);
       case Collection<?> items -> writeAll(out.writeByte(items instanceof Set ? SET : LIST), items);
       case Map<?, ?> map -> {
         writeAll(out.writeByte(MAP), map.keySet());
@@ -137,17 +130,8 @@ final class RowCodec {
         }
         yield new String(characters);
       }
-      case GIVEN -> {
-        Object raw = Objects.requireNonNull(readValue(in));
-        yield new Given(
-            raw,
-            Objects.requireNonNullElse(readValue(in), raw),
-            in.readByte() != 0,
-            in.readByte() != 0,
-            KINDS.get(in.readByte()),
-            readValue(in));
-      }
-      case NIL -> Given.Nil.NIL;
+
+      case NIL -> Nil.NIL;
       case LIST -> Collections.<@Nullable Object>unmodifiableList(readAll(in));
       case SET -> new ValueSet(readAll(in));
       case MAP -> {

@@ -107,19 +107,14 @@ final class Rows {
     return rows.hasNext() ? rows.next() : null;
   }
 
-  /**
-   * Binds a term in a row, or checks the value that it has. Returns false if they differ. A given
-   * value takes the place of a plain one.
-   */
+  /** Binds a term in a row, or checks the value that it has. Returns false if they differ. */
   static boolean unify(@Nullable Object[] row, Term term, Object value) {
     Object held = term.in(row);
-    if (held != null && !Ordering.same(held, value, null)) {
+    if (held != null && !Ordering.same(held, value)) {
       return false;
     }
     if (term instanceof Term.Variable variable
-        && (held == null
-            || (!(held instanceof Given)
-                && (value instanceof Given || Ordering.isFiner(value, held))))) {
+        && (held == null || (!variable.keepsSpelling() && Ordering.isFiner(value, held)))) {
       row[variable.slot()] = value;
     }
     return true;
@@ -129,19 +124,16 @@ final class Rows {
   static List<@Nullable Object> key(List<?> held) {
     List<@Nullable Object> key = new ArrayList<>(held.size());
     for (Object one : held) {
-      key.add(keyOf(one));
+      key.add(Values.spelling(one));
     }
     return key;
-  }
-
-  static @Nullable Object keyOf(@Nullable Object held) {
-    return held instanceof Given given ? given.key() : Values.spelling(held);
   }
 
   static long rowBytes(@Nullable Object[] row) {
     long bytes = 16;
     for (Object slot : row) {
-      bytes += slot == null ? 4 : slot instanceof Long ? 24 : bytes(slot);
+      bytes +=
+          slot == null ? 4 : slot instanceof Long ? 24 : slot instanceof Counted ? 4 : bytes(slot);
     }
     return bytes;
   }
@@ -166,12 +158,17 @@ final class Rows {
   private static long rarerBytes(@Nullable Object value) {
     return switch (value) {
       case null -> 4;
-      // All but a tuple that a function has made are counted with the arguments.
-      case Given given -> given.kind() == Given.Kind.TUPLE ? 3 * bytes(given.value()) : 4;
+
       case Tally tally -> tally.bytes();
       case @Nullable Object[] row -> rowBytes(row);
 
-      case Collection<?> items -> 24 + rowBytes(items.toArray());
+      case Collection<?> items -> {
+        long bytes = 40;
+        for (Object item : items) {
+          bytes += bytes(item);
+        }
+        yield bytes;
+      }
       case Map<?, ?> map -> 32L * map.size() + bytes(map.keySet()) + bytes(map.values());
       case Bytes _, BigInteger _, Keyword _, Symbol _, URI _ -> Views.heapBytes(value);
       default -> 32;

@@ -19,9 +19,6 @@ final class RuleStep implements Step {
   private final Clause.Use use;
   private final BitSet knownParameters;
 
-  /** Those that are not answered. A rule may give a known one anew, in place of a stored value. */
-  private final BitSet settled = new BitSet();
-
   private final List<Term> known = new ArrayList<>();
   private final List<Term> asked = new ArrayList<>();
   private final boolean last;
@@ -43,15 +40,7 @@ final class RuleStep implements Step {
     this.last = last;
     this.together = use.rule().isRecursive() ? FIRST_RECURSIVE_ROWS : Rows.BATCH;
     for (int i = 0; i < use.args().size(); i++) {
-      Term arg = use.args().get(i);
-      if (knownParameters.get(i)) {
-        known.add(arg);
-      }
-      if (knownParameters.get(i) && !plan.context().givers().gives(use, arg)) {
-        settled.set(i);
-      } else {
-        asked.add(arg);
-      }
+      (knownParameters.get(i) ? known : asked).add(use.args().get(i));
     }
   }
 
@@ -70,7 +59,7 @@ final class RuleStep implements Step {
   public void run(List<@Nullable Object[]> rows, Rows.Out out) {
     if (isUnion()) {
       if (union == null) {
-        union = new Union(plan, use.rule(), knownParameters, settled, this, out);
+        union = new Union(plan, use.rule(), knownParameters, this, out);
       }
       union.run(rows, this::question);
       return;
@@ -122,7 +111,7 @@ final class RuleStep implements Step {
   }
 
   private Fixpoint.Table table() {
-    return rules().table(use.rule(), knownParameters, settled);
+    return rules().table(use.rule(), knownParameters);
   }
 
   /** A query that asks for all of a recursive rule's answers tables only the uses inside it. */

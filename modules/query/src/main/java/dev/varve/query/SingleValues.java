@@ -1,6 +1,5 @@
 package dev.varve.query;
 
-import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.Symbol;
 import java.util.ArrayList;
@@ -19,19 +18,19 @@ final class SingleValues {
   private final Budget budget;
   private final Clause.Call call;
   private final PatternJoin join;
-  private final Db db;
 
   /** The memory of the last results. */
   private long heldBytes;
 
-  private SingleValues(Stage.Plan outer, Clause.Call call) {
+  private SingleValues(Stage.Plan outer, Clause.Call call, Attribute attribute) {
     Context context = outer.context();
-    Symbol source = ((Term.SourceName) call.args().getFirst()).name();
+    Symbol source = call.read();
     Clause.Pattern pattern =
-        new Clause.Pattern(call.text(), source, List.of(ENTITY, call.args().get(2), VALUE));
+        new Clause.Pattern(
+            call.text(), source, List.of(ENTITY, new Term.Constant((long) attribute.id()), VALUE));
     this.budget = context.budget();
     this.call = call;
-    this.db = context.database(source);
+
     this.join =
         new PatternJoin(
             context,
@@ -47,23 +46,19 @@ final class SingleValues {
     boolean suits =
         call.function().name().equals("missing?")
             || (call.function().name().equals("get-else")
-                && call.args().get(3) instanceof Term.Constant(Given otherwise)
-                && Given.plain(otherwise) != null);
+                && call.args().get(3) instanceof Term.Constant(Object otherwise)
+                && Nil.unwrap(otherwise) != null);
     Attribute attribute =
-        suits && call.args().get(2) instanceof Term.Constant(Given name)
-            ? Probe.attribute(Objects.requireNonNull(plan.context().database(call)), name)
+        suits && call.args().get(2) instanceof Term.Constant(Object name)
+            ? plan.context().database(call.read()).attribute(name)
             : null;
-    return attribute == null || attribute.many() ? null : new SingleValues(plan, call);
+    return attribute == null || attribute.many() ? null : new SingleValues(plan, call, attribute);
   }
 
   /** Returns the function's result for each row, or null if some row has no plain entity id. */
   @Nullable Object @Nullable [] results(List<@Nullable Object[]> rows) {
     boolean missing = call.args().size() == 3;
-    @Nullable Object[] any = rows.getFirst();
-    Object otherwise =
-        missing
-            ? null
-            : new Defaults().of(db, call.args().get(2).in(any), call.args().get(3).in(any));
+    Object otherwise = missing ? null : call.args().get(3).in(rows.getFirst());
     List<@Nullable Object[]> questions = new ArrayList<>(rows.size());
     @Nullable Object[] results = new Object[rows.size()];
     for (int i = 0; i < results.length; i++) {

@@ -6,12 +6,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
-import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -114,33 +112,6 @@ final class Stage implements Rows.Sink {
     }
   }
 
-  /** Fails the rows of a rule that would have to run before the value that it reads is given. */
-  private record Refusal(String text, Rows.Sink end) implements Step {
-    @Override
-    public Estimate ifNarrowing(@Nullable Object[] row) {
-      return estimate(List.of());
-    }
-
-    @Override
-    public Estimate estimate(List<@Nullable Object[]> sample) {
-      return new Estimate(0, 0);
-    }
-
-    @Override
-    public void run(List<@Nullable Object[]> rows, Rows.Out out) {
-      VarveException failure =
-          VarveException.invalid(
-              text
-                  + " reads a given value of several types, which is passed on only after it has run: bind the value in :in");
-      rows.forEach(row -> end.fail(row, failure));
-    }
-
-    @Override
-    public List<String> describe() {
-      return List.of("refused");
-    }
-  }
-
   private final Plan plan;
   private final List<Clause> left;
   private final BitSet bound;
@@ -181,18 +152,13 @@ final class Stage implements Rows.Sink {
   @Override
   public void accept(List<@Nullable Object[]> rows) {
     rowsIn += rows.size();
-    Page page = page();
+    Page page = plan.page();
     if (page != null && page.isKeyIn(bound) && page.saves(rows.size(), left)) {
       paged = true;
       page.feed(rows, this::run);
     } else {
       run(rows);
     }
-  }
-
-  /** A giver may yet put another value in the place of a page's key. */
-  private @Nullable Page page() {
-    return plan.page() == null || plan.context().givers().anyIn(left) ? null : plan.page();
   }
 
   private void run(List<@Nullable Object[]> rows) {
@@ -308,28 +274,9 @@ final class Stage implements Rows.Sink {
       }
       return null;
     }
-    List<Planner.Option> waiting = new ArrayList<>(0);
-    List<Planner.Option> proposing = new ArrayList<>(0);
-    Givers givers = context.givers();
-    Planner.Option anyway = options.getFirst();
-    for (Iterator<Planner.Option> each = options.iterator(); each.hasNext(); ) {
-      Planner.Option option = each.next();
-      if (givers.holdsBack(option.clause(), left, bound)) {
-        each.remove();
-        if (givers.mayPropose(context, option.clause(), left, bound)) {
-          // The copy runs, and the clause itself is still left.
-          proposing.add(new Planner.Option(option.clause().renamed(term -> term), option.step()));
-        } else {
-          waiting.add(option);
-        }
-      }
-    }
-    if (options.isEmpty() && proposing.isEmpty()) {
-      options.addAll(ahead(waiting));
-    }
-    Planner.Option first = options.isEmpty() ? anyway : options.getFirst();
+    Planner.Option first = options.getFirst();
     options.removeIf(option -> context.bodies().waits(option.clause(), left));
-    options.addAll(proposing);
+
     if (options.isEmpty()) {
       options.add(first);
     }
@@ -337,46 +284,15 @@ final class Stage implements Rows.Sink {
     Planner.Option best =
         forced >= 0
             ? options.get(forced)
-            : Planner.choose(forPage(forGivers(options, waiting, rows), rows), rows, left, bound);
+            : Planner.choose(forPage(options, rows), rows, left, bound);
     Stage next = after(best.clause());
     return new Choice(best.clause(), best.step(), next, new Rows.Out(context.budget(), next));
-  }
-
-  /** Each clause that runs ahead is still left after that, and answers for any failure. */
-  private List<Planner.Option> ahead(List<Planner.Option> waiting) {
-    Givers givers = plan.context().givers();
-    List<Planner.Option> options = new ArrayList<>();
-    List<Planner.Option> refused = new ArrayList<>();
-    for (Planner.Option option : waiting) {
-      Clause clause = option.clause();
-      Clause loose = givers.ahead(clause, left, bound);
-      if (loose != null && givers.needsItsValues(clause, left, bound)) {
-        refused.add(new Planner.Option(loose, new Refusal(clause.text(), plan.end())));
-      } else if (loose != null) {
-        options.add(
-            new Planner.Option(loose, step(loose, (row, failure) -> doubt(clause, row, failure))));
-      }
-    }
-    return options.isEmpty() ? refused.stream().limit(1).toList() : options;
-  }
-
-  /** Keeps only the givers that are due, if there are any, and the steps that multiply no rows. */
-  private List<Planner.Option> forGivers(
-      List<Planner.Option> options, List<Planner.Option> waiting, List<@Nullable Object[]> rows) {
-    List<Clause> clauses = waiting.stream().map(Planner.Option::clause).toList();
-    Predicate<Planner.Option> due =
-        option -> plan.context().givers().isDue(option.clause(), clauses, bound);
-    return waiting.isEmpty() || options.stream().noneMatch(due)
-        ? options
-        : options.stream()
-            .filter(due.or(option -> option.step().ifNarrowing(rows.getFirst()) != null))
-            .toList();
   }
 
   /** Keeps only the steps that find a page's key for each row, if that lets the rest stop early. */
   private List<Planner.Option> forPage(
       List<Planner.Option> options, List<@Nullable Object[]> rows) {
-    Page page = page();
+    Page page = plan.page();
     if (page == null || page.isKeyIn(bound) || !page.saves(rows.size(), left)) {
       return options;
     }
@@ -397,17 +313,13 @@ final class Stage implements Rows.Sink {
   }
 
   private Step step(Clause clause) {
-    return step(clause, (row, failure) -> doubt(clause, row, failure));
-  }
-
-  private Step step(Clause clause, Step.Failures failures) {
+    Step.Failures failures = (row, failure) -> doubt(clause, row, failure);
     Context context = plan.context();
     return switch (clause) {
       case Clause.Pattern pattern ->
           switch (context.source(pattern.source())) {
             case Source.Facts facts -> new PatternJoin(context, facts, pattern, left, bound, plan);
-            case Source.Tuples tuples ->
-                new TupleJoin(context.budget(), tuples, pattern, context.givers().of(pattern));
+            case Source.Tuples tuples -> new TupleJoin(context.budget(), tuples, pattern);
           };
       case Clause.Call call -> new CallStep(plan, call, failures);
       case Clause.Use use -> new RuleStep(plan, use, use.known(bound), left.size() == 1, failures);

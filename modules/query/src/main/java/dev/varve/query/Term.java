@@ -8,10 +8,18 @@ import org.jspecify.annotations.Nullable;
 /** What stands in one position of a clause. */
 sealed interface Term {
 
-  /** A variable, kept in a slot of its body's rows. */
-  record Variable(Symbol name, int slot) implements Term {}
+  /**
+   * A variable, kept in a slot of its body's rows.
+   *
+   * @param keepsSpelling whether a decimal in it stays as it is when it matches a finer one
+   */
+  record Variable(Symbol name, int slot, boolean keepsSpelling) implements Term {
+    Variable(Symbol name, int slot) {
+      this(name, slot, false);
+    }
+  }
 
-  record Constant(Given value) implements Term {}
+  record Constant(Object value) implements Term {}
 
   /** A source such as {@code $}, as a function's argument. */
   record SourceName(Symbol name) implements Term {}

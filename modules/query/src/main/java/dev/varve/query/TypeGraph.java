@@ -1,11 +1,12 @@
 package dev.varve.query;
 
-import dev.varve.db.Db;
-import dev.varve.model.Attribute;
 import dev.varve.model.Keyword;
-import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
-import dev.varve.model.VarveException;
+import dev.varve.query.Type.AnyFact;
+import dev.varve.query.Type.AttributeName;
+import dev.varve.query.Type.Computed;
+import dev.varve.query.Type.Other;
+import dev.varve.query.Type.Stored;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,14 +18,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where the values of one run of a query can go, and which types they meet there. It is drawn from
- * the clauses and the schema alone, so it is the same for every plan.
+ * Where the values of a query can go, and which types they meet there. It is drawn from the clauses
+ * and the schema alone, so it is the same for every plan.
  *
  * <p>A node is a variable, a constant or a part of one. A path leads into a node's value, as a
- * place in a tuple does. For one thread.
+ * place in a tuple does. Once the query is typed, any thread may ask it.
  */
 final class TypeGraph {
   /** In a path, besides an index: any item of a collection, its last, and any key of a map. */
@@ -34,41 +38,10 @@ final class TypeGraph {
   static final int KEY = -3;
 
   /** Any value of a map. The places below are those of the values under single keys. */
-  private static final int VALUE = -4;
+  static final int VALUE = -4;
 
   static final int DEEPEST_PATH = 3;
-  private static final int STEP_BYTES = 128;
-
-  /** What the values in some place are. */
-  sealed interface Type {}
-
-  /**
-   * Values of one type. An entity is a ref, and is named in the database given.
-   *
-   * @param pulled whether only the answer's pull asks for it, which {@link Checks} does not see
-   */
-  record Stored(ValueType type, @Nullable Db db, boolean pulled) implements Type {
-    Stored(ValueType type, @Nullable Db db) {
-      this(type, db, false);
-    }
-  }
-
-  record AttributeName(Db db) implements Type {}
-
-  /** The values of any attribute, refs too. */
-  record AnyFact() implements Type {}
-
-  /** Whatever a function makes, as opposed to what it passes on. */
-  record Computed() implements Type {}
-
-  /**
-   * Whatever some default, list of tuples or other branch gives: one known constant, or with null
-   * anything.
-   */
-  record Other(@Nullable Object constant) implements Type {}
-
-  /** A column of a list of which the query's constants or arguments pick some tuples. */
-  record Picked() implements Type {}
+  static final int STEP_BYTES = 128;
 
   /**
    * A type that a value meets.
@@ -81,34 +54,20 @@ final class TypeGraph {
   record Met(Type type, int distance, boolean compared, boolean direct) {}
 
   static final class Node {
-    private final List<Type> types = new ArrayList<>(1);
-    private final List<Edge> edges = new ArrayList<>(1);
-    private boolean isArgument;
-    private boolean isVariable;
-    private boolean isConstant;
-    private int slot;
+    final List<Type> types = new ArrayList<>(1);
+    final List<Edge> edges = new ArrayList<>(1);
+    boolean isArgument;
+    boolean isVariable;
+    boolean isConstant;
 
     /** The call that binds a variable to this result, or to this part of one. */
-    private @Nullable Clause boundBy;
+    @Nullable Clause boundBy;
 
-    /** The type in which a {@code get-else} gives any default that fits it. */
-    private @Nullable ValueType defaultsTo;
-
-    boolean isArgument() {
-      return isArgument;
-    }
-
-    /** Tells whether a clause of its own body fixes its type. */
-    boolean hasOwnType() {
-      return types.stream().anyMatch(type -> type instanceof Stored || isEntity(type));
-    }
-
-    List<Type> ownTypes() {
-      return types;
-    }
+    /** What it is if it is a tuple, whose types are those of its parts. */
+    @Nullable Type tuple;
   }
 
-  private enum Way {
+  enum Way {
     SAME,
     COMPARED,
     TO_PART,
@@ -124,11 +83,11 @@ final class TypeGraph {
    * @param upstream whether the node may get its value from the one that this leads to
    * @param downstream whether the node may pass its value on to that one
    */
-  private record Edge(
+  record Edge(
       Way way, Node to, int place, @Nullable Caller caller, boolean upstream, boolean downstream) {}
 
   /** One use of a rule, in the body of another or, with null, of the query. */
-  private static final class Caller {
+  static final class Caller {
     final @Nullable Rule within;
     final Clause.Use use;
     private @Nullable Set<Rule> reached;
@@ -165,81 +124,35 @@ final class TypeGraph {
 
   private record Origin(Node node, List<Integer> path) {}
 
-  private record Passing(Origin origin, @Nullable ValueType type) {}
-
   private record Flow(Visit visit, @Nullable Edge cameBy) {}
 
-  private final Context context;
-  private final Map<Term, List<Given>> arguments;
-  private final List<Body> bodies = new ArrayList<>();
   private final IdentityHashMap<Body, Map<Term, Node>> variables = new IdentityHashMap<>();
 
   /** A constant that was passed to an inlined rule is one object in several clauses. */
-  private final IdentityHashMap<Given, Node> constants = new IdentityHashMap<>();
+  private final IdentityHashMap<Term, Node> constants = new IdentityHashMap<>();
 
-  private final Map<Origin, List<Met>> found = new HashMap<>();
-  private final Map<String, Integer> namedKeys = new HashMap<>();
-  private final Set<Passing> passing = new HashSet<>();
-  private final IdentityHashMap<Clause, BitSet> givers = new IdentityHashMap<>();
+  private final IdentityHashMap<Clause, Node> results = new IdentityHashMap<>();
+  private final Map<Origin, Found> found = new ConcurrentHashMap<>();
+  private final Map<Origin, List<Met>> reached = new ConcurrentHashMap<>();
+  private final Map<Node, List<List<Met>>> foundInParts = new HashMap<>();
+  final Map<String, Integer> namedKeys = new HashMap<>();
 
-  /** The result of each call that finds an instant's day. */
-  private final IdentityHashMap<Clause, Node> days = new IdentityHashMap<>();
+  /** The node of each column of the answer. */
+  final List<Node> columns = new ArrayList<>();
 
-  private int places;
+  /** One more than the highest index that a clause names. */
+  int places;
 
-  TypeGraph(Context context, Program query, Map<Term, List<Given>> arguments) {
-    this.context = context;
-    this.arguments = arguments;
-    arguments.keySet().forEach(variable -> node(query.flat(), variable).isArgument = true);
-    add(null, query.flat());
-    for (Rule rule : Rule.reachableFrom(query.flat().clauses())) {
-      rule.bodies.forEach(body -> add(rule, body));
-    }
-    for (Find.Column column : query.find().columns()) {
-      if (column instanceof Find.Pulled pulled
-          && context.named().get(pulled.source()) instanceof Source.Facts facts) {
-        node(query.flat(), pulled.variable())
-            .types
-            .add(new Stored(ValueType.REF, facts.db(), true));
-      }
-    }
-    typeDays();
+  /** What a value meets, and the places in it that some clause looks into. */
+  private record Found(List<Met> met, Set<Integer> parts) {}
+
+  /** Drops what has been found, after a node's type has changed. */
+  void forget() {
+    found.clear();
   }
 
-  /** Makes a date of each instant's day that meets one, which others may then meet. */
-  private void typeDays() {
-    for (boolean changed = true; changed; ) {
-      changed = false;
-      for (Node day : days.values()) {
-        if (!day.hasOwnType() && meets(day, ValueType.DATE)) {
-          day.types.set(0, new Stored(ValueType.DATE, null));
-          found.clear();
-          changed = true;
-        }
-      }
-    }
-  }
-
-  /** Tells whether a call finds an instant's day, and has to give it as a date and not as text. */
-  boolean givesDate(Clause.Call call) {
-    Node day = days.get(call);
-    if (day == null || !day.hasOwnType()) {
-      return false;
-    }
-    if (meets(day, ValueType.STRING)) {
-      throw VarveException.invalid("this day meets both a date and a text: make its text with str");
-    }
-    return true;
-  }
-
-  private boolean meets(Node node, ValueType type) {
-    return met(node, List.of(), context.budget()).stream()
-        .anyMatch(met -> met.type() instanceof Stored stored && stored.type() == type);
-  }
-
-  /** Returns the bodies that will run: the query's own, and then those of its rules. */
-  List<Body> bodies() {
-    return bodies;
+  Node result(Clause.Call call) {
+    return results.computeIfAbsent(call, _ -> new Node());
   }
 
   Node node(Body body, Term term) {
@@ -249,18 +162,13 @@ final class TypeGraph {
               variables
                   .computeIfAbsent(body, _ -> new HashMap<>())
                   .computeIfAbsent(term, _ -> new Node());
-          case Term.Constant(Given given) -> constants.computeIfAbsent(given, _ -> new Node());
+          case Term.Constant _ -> constants.computeIfAbsent(term, _ -> new Node());
           default -> new Node();
         };
     node.isVariable = term instanceof Term.Variable;
     node.isConstant = term instanceof Term.Constant;
-    node.slot = term instanceof Term.Variable variable ? variable.slot() : -1;
-    return node;
-  }
 
-  /** Returns the values that a variable of the query's own body is given, or null. */
-  @Nullable List<Given> argument(Term variable) {
-    return arguments.get(variable);
+    return node;
   }
 
   /** Extends a path. The places that no clause names are all alike. */
@@ -282,63 +190,220 @@ final class TypeGraph {
 
   /** Returns the types that a node's value, or a part of it, meets. The nearest come first. */
   List<Met> met(Node node, List<Integer> path, Budget budget) {
-    return path.size() > DEEPEST_PATH
-        ? List.of()
-        : found.computeIfAbsent(new Origin(node, path), origin -> search(origin, budget));
+    return path.size() > DEEPEST_PATH ? List.of() : found(node, path, budget).met();
+  }
+
+  private Found found(Node node, List<Integer> path, Budget budget) {
+    // A search may rest for its budget, so it runs outside the map's lock.
+    Origin origin = new Origin(node, path);
+    Found known = found.get(origin);
+    if (known == null) {
+      known = search(origin, budget);
+      found.put(origin, known);
+    }
+    return known;
+  }
+
+  /** Returns what a value meets, and then what each of its parts does. */
+  private List<List<Met>> metByParts(Node node, Budget budget) {
+    return foundInParts.computeIfAbsent(
+        node,
+        _ -> {
+          List<List<Met>> all = new ArrayList<>();
+          Deque<List<Integer>> paths = new ArrayDeque<>(List.of(List.of()));
+          for (List<Integer> path = paths.poll(); path != null; path = paths.poll()) {
+            Found here = found(node, path, budget);
+            all.add(here.met());
+            for (int place : path.size() < DEEPEST_PATH ? here.parts() : Set.<Integer>of()) {
+              paths.add(into(path, place));
+            }
+          }
+          return all;
+        });
+  }
+
+  /** Tells whether a value, or any part of it, meets such a type. */
+  boolean meetsAny(Node node, Predicate<Type> test, Budget budget) {
+    return metByParts(node, budget).stream().flatMap(List::stream).map(Met::type).anyMatch(test);
+  }
+
+  /** Tells whether a value, or any part of it, is matched with stored values. */
+  boolean isMatched(Node node, Budget budget) {
+    return metByParts(node, budget).stream()
+        .flatMap(List::stream)
+        .anyMatch(met -> met.type() instanceof Stored && !met.compared());
+  }
+
+  /** Tells whether no one conversion of an input serves all the clauses that it reaches. */
+  boolean needsCopies(Node node, Budget budget) {
+    for (List<Met> all : metByParts(node, budget)) {
+      Set<Type> types = new HashSet<>();
+      for (Met met : all) {
+        Type type = met.type();
+        if (type instanceof Stored stored && !type.isTransaction()) {
+          types.add(new Stored(stored.type(), stored.source()));
+        } else if (type.valueType() == ValueType.STRING) {
+          types.add(new Stored(ValueType.STRING, null));
+        } else if (type.isEntity() || !(type.isInput() || met.compared())) {
+          return true;
+        } else if (!type.isInput()) {
+          types.add(type);
+        }
+      }
+      if (types.size() > 1) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean mayBeDecimal(Node variable, Budget budget) {
+    Predicate<Type> allows =
+        type -> type.valueType() == null || type.valueType() == ValueType.BIGDEC;
+    return variable.types.stream().allMatch(allows)
+        && Stream.of(List.<Integer>of(), List.of(ITEM))
+            .flatMap(path -> met(variable, path, budget).stream())
+            .anyMatch(met -> !met.compared() && allows.test(met.type()));
   }
 
   /**
-   * Follows an open value through the calls and rules that pass it on, and notes each as a giver.
-   *
-   * @param type the one that it has where it is not given
+   * As {@link #met}, but only for where the value itself goes, and not for what other branches put
+   * in its place. The distance is 0 for the node's own types, and otherwise 1.
    */
-  void passOn(Node node, List<Integer> path, @Nullable ValueType type, Budget budget) {
-    if (!passing.add(new Passing(new Origin(node, path), type))) {
-      return;
+  List<Met> reached(Node node, List<Integer> path, Budget budget) {
+    List<Met> known = reached.get(new Origin(node, path));
+    if (known != null) {
+      return known;
     }
+    Set<Met> met = new LinkedHashSet<>();
     Set<Flow> seen = new HashSet<>();
+    Set<Node> passed = new HashSet<>(Set.of(node));
     Deque<Flow> waiting = new ArrayDeque<>(List.of(new Flow(new Visit(node, path), null)));
     for (Flow flow = waiting.poll(); flow != null; flow = waiting.poll()) {
-      Node from = flow.visit().node();
-      budget.work(1L + from.edges.size());
-      for (Edge edge : from.edges) {
-        Node to = edge.to();
-        Visit next = passes(edge, flow.cameBy()) ? follow(flow.visit(), edge) : null;
-        if (next == null
-            || to.isArgument
-            || to.isConstant
-            || (to.defaultsTo != null && to.defaultsTo == type)) {
+      Visit visit = flow.visit();
+      budget.work(1L + visit.node().edges.size());
+      for (Type type : visit.node().types) {
+        if (appliesAt(type, visit.path())) {
+          met.add(new Met(type, visit.node().equals(node) ? 0 : 1, visit.compared(), true));
+        }
+      }
+      for (Edge edge : visit.node().edges) {
+        Visit next = follow(visit, edge);
+        if (next == null) {
           continue;
         }
-        Caller caller = edge.way() == Way.OUT_OF_RULE ? edge.caller() : null;
-        Clause giver = caller != null ? caller.use : edge.way() == Way.SAME ? from.boundBy : null;
-        if (giver != null && to.isVariable) {
-          givers.computeIfAbsent(giver, _ -> new BitSet()).set(to.slot);
-        }
-        Flow onward = new Flow(next, edge.way() == Way.INTO_RULE ? edge : null);
-        if (seen.add(onward)) {
-          budget.hold(STEP_BYTES);
-          waiting.add(onward);
+        if (edge.way() == Way.COMPARED
+            || (edge.upstream() && visit.node().isVariable && edge.way() == Way.SAME)) {
+          // What it is compared with, or what another call binds the same variable to.
+          if (!passed.contains(edge.to())) {
+            sources(List.of(next), visit.node(), budget)
+                .forEach(type -> met.add(new Met(type, 1, next.compared(), true)));
+          }
+        } else if (passes(edge, flow.cameBy()) || edge.way() == Way.TO_PART) {
+          Flow onward = new Flow(next, edge.caller() == null ? null : edge);
+          if (!isBackIntoRule(edge, flow) && seen.add(onward)) {
+            passed.add(next.node());
+            waiting.add(onward);
+          }
         }
       }
     }
-    budget.hold((long) -STEP_BYTES * seen.size());
+    reached.put(new Origin(node, path), List.copyOf(met));
+    return List.copyOf(met);
   }
 
-  /** Returns the variables to which a call or a rule's use may pass an open value on. */
-  BitSet gives(Clause clause) {
-    return givers.getOrDefault(clause, new BitSet());
-  }
-
-  /** A rule does not give what it only tests, nor a value back where it came from. */
   @SuppressWarnings("ReferenceEquality")
-  private static boolean passes(Edge edge, @Nullable Edge intoRule) {
+  private static boolean isBackIntoRule(Edge edge, Flow flow) {
+    Edge last = flow.cameBy();
+    return last != null
+        && last.way() == Way.OUT_OF_RULE
+        && last.caller() == edge.caller()
+        && last.place() == edge.place();
+  }
+
+  /**
+   * Returns the types that a variable's values may have. An input counts as {@link Other}.
+   *
+   * @param clause the one call or use of a rule to ask, or null for all that the variable is in
+   */
+  @SuppressWarnings("ReferenceEquality")
+  Set<Type> sources(Node variable, @Nullable Clause clause, Budget budget) {
+    Visit start = new Visit(variable, List.of());
+    return clause == null
+        ? sources(List.of(start), null, budget)
+        : sources(
+            variable.edges.stream()
+                .filter(edge ->
+                    edge.upstream()
+                        && clause
+                            == (edge.caller() == null ? edge.to().boundBy : edge.caller().use))
+                .flatMap(edge -> Stream.ofNullable(follow(start, edge)))
+                .toList(),
+            variable,
+            budget);
+  }
+
+  private static Set<Type> sources(List<Visit> from, @Nullable Node asker, Budget budget) {
+    Set<Type> types = new LinkedHashSet<>();
+    Set<Visit> seen = new HashSet<>();
+    Deque<Visit> waiting = new ArrayDeque<>();
+    from.forEach(one -> waiting.add(new Visit(one.node(), one.path(), false, true, one.caller())));
+    for (Visit visit = waiting.poll(); visit != null; visit = waiting.poll()) {
+      Node at = visit.node();
+      if (at.equals(asker) || !seen.add(visit)) {
+        continue;
+      }
+      budget.work(1L + at.edges.size());
+      if (at.isConstant || at.isArgument) {
+        types.add(new Other(null));
+        continue;
+      }
+      List<Type> own = new ArrayList<>();
+      for (Type type : at.types) {
+        if (appliesAt(type, visit.path())) {
+          // What min or max returns is a computed number.
+          own.add(visit.compared() && type.isNumber() ? Computed.NUMBER : type);
+        }
+      }
+      if (at.tuple != null && visit.path().isEmpty()) {
+        own.add(at.tuple);
+      }
+      Predicate<Type> decides =
+          type -> !type.isEntity() && (type.isNumber() || type.valueType() != null);
+      if (at.isVariable && own.stream().anyMatch(decides)) {
+        own.stream().filter(decides).forEach(types::add);
+        continue;
+      }
+      types.addAll(own);
+      // A parameter that its rule only tests is whatever the caller has, which an asker is not
+      // told.
+      if (own.isEmpty()
+          && at.edges.stream()
+              .noneMatch(
+                  edge -> givesValue(edge) || (asker == null && edge.way() == Way.OUT_OF_RULE))) {
+        types.add(new Other(null));
+      }
+      for (Edge edge : at.edges) {
+        Visit next = givesValue(edge) || edge.way() == Way.OUT_OF_RULE ? follow(visit, edge) : null;
+        if (next != null) {
+          waiting.add(next);
+        } else if (edge.upstream() && edge.way() == Way.TO_WHOLE) {
+          types.add(new AnyFact());
+        }
+      }
+    }
+    return types;
+  }
+
+  /** A rule does not give a value back where it came from. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean passes(Edge edge, @Nullable Edge last) {
+    Edge intoRule = last != null && last.way() == Way.INTO_RULE ? last : null;
     Caller caller = edge.way() == Way.OUT_OF_RULE ? edge.caller() : null;
     return edge.downstream()
         && (caller == null
-            || ((intoRule == null
-                    || (intoRule.caller() == caller && intoRule.place() != edge.place()))
-                && caller.canBind(edge.place())));
+            || intoRule == null
+            || (intoRule.caller() == caller && intoRule.place() != edge.place()));
   }
 
   /**
@@ -356,11 +421,12 @@ final class TypeGraph {
       }
       budget.hold((1L + at.edges.size()) * STEP_BYTES);
       List<Type> types = visit.path().isEmpty() ? at.types : List.of();
-      if (types.stream().anyMatch(TypeGraph::isEntity)) {
+      if (types.stream().anyMatch(Type::isEntity)) {
         return false;
       }
       boolean known =
-          at.types.contains(new Computed()) || types.stream().anyMatch(Stored.class::isInstance);
+          at.types.stream().anyMatch(Computed.class::isInstance)
+              || types.stream().anyMatch(Stored.class::isInstance);
       plain |= known;
       // A variable fits all of its clauses, and a function's result is any one of its sources.
       if (known && at.isVariable) {
@@ -390,7 +456,11 @@ final class TypeGraph {
    * Tells whether a value, or a part of it, can only be one that the caller wrote, since nothing
    * that is stored or computed is joined with it or passed to it.
    */
-  static boolean isWritten(Node node, List<Integer> path, Budget budget) {
+  boolean isInput(Node node, List<Integer> path, Budget budget) {
+    if (node.isVariable && node.edges.isEmpty()) {
+      // The checker has made it, for a result.
+      return false;
+    }
     Set<Visit> seen = new HashSet<>();
     Deque<Visit> waiting = new ArrayDeque<>(List.of(new Visit(node, path)));
     for (Visit visit = waiting.poll(); visit != null; visit = waiting.poll()) {
@@ -399,7 +469,7 @@ final class TypeGraph {
       }
       budget.work(1L + visit.node().edges.size());
       for (Type type : visit.node().types) {
-        if (appliesAt(type, visit.path()) && !isWritten(type)) {
+        if (appliesAt(type, visit.path()) && !type.isInput()) {
           return false;
         }
       }
@@ -413,25 +483,17 @@ final class TypeGraph {
     return true;
   }
 
-  static boolean isWritten(Type type) {
-    return type instanceof Other || type instanceof Picked;
-  }
-
   /** What may be anything may have any parts. */
   private static boolean appliesAt(Type type, List<Integer> path) {
     return path.isEmpty() || !(type instanceof Stored || type instanceof AttributeName);
-  }
-
-  static boolean isEntity(Type type) {
-    return type instanceof AttributeName
-        || (type instanceof Stored stored && stored.type() == ValueType.REF);
   }
 
   private static boolean givesValue(Edge edge) {
     return edge.upstream() && (edge.caller() == null || edge.caller().canBind(edge.place()));
   }
 
-  private static List<Met> search(Origin origin, Budget budget) {
+  private static Found search(Origin origin, Budget budget) {
+    Set<Integer> parts = new HashSet<>();
     Set<Met> met = new LinkedHashSet<>();
     Set<Visit> seen = new HashSet<>();
     Deque<Reached> waiting = new ArrayDeque<>();
@@ -452,7 +514,9 @@ final class TypeGraph {
       }
       for (Edge edge : visit.node().edges) {
         Visit next = follow(visit, edge);
-        if (next != null && edge.caller() != null) {
+        if (edge.way() == Way.TO_PART && visit.path().isEmpty()) {
+          parts.add(edge.place());
+        } else if (next != null && edge.caller() != null) {
           waiting.addFirst(new Reached(next, at.distance()));
         } else if (next != null) {
           waiting.addLast(new Reached(next, at.distance() + 1));
@@ -460,7 +524,7 @@ final class TypeGraph {
       }
     }
     budget.hold((long) met.size() * STEP_BYTES - heldBytes);
-    return List.copyOf(met);
+    return new Found(List.copyOf(met), Set.copyOf(parts));
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -501,231 +565,8 @@ final class TypeGraph {
         || Math.max(place, other) == VALUE;
   }
 
-  private void add(@Nullable Rule within, Body body) {
-    bodies.add(body);
-    for (Clause clause : body.clauses()) {
-      context.budget().tick();
-      switch (clause) {
-        case Clause.Pattern pattern -> addPattern(within != null, body, pattern);
-        case Clause.Call call -> addCall(within != null, body, call);
-        case Clause.Use use -> addUse(body, new Caller(within, use));
-      }
-    }
-  }
-
-  private void addUse(Body body, Caller caller) {
-    for (Body inner : caller.use.rule().bodies) {
-      context.budget().hold((long) STEP_BYTES * inner.head().size());
-      for (int i = 0; i < inner.head().size(); i++) {
-        Node argument = node(body, caller.use.args().get(i));
-        Node parameter = node(inner, inner.head().get(i));
-        argument.edges.add(new Edge(Way.INTO_RULE, parameter, i, caller, true, true));
-        parameter.edges.add(new Edge(Way.OUT_OF_RULE, argument, i, caller, false, true));
-      }
-    }
-  }
-
-  private void addPattern(boolean inRule, Body body, Clause.Pattern pattern) {
-    if (context.source(pattern.source()) instanceof Source.Facts(Db db, boolean _)) {
-      node(body, pattern.at(Probe.E)).types.add(entity(db));
-      node(body, pattern.at(Probe.A)).types.add(new AttributeName(db));
-      addValue(node(body, pattern.at(Probe.V)), db, pattern.at(Probe.A), inRule);
-      node(body, pattern.at(Probe.TX)).types.add(entity(db));
-    } else if (inRule
-        || pattern.terms().stream()
-            .anyMatch(term -> term instanceof Term.Constant || arguments.containsKey(term))) {
-      // The pattern picks some of the tuples, and the others may hold anything.
-      pattern
-          .terms()
-          .forEach(term -> node(body, term).types.add(inRule ? new Other(null) : new Picked()));
-    }
-  }
-
-  private void addValue(Node value, Db db, Term name, boolean inRule) {
-    List<Given> names =
-        name instanceof Term.Constant(Given given)
-            ? List.of(given)
-            : inRule ? List.of() : arguments.getOrDefault(name, List.of());
-    Attribute attribute = names.size() == 1 ? Probe.attribute(db, names.getFirst()) : null;
-    if (attribute == null) {
-      value.types.add(names.size() == 1 ? new Other(null) : new AnyFact());
-    } else if (attribute.type() != ValueType.TUPLE) {
-      value.types.add(new Stored(attribute.type(), db));
-    } else {
-      List<ValueType> slots = attribute.tupleTypes();
-      for (int i = 0; i < slots.size(); i++) {
-        slot(value, slots.size() == 1 ? ITEM : i).types.add(new Stored(slots.get(i), db));
-      }
-      slot(value, LAST).types.add(new Stored(slots.getLast(), db));
-    }
-  }
-
-  private void addCall(boolean inRule, Body body, Clause.Call call) {
-    List<Node> args = call.args().stream().map(term -> node(body, term)).toList();
-    Node result = new Node();
-    if (call.binding() != null) {
-      bind(body, call, result, call.binding());
-    }
-    Db db = context.database(call);
-    if (db != null && call.function().readsDatabase()) {
-      args.get(1).types.add(entity(db));
-    }
-    switch (call.function().name()) {
-      case "=", "!=", "==", "<", "<=", ">", ">=", "compare" ->
-          args.stream().skip(1).forEach(other -> compare(args.getFirst(), other));
-      case "min", "max" -> args.forEach(arg -> join(Way.COMPARED, result, arg, true));
-      case "contains?" -> {
-        compare(part(args.getFirst(), ITEM), args.get(1));
-        compare(part(args.getFirst(), KEY), args.get(1));
-      }
-      case "ground" -> {
-        pass(result, args.getFirst());
-        if (inRule) {
-          result.types.add(other(call.args().getFirst()));
-        }
-      }
-      case "tuple" -> {
-        for (int i = 0; i < args.size(); i++) {
-          pass(slot(result, i), args.get(i));
-        }
-        if (!args.isEmpty()) {
-          pass(slot(result, LAST), args.getLast());
-        }
-      }
-      case "first" -> pass(result, part(args.getFirst(), 0));
-      case "second" -> pass(result, part(args.getFirst(), 1));
-      case "last" -> pass(result, part(args.getFirst(), LAST));
-      case "nth", "get" -> {
-        Term key = inRule ? call.args().get(1) : asConstant(body, call.args().get(1));
-        Object index = key instanceof Term.Constant(Given given) ? given.raw() : null;
-        if (index == null || index instanceof Long) {
-          int place = index instanceof Long at ? Math.clamp(at, 0, Short.MAX_VALUE) : ITEM;
-          pass(result, part(args.getFirst(), place));
-        }
-        pass(result, part(args.getFirst(), valueUnder(key)));
-        compare(args.get(1), part(args.getFirst(), KEY));
-        if (args.size() == 3) {
-          addDefault(result, args.getLast(), call.args().getLast(), inRule);
-        }
-      }
-      case "get-else" -> {
-        addValue(result, context.database(source(call)), call.args().get(2), inRule);
-        if (!result.types.isEmpty() && result.types.getFirst() instanceof Stored stored) {
-          result.defaultsTo = stored.type() == ValueType.REF ? ValueType.LONG : stored.type();
-        }
-        addDefault(result, args.getLast(), call.args().getLast(), inRule);
-      }
-      case "get-some" -> {
-        Db read = context.database(source(call));
-        slot(result, 0).types.add(new AttributeName(read));
-        call.args().stream().skip(2).forEach(name -> addValue(slot(result, 1), read, name, inRule));
-      }
-      case "entid", "t->tx" -> result.types.add(new Stored(ValueType.REF, db));
-      case "ident", "keyword" -> result.types.add(new Stored(ValueType.KEYWORD, db));
-      case "date" -> {
-        result.types.add(args.size() == 1 ? new Stored(ValueType.DATE, db) : new Computed());
-        if (args.size() == 2) {
-          days.put(call, result);
-        }
-      }
-      default -> result.types.add(new Computed());
-    }
-  }
-
-  /**
-   * An argument with one value picks a part just as a constant does, unless some other kind of
-   * clause may change what it means.
-   */
-  private Term asConstant(Body body, Term key) {
-    List<Given> values = arguments.getOrDefault(key, List.of());
-    return values.size() == 1
-            && key instanceof Term.Variable variable
-            && body.clauses().stream()
-                .filter(clause -> clause.slots().get(variable.slot()))
-                .allMatch(clause ->
-                    clause instanceof Clause.Call call
-                        && Set.of("nth", "get").contains(call.function().name()))
-        ? new Term.Constant(values.getFirst())
-        : key;
-  }
-
-  private void addDefault(Node result, Node fallback, Term term, boolean inRule) {
-    pass(result, fallback);
-    List<Given> values = inRule ? List.of() : arguments.getOrDefault(term, List.of());
-    result.types.add(other(values.size() == 1 ? new Term.Constant(values.getFirst()) : term));
-  }
-
-  private void bind(Body body, Clause call, Node value, Binding binding) {
-    switch (binding) {
-      case Binding.Scalar(Term term) -> {
-        value.boundBy = call;
-        pass(node(body, term), value);
-      }
-      case Binding.Each(Binding each) -> bind(body, call, part(value, ITEM), each);
-      case Binding.Tuple(List<Binding> parts) -> {
-        for (int i = 0; i < parts.size(); i++) {
-          bind(body, call, part(value, i), parts.get(i));
-        }
-      }
-    }
-  }
-
-  /** Returns a part that is taken from a whole. */
-  private Node part(Node whole, int place) {
-    return part(whole, place, true);
-  }
-
-  /** Returns a part that goes to make a whole. */
-  private Node slot(Node whole, int place) {
-    return part(whole, place, false);
-  }
-
-  private Node part(Node whole, int place, boolean taken) {
-    Node part = new Node();
-    places = Math.max(places, place + 1);
-    whole.edges.add(new Edge(Way.TO_PART, part, place, null, !taken, taken));
-    part.edges.add(new Edge(Way.TO_WHOLE, whole, place, null, taken, !taken));
-    return part;
-  }
-
-  private static void pass(Node to, Node from) {
-    join(Way.SAME, to, from, true);
-  }
-
-  private static void compare(Node one, Node other) {
-    join(Way.COMPARED, one, other, false);
-  }
-
-  private static void join(Way way, Node one, Node other, boolean takesOther) {
-    one.edges.add(new Edge(way, other, 0, null, takesOther, false));
-    other.edges.add(new Edge(way, one, 0, null, false, way == Way.SAME));
-  }
-
-  private int valueUnder(Term key) {
-    if (!(key instanceof Term.Constant(Given given))) {
-      return VALUE;
-    }
-    namedKeys.putIfAbsent(textOf(given.raw()), VALUE - 2 - namedKeys.size());
-    return placeUnder(given.raw());
-  }
-
-  private static String textOf(@Nullable Object key) {
-    return key instanceof Keyword(String text) ? text : String.valueOf(key);
-  }
-
-  private static Type entity(Db db) {
-    return new Stored(ValueType.REF, db);
-  }
-
-  private static Type other(Term term) {
-    return new Other(
-        term instanceof Term.Constant(Given given)
-                && !(given.raw() instanceof Iterable || given.raw() instanceof Map)
-            ? given.raw()
-            : null);
-  }
-
-  private static Symbol source(Clause.Call call) {
-    return ((Term.SourceName) call.args().getFirst()).name();
+  static String textOf(@Nullable Object key) {
+    String text = key instanceof Keyword keyword ? keyword.text() : String.valueOf(key);
+    return text.startsWith(":") ? text.substring(1) : text;
   }
 }

@@ -36,15 +36,14 @@ final class Union {
   private final Rows.Out out;
   private final List<Stage> stages = new ArrayList<>();
 
-  Union(
-      Stage.Plan outer, Rule rule, BitSet parameters, BitSet settled, RuleStep step, Rows.Out out) {
+  Union(Stage.Plan outer, Rule rule, BitSet parameters, RuleStep step, Rows.Out out) {
     this.budget = outer.context().budget();
     this.rule = rule;
     this.known = parameters.stream().toArray();
     this.step = step;
     this.out = out;
     for (Body body : rule.bodies) {
-      List<Term.Variable> asked = body.asked(settled);
+      List<Term.Variable> asked = body.asked(parameters);
       Stage.Plan plan = outer.inside(Term.slots(asked), new End(asked));
       stages.add(new Stage(plan, outer.context().bodies().of(body), Rule.slots(body, parameters)));
     }

@@ -96,7 +96,7 @@ class AnyRouteTest {
       String answer = ask(planned, desk.live.latest(), query, writer);
       String asked = query + " " + writer.rules + " " + writer.arguments;
       if (!(answer.equals("a mistake") && writer.hasAMistake(query))
-          && !(answer.endsWith("bind the value in :in") && writer.hasACircle)) {
+          && !answer.equals("two types")) {
         assertThat(answer).as(asked).isEqualTo(expected);
         found += expected.equals("[]") ? 0 : 1;
       }
@@ -116,9 +116,6 @@ class AnyRouteTest {
     private final Set<String> values = new LinkedHashSet<>();
     private final List<String> favourites;
     private int names;
-
-    /** Whether a rule with two clauses for the variable has to run before its giver. */
-    boolean hasACircle;
 
     Writer(Random random) {
       this.random = random;
@@ -200,7 +197,7 @@ class AnyRouteTest {
           random.nextBoolean()
               ? pattern
               : or("?c ?k ?tx", random.nextBoolean() ? both : pattern, second);
-      hasACircle = first.text().contains(both.text());
+
       return and(List.of(first, gives("[(get {} ?tx " + input(a) + ") ?k]", a)));
     }
 
@@ -386,7 +383,10 @@ class AnyRouteTest {
       return Edn.print(Desk.ask(datalog, db, query, arguments.toArray()).toList());
     } catch (VarveException e) {
       String message = String.valueOf(e.getMessage());
-      return message.matches(".*(is not of type|is not an entity|and an entity in).*")
+      if (message.matches(".*(a variable for each type|convert one of them|two types with ==).*")) {
+        return "two types";
+      }
+      return message.matches(".*(is not of type|is not an entity|find the entity by).*")
           ? "a mistake"
           : message;
     }

@@ -7,11 +7,9 @@ import dev.varve.db.DbConfig;
 import dev.varve.model.text.Edn;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Values that a function makes, whose types no attribute tells. */
 class ComputedValuesTest {
@@ -89,23 +87,11 @@ class ComputedValuesTest {
       delimiter = '|',
       textBlock =
           """
-          [(vector :claim/number ?n) ?x] [?x :claim/reserve]                                 | entid
-          [(vector :claim/number ?n) ?x] [?c :claim/adjuster ?x]                             | entid
-          [(vector :claim/number ?n) ?x] [(get-else $ ?x :claim/days 0) ?d]                  | entid
-          [(vector :claim/number ?n) ?x] [(missing? $ ?x :claim/days)]                       | entid
-          [(vector :claim/number ?n) ?x] (not [?c :claim/adjuster ?x])                       | entid
-          [(vector :claim/number ?n) ?x] (or [?c :claim/adjuster ?x] [?c :claim/parts ?x])   | entid
-          (not-join [?n] [(vector :claim/number ?n) ?x] [?x :db/doc])                        | entid
-          (or (and [(vector :claim/number ?n) ?x] [?x :db/doc]))                             | entid
-          (named ?n ?x) (under ?c ?x)                                                        | entid
-          [(str "claim/" "days") ?x] [?c ?x]                                                 | entid
-          [(str ":claim/" "first") ?x] (not (under ?c ?x))                                   | entid
-          [?c :claim/reserve _ ?tx] [(tx->t ?tx) ?x] [?x :db/txInstant]                      | t->tx
-          [?c :claim/reserve _ ?tx] [(tx->t ?tx) ?x] (not [?c :claim/number _ ?x])           | t->tx
           [(vector :claim/reserve ?n) ?x] [(entid $ ?x) ?c]                                  | needs a unique attribute
           [(str "c" ?n) ?x] [(entid $ ?x) ?c]                                                | is not an entity
+          [(str "c" ?n) ?x] [?x :db/doc]                                                     | is not an entity
           """)
-  void aComputedValueWhereAnEntityBelongsIsAnError(String where, String advice) {
+  void aComputedValueThatIsNoNameIsAnErrorThere(String where, String advice) {
     assertThatThrownBy(() -> ask("?n :in $ % :where [?c :claim/number ?n] " + where, ""))
         .hasMessageContaining(advice);
   }
@@ -142,11 +128,12 @@ class ComputedValuesTest {
         "[(re-find \":[a-z/]+\" \"is :claim/first\") ?x]",
         "[(clojure.string/split \":claim/first x\" \" \") ?p] [(nth ?p 0) ?x]"
       })
-  void soIsOneThatComesOutOfAnotherCall(String route) {
+  void aNameMayComeOutOfAnotherCall(String route) {
     String where = "[?c :claim/number ?n] [(vector :claim/number ?n) ?y] " + route;
     String query = "?n :in $ % :where " + where;
 
-    assertThatThrownBy(() -> ask(query + " [?x :db/doc]", "")).hasMessageContaining("entid");
+    assertThat(ask(query + " [?x :db/doc]", ""))
+        .isEqualTo(ask(query + " [(entid $ ?x) ?e] [?e :db/doc]", ""));
     assertThat(ask(query + " [(entid $ ?x) ?e] [?e :db/doc]", "")).startsWith("[[1]");
   }
 
@@ -172,13 +159,29 @@ class ComputedValuesTest {
     assertThat(ask("?n :in $ % " + rest + clauses, argument)).startsWith("[[1]");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "W132: a computed number in a transaction's place matches nothing",
-      withExceptions = AssertionError.class)
-  void aNumberFromArithmeticIsNoTransactionEither() {
-    assertThatThrownBy(() -> ask("?n :in $ % :where [(inc 1) ?t] [_ :claim/number ?n ?t]", ""))
-        .hasMessageContaining("t->tx");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [(vector :claim/number ?n) ?x] [?x :claim/reserve]                                 | [[1] [2] [3]]
+          [(vector :claim/number ?n) ?x] [?c :claim/adjuster ?x]                             | []
+          [(vector :claim/number ?n) ?x] [(get-else $ ?x :claim/days 0) ?d]                  | [[1] [2] [3]]
+          [(vector :claim/number ?n) ?x] [(missing? $ ?x :claim/days)]                       | [[1] [2] [3]]
+          [(vector :claim/number ?n) ?x] (not [?c :claim/adjuster ?x])                       | [[1] [2] [3]]
+          [(vector :claim/number ?n) ?x] (or [?c :claim/adjuster ?x] [?c :claim/parts ?x])   | []
+          (not-join [?n] [(vector :claim/number ?n) ?x] [?x :db/doc])                        | [[2] [3]]
+          (or (and [(vector :claim/number ?n) ?x] [?x :db/doc]))                             | [[1]]
+          (named ?n ?x) (under ?c ?x)                                                        | []
+          [(str "claim/" "days") ?x] [?c ?x]                                                 | []
+          [(str ":claim/" "first") ?x] (not (under ?c ?x))                                   | [[1] [3]]
+          [?c :claim/reserve _ ?tx] [(tx->t ?tx) ?x] [?x :db/txInstant]                      | [[1] [2] [3]]
+          [?c :claim/reserve _ ?tx] [(tx->t ?tx) ?x] (not [?c :claim/number _ ?x])           | []
+          [(dec ?n) ?m] (named ?m ?x) (under ?c ?x)                                          | [[2]]
+          [(str "claim/" "adjuster") ?x] [?c ?x]                                             | [[2]]
+          """)
+  void aComputedNameWhereAnEntityBelongsIsThatEntity(String where, String answer) {
+    assertThat(ask("?n :in $ % :where [?c :claim/number ?n] " + where, "")).isEqualTo(answer);
   }
 
   private String ask(String query, String args) {

@@ -56,6 +56,7 @@ class DatesTest {
   }
 
   private static String dateOf(String instant, String zone) {
-    return Dates.of(new Builtin.Arguments(Arrays.asList(instant, zone), null, _ -> {})).toString();
+    return Dates.of(new Builtin.Arguments(Arrays.asList(instant, zone), null, _ -> {}, null))
+        .toString();
   }
 }

@@ -6,9 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
-import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.text.Edn;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Values that the caller wrote, where no one type or entity can be known before the query runs. */
 class GivenValuesTest {
@@ -128,7 +124,7 @@ class GivenValuesTest {
           ?k :in $ % :where (or [(ground 70) ?k] [(ground 3) ?k]) [_ :claim/reserve ?r] [(= ?r ?k)] | | [[70]]
           ?k :in $ % ?d :where [(get {} 1 ?d) ?k] [_ :claim/rate ?r] [(= ?r ?k)] | 0.1M | [[0.1M]]
           ?k ?r :in $ % ?k :where [(vector ?k 1) ?l] [_ :claim/reserve ?r] [(contains? ?l ?r)] | 70 | [[70 70.00M]]
-          ?m :in $ % :where [_ :claim/days ?d] [(max ?d 0) ?m] [_ :claim/reserve ?r] [(= ?m ?r)] | | []
+          ?m :in $ % :where [_ :claim/days ?d] [(max ?d 0) ?m] [_ :claim/reserve ?r] [(= ?m ?r)] | | [[500]]
           ?e ?l ?g :in $ % ?x :where [(dec 0) ?y] [(== ?y ?x) ?e] [(<= ?y ?x) ?l] [(>= ?x ?y) ?g] (not [_ :claim/stage ?x]) | [:claim/number 9] | [[false false false]]
           ?x :in $ % :where [_ :claim/reserve ?r] [(* ?r 1) ?k] [(get {70 "low"} ?k) ?x] | | [["low"]]
           """)
@@ -250,11 +246,13 @@ class GivenValuesTest {
   }
 
   @Test
-  void aValueThatIsPassedOnAmongStoredOnesServesAttributesOfTwoTypes() {
+  void aValueThatIsPassedOnAmongStoredOnesCannotHaveTwoTypes() {
     String query =
         "?n :in $ % $t :where (or [$t ?k] [_ :claim/days ?k]) [?c :claim/number ?n]" + EITHER;
 
-    assertThat(ask(desk.live.latest(), query, "[[\"hail\"]]")).isEqualTo("[[1] [2]]");
+    assertThatThrownBy(() -> ask(desk.live.latest(), query, "[[\"hail\"]]"))
+        .hasMessageContaining("use a variable for each type");
+    assertThat(ask(desk.live.latest(), query, "[[:hail]]")).isEqualTo("[[1]]");
   }
 
   @ParameterizedTest
@@ -268,26 +266,14 @@ class GivenValuesTest {
           ?p :where [(first ?p) [?k]] [?c :claim/status ?k]                                                 | [["hail"]] | [[1]]
           ?p :where [(identity ?p) [[?k _]]] [?c :claim/status ?k]                                          | {"hail" 1} | [[1]]
           ?p :where [?c :claim/status ?k ?tx] [(get {} ?tx ?p) ?k] [_ :claim/label ?k]                      | "hail"     | [[1]]
-          $t :where (or [$t ?k] [_ :claim/label ?k]) [?c :claim/status ?k]                                  | [["x"]]    | []
-          ?p :where [_ :claim/label ?l] [(tuple ?l ?p) ?t] (or [?c :claim/pair ?t] [?c :claim/twin ?t])     | 5          | [[1]]
           """)
   void onlyWhatWasWrittenTakesEachTypeByAnyRoute(String rest, String args, String answer) {
-    desk.transact(
-        """
-        [{:db/ident :claim/pair :db/valueType "tuple" :db/tupleTypes ["string" "bigdec"] :db/cardinality "one"}
-         {:db/ident :claim/twin :db/valueType "tuple" :db/tupleTypes ["keyword" "long"] :db/cardinality "one"}]
-        """);
-    desk.transact(
-        "[{:claim/number 1 :claim/pair [\"hail\" 5M]} {:claim/number 2 :claim/twin [:hail 5]}]");
 
     assertThat(ask(desk.live.latest(), "?n :in $ % " + rest + " [?c :claim/number ?n]", args))
         .isEqualTo(answer);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C141: a value that is passed on is refused if it is both a keyword and an entity",
-      withExceptions = VarveException.class)
   void aValueThatIsPassedOnMayBeBothAKeywordAndAnEntity() {
     desk.transact("[{:claim/number 1 :claim/status :stage/new}]");
     String clauses = " [?c :claim/status ?k] [?c :claim/stage ?k] [?c :claim/number ?n]";
@@ -306,7 +292,7 @@ class GivenValuesTest {
         """;
 
     assertThatThrownBy(() -> ask(desk.live.latest(), query, "\"hail\""))
-        .hasMessageEndingWith("bind the value in :in");
+        .hasMessageContaining("use a variable for each type");
   }
 
   @ParameterizedTest
@@ -315,7 +301,6 @@ class GivenValuesTest {
       textBlock =
           """
           ?p :where [(identity ?p) [[?k]]] [?c :claim/days 1] (or [?c :claim/label ?k] [?c :claim/kind ?k])
-          $t :where (or [$t ?k] [_ :claim/tags ?k]) [?c :claim/days 1] (or [?c :claim/label ?k] [?c :claim/status ?k])
           $t :where [$t ?k] [(range 400) [?n ...]] [?c :claim/number ?n] [?c :claim/days 1] [?c :claim/label ?k] [(str ?c) ?s] [(!= ?s ?k)]
           $t :where (or [$t ?k] [$t _ ?k]) [?c :claim/days 1] [?c :claim/label ?l] [(str ?l) ?k]
           $t :where (or [$t ?k] [$t _ ?k]) [?c :claim/label ?l] [(str ?l) ?k] [?c :claim/days ?d] [(pos? ?d)]
@@ -359,17 +344,6 @@ class GivenValuesTest {
 
     assertThat(ask(desk.live.latest(), query + " :order-by [?k :desc] :limit 2", texts))
         .isEqualTo("[[\"9\"] [\"8\"]]");
-  }
-
-  @Test
-  void aValueThatIsPassedOnComesBackWholeFromAScratchFile() {
-    Given open = new Given("7", 7L, false, false, Given.Kind.PASSED, null);
-    Object tuple = Given.tuple(List.of("stored", open));
-    ByteWriter out = new ByteWriter();
-
-    RowCodec.writeValue(out, tuple);
-
-    assertThat(RowCodec.readValue(new ByteReader(out.toArray()))).isEqualTo(tuple);
   }
 
   /** Also asks by random plans. */
