@@ -154,6 +154,9 @@ final class BodyChecker {
         } else {
           list.columns().add(new TypedList.Column(meant(term), i, any, picked));
         }
+      } else if (holdings.of(term) instanceof Holding.Name) {
+        Term cell = equalTo(pattern.text(), term, new Holding.Written(node(term), false));
+        list.columns().add(new TypedList.Column(cell, i, checking(any), checking(picked)));
       } else {
         if (holdings.of(term) == Holding.Plain.VALUE) {
           cells.putIfAbsent(term, new Cell(list, i));
@@ -278,7 +281,7 @@ final class BodyChecker {
   Term written(Term term) {
     Typing typing = new Typing(graph, node(term), Typing.Origin.DIRECT);
     return term instanceof Term.Constant
-        ? copy(term, "written", checking(typing), meetsEntity(term))
+        ? copy(term, "written", checking(typing), meetsEntity(term) || graph.needsCopies(node(term), budget))
         : held(term);
   }
 
@@ -288,8 +291,16 @@ final class BodyChecker {
    */
   Term settled(Term term, Node into, List<Integer> path) {
     return isWritten(term) && graph.needsCopies(origin(term), budget)
-        ? copy(term, List.of(into, path), settling(term, into, path), true)
+        ? copy(term, List.of(into, path), triedFirst(term, settling(term, into, path)), true)
         : meant(term);
+  }
+
+  /** Has a conversion tried, before any row is read, on every input that can come to a term. */
+  Conversion triedFirst(Term term, Conversion conversion) {
+    if (term instanceof Term.Variable && !arguments.contains(term) && !cells.containsKey(term)) {
+      graph.refusing.computeIfAbsent(node(term), _ -> new ArrayList<>()).add(conversion);
+    }
+    return conversion;
   }
 
   Conversion settling(Term term, Node into, List<Integer> path) {

@@ -112,7 +112,8 @@ final class CallChecker {
       function = withFallback(function, source, otherwise);
       return body.written(term);
     }
-    return body.copy(term, call, fallback(source, attribute, otherwise), body.meetsEntity(term));
+    Conversion conversion = body.triedFirst(term, fallback(source, attribute, otherwise));
+    return body.copy(term, call, conversion, body.meetsEntity(term));
   }
 
   private static Conversion fallback(

@@ -5,6 +5,7 @@ import dev.varve.model.Coercion;
 import dev.varve.model.Ids;
 import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
+import java.time.LocalDate;
 import java.util.Objects;
 
 /**
@@ -60,6 +61,10 @@ interface Conversion {
     }
     if (value instanceof Number number && type instanceof Type.Computed && type.isNumber()) {
       return type.valueType() == null ? Numbers.decimal(number) : Numbers.exactly(wanted, number);
+    }
+    if (value instanceof LocalDate && type instanceof Type.Computed && wanted == ValueType.STRING) {
+      // An instant's day is a text unless it meets a stored date.
+      return value.toString();
     }
     if (type instanceof Type.AttributeName(Symbol source) && !(value instanceof Long)) {
       Attribute attribute = context.names(source, laterNames).attribute(value);

@@ -245,6 +245,8 @@ final class Holdings {
           Set<Type> types = giver.getKey();
           boolean mustFit =
               types.stream().allMatch(isName)
+                  && giving.keySet().stream()
+                      .allMatch(other -> other.equals(types) || other.stream().noneMatch(isName))
                   && matched.stream().allMatch(type -> type.isEntity() || types.contains(type));
           held.put(variable, new Holding.Name(types.stream().anyMatch(isNumber), mustFit));
           givers.put(variable, giver.getValue());

@@ -133,9 +133,12 @@ final class TypeGraph {
 
   private final IdentityHashMap<Clause, Node> results = new IdentityHashMap<>();
   private final Map<Origin, Found> found = new ConcurrentHashMap<>();
-  private final Map<Origin, List<Met>> reached = new ConcurrentHashMap<>();
+  private final Map<Origin, Onward> reached = new ConcurrentHashMap<>();
   private final Map<Node, List<List<Met>>> foundInParts = new HashMap<>();
   final Map<String, Integer> namedKeys = new HashMap<>();
+
+  /** The conversions that may refuse an input once it has come to a node. */
+  final Map<Node, List<Conversion>> refusing = new HashMap<>();
 
   /** The node of each column of the answer. */
   final List<Node> columns = new ArrayList<>();
@@ -145,6 +148,9 @@ final class TypeGraph {
 
   /** What a value meets, and the places in it that some clause looks into. */
   private record Found(List<Met> met, Set<Integer> parts) {}
+
+  /** What a value meets where it goes, and the nodes that then hold all of it. */
+  private record Onward(List<Met> met, List<Node> holders) {}
 
   /** Drops what has been found, after a node's type has changed. */
   void forget() {
@@ -271,16 +277,33 @@ final class TypeGraph {
    * in its place. The distance is 0 for the node's own types, and otherwise 1.
    */
   List<Met> reached(Node node, List<Integer> path, Budget budget) {
-    List<Met> known = reached.get(new Origin(node, path));
+    return onward(node, path, budget).met();
+  }
+
+  /** Returns the conversions that may refuse an input, or a part of it, on its way. */
+  List<Conversion> refusing(Node node, List<Integer> path, Budget budget) {
+    return refusing.isEmpty()
+        ? List.of()
+        : onward(node, path, budget).holders().stream()
+            .flatMap(holder -> refusing.getOrDefault(holder, List.of()).stream())
+            .toList();
+  }
+
+  private Onward onward(Node node, List<Integer> path, Budget budget) {
+    Onward known = reached.get(new Origin(node, path));
     if (known != null) {
       return known;
     }
     Set<Met> met = new LinkedHashSet<>();
+    Set<Node> holders = new LinkedHashSet<>();
     Set<Flow> seen = new HashSet<>();
     Set<Node> passed = new HashSet<>(Set.of(node));
     Deque<Flow> waiting = new ArrayDeque<>(List.of(new Flow(new Visit(node, path), null)));
     for (Flow flow = waiting.poll(); flow != null; flow = waiting.poll()) {
       Visit visit = flow.visit();
+      if (visit.path().isEmpty()) {
+        holders.add(visit.node());
+      }
       budget.work(1L + visit.node().edges.size());
       for (Type type : visit.node().types) {
         if (appliesAt(type, visit.path())) {
@@ -308,8 +331,9 @@ final class TypeGraph {
         }
       }
     }
-    reached.put(new Origin(node, path), List.copyOf(met));
-    return List.copyOf(met);
+    known = new Onward(List.copyOf(met), List.copyOf(holders));
+    reached.put(new Origin(node, path), known);
+    return known;
   }
 
   @SuppressWarnings("ReferenceEquality")

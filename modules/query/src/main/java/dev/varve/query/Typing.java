@@ -101,7 +101,7 @@ record Typing(TypeGraph graph, Node node, Origin origin, boolean mustFit) implem
     } else if (path.size() < TypeGraph.DEEPEST_PATH && raw instanceof Map<?, ?> map) {
       map.forEach((key, item) -> {
         int place = graph.placeUnder(key);
-        Object value = Nil.wrap(meaning(context, item, into(WHOLE, place)));
+        Object value = Nil.wrap(lenient().meaning(context, item, into(WHOLE, place)));
         unambiguous(context, Nil.wrap(item), value, from, graph.into(path, place));
       });
     }
@@ -114,6 +114,12 @@ record Typing(TypeGraph graph, Node node, Origin origin, boolean mustFit) implem
     context.budget().tick();
     if (raw == null) {
       return null;
+    }
+    if (mustFit) {
+      // A plan may drop every row before the clause that would refuse this input.
+      for (List<Integer> path : paths) {
+        graph.refusing(node, path, context.budget()).forEach(later -> later.apply(context, raw));
+      }
     }
     for (List<Integer> path : paths) {
       for (Met met : graph.met(node, path, context.budget())) {
