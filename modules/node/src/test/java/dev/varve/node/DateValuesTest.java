@@ -149,6 +149,29 @@ class DateValuesTest {
         .isEqualTo(List.of(numbers.split(" ")));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[?c :claim/text ?d]",
+        "[?c :claim/seen ?d]",
+        "(not [?c :claim/text ?d])",
+        "(not [?c :claim/seen ?d])",
+        "[?c :claim/text ?x] [(= ?d ?x)]",
+        "[?c :claim/seen ?x] [(!= ?d ?x)]",
+        "[?c :claim/seen ?x] [(< ?d ?x)]",
+        "[?c :claim/text ?x] [(< ?d ?x)]",
+        "[?c :claim/text ?x] (not [(= ?d ?x)])",
+        "[?c :claim/text ?x] [(str ?x) ?d]",
+        "[?c :claim/text ?x] [(str ?x) ?y] [(= ?d ?y)]",
+        "[(get-else $ ?c :claim/text \"\") ?d]",
+        "[(get-else $ ?c :claim/text \"\") ?x] [(= ?d ?x)]"
+      })
+  void aDateThatMeetsATextOrAnInstantIsRefused(String clauses) {
+    assertThatThrownBy(
+            () -> varve.db().query("[:find ?c :where [?c :claim/loss ?d] " + clauses + "]"))
+        .hasMessageMatching(".*(a date|cannot compare).*");
+  }
+
   @Test
   void datesSortAndAggregate() {
     assertThat(Edn.print(varve.db().query("[:find [(min ?d) (max ?d)] :where [_ :claim/loss ?d]]")))

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Questions that have an answer or are mistakes, and so must not come back empty. */
@@ -106,24 +107,36 @@ class EmptyAnswersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "[?c :claim/kind ?k] [?k :kind/label ?l]",
-        "[?k :kind/label ?l] [?c :claim/kind ?k]",
-        "[?c :claim/kind ?k] [?l :claim/after ?k]",
-        "[?c :claim/kind ?k] [?c ?k ?l]",
-        "[?l :claim/kind ?k] (not [?k :kind/label])",
-        "[?l :claim/kind ?k] [(missing? $ ?k :kind/label)]",
-        "[?c :claim/number] [(get-else $ ?c :claim/kind :none) ?k] [?k :kind/label ?l]",
-        "[(keyword \"kind/hail\") ?k] [?k :kind/label ?l]",
-        "(kind ?c ?k) (labelled ?k ?l)",
-        "(or [(ground :kind/hail) ?k] [(ground [:kind/wind]) [?k ...]]) [?k :kind/label ?l]",
-        "(or-join [?k ?l] (and [_ :claim/kind ?k] [?k :kind/label ?l]))",
-        "[?c :claim/note ?k] [?k :kind/label ?l]"
-      })
-  void aStoredValueWhereAnEntityBelongsIsAnError(String clauses) {
-    assertThatThrownBy(() -> varve.db().query("[:find ?l :in $ % :where " + clauses + "]", RULES))
-        .hasMessageMatching("\\?k is a (keyword|string) in .*, and an entity in .*");
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [?c :claim/kind ?k] [?k :kind/label ?l] | ["Hail"]
+          [?k :kind/label ?l] [?c :claim/kind ?k] | ["Hail"]
+          [?c :claim/kind ?k] [?d :claim/after ?k] [?d :claim/note ?l] | ["third"]
+          [?c :claim/kind ?k] [?c ?k ?l] | ["third"]
+          [?c :claim/kind ?k] (not [?k :kind/label]) [?c :claim/note ?l] | ["third"]
+          [?c :claim/kind ?k] [(missing? $ ?k :kind/label)] [?c :claim/note ?l] | ["third"]
+          [?c :claim/number] [(get-else $ ?c :claim/kind :none) ?k] [?k :kind/label ?l] | ["Hail"]
+          [(keyword "kind/hail") ?k] [?k :kind/label ?l] | ["Hail"]
+          (kind ?c ?k) (labelled ?k ?l) | ["Hail"]
+          (or [(ground :kind/hail) ?k] [(ground [:kind/wind]) [?k ...]]) [?k :kind/label ?l] | ["Hail"]
+          (or-join [?k ?l] (and [_ :claim/kind ?k] [?k :kind/label ?l])) | ["Hail"]
+          """)
+  void aStoredKeywordWhereAnEntityBelongsNamesIt(String clauses, String answer) {
+    String claim =
+        "[{:claim/note \"third\" :claim/kind :claim/note :claim/after :kind/hail} {:claim/number \"C-4\"}]";
+    Database db = varve.db().with(TxRequest.of((List<?>) Edn.parse(claim))).after();
+
+    assertThat(db.query("[:find [?l ...] :in $ % :where " + clauses + "]", RULES))
+        .isEqualTo(Edn.parse(answer));
+  }
+
+  @Test
+  void aStoredTextWhereAnEntityBelongsIsAnError() {
+    assertThatThrownBy(
+            () -> varve.db().query("[:find ?l :where [?c :claim/note ?k] [?k :kind/label ?l]]"))
+        .hasMessageMatching("\\?k is a string in .*, and an entity in .*");
   }
 
   @ParameterizedTest
@@ -145,9 +158,9 @@ class EmptyAnswersTest {
   }
 
   @Test
-  void aNumberWhereAPatternHasItsTransactionIsAnError() {
-    assertThatThrownBy(() -> varve.db().query("[:find ?v :where [_ :claim/note ?v 4]]"))
-        .hasMessageContaining("t->tx");
+  void aNumberWhereAPatternHasItsTransactionIsThatTransaction() {
+    assertThat(varve.db().query("[:find [?v ...] :where [_ :claim/note ?v 4]]"))
+        .isEqualTo(List.of("second"));
     assertThat(varve.db().query("[:find ?v . :where [(t->tx 4) ?tx] [_ :claim/note ?v ?tx]]"))
         .isEqualTo("second");
   }

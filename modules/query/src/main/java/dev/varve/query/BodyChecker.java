@@ -154,9 +154,6 @@ final class BodyChecker {
         } else {
           list.columns().add(new TypedList.Column(meant(term), i, any, picked));
         }
-      } else if (holdings.of(term) instanceof Holding.Name) {
-        Term cell = equalTo(pattern.text(), term, new Holding.Written(node(term), false));
-        list.columns().add(new TypedList.Column(cell, i, checking(any), checking(picked)));
       } else {
         if (holdings.of(term) == Holding.Plain.VALUE) {
           cells.putIfAbsent(term, new Cell(list, i));

@@ -206,6 +206,8 @@ final class CallChecker {
     if (name.equals("=") || name.equals("!=")) {
       for (int i = 1; i < count; i++) {
         refuseUnlessTheyMeet(types.get(i - 1), types.get(i));
+        refuseMixedNumbers(types.get(i - 1), types.get(i));
+        refuseMixedNumbers(types.get(i), types.get(i - 1));
         lookUp(i, types.get(i), types.get(i - 1));
         lookUp(i - 1, types.get(i - 1), types.get(i));
       }
@@ -232,8 +234,7 @@ final class CallChecker {
           new Side(
               raw,
               lookedUp,
-              types.get(i).stream()
-                  .anyMatch(type -> type instanceof Type.Computed && type.isNumber()),
+              equalsByValue(types.get(i)),
               ofTransactions
                   && types.get(i).stream()
                       .noneMatch(type -> type.isEntity() || type instanceof Type.AnyFact)));
@@ -245,13 +246,43 @@ final class CallChecker {
 
   /** A stored or computed name that is compared with an entity stands for its own. */
   private void lookUp(int i, Set<Type> own, Set<Type> others) {
-    if (!own.isEmpty()
-        && !others.isEmpty()
-        && own.stream().allMatch(Type::isName)
+    if (!others.isEmpty()
+        && own.stream().anyMatch(Type::isName)
         && others.stream().allMatch(Type::isEntity)) {
       Type entity = others.iterator().next();
       args.set(i, body.copy(call.args().get(i), entity, Conversion.to(entity, false), true));
     }
+  }
+
+  /** Tells whether its numbers are computed or given, and so equal those of any type. */
+  private static boolean equalsByValue(Set<Type> types) {
+    return types.stream().anyMatch(type -> type instanceof Type.Computed && type.isNumber())
+        || (types.stream().anyMatch(Type::isInput)
+            && storedNumbers(types).isEmpty()
+            && !types.contains(new Type.AnyFact()));
+  }
+
+  /** A given number among stored ones has taken their type, and would equal none of another. */
+  private static void refuseMixedNumbers(Set<Type> own, Set<Type> others) {
+    Set<ValueType> numbers = storedNumbers(own);
+    if (own.stream().anyMatch(Type::isInput)
+        && !numbers.isEmpty()
+        && others.stream().anyMatch(type -> type instanceof Type.Stored && type.isNumber())
+        && (numbers.size() > 1 || !numbers.containsAll(storedNumbers(others)))) {
+      throw VarveException.invalid(
+          "an input shares a variable with stored values of another type: compare numbers of two types with ==");
+    }
+  }
+
+  /** An entity counts as a long. */
+  private static Set<ValueType> storedNumbers(Set<Type> types) {
+    Set<ValueType> numbers = new HashSet<>();
+    for (Type type : types) {
+      if (type instanceof Type.Stored stored && (type.isNumber() || type.isEntity())) {
+        numbers.add(type.isEntity() ? ValueType.LONG : stored.type());
+      }
+    }
+    return numbers;
   }
 
   private static boolean areTransactions(Set<Type> types) {

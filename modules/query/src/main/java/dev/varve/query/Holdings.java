@@ -143,6 +143,12 @@ final class Holdings {
         // A rule gives only what no list or call can, and is asked about the rest.
         if (!(clause instanceof Clause.Use) || before == held.size()) {
           for (Term term : passedBy(clause)) {
+            if (held.get(term) instanceof Holding.Name) {
+              throw VarveException.invalid(
+                  ("%s is an input in %s, and a stored or computed name of an entity elsewhere: use"
+                          + " a variable for each type, and compare them after entid or t->tx")
+                      .formatted(((Term.Variable) term).name(), clause.text()));
+            }
             // A list is converted even for a value that is only tested, and then found by hash.
             boolean free =
                 !held.containsKey(term)

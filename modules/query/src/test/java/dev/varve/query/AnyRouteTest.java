@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Passes written values to a variable by random routes, and holds the answers of random plans
  * against a naive reading of the rule: the variable holds a written value that some clause gives,
  * which every attribute reads in its own type, or else one stored value, which keeps its type.
+ * A stored keyword or a computed text also names its entity where only an entity can be.
  */
 class AnyRouteTest {
   private static final int CLAIMS = 12;
@@ -46,6 +48,8 @@ class AnyRouteTest {
   private static final List<String> ATTRIBUTES =
       List.of("status", "label", "days", "reserve", "score", "stage");
 
+  private static final Candidate COMPUTED_NAME = new Candidate("computed", "\":stage/new\"");
+
   private static final String RULES =
       """
       [(same ?a ?b) [(identity ?a) ?b]] [(same ?a ?b) (same ?a ?m) [(identity ?m) ?b]]
@@ -56,6 +60,21 @@ class AnyRouteTest {
   private record Candidate(String attribute, String value) {
     boolean isWritten() {
       return attribute.isEmpty();
+    }
+
+    boolean isComputed() {
+      return equals(COMPUTED_NAME);
+    }
+
+    /** Returns what it is in an attribute's place, or null. */
+    @Nullable String in(String other) {
+      if (isWritten()) {
+        return readings(value).get(other);
+      }
+      if (other.equals("stage") && (isComputed() || attribute.equals("status"))) {
+        return value.replace("\"", "");
+      }
+      return other.equals(isComputed() ? "label" : attribute) ? value : null;
     }
   }
 
@@ -203,10 +222,9 @@ class AnyRouteTest {
 
     private Part binder() {
       String attribute = attribute();
-      return match(
-          (random.nextInt(4) == 0 ? "(is ?c :claim/%s ?k)" : "[?c :claim/%s ?k]")
-              .formatted(attribute),
-          attribute);
+      return random.nextInt(4) == 0
+          ? byVariable("(is ?c :claim/%s ?k)".formatted(attribute), attribute)
+          : match("[?c :claim/%s ?k]".formatted(attribute), attribute);
     }
 
     private Part compared() {
@@ -227,7 +245,11 @@ class AnyRouteTest {
               "(or [(str ?x%1$d) ?k] [(subs ?x%1$d 0) ?k])");
       // Drawing the form would change the queries of every seed.
       String call = calls.get(names % calls.size());
-      return match(("[?c :claim/label ?x%1$d] " + call).formatted(names++), "label");
+      Part match = match(("[?c :claim/label ?x%1$d] " + call).formatted(names++), "label");
+      return new Part(
+          match.text(),
+          (claim, k) ->
+              match.meaning().of(claim, k.isComputed() ? new Candidate("label", k.value()) : k));
     }
 
     private Part anyAttribute() {
@@ -235,7 +257,7 @@ class AnyRouteTest {
           "[?c _ ?k]",
           (claim, k) ->
               Collections.max(
-                  ATTRIBUTES.stream().map(one -> match("", one).meaning().of(claim, k)).toList()));
+                  ATTRIBUTES.stream().map(one -> byVariable("", one).meaning().of(claim, k)).toList()));
     }
 
     private Part or(Part one, Part other) {
@@ -269,14 +291,22 @@ class AnyRouteTest {
       return new Part(
           text,
           (claim, k) -> {
-            String wanted =
-                k.isWritten()
-                    ? readings(k.value()).get(attribute)
-                    : k.attribute().equals(attribute) ? k.value() : null;
+            String wanted = k.in(attribute);
             return wanted == null || !wanted.equals(claim.get(attribute))
                 ? Truth.FAILS
-                : k.isWritten() ? Truth.HOLDS : Truth.GIVES;
+                : k.attribute().equals(attribute) ? Truth.GIVES : Truth.HOLDS;
           });
+    }
+
+    /** Where the attribute is a variable, any value may be, so only an input names an entity. */
+    private static Part byVariable(String text, String attribute) {
+      Meaning match = match(text, attribute).meaning();
+      return new Part(
+          text,
+          (claim, k) ->
+              !attribute.equals("stage") || k.isWritten() || k.attribute().equals(attribute)
+                  ? match.of(claim, k)
+                  : Truth.FAILS);
     }
 
     /** Each giver names the claim too, so that it can be a branch alone. */
@@ -339,7 +369,7 @@ class AnyRouteTest {
     return WRITTEN.stream()
         .flatMap(written ->
             Stream.concat(
-                Stream.of(new Candidate("", written)),
+                Stream.of(new Candidate("", written), COMPUTED_NAME),
                 readings(written).entrySet().stream()
                     .map(stored -> new Candidate(stored.getKey(), stored.getValue()))));
   }
