@@ -4,6 +4,7 @@ import dev.varve.model.Attribute;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
 import dev.varve.query.TypeGraph.Node;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -231,6 +232,14 @@ final class BodyChecker {
     Conversion strict = Conversion.to(type, true);
     Conversion lenient = Conversion.to(type, false);
     if (holding instanceof Holding.Name(boolean _, boolean mustFit)) {
+      Set<Type> types = graph.sources(node(term), null, budget);
+      if (types.stream().anyMatch(one -> one.isName() && one.valueType() == ValueType.STRING)
+          && (types.contains(new Type.AnyFact())
+              || types.contains(new Type.Stored(ValueType.STRING, null)))) {
+        throw VarveException.invalid(
+            "a computed text may name an entity, but a stored one never does: use a variable for"
+                + " each type, and call entid");
+      }
       return copy(
           term,
           type,

@@ -238,7 +238,13 @@ final class TypeGraphBuilder {
       }
       case "get-else" -> {
         addValue(result, body, call.read(), call.args().get(2));
-        addDefault(result, args.getLast(), soleValue(body, call.args().getLast()));
+        // A constant of the attribute's own type is just one more of its values.
+        if (!(call.args().getLast() instanceof Term.Constant(Object value)
+            && Inputs.typeOf(value) instanceof ValueType type
+            && !(value instanceof Number || Inputs.isName(value))
+            && result.types.contains(new Stored(type, db)))) {
+          addDefault(result, args.getLast(), soleValue(body, call.args().getLast()));
+        }
       }
       case "get-some" -> {
         slot(result, 0).types.add(new AttributeName(call.read()));

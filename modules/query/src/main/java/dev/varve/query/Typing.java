@@ -11,6 +11,7 @@ import dev.varve.query.Type.Picked;
 import dev.varve.query.Type.Stored;
 import dev.varve.query.TypeGraph.Met;
 import dev.varve.query.TypeGraph.Node;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -205,7 +206,9 @@ record Typing(TypeGraph graph, Node node, Origin origin, boolean mustFit) implem
         break;
       }
       Type type = one.type();
-      if ((onlyMatched && one.compared()) || !(type instanceof Stored || type.isEntity())) {
+      boolean isDay =
+          raw instanceof LocalDate && !one.compared() && type.valueType() == ValueType.STRING;
+      if ((onlyMatched && one.compared()) || !(type instanceof Stored || type.isEntity() || isDay)) {
         continue;
       }
       try {
