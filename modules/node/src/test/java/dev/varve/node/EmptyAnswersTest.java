@@ -158,9 +158,9 @@ class EmptyAnswersTest {
   }
 
   @Test
-  void aNumberWhereAPatternHasItsTransactionIsThatTransaction() {
-    assertThat(varve.db().query("[:find [?v ...] :where [_ :claim/note ?v 4]]"))
-        .isEqualTo(List.of("second"));
+  void aNumberWhereAPatternHasItsTransactionIsAnError() {
+    assertThatThrownBy(() -> varve.db().query("[:find ?v :where [_ :claim/note ?v 4]]"))
+        .hasMessageContaining("t->tx");
     assertThat(varve.db().query("[:find ?v . :where [(t->tx 4) ?tx] [_ :claim/note ?v ?tx]]"))
         .isEqualTo("second");
   }

@@ -4,6 +4,7 @@ import dev.varve.model.Attribute;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
+import dev.varve.model.Coercion;
 import dev.varve.model.VarveException;
 import dev.varve.query.TypeGraph.Node;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -60,6 +62,12 @@ final class BodyChecker {
     List<Term.Variable> head = new ArrayList<>();
     for (Term.Variable variable : body.head()) {
       int i = head.size();
+      Optional<Type> entity = node(variable).types.stream().filter(Type::isEntity).findFirst();
+      if (holdings.aliased.contains(variable) && entity.isPresent()) {
+        // Two names of one entity make one row.
+        head.add((Term.Variable) entity(variable, entity.get()));
+        continue;
+      }
       head.add(
           (Term.Variable)
               switch (i < find.columns().size() ? find.columns().get(i) : null) {
@@ -153,7 +161,8 @@ final class BodyChecker {
           Term cell = equalTo(pattern.text(), term, new Holding.Written(node(term), false));
           list.columns().add(new TypedList.Column(cell, i, checking(any), checking(picked)));
         } else {
-          list.columns().add(new TypedList.Column(meant(term), i, any, picked));
+          Conversion meaning = meaning(term);
+          list.columns().add(new TypedList.Column(meant(term), i, checking(any).then(meaning), checking(picked).then(meaning)));
         }
       } else {
         if (holdings.of(term) == Holding.Plain.VALUE) {
@@ -231,13 +240,10 @@ final class BodyChecker {
             : place;
     Conversion strict = Conversion.to(type, true);
     Conversion lenient = Conversion.to(type, false);
-    if (holding instanceof Holding.Name(boolean _, boolean mustFit)) {
-      Set<Type> types = graph.sources(node(term), null, budget);
-      if (types.stream().anyMatch(one -> one.isName() && one.valueType() == ValueType.STRING)
-          && (types.contains(new Type.AnyFact())
-              || types.contains(new Type.Stored(ValueType.STRING, null)))) {
+    if (holding instanceof Holding.Name(boolean _, boolean mustFit, boolean ambiguous)) {
+      if (ambiguous) {
         throw VarveException.invalid(
-            "a computed text may name an entity, but a stored one never does: use a variable for"
+            "a name of an entity shares a variable with other stored values: use a variable for"
                 + " each type, and call entid");
       }
       return copy(
@@ -277,6 +283,7 @@ final class BodyChecker {
       return copy(term, "meant", typing, meetsEntity(term));
     }
     return isWritten(term)
+            && !checker.computed.contains(origin(term))
             && graph.meetsAny(
                 origin(term), type -> type instanceof Type.Stored || type.isEntity(), budget)
         ? copy(term, "meant", meaning(term), true)
@@ -311,7 +318,7 @@ final class BodyChecker {
 
   Conversion settling(Term term, Node into, List<Integer> path) {
     Typing typing = typing(term);
-    Conversion meaning = term instanceof Term.Constant ? typing : typing.lenient();
+    Conversion meaning = term instanceof Term.Constant ? typing : meaning(term);
     return (context, value) ->
         typing.unambiguous(context, value, meaning.apply(context, value), into, path);
   }
@@ -450,6 +457,9 @@ final class BodyChecker {
   }
 
   private Typing typing(Term term) {
+    if (checker.computed.contains(origin(term))) {
+      return new Typing(graph, origin(term), Typing.Origin.COMPUTED);
+    }
     return new Typing(
         graph,
         origin(term),
@@ -458,9 +468,28 @@ final class BodyChecker {
             : holdings.isRulesConstant(term) ? Typing.Origin.ANSWERED : Typing.Origin.PASSED);
   }
 
-  /** Whether an input fits has been checked where it came in. */
+  /** Whether an input fits has been checked where it came in. A computed number keeps its type. */
   private Conversion meaning(Term term) {
-    return typing(term).lenient();
+    if (checker.computed.contains(origin(term))) {
+      return Conversion.NONE;
+    }
+    Conversion typing = typing(term).lenient();
+    Set<Type> types = graph.sources(origin(term), null, budget);
+    if (cells.containsKey(term)
+        || types.stream().noneMatch(type -> type instanceof Type.Computed && type.isNumber())) {
+      return typing;
+    }
+    boolean mayBeInput = types.stream().anyMatch(Type::isInput);
+    return (context, value) -> {
+      Object meant = typing.apply(context, value);
+      if (mayBeInput && value instanceof Number && Inputs.typeOf(meant) != Inputs.typeOf(value)) {
+        throw VarveException.invalid(
+            Coercion.describe(value)
+                + " is among given and computed numbers, and meets one of another type: use a"
+                + " variable for each type, and compare them with ==");
+      }
+      return value instanceof Number ? value : meant;
+    };
   }
 
   private static Conversion checking(Conversion typing) {

@@ -70,7 +70,9 @@ final class CallChecker {
     Binding binding = call.binding();
     if (binding != null) {
       Set<ValueType> numbers = body.holdings.numbersMatched(call);
-      if (numbers.size() == 1) {
+      if (numbers.size() == 1
+          && call.matched().stream()
+              .noneMatch(term -> body.holdings.isGivenBy(call, term) && body.isWritten(term))) {
         function = giving(function, numbers.iterator().next());
       }
       binding = binding.renamed(this::result);
@@ -266,7 +268,7 @@ final class CallChecker {
   private static void refuseMixedNumbers(Set<Type> own, Set<Type> others) {
     Set<ValueType> numbers = storedNumbers(own);
     if (own.stream().anyMatch(Type::isInput)
-        && !numbers.isEmpty()
+        && (!numbers.isEmpty() || own.contains(new Type.AnyFact()))
         && others.stream().anyMatch(type -> type instanceof Type.Stored && type.isNumber())
         && (numbers.size() > 1 || !numbers.containsAll(storedNumbers(others)))) {
       throw VarveException.invalid(

@@ -5,6 +5,7 @@ import dev.varve.model.Coercion;
 import dev.varve.model.Ids;
 import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
 import java.time.LocalDate;
 import java.util.Objects;
 
@@ -25,6 +26,10 @@ interface Conversion {
         FUNCTION, 1, 1, false, args -> apply(args.context(), Nil.wrap(args.value(0))));
   }
 
+  default Conversion then(Conversion next) {
+    return (context, value) -> next.apply(context, apply(context, value));
+  }
+
   /** Returns the same, but for leaving a value as it is where this refuses it. */
   default Conversion orAsItIs(ValueType type) {
     return (context, value) ->
@@ -39,9 +44,24 @@ interface Conversion {
    */
   static Conversion to(Type type, boolean mustFit) {
     Conversion strict = (context, value) -> read(context, type, value, mustFit);
-    return mustFit
-        ? strict
-        : strict.orAsItIs(Objects.requireNonNullElse(type.valueType(), ValueType.BIGDEC));
+    Conversion reading =
+        mustFit
+            ? strict
+            : strict.orAsItIs(Objects.requireNonNullElse(type.valueType(), ValueType.BIGDEC));
+    return type.isTransaction()
+        ? (context, value) -> reading.apply(context, unlessNumberOfTransaction(value))
+        : reading;
+  }
+
+  /** In a data pattern, a transaction's number could as well be another entity's id. */
+  private static Object unlessNumberOfTransaction(Object value) {
+    if (value instanceof Number number
+        && Numbers.exactly(ValueType.LONG, number) instanceof Long t
+        && !transaction(t).equals(t)) {
+      throw VarveException.invalid(
+          t + " is not a transaction's entity: find that from its number with t->tx");
+    }
+    return value;
   }
 
   /** As {@link #to(Type, boolean)}, for a value of an attribute. */

@@ -26,8 +26,9 @@ sealed interface Holding {
    * a variable of its own.
    *
    * @param mustFit whether it is nothing but a name, so that a value that is none is an error
+   * @param ambiguous whether it may also hold stored values that name nothing
    */
-  record Name(boolean isNumber, boolean mustFit) implements Holding {}
+  record Name(boolean isNumber, boolean mustFit, boolean ambiguous) implements Holding {}
 
   default boolean comesFromCaller() {
     return this != Plain.VALUE && this != Plain.ANSWER_AS_WRITTEN;

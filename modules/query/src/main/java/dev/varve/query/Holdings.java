@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,6 +32,9 @@ final class Holdings {
   private final Map<Term, Holding> held = new HashMap<>();
   private final Map<Term, Clause> givers = new HashMap<>();
 
+  /** The variables that may hold several names of one entity. */
+  final Set<Term> aliased = new HashSet<>();
+
   /** Data patterns, then calls, then rules: the order in which they are asked to give a value. */
   private final List<Clause> clauses;
 
@@ -41,7 +45,7 @@ final class Holdings {
     this.body = body;
     this.clauses = new ArrayList<>(body.clauses());
     clauses.sort(
-        Comparator.comparing(
+        Comparator.comparingInt(
             c -> c instanceof Clause.Pattern ? 0 : c instanceof Clause.Call ? 1 : 2));
   }
 
@@ -126,10 +130,17 @@ final class Holdings {
         : List.of();
   }
 
-  /** A computed number that no one type serves is read by each clause, just as an input is. */
+  /**
+   * A computed number is read by each clause, just as an input is, unless a data pattern beside its
+   * call leaves it only one type.
+   */
   private boolean computesForSeveral(Clause.Call call) {
     int types = numbersMatched(call).size();
     return types > 1
+        || (types == 1
+            && call.matched().stream()
+                .flatMap(term -> graph.node(body, term).types.stream())
+                .noneMatch(type -> type.isNumber() || type.isEntity()))
         || (!call.picksExtreme()
             && matchedWithNumber(call).stream()
                 .anyMatch(type -> type instanceof Type.AnyFact || (types == 0 && type.isNumber())));
@@ -156,6 +167,9 @@ final class Holdings {
             if (term instanceof Term.Variable && free) {
               held.put(term, new Holding.Written(origin(clause, term), false));
               givers.put(term, clause);
+              if (clause instanceof Clause.Call call && !passesWritten(call)) {
+                checker.computed.add(graph.node(body, term));
+              }
             }
           }
         }
@@ -254,7 +268,13 @@ final class Holdings {
                   && giving.keySet().stream()
                       .allMatch(other -> other.equals(types) || other.stream().noneMatch(isName))
                   && matched.stream().allMatch(type -> type.isEntity() || types.contains(type));
-          held.put(variable, new Holding.Name(types.stream().anyMatch(isNumber), mustFit));
+          boolean ambiguous =
+              types.contains(new Type.AnyFact())
+                  || types.contains(new Type.Stored(ValueType.STRING, null));
+          if (types.stream().anyMatch(type -> type.isEntity() || type.valueType() == ValueType.TUPLE)) {
+            aliased.add(variable);
+          }
+          held.put(variable, new Holding.Name(types.stream().anyMatch(isNumber), mustFit, ambiguous));
           givers.put(variable, giver.getValue());
         });
   }

@@ -37,6 +37,9 @@ final class TypeChecker {
   final IdentityHashMap<Clause, TypedList> lists = new IdentityHashMap<>();
   final List<Body> varying = new ArrayList<>();
 
+  /** The variables whose computed numbers each clause reads in its own type. */
+  final Set<TypeGraph.Node> computed = new HashSet<>();
+
   private final Obstacles obstacles = new Obstacles();
   private final Map<Way, Rule> rules = new HashMap<>();
   private final Map<Passing, BitSet> passed = new HashMap<>();

@@ -37,6 +37,8 @@ record Typing(TypeGraph graph, Node node, Origin origin, boolean mustFit) implem
     PASSED,
     /** A rule's constant, which takes the type of each use before any of another's. */
     ANSWERED,
+    /** A number that a function has made. */
+    COMPUTED,
     /** From a tuple that the query is known to pick from its list. */
     PICKED
   }
@@ -73,6 +75,7 @@ record Typing(TypeGraph graph, Node node, Origin origin, boolean mustFit) implem
     for (Met met : graph.reached(from, path, context.budget())) {
       Type type = met.type();
       if (type.isInput()
+          || (origin == Origin.COMPUTED && type instanceof Computed)
           || (met.distance() == 0 && !from.isVariable)
           || (raw instanceof Number && met.compared() && !type.isTransaction())) {
         continue;

@@ -89,6 +89,8 @@ class ComputedValuesTest {
           """
           [(vector :claim/reserve ?n) ?x] [(entid $ ?x) ?c]                                  | needs a unique attribute
           [(str "c" ?n) ?x] [(entid $ ?x) ?c]                                                | is not an entity
+          [?c :claim/reserve _ ?tx] [(tx->t ?tx) ?x] [?x :db/txInstant]                      | t->tx
+          [?c :claim/reserve _ ?tx] [(tx->t ?tx) ?x] (not [?c :claim/number _ ?x])           | t->tx
           [(str "c" ?n) ?x] [?x :db/doc]                                                     | is not an entity
           """)
   void aComputedValueThatIsNoNameIsAnErrorThere(String where, String advice) {
@@ -175,8 +177,6 @@ class ComputedValuesTest {
           (named ?n ?x) (under ?c ?x)                                                        | []
           [(str "claim/" "days") ?x] [?c ?x]                                                 | []
           [(str ":claim/" "first") ?x] (not (under ?c ?x))                                   | [[1] [3]]
-          [?c :claim/reserve _ ?tx] [(tx->t ?tx) ?x] [?x :db/txInstant]                      | [[1] [2] [3]]
-          [?c :claim/reserve _ ?tx] [(tx->t ?tx) ?x] (not [?c :claim/number _ ?x])           | []
           [(dec ?n) ?m] (named ?m ?x) (under ?c ?x)                                          | [[2]]
           [(str "claim/" "adjuster") ?x] [?c ?x]                                             | [[2]]
           """)

@@ -12,6 +12,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where two types meet, a query gets the answer that it clearly means, or is refused. */
 class TypeCheckerTest {
@@ -88,16 +89,11 @@ class TypeCheckerTest {
       delimiter = '|',
       textBlock =
           """
-          ?t :where [?c :claim/number _ ?t] | 3 | [1]
-          $t :where [$t ?t] [?c :claim/number _ ?t] | [[3]] | [1]
-          :where [(inc 2) ?t] [?c :claim/number _ ?t] | '' | [1]
-          :where [_ :desk/number ?t] [?c :claim/number _ ?t] | '' | [1]
-          :where [_ :desk/number ?t] (not [?c :claim/number _ ?t]) | '' | [2]
           :where [_ :desk/number ?t] [?c :claim/number _ ?tx] [(> ?tx ?t)] | '' | [2]
           ?t :where [?c :claim/number _ ?tx] [(<= ?tx ?t)] | 3 | [1]
           ?t :where [?c :claim/number _ ?tx] [(contains? ?t ?tx)] | [4] | [2]
           """)
-  void aNumberThatMeetsATransactionIsItsNumber(String rest, String args, String answer) {
+  void aNumberThatIsComparedWithATransactionIsItsNumber(String rest, String args, String answer) {
     assertByAnyPlan(rest, args, answer);
   }
 
@@ -117,6 +113,21 @@ class TypeCheckerTest {
           """)
   void aComputedNumberMatchesByValue(String rest, String args, String answer) {
     assertByAnyPlan(rest, args, answer);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[(* ?r 2) ?v] (not [?c :claim/days ?v])",
+        "[(* ?r 2) ?v] (or-join [?c ?v] [?c :claim/days ?v] [(> ?v 10)])",
+        "[(* ?r 2) ?u] [(identity ?u) ?v] (not [?c :claim/days ?v])",
+        "[(* ?r 2) ?v] [(identity ?v) ?u] [_ :claim/days ?u]",
+        "[(* ?r 2) ?u] [(max ?u 0) ?v] (not [?c :claim/days ?v])",
+        "(or [(* ?r 2) ?v] [(* ?r 3) ?v]) (not [?c :claim/days ?v])"
+      })
+  void aComputedNumberKeepsItsOwnType(String clauses) {
+    assertByAnyPlan(
+        ":where [?c :claim/reserve ?r] [(/ ?v 4) ?w] [(== ?w 3.5M)] " + clauses, "", "[2]");
   }
 
   @ParameterizedTest
@@ -140,12 +151,30 @@ class TypeCheckerTest {
           :where [?c :claim/days ?v] [?c :claim/reserve ?r] [(= ?v ?r)] | '' | [(= ?v ?r)]: a long is never a bigdec
           :where [?c :claim/status ?k] (not [_ :db/doc ?k]) | '' | (not [_ :db/doc ?k]): convert one of them
           :where [(str ?n) ?k] [?c :claim/status ?k] | '' | [(str ?n) ?k]: convert one of them
+          ?t :where [?c :claim/number _ ?t] | 3 | t->tx
+          ?t :where (not [?t :db/txInstant]) | 3 | t->tx
+          $t :where [$t ?t] [?c :claim/number _ ?t] | [[3]] | t->tx
+          :where [(inc 2) ?t] [?c :claim/number _ ?t] | '' | t->tx
+          :where [_ :desk/number ?t] [?c :claim/number _ ?t] | '' | t->tx
+          :where [_ :desk/number ?t] (not [?c :claim/number _ ?t]) | '' | t->tx
           :where [_ :db/doc ?k] [?c :claim/stage ?k] | '' | find the entity by one of its attributes
           """)
   void typesThatNeverMeetAreRefusedWithTheClauseAndTheRemedy(
       String rest, String args, String answer) {
     assertThatThrownBy(() -> ask(planned, desk.live.latest(), rest, args))
         .hasMessageContaining(answer);
+  }
+
+  @Test
+  void twoNamesOfOneEntityCountOnce() {
+    String query =
+        """
+        [:find (count ?c) (sum ?r)
+         :where (or [(vector :claim/number 2) ?c] [?c :claim/number 2]) [?c :claim/reserve ?r]]
+        """;
+
+    assertThat(Edn.print(Desk.ask(planned, desk.live.latest(), query).toList()))
+        .isEqualTo("[[1 7M]]");
   }
 
   @Test
