@@ -69,6 +69,10 @@ final class Arguments {
   Map<Term, List<Object>> values() {
     Map<Term, List<Object>> values = new HashMap<>();
     for (Bound bound : bindings) {
+      // An empty collection gives no value, yet binds its variables.
+      bound.binding().terms().stream()
+          .filter(Term.Variable.class::isInstance)
+          .forEach(term -> values.putIfAbsent(term, new ArrayList<>(1)));
       Syntax.at(
           "the argument for " + bound.name(),
           () -> {
@@ -79,7 +83,7 @@ final class Arguments {
                     budget,
                     (term, part) -> {
                       if (term instanceof Term.Variable) {
-                        values.computeIfAbsent(term, _ -> new ArrayList<>(1)).add(part);
+                        Objects.requireNonNull(values.get(term)).add(part);
                       }
                     });
             return Unit.UNIT;

@@ -97,7 +97,7 @@ interface Conversion {
     return Coercion.to(wanted, value);
   }
 
-  /** Reads a transaction's number as its entity. The two ranges have nothing in common. */
+  /** Reads a transaction's number as its entity, and leaves such an entity as it is. */
   static Object transaction(Object value) {
     return value instanceof Number number
             && Numbers.exactly(ValueType.LONG, number) instanceof Long t

@@ -22,8 +22,8 @@ sealed interface Holding {
   record Written(TypeGraph.Node origin, boolean direct) implements Holding {}
 
   /**
-   * A stored or computed name, or a transaction's number. A clause that needs the entity gets it in
-   * a variable of its own.
+   * A stored or computed name, or a number that has to be a transaction's id. A clause that needs
+   * the entity gets it in a variable of its own.
    *
    * @param mustFit whether it is nothing but a name, so that a value that is none is an error
    * @param ambiguous whether it may also hold stored values that name nothing

@@ -215,7 +215,7 @@ record Typing(TypeGraph graph, Node node, Origin origin, boolean mustFit) implem
         continue;
       }
       try {
-        // A transaction's number stays one, but in the clauses that need its entity.
+        // A transaction's number stays one, but where it is compared with a transaction.
         Object value =
             type.isTransaction() && raw instanceof Long
                 ? raw

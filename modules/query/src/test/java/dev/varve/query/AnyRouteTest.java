@@ -48,6 +48,9 @@ class AnyRouteTest {
   private static final List<String> ATTRIBUTES =
       List.of("status", "label", "days", "reserve", "score", "stage");
 
+  /** Marks a status that was found by a variable attribute. */
+  private static final String NO_NAME = "any";
+
   private static final Candidate COMPUTED_NAME = new Candidate("computed", "\":stage/new\"");
 
   private static final String RULES =
@@ -74,7 +77,8 @@ class AnyRouteTest {
       if (other.equals("stage") && (isComputed() || attribute.equals("status"))) {
         return value.replace("\"", "");
       }
-      return other.equals(isComputed() ? "label" : attribute) ? value : null;
+      String own = isComputed() ? "label" : attribute.equals(NO_NAME) ? "status" : attribute;
+      return other.equals(own) ? value : null;
     }
   }
 
@@ -303,10 +307,16 @@ class AnyRouteTest {
       Meaning match = match(text, attribute).meaning();
       return new Part(
           text,
-          (claim, k) ->
-              !attribute.equals("stage") || k.isWritten() || k.attribute().equals(attribute)
-                  ? match.of(claim, k)
-                  : Truth.FAILS);
+          (claim, k) -> {
+            if (attribute.equals("stage") && !k.isWritten() && !k.attribute().equals(attribute)) {
+              return Truth.FAILS;
+            }
+            return switch (k.attribute()) {
+              case "status" -> atMost(Truth.HOLDS, match.of(claim, k));
+              case NO_NAME -> match.of(claim, new Candidate("status", k.value()));
+              default -> match.of(claim, k);
+            };
+          });
     }
 
     /** Each giver names the claim too, so that it can be a branch alone. */
@@ -369,7 +379,7 @@ class AnyRouteTest {
     return WRITTEN.stream()
         .flatMap(written ->
             Stream.concat(
-                Stream.of(new Candidate("", written), COMPUTED_NAME),
+                Stream.of(new Candidate("", written), COMPUTED_NAME, new Candidate(NO_NAME, readings(written).getOrDefault("status", ":hail"))),
                 readings(written).entrySet().stream()
                     .map(stored -> new Candidate(stored.getKey(), stored.getValue()))));
   }

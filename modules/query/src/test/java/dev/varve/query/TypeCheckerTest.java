@@ -152,6 +152,7 @@ class TypeCheckerTest {
           :where [?c :claim/status ?k] (not [_ :db/doc ?k]) | '' | (not [_ :db/doc ?k]): convert one of them
           :where [(str ?n) ?k] [?c :claim/status ?k] | '' | [(str ?n) ?k]: convert one of them
           ?t :where [?c :claim/number _ ?t] | 3 | t->tx
+          :where (or [?c :claim/days ?v] (and [?c :claim/score] [(ground 7) ?v])) [_ ?a ?v] | '' | use a variable for each type
           ?t :where (not [?t :db/txInstant]) | 3 | t->tx
           $t :where [$t ?t] [?c :claim/number _ ?t] | [[3]] | t->tx
           :where [(inc 2) ?t] [?c :claim/number _ ?t] | '' | t->tx
@@ -163,6 +164,15 @@ class TypeCheckerTest {
       String rest, String args, String answer) {
     assertThatThrownBy(() -> ask(planned, desk.live.latest(), rest, args))
         .hasMessageContaining(answer);
+  }
+
+  @Test
+  void anEmptyCollectionFindsNothingAndLeavesTheQueryFitForOthers() {
+    String rest = "[?v ...] :where [?c :claim/days ?v]";
+
+    assertByAnyPlan(rest, "[]", "[]");
+    assertByAnyPlan(rest, "[\"14\" 15]", "[1]");
+    assertByAnyPlan(rest, "[15 16]", "[]");
   }
 
   @Test
