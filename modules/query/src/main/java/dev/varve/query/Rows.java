@@ -158,14 +158,14 @@ final class Rows {
   private static long rarerBytes(@Nullable Object value) {
     return switch (value) {
       case null -> 4;
-
       case Tally tally -> tally.bytes();
       case @Nullable Object[] row -> rowBytes(row);
 
       case Collection<?> items -> {
         long bytes = 40;
-        for (Object item : items) {
-          bytes += bytes(item);
+        // An array is several times quicker to walk than a list behind its views.
+        for (Object item : items.toArray()) {
+          bytes += item instanceof Long ? 24 : bytes(item);
         }
         yield bytes;
       }
