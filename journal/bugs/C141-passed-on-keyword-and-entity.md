@@ -1,5 +1,5 @@
 # C141: a value that is passed on is refused if it is both a keyword and an entity
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,7 +16,7 @@ a function such as `first`, a default or a rule. The two patterns as branches of
 
 ## Fix
 
-None yet. Bind the value in `:in`, or join through `[?entity :db/ident ?k]`, as the message says.
+Each clause reads the input in its own type, and `EntityJoins` is gone. See [query types](../query-types.md).
 
 ## Tried and failed
 
@@ -32,4 +32,4 @@ None.
 
 ## Tests
 
-`GivenValuesTest.aValueThatIsPassedOnMayBeBothAKeywordAndAnEntity` is expected to fail.
+`TypeCheckerTest.anInputMayBeAKeywordAndAnEntity` and `GivenValuesTest.aValueThatIsPassedOnMayBeBothAKeywordAndAnEntity`.

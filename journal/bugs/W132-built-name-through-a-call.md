@@ -1,5 +1,5 @@
 # W132: a built name or number can match nothing in a pattern, with no error
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,23 +16,21 @@ A model that fixed W129.
 
 ## Fix
 
-In part. `BuiltValues` follows a built tuple, text or `tx->t` through `identity`, `first`, `second`, `last`, `nth`, `get`, bindings and the answers of rules, and knows `split` and regular expressions.
-It finds only what holds for every row. So it passes over a variable that a list, a call or a rule may also give a value of the caller's, which the first fix of W129 wrongly refused.
-
-Left, where `entid` or `t->tx` is still needed and nothing says so:
-
-- A number from arithmetic in a transaction's place. It may as well be an id, as the one before a fact's transaction is, and only a row can tell.
-- A value that is built in only some rows, as by a default or one branch, or that only some branches need as an entity. Refusing those would refuse queries that have right answers.
-- A built value that goes into a rule and is passed on there, or that is nested more than three deep.
+Where a built name or number reaches an entity's or a transaction's place, the pattern gets a variable of its own, which holds that entity. So the query is answered. See [query types](../query-types.md).
 
 ## Tried and failed
 
 W129 says why neither resolving nor refusing in the row is sound, and why the check of any one branch was taken out.
 
+The first fix, `BuiltValues`, followed a built value through calls and the answers of rules, and refused the query. It found only what holds for every row. So it missed a number from arithmetic,
+a value built in only some branches, and one passed on inside a rule.
+
+That check went over a body once more for each variable that is passed on, and for each argument of a rule. A model that tested it found that 22 nested rules of two branches, each passing on all values so far, timed out at 10 s where they had taken 4 to 5. Ten levels showed little difference.
+
 ## Cost
 
-The check goes over a body once more for each variable that is passed on, and for each argument of a rule. A model that tested it found that 22 nested rules of two branches, each passing on all values so far, timed out at 10 s where they had taken 4 to 5. Ten levels showed little difference.
+One conversion for each row.
 
 ## Tests
 
-In `ComputedValuesTest`, `soIsOneThatComesOutOfAnotherCall` and `anEntityOrAGivenNameMayComeTheSameWay`. `aNumberFromArithmeticIsNoTransactionEither` is expected to fail.
+`TypeCheckerTest.aStoredOrBuiltNameFindsItsEntity` and `aNumberThatMeetsATransactionIsItsNumber`, and `ComputedValuesTest`.
