@@ -1,10 +1,10 @@
 package dev.varve.query;
 
 import dev.varve.model.Attribute;
+import dev.varve.model.Coercion;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
-import dev.varve.model.Coercion;
 import dev.varve.model.VarveException;
 import dev.varve.query.TypeGraph.Node;
 import java.util.ArrayList;
@@ -162,7 +162,10 @@ final class BodyChecker {
           list.columns().add(new TypedList.Column(cell, i, checking(any), checking(picked)));
         } else {
           Conversion meaning = meaning(term);
-          list.columns().add(new TypedList.Column(meant(term), i, checking(any).then(meaning), checking(picked).then(meaning)));
+          list.columns()
+              .add(
+                  new TypedList.Column(
+                      meant(term), i, checking(any).then(meaning), checking(picked).then(meaning)));
         }
       } else {
         if (holdings.of(term) == Holding.Plain.VALUE) {
@@ -294,7 +297,11 @@ final class BodyChecker {
   Term written(Term term) {
     Typing typing = new Typing(graph, node(term), Typing.Origin.DIRECT);
     return term instanceof Term.Constant
-        ? copy(term, "written", checking(typing), meetsEntity(term) || graph.needsCopies(node(term), budget))
+        ? copy(
+            term,
+            "written",
+            checking(typing),
+            meetsEntity(term) || graph.needsCopies(node(term), budget))
         : held(term);
   }
 

@@ -271,10 +271,12 @@ final class Holdings {
           boolean ambiguous =
               types.contains(new Type.AnyFact())
                   || types.contains(new Type.Stored(ValueType.STRING, null));
-          if (types.stream().anyMatch(type -> type.isEntity() || type.valueType() == ValueType.TUPLE)) {
+          if (types.stream()
+              .anyMatch(type -> type.isEntity() || type.valueType() == ValueType.TUPLE)) {
             aliased.add(variable);
           }
-          held.put(variable, new Holding.Name(types.stream().anyMatch(isNumber), mustFit, ambiguous));
+          held.put(
+              variable, new Holding.Name(types.stream().anyMatch(isNumber), mustFit, ambiguous));
           givers.put(variable, giver.getValue());
         });
   }

@@ -240,9 +240,10 @@ final class TypeGraphBuilder {
         addValue(result, body, call.read(), call.args().get(2));
         // A constant of the attribute's own type is just one more of its values.
         if (!(call.args().getLast() instanceof Term.Constant(Object value)
-            && Inputs.typeOf(value) instanceof ValueType type
             && !(value instanceof Number || Inputs.isName(value))
-            && result.types.contains(new Stored(type, db)))) {
+            && result.types.stream()
+                .anyMatch(
+                    type -> type instanceof Stored && type.valueType() == Inputs.typeOf(value)))) {
           addDefault(result, args.getLast(), soleValue(body, call.args().getLast()));
         }
       }

@@ -211,7 +211,8 @@ record Typing(TypeGraph graph, Node node, Origin origin, boolean mustFit) implem
       Type type = one.type();
       boolean isDay =
           raw instanceof LocalDate && !one.compared() && type.valueType() == ValueType.STRING;
-      if ((onlyMatched && one.compared()) || !(type instanceof Stored || type.isEntity() || isDay)) {
+      if ((onlyMatched && one.compared())
+          || !(type instanceof Stored || type.isEntity() || isDay)) {
         continue;
       }
       try {

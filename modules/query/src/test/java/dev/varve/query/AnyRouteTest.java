@@ -26,8 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Passes written values to a variable by random routes, and holds the answers of random plans
  * against a naive reading of the rule: the variable holds a written value that some clause gives,
- * which every attribute reads in its own type, or else one stored value, which keeps its type.
- * A stored keyword or a computed text also names its entity where only an entity can be.
+ * which every attribute reads in its own type, or else one stored value, which keeps its type. A
+ * stored keyword or a computed text also names its entity where only an entity can be.
  */
 class AnyRouteTest {
   private static final int CLAIMS = 12;
@@ -261,7 +261,9 @@ class AnyRouteTest {
           "[?c _ ?k]",
           (claim, k) ->
               Collections.max(
-                  ATTRIBUTES.stream().map(one -> byVariable("", one).meaning().of(claim, k)).toList()));
+                  ATTRIBUTES.stream()
+                      .map(one -> byVariable("", one).meaning().of(claim, k))
+                      .toList()));
     }
 
     private Part or(Part one, Part other) {
@@ -379,7 +381,10 @@ class AnyRouteTest {
     return WRITTEN.stream()
         .flatMap(written ->
             Stream.concat(
-                Stream.of(new Candidate("", written), COMPUTED_NAME, new Candidate(NO_NAME, readings(written).getOrDefault("status", ":hail"))),
+                Stream.of(
+                    new Candidate("", written),
+                    COMPUTED_NAME,
+                    new Candidate(NO_NAME, readings(written).getOrDefault("status", ":hail"))),
                 readings(written).entrySet().stream()
                     .map(stored -> new Candidate(stored.getKey(), stored.getValue()))));
   }
