@@ -30,7 +30,7 @@ record Operand(@Nullable Object raw, @Nullable Object value, boolean lookedUp) {
       return Ordering.same(left, right);
     }
     Pair pair = Pair.of(left, right, db);
-    return pair.a instanceof Number x && pair.b instanceof Number y
+    return (pair.a instanceof Number x && pair.b instanceof Number y)
         ? Numbers.compare(x, y) == 0 && !isNobody(left, x) && !isNobody(right, y)
         : Ordering.compare(pair.a, pair.b) == 0;
   }
