@@ -39,6 +39,9 @@ final class BodyChecker {
   private Set<Term> arguments = Set.of();
   private boolean varies;
 
+  /** The clause that an error in a conversion names. */
+  private String rewriting = ":where";
+
   BodyChecker(TypeChecker checker, Body body) {
     this.checker = checker;
     this.body = body;
@@ -62,7 +65,10 @@ final class BodyChecker {
     List<Term.Variable> head = new ArrayList<>();
     for (Term.Variable variable : body.head()) {
       int i = head.size();
-      Optional<Type> entity = node(variable).types.stream().filter(Type::isEntity).findFirst();
+      Optional<Type> entity =
+          node(variable).types.stream()
+              .filter(type -> copies.containsKey(new Copied(variable, type)))
+              .findFirst();
       if (holdings.aliased.contains(variable) && entity.isPresent()) {
         // Two names of one entity make one row.
         head.add((Term.Variable) entity(variable, entity.get()));
@@ -114,6 +120,7 @@ final class BodyChecker {
     }
     for (Clause clause : others) {
       budget.tick();
+      rewriting = clause.text();
       add(
           Syntax.at(
               clause.text(),
@@ -124,6 +131,7 @@ final class BodyChecker {
                     case Clause.Use use -> typed(use);
                   }));
     }
+    rewriting = "the answer";
   }
 
   private Body finished(List<Term.Variable> head) {
@@ -405,7 +413,7 @@ final class BodyChecker {
   void convert(Term.Variable from, Conversion conversion, Term to) {
     add(
         new Clause.Call(
-            "[(%s %s) %2$s']".formatted(Conversion.FUNCTION, from.name()),
+            "%s in %s".formatted(from.name(), rewriting),
             Syntax.DEFAULT_SOURCE,
             conversion.asFunction(),
             List.of(from),

@@ -155,7 +155,7 @@ class TypeCheckerTest {
           :where (or [?c :claim/days ?v] (and [?c :claim/score] [(ground 7) ?v])) [_ ?a ?v] | '' | use a variable for each type
           ?t :where (not [?t :db/txInstant]) | 3 | t->tx
           $t :where [$t ?t] [?c :claim/number _ ?t] | [[3]] | t->tx
-          :where [(inc 2) ?t] [?c :claim/number _ ?t] | '' | t->tx
+          :where [(inc 2) ?t] [?c :claim/number _ ?t] | '' | ?t in [?c :claim/number _ ?t]: 3 is not a transaction
           :where [_ :desk/number ?t] [?c :claim/number _ ?t] | '' | t->tx
           :where [_ :desk/number ?t] (not [?c :claim/number _ ?t]) | '' | t->tx
           :where [_ :db/doc ?k] [?c :claim/stage ?k] | '' | find the entity by one of its attributes
@@ -173,6 +173,14 @@ class TypeCheckerTest {
     assertByAnyPlan(rest, "[]", "[]");
     assertByAnyPlan(rest, "[\"14\" 15]", "[1]");
     assertByAnyPlan(rest, "[15 16]", "[]");
+  }
+
+  @Test
+  void aBuiltNameThatOnlyEntidReadsIsShownAsItIs() {
+    String query = "[:find ?v :where [(vector :claim/number 2) ?v] [(entid $ ?v) ?e]]";
+
+    assertThat(Edn.print(Desk.ask(planned, desk.live.latest(), query).toList()))
+        .isEqualTo("[[[:claim/number 2]]]");
   }
 
   @Test
