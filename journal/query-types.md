@@ -20,7 +20,7 @@ W132, W137 to W140 and C141 were still open. Most showed as an empty answer.
 A clause that needs a variable in another type gets a fresh one. That is filled with a converted copy of the input, or by a clause that converts.
 No variable is shared between two types, so the plan cannot change the answer. A rule is rewritten once for each way in which it is used.
 
-Where the meaning is clear, the query is answered: a name finds its entity, a t its transaction, and a computed number its equal. Types that can never meet
+Where the meaning is clear, the query is answered: a name finds its entity, a computed number finds its equal, and a transaction is compared with a t. Types that can never meet
 are `invalid`. The typed query is kept, and serves later runs until an attribute or argument that it rests on differs (`Assumptions`).
 
 ## A wrong guess
@@ -50,3 +50,6 @@ The different answers were those of the bugs, except for the first below. The ot
 | A given entity id beside `:db/txInstant` was read as a t | `(not [?e :db/txInstant])` dropped entity 4 |
 | Two built names of one entity, or a t and its transaction, stayed two values | A reserve was summed twice |
 | `pull` took a t as an entity id | `{:db/id 4}` for transaction 4 |
+
+So a computed number now keeps its type, and a built lookup ref counts as its entity. A t in a data pattern is `invalid`, with `t->tx` as the remedy,
+since there it could as well be an entity id. Only a comparison reads a number as a t.

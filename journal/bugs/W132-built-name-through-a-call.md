@@ -16,7 +16,7 @@ A model that fixed W129.
 
 ## Fix
 
-Where a built name or number reaches an entity's or a transaction's place, the pattern gets a variable of its own, which holds that entity. So the query is answered. See [query types](../query-types.md).
+Where a built name reaches an entity's place, the pattern gets a variable of its own, which holds that entity. A t in a transaction's place is `invalid`, and the message names `t->tx`. See [query types](../query-types.md).
 
 ## Tried and failed
 

@@ -14,7 +14,7 @@ A model that had not written the code.
 
 ## Fix
 
-A number that meets a transaction is read as its t. The two ranges have nothing in common, so an entity's id keeps its meaning. See [query types](../query-types.md).
+A number that is compared with a transaction is read as a t. The two ranges have nothing in common, so a transaction's id keeps its meaning. See [query types](../query-types.md).
 
 ## Cost
 
