@@ -51,5 +51,5 @@ The different answers were those of the bugs, except for the first below. The ot
 | Two built names of one entity, or a t and its transaction, stayed two values | A reserve was summed twice |
 | `pull` took a t as an entity id | `{:db/id 4}` for transaction 4 |
 
-So a computed number now keeps its type, and a built lookup ref counts as its entity. A t in a data pattern is `invalid`, with `t->tx` as the remedy,
+So a `not` or an `or` no longer changes a computed number's type, and a built lookup ref counts as its entity. A t in a data pattern is `invalid`, with `t->tx` as the remedy,
 since there it could as well be an entity id. Only a comparison reads a number as a t.

@@ -33,4 +33,4 @@ One conversion for each row.
 
 ## Tests
 
-`TypeCheckerTest.aStoredOrBuiltNameFindsItsEntity` and `aNumberThatMeetsATransactionIsItsNumber`, and `ComputedValuesTest`.
+`TypeCheckerTest.aStoredOrBuiltNameFindsItsEntity` and `ComputedValuesTest`.

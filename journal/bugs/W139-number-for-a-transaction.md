@@ -22,4 +22,4 @@ Arithmetic on `?tx` gives a plain long, so `[(dec ?tx) ?p] [(> ?p 6)]` still com
 
 ## Tests
 
-`TypeCheckerTest.aNumberThatMeetsATransactionIsItsNumber`.
+`TypeCheckerTest.aNumberThatIsComparedWithATransactionIsItsNumber`.
