@@ -86,7 +86,7 @@ class QueryCallTest {
           ?n . :where [?c :claim/count ?n] (not-join [?n] [_ :claim/twin ?t] [(= ?t ?n)]) | '2'
           ?m . :where [?c :claim/count ?n] [(inc ?n) ?m] [?f ?a ?m]              | '3'
           ?n . :where [(get-else $ ?c :claim/count 0) ?n] [(!= ?n ?c)]           | '2'
-          ?n . :where (or-join [?c ?n] [?c :claim/count ?n] [(ground true) ?n]) [?f ?a ?n] | '2'
+          ?n . :where (or-join [?c ?n] [?c :claim/count ?n] [(ground false) ?n]) [?f ?a ?n] | '2'
           ?m . :where [?c :claim/count ?n] [(< ?n ?c)] (or-join [?n ?m] [(identity ?n) ?m] [(inc ?n) ?m]) | '2'
           [?x ?n] :where [?c :claim/share ?s] [(nth ?s 0) ?x] [(nth ?s 1) ?n] [(< ?n ?x)] | [1048576,'5']
           ?t . :where [?c :claim/count ?n] [(< ?n ?c)] [(tuple ?n ?c) ?t]        | ['2',1048576]
