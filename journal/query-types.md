@@ -53,3 +53,8 @@ The different answers were those of the bugs, except for the first below. The ot
 
 So a `not` or an `or` no longer changes a computed number's type, and a built lookup ref counts as its entity. A t in a data pattern is `invalid`, with `t->tx` as the remedy,
 since there it could as well be an entity id. Only a comparison reads a number as a t.
+
+The fix for built names at first showed the id for a lookup ref that was only given to `entid` or `pull`. The same comparison caught that. With it mended, the one-shape requests gave
+13,759 same, 1,296 refused by both, 139 newly `invalid`, 89 newly answered and 493 different, all in shapes of the bugs. `bin/compare-datomic`, run just before that last change, had no mismatch in 2,381 queries.
+
+One sound query is now refused: `(not [?e :db/txInstant])`, where `?e` is an argument that is the id of an ordinary entity. It is taken for a t given by mistake.
