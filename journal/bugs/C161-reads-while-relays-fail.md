@@ -32,7 +32,7 @@ D and E had different shares of their cores, so they do not measure the fixes.
 | Runnable, with no carrier | 386 | 107 | 129 | 206 |
 | Anything else | 110 | 27 | 47 | 58 |
 
-No sample was in a back-off from a relay, or waiting for memory. A back-off from storage would count as a wait for storage.
+No sample was in a back-off from a relay, or waiting for memory. Of slow reads, failed or not, 96 samples waited for `ReadMemory`'s lock. A back-off from storage would count as a wait for storage.
 The sampler was starved too: it caught 1,875 of the failed reads of D, and all those of E.
 
 ## Causes that are fixed
