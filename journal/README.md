@@ -62,6 +62,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Reports](reports.md) | One sorter that spills, joins that follow families, four threads, and rules without tables |
 | [Slow is not dead](slow-relays.md) | When a peer leaves its relay, deadlines without a common clock, and a backlog of news that every read paid for |
 | [Lists](lists.md) | Worklists at full size: bitmaps and spans of common values, single values, stopping at a full page, and lists made by the relay |
+| [Types in queries](query-types.md) | Typing a query before it runs, and how its answers compare with the last release's |
 
 ## Auditing and operating
 
