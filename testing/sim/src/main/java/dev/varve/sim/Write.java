@@ -1,12 +1,17 @@
 package dev.varve.sim;
 
 import dev.varve.model.TxRequest;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** One request, and what its senders have been told. Its user field names it in the log. */
 final class Write {
+  /** When a call began, as the highest t that had been shown, and the attempt that it gave. */
+  record Start(long t, @Nullable Long attempt) {}
+
   final TxRequest request;
 
   /** The highest t that had been shown when it was made. */
@@ -19,6 +24,9 @@ final class Write {
   final NavigableSet<Integer> maySave = new TreeSet<>();
 
   int calls;
+
+  /** The calls that were refused or are in doubt. Only their refusal can be told to a copy. */
+  final List<Start> mayBeRefused = new ArrayList<>();
 
   /** Its sender's count, if it is sent as over HTTP. */
   @Nullable Long attempt;
@@ -39,6 +47,14 @@ final class Write {
   Write(TxRequest request, long afterT) {
     this.request = request;
     this.afterT = afterT;
+  }
+
+  /** Returns the earliest t at which a call's conflict may have had its cause. */
+  long earliestCause(Start call) {
+    return mayBeRefused.stream()
+        .filter(other -> call.attempt() != null && call.attempt().equals(other.attempt()))
+        .mapToLong(Start::t)
+        .reduce(call.t(), Math::min);
   }
 
   /** Notes a conflict for a call that began when so many had ended with an unknown outcome. */

@@ -159,7 +159,8 @@ final class Writers {
   /** Makes one call and checks its reply. Returns null if it succeeded. */
   @Nullable ErrorCode send(Rig.Client client, Write write, Duration timeout) {
     Referee referee = rig.referee;
-    long fromT = rig.ledger.shownT();
+    Write.Start start = new Write.Start(rig.ledger.shownT(), write.attempt);
+    write.mayBeRefused.add(start);
 
     int unknownBefore = write.unknownCalls;
     write.callsInDoubt++;
@@ -187,6 +188,7 @@ final class Writers {
           write,
           result);
 
+      write.mayBeRefused.remove(start);
       referee.count("write acknowledged");
       return null;
     } catch (VarveException e) {
@@ -197,9 +199,7 @@ final class Writers {
           return e.code();
         }
         case CONFLICT -> {
-          // A copy is told of the first one's conflict.
-          rig.model.conflicted(
-              write, attempt == null ? fromT : write.afterT, rig.ledger.proposedT());
+          rig.model.conflicted(write, write.earliestCause(start), rig.ledger.proposedT());
           if (attempt != null && attempt.equals(write.attempt) && !write.isRefused) {
             write.isRefused = true;
             write.maySave.clear();
@@ -209,7 +209,7 @@ final class Writers {
           // A late conflict may be heard after a call that was made anew has saved the key.
           write.settle(write.savedT == 0 ? unknownBefore : 0);
         }
-        case UNAVAILABLE, OVERLOADED -> {}
+        case UNAVAILABLE, OVERLOADED -> write.mayBeRefused.remove(start);
         case FORBIDDEN ->
             referee.require(
                 NO_INTERNAL_ERROR, e.getMessage().contains("db/index"), "%s failed: %s", write, e);
