@@ -315,9 +315,9 @@ class Lab:
 
     # Asking nodes.
 
-    def fetch(self, node: Node, path: str, timeout: float = 1) -> str | None:
+    def fetch(self, node: Node, path: str, timeout: float = 1, body: Json | None = None) -> str | None:
         scheme = "http" if is_embedded(node.name) else "https"
-        request = urllib.request.Request(f"{scheme}://{node.http}{path}")
+        request = urllib.request.Request(f"{scheme}://{node.http}{path}", json.dumps(body).encode() if body else None)
         request.add_header("Authorization", f"Bearer {self.token}")
         opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls)

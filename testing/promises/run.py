@@ -31,7 +31,7 @@ import plant
 import restores
 import workload
 from check import PROMISE, Checker
-from importer import Importer
+from importer import Importer, OrderedImporter
 from lab import FAKETIME, Lab, Node, until
 from record import Recorder, is_embedded, read_calls
 from support import Json, Stuck, cli, finish
@@ -265,13 +265,13 @@ class Trial:
         for process in clients:
             process.start()
         lab.note("load")
-        importer = Importer(lab, random.Random(options.seed))
+        importers = [kind(lab, random.Random(options.seed)) for kind in (Importer, OrderedImporter)]
         watchers = Watchers(lab, options.seed, shared)
         try:
             time.sleep(CALM_S)
             if not options.no_watchers:
                 watchers.start()
-            if not options.no_import:
+            for importer in () if options.no_import else importers:
                 importer.start()
             plans = {"failover": self.failovers, "none": self.no_faults}
             plans.get(options.faults, self.mixed_faults)()
@@ -279,7 +279,8 @@ class Trial:
             self.note_figures()
             self.check_paths()
             shared.stop.set()
-            importer.stop.set()
+            for importer in importers:
+                importer.stop.set()
             watchers.join()
             time.sleep(2)
             lab.kill(*lab.of("peer", "relay"))
@@ -289,12 +290,13 @@ class Trial:
             self.violation("NO_RECOVERY", f"{stuck}; silent: {[n.name for n in lab.of() if not lab.health(n)]}")
             lab.dump_threads()
         shared.stop.set()
-        importer.stop.set()
+        for importer in importers:
+            importer.stop.set()
         watchers.join()
         shared.ask_again.set()
         for process in clients:
             process.join()
-        if importer.is_alive():
+        for importer in filter(Importer.is_alive, importers):
             importer.join()
         try:
             self.close_books()
