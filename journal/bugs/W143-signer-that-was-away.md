@@ -14,7 +14,7 @@ An indexer with no data directory signs nothing, which also removes the ledger's
 
 **Rejected, by reasoning.** Needing every indexer for each signature: with two, either one's loss would stop all exports. Keeping checkpoints in the log group: that is what gets put back.
 
-**Limit.** If the log is put back and no listed indexer still has the checkpoint, nothing in the cluster knows of it. Only the auditor's kept copy shows the fork. The incarnations are the members' word, so storage that lies is caught only while the indexers hear each other.
+**Limit.** If the log is put back and no listed indexer still has the checkpoint, nothing in the cluster knows of it. Only the auditor's kept copy shows the fork. After a `recover` that could be avoided, and is [W154](W154-checkpoint-after-recovery.md). The incarnations are the members' word, so storage that lies is caught only while the indexers hear each other.
 
 **Cost.** Each indexer probes each member once a second. A signature takes two more quorum calls while another indexer is silent, and none otherwise. After a `recover`, or a restart of most members within about a second, signing waits until the indexers have met.
 
@@ -26,6 +26,6 @@ An indexer with no data directory signs nothing, which also removes the ledger's
 
 **Fix.** It reports that value if no member knows it to be committed, and it either would undo a committed version or belongs to a ref that only an operator may change. Other refs are left so by any crash, and a storage node may set them anyway. A running group that shows such a value is asked again after 5 s.
 
-**Limit.** An operator's command that was cut short is reported too, and the message says so. Once a read has committed a forged value, it is like any other. Only signatures on the access list could show it then, which were not built: promises.md assumes that nodes do not lie.
+**Limit.** An operator's command that was cut short is reported too, and the message says so. Once a read has committed a forged value, it is like any other. Only signatures on the access list could show it then, which were not built: that is [S43](S43-committed-forged-access-list.md).
 
 **Tests.** `HoldingsTest.aForgedValueIsFoundRunningOrStopped` failed first.
