@@ -67,3 +67,24 @@ over threw before the record was audited. Now that trial restores the writer and
 finding but a failed read fails CI, as does a wrong subscription or a missing audit. The script is no longer cut off at
 480 s, since that too skipped the audit. The first such run took 300 s: no standby took over in one trial, 2,074 reads
 failed, and nothing was lost or wrong.
+
+## The conflicts of numbered attempts
+
+The simulation judged each from when its request was made. So a stale conflict passed if a new attempt got it, or if only
+`unavailable` had come before. It is now judged from that attempt's first call that was refused or is in doubt.
+
+Seeds 1 to 60 pass, with 3,524 conflicts and 480 refused writes sent anew. A writer that was changed to give a new attempt
+the old refusal fails 8 of 9 seeds, and failed none under the old check. A first try at that plant did nothing, since it
+repeated the old refusal only where the rules refused anyway.
+
+## The ordered import
+
+The harness gave every import `--any-order`, since the default kind no longer saves a pipe as it comes. That kind now runs
+beside the other, with the same checks. Its pipe ends as the next fault is due, or after 30 s.
+
+Killing it up to 2 s after that was too soon on starved cores: the killed runs had saved nothing. It is now killed once a
+peer shows its first new transaction, though it may have finished by then.
+
+Two records of one `kill_writer` each ran on 3 cores, where the harness asks for 10, at 30 writes a second. Neither found a
+wrong import, and neither passed. Queries timed out outside the fault, 1 and 10 times, and the records were too thin for 2
+and 14 of the 74 plants.
