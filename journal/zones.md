@@ -72,8 +72,28 @@ Replacing one lost member in the zone that has one gives four voters and no majo
 A cluster of the last release with six keepers was upgraded, and none of its 393 copies moved. An old peer still read it, and `varve zones` refused until that peer was upgraded.
 A zone was then emptied, and `varve verify` passed.
 
-`ZoneNemesisTest` ran once, on four crowded cores, and **failed**. 79 reads at a known basis timed out in its first 35 s, before the first fault, while 17 new JVMs shared those cores.
-No read failed during the three losses, and there was no other violation in 33,452 transactions. The two takeovers took under 2 s. The test is unchanged, and its lane runs only on request until it has been seen on eight cores.
+`ZoneNemesisTest` first ran on four crowded cores, and **failed**. 79 reads at a known basis timed out in its first 35 s, before the first fault, while 17 new JVMs shared those cores.
+No read failed during the three losses, and there was no other violation in 33,452 transactions. The two takeovers took under 2 s.
+
+Unchanged, it then ran once on the eight cores that its lane asks for, and **passed**: 23,576 transactions, no failed read, and no stop of writes over 1.62 s. Those cores were 85 to 99% busy,
+which suggests that four were simply too few.
+
+The test does not print when its faults begin. So the stops were timed in a run of `bin/faults zones --rounds 2 --writes 160 --reads 160 --swaps 40`, which has the test's pace and seed.
+It broke no promise in 36,379 transactions. It reports stops of 0.4 s or more.
+
+| The zone was | It had the writer | Writes stopped, on the slowest peer |
+| --- | --- | --- |
+| Killed | No | Under 0.4 s, and 0.43 s as it came back |
+| Emptied | Yes | 0.55 s |
+| Cut off | Yes | 1.56 s |
+| Emptied | Yes | Under 0.4 s |
+| Cut off | No | Under 0.4 s |
+| Killed | Yes | 0.88 s |
+
+A killed process refuses connections, so a standby takes over at once. A real zone falls silent, as in the third row.
+
+The longest stop of that run came before any fault: 2.46 s on the HTTP peer, nine seconds after the first writer took over. The embedded peers stopped for at most 0.63 s then. It was not traced.
+A zone that was emptied by hand on starved cores once left no writer for over 10 s. Neither run showed that, and it was not traced either.
 
 ## Not done
 
