@@ -22,8 +22,63 @@ Each figure is **one run**, on an otherwise idle 32-core AMD EPYC virtual machin
 
 Peers were still compiling after 190 s. The search's steps above 8,878 had a p99 of 29, 29 and, at 12,400 reads/s, 161 ms. One at 5,600 had 24.
 
-Relays counted under 0.005 requests to storage a read, although 5% of reads are of closed claims. Why was not traced.
-Settle that before judging work on cold claims with this store.
+Relays counted under 0.005 requests to storage a read, although 5% of reads are of closed claims.
+So these figures [say nothing of cold claims](#why-closed-claims-were-not-cold).
+
+## What the fixes since the release cost
+
+They cost nothing that this load shows. `8a3900f3` and `0968416b` ran in turn, the release first, three times each on the same kind of machine.
+The driver of `0968416b` drove both:
+
+```sh
+bin/bench --product CHECKOUT run steady quick --peers 27 --reads 4000 --warmup 70 --ramp 25 --seconds 30
+```
+
+To fit six runs into 16 minutes, this has 25 readers at 160 reads/s each, where `steady` has 75 at 80, and half the warm-up.
+So do not compare it with the table above. Each version kept its store, which grew by 300,000 transactions a run.
+Every run held 4,000 reads/s and 3,000 tx/s. No timed call failed, no answer was wrong, and every audit passed.
+
+| Runs 1, 2, 3 | `8a3900f3` | `0968416b` | Do the ranges overlap? |
+| --- | --- | --- | --- |
+| Whole claim p50, ms | 0.80, 0.80, 0.76 | 0.75, 0.79, 0.75 | Yes |
+| Whole claim p99 | 5.44, 5.63, 5.44 | 5.09, 5.31, 5.02 | No: lower |
+| Datalog p50 | 2.8, 3.0, 2.8 | 2.8, 2.9, 2.8 | Yes |
+| Datalog p99 | 11.1, 12.0, 11.1 | 10.9, 11.1, 10.3 | They touch |
+| Commit p50 | 2.77, 2.62, 2.30 | 2.40, 2.56, 2.42 | Yes |
+| Commit p99 | 11.71, 12.22, 10.82 | 9.09, 10.56, 10.05 | No: lower |
+| Peer, µs a read | 1,087, 1,174, 1,112 | 966, 1,062, 1,014 | No: lower |
+| Of that, in the call | 451, 456, 435 | 429, 444, 421 | Yes |
+| Of that, compiling | 527, 611, 559 | 435, 516, 494 | No: lower |
+| Relay, µs a read | 561, 559, 538 | 544, 543, 521 | Yes |
+| Writer, µs a transaction | 479, 482, 479 | 471, 486, 479 | Yes |
+| Standby, µs a transaction | 124, 136, 121 | 113, 137, 125 | Yes |
+| Commits refused as overload in the warm-up | 5,583, 7,840, 18,520 | 8,678, 8,844, 3,440 | Yes |
+
+The transactors' figures are their whole processes' time in `/proc`, over 25 of the timed seconds, divided by 75,000.
+
+No gain is claimed. Most of the peers' difference is compiling, and a peer's total since its start was alike: 18.6, 18.2 and 17.1 s against 17.6, 18.1 and 16.9.
+The gaps between the ranges of the p99s are 0.13 and 0.26 ms, which is less than either range's width.
+
+## Why closed claims were not cold
+
+**The store fits the relays' cache, and they load closed claims with the open ones.** A starting relay loads every family of each run
+that reaches into the last 3 million transactions, until its cache is full. The whole past of `quick` is 0.9 million.
+These are one relay's metrics in the six runs above:
+
+| Guess | Seen | Verdict |
+| --- | --- | --- |
+| The counter is wrong | `segment_client_requests` rose by 1,006 to 1,329 in each run, warm-up included. The report's two decimals hid what fell in the timed part | No. It now prints three |
+| Few reads are of closed claims | The flag reaches `Readers`, whose test shows that over 5% are. That makes about 5,800 a relay in a run | No, by reading |
+| The relay holds them already | Before the first run's load it held 288,722 families in 0.54 GB, of a cache of about 10 GB. In a run, only 155 to 183 requests for entities waited for one trip to storage | Yes |
+
+The store of 200 million facts was not examined. At ten times the bytes it fits too. It has 9 million transactions,
+but one merged run that ends among the last 3 million brings in all of its families.
+
+`--relay-cache` now sets the relays' `--cache`. In one `tiny` run each way, a relay that held all 15 MB went to storage for no entity, and with `8m` it went 158 times.
+
+No scenario uses the flag yet, because the right size is not known. A relay loads the highest family numbers first,
+so a small cache leaves out old open claims too, until they are written. At full size, 23 claims in 24 are closed and few of those fit.
+Before timing cold claims, find the size at which `relay_entities_rounds_1` is near 5% of reads.
 
 ## The collapse
 
@@ -38,6 +93,15 @@ The last row was the first guess at a steady run. It overstates the load: each p
 and the load began before the peers had started. So the scenarios have two writers of their own, wait longer, and `steady` has half the rate.
 
 `commits_stop.py` (C159), `cold-peers`, `relay-faults`, `losses`, `delay` and today's `full` have not been run on 32 cores.
+
+## Trying the harness on two cores
+
+At `tiny`'s own rates, two cores of a crowded machine collapsed. One run with faults committed nothing, and a plain one had a median of 28 s.
+Their drivers were not ready until 20 s or more after starting, and the load begins after 13. The cause was not traced further.
+Both exited 0, since no answer was wrong. With no read answered, the costs of a read were nonsense, and one was negative.
+
+With `--writes 30 --reads 100` and `-XX:TieredStopAtLevel=1`, no timed read failed and every audit passed. Those runs covered the faults `halve` and `kill`,
+`--kill`, `--http`, and a run without `--apart`. At that load, `halve` had no effect that could be seen.
 
 ## The driver's cost
 

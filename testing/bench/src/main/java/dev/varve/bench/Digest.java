@@ -96,7 +96,7 @@ final class Digest {
             / plan.readers());
     ToDoubleFunction<Cost> relays = cost -> stretch.perRead(used.of(Layout.Group.RELAYS, cost));
     out.format(
-        "Relay us/read: %.0f (compiling %.0f, collecting %.0f), with %.2f calls to storage%n",
+        "Relay us/read: %.0f (compiling %.0f, collecting %.0f), with %.3f calls to storage%n",
         relays.applyAsDouble(Cost.PROCESS) / 1e3,
         relays.applyAsDouble(Cost.COMPILING) / 1e3,
         relays.applyAsDouble(Cost.COLLECTING) / 1e3,

@@ -96,6 +96,9 @@ final class Fleet implements AutoCloseable {
       if (layout.roundTripMs > 0) {
         words.add("--listen=" + node.behindProxy());
       }
+      if (node.group() == Layout.Group.RELAYS && !floor && !layout.relayCache.isEmpty()) {
+        words.add("--cache=" + layout.relayCache);
+      }
       int sharing = node.group() == Layout.Group.RELAYS ? nodes(node.group()).size() : 1;
       List<Integer> cores = layout.cores(node);
       launch(

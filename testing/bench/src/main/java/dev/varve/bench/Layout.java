@@ -52,6 +52,12 @@ final class Layout {
   int relays = 1;
 
   @Option(
+      names = "--relay-cache",
+      paramLabel = "SIZE",
+      description = "Each relay's --cache, such as 400m. By default a small store fits it whole.")
+  String relayCache = "";
+
+  @Option(
       names = "--apart",
       description = "Give peers no relay's file, and each kind of process cores of its own.")
   boolean apart;
