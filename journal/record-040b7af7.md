@@ -1,0 +1,22 @@
+# The record of 040b7af7
+
+A model that had not written the code ran `testing/promises/run.py --seconds 200` once for each row, on 14 cores of a busy machine.
+This commit does not have the query type checker.
+
+| Faults | Seed | Verdict |
+| --- | --- | --- |
+| `writers` | 101001 | No violation in 196,867 calls, 73,993 transactions and 19 faults. All 82 planted errors were caught |
+| `storage` | 101002 | None yet: the load had ended, and its check was still running |
+
+The second run reached only five faults, since `restart_all_in_turn` took 162 s. No faults of members, disks, clocks or zones ran.
+
+In the first run, four of the seven ordered imports that were to be killed had already finished. The other three were cut part-way, and went on rightly.
+
+## Are the changed checks as strict as at 8a3900f3?
+
+| Check | Finding |
+| --- | --- |
+| The simulation's `Write` and `Writers` | Yes. A repeat of a numbered attempt may be told its earlier conflict, and a refused attempt may never be saved |
+| The harness's `importer.py`, `run.py` and `lab.py` | The same judge, for both kinds of import. Fewer kills land inside an ordered import |
+| `failover_on_two_cores.py` | Stricter. A cluster that never begins its load still counts as C24, whatever the cause |
+| `restored_import_dates.py` | Yes. It names the new database, so only the date can explain `lost-history` |
