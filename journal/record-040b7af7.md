@@ -6,7 +6,10 @@ This commit does not have the query type checker.
 | Faults | Seed | Verdict |
 | --- | --- | --- |
 | `writers` | 101001 | No violation in 196,867 calls, 73,993 transactions and 19 faults. All 82 planted errors were caught |
-| `storage` | 101002 | None yet: the load had ended, and its check was still running |
+| `storage` | 101002 | **Failed:** one `READ_FAILED_IN_FAULT` in 235,031 calls. No write was lost and no answer was wrong. The planted errors were still being checked |
+
+The failed read was a query at a held basis on `peer-4`, which timed out after 3 s. It was sent 20 s into the load, just after `storage-1` had stopped
+for a restart. Its client stalled for 1.4 s meanwhile, and the first run's checks shared the cores. So C24 is the likely cause, but that was not shown.
 
 The second run reached only five faults, since `restart_all_in_turn` took 162 s. No faults of members, disks, clocks or zones ran.
 
