@@ -96,6 +96,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [The same of 028473ae](record-028473ae.md) | Ten runs, after the first fixes |
 | [The same of 5672bfd0](record-5672bfd0.md) | All nine groups of faults, and a table of the promises |
 | [The same of 9a72bac0](record-9a72bac0.md) | Seven groups of faults, trials of functions and exports, and a table of the promises |
+| [The same of 040b7af7](record-040b7af7.md) | Faults of writers and storage, and a second reading of the changed checks |
 | [Runs repeated](reruns.md) | Four fault runs that had failed, and the checks of every known bug |
 | [Running the tests in lanes](test-lanes.md) | Why CI idled, the build folders, and each lane's time |
 | [Three checks that had been loosened](loosened-checks.md) | Reads by date, the plant that never syncs, repeated conflicts, and reads that fail between faults |

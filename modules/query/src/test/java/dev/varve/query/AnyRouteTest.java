@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Passes written values to a variable by random routes, and holds the answers of random plans
@@ -96,14 +96,15 @@ class AnyRouteTest {
   private record Part(String text, Meaning meaning) {}
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void noAnswerDependsOnARouteOrAPlan(long seed) {
+  @CsvSource({"1, 112", "2, 107", "3, 121"})
+  void noAnswerDependsOnARouteOrAPlan(long seed, int ofTwoTypes) {
     Random random = new Random(seed);
     List<Map<String, String>> claims = Stream.generate(() -> claim(random)).limit(CLAIMS).toList();
     Desk desk = filled(claims);
     Datalog planned = desk.datalog(Steering.NONE);
     Datalog forced = desk.datalog(Desk.atRandom(random));
     int found = 0;
+    int refused = 0;
     for (int round = 0; round < ROUNDS; round++) {
       Writer writer = new Writer(random);
       Part body = writer.body();
@@ -123,11 +124,13 @@ class AnyRouteTest {
         assertThat(answer).as(asked).isEqualTo(expected);
         found += expected.equals("[]") ? 0 : 1;
       }
+      refused += answer.equals("two types") ? 1 : 0;
       for (int plan = 0; plan < 4; plan++) {
         assertThat(ask(forced, desk.live.latest(), query, writer)).as(asked).isEqualTo(answer);
       }
     }
     assertThat(found).isGreaterThan(ROUNDS / 4);
+    assertThat(refused).isEqualTo(ofTwoTypes);
   }
 
   /** Writes one query. */

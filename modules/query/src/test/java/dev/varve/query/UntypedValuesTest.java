@@ -43,6 +43,13 @@ class UntypedValuesTest {
         .hasSize(1);
   }
 
+  @Test
+  void aNumberFromArithmeticIsNoTransaction() {
+    desk.transact("[{:claim/number 1}]");
+    assertThatThrownBy(() -> ask("[:find ?n :where [(inc 1) ?t] [_ :claim/number ?n ?t]]"))
+        .hasMessageContaining("t->tx");
+  }
+
   private Answer ask(String query, Object... args) {
     return Desk.ask(desk.datalog(Steering.NONE), desk.live.latest(), query, args);
   }
