@@ -22,4 +22,4 @@ Writes stop for about three seconds each time that the stray process wins an ele
 
 ## Tests
 
-`LookoutTest`. The check `transactor_twice`.
+`FailureDetectorTest`. The check `transactor_twice`.

@@ -22,4 +22,4 @@ A standby that is less than half as fast as the active indexer no longer helps w
 
 ## Tests
 
-`CrewTest.aStandbyThatAnswersButHardlyWorksHoldsNoFlushUp`. The check `slow_standby_indexer`.
+`IndexSchedulerTest.aStandbyThatAnswersButHardlyWorksHoldsNoFlushUp`. The check `slow_standby_indexer`.

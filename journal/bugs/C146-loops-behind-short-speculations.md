@@ -17,4 +17,4 @@ While more such calls of one function run than there are cores, others of it on 
 ends at its next read, so it counts only briefly.
 
 ## Tests
-`MinderTest.callsThatOutlastImpatientCallersAreLimitedUntilTheyEnd`.
+`FunctionRunnerTest.callsThatOutlastImpatientCallersAreLimitedUntilTheyEnd`.

@@ -23,4 +23,4 @@ See C14.
 
 ## Tests
 
-`CrewTest.aStandbyThatAnswersButHardlyWorksHoldsNoFlushUp`.
+`IndexSchedulerTest.aStandbyThatAnswersButHardlyWorksHoldsNoFlushUp`.

@@ -41,5 +41,5 @@ A peer of 0.4.0 gets `too-large` from a newer relay for a list whose values pass
 
 ## Tests
 
-`SmallHeapTest` has crowds make every kind of call on large values of every type. `LargeValuesTest`, `WideTransactionTest` and `RoomTest`. The checks batch_of_large_entities, list_of_large_values,
+`SmallHeapTest` has crowds make every kind of call on large values of every type. `LargeValuesTest`, `WideTransactionTest` and `WeightedSemaphoreTest`. The checks batch_of_large_entities, list_of_large_values,
 documents_peer and documents_relay.

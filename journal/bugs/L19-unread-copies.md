@@ -33,4 +33,4 @@ Keepers of earlier releases lack the call, so hand-overs to them wait for their 
 
 ## Tests
 
-`RepairTest`, `GarbageTest` and `MarginTest`. The check `remove_drops_last_good_copy`.
+`RepairTest`, `GarbageTest` and `RedundancyCheckTest`. The check `remove_drops_last_good_copy`.

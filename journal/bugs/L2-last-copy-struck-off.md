@@ -23,4 +23,4 @@ Removing a lost keeper takes a listing of the others.
 
 ## Tests
 
-`MarginTest.aKeeperThatIsDownIsNotStruckOffWithTheLastCopy`. The check `last_copy_struck_off`.
+`RedundancyCheckTest.aKeeperThatIsDownIsNotStruckOffWithTheLastCopy`. The check `last_copy_struck_off`.

@@ -22,4 +22,4 @@ With two keepers, a yes takes a reading of the whole store, and the other keeper
 
 ## Tests
 
-`MarginTest.ofTwoKeepersOneMayGoOnlyOnceTheOtherHasReadItsCopies`.
+`RedundancyCheckTest.ofTwoKeepersOneMayGoOnlyOnceTheOtherHasReadItsCopies`.

@@ -22,4 +22,4 @@ During a drain it can say no for a little longer.
 
 ## Tests
 
-`MarginTest.copiesThatAreAboutToBeDroppedAreNotCounted`.
+`RedundancyCheckTest.copiesThatAreAboutToBeDroppedAreNotCounted`.

@@ -59,7 +59,7 @@ public final class Backup {
       long copiedBytes,
       List<String> replaced) {}
 
-  private final Source source;
+  private final DatabaseSource source;
   private final SegmentFolder folder;
   private final Findings findings;
   private final Set<SegmentId> sound = ConcurrentHashMap.newKeySet();
@@ -67,7 +67,7 @@ public final class Backup {
   private final AtomicLong copiedBytes = new AtomicLong();
   private final List<KeyTable> refusals = new ArrayList<>();
 
-  private Backup(Source source, SegmentFolder folder, Findings findings) {
+  private Backup(DatabaseSource source, SegmentFolder folder, Findings findings) {
     this.source = source;
     this.folder = folder;
     this.findings = findings;
@@ -78,7 +78,7 @@ public final class Backup {
    *
    * @param target empty, or an earlier backup of the same database. Nobody else may write to it
    */
-  public static Result run(Source source, Disk target, Consumer<String> progress)
+  public static Result run(DatabaseSource source, Disk target, Consumer<String> progress)
       throws IOException {
     UUID database = source.catalog().root().database().stored().id();
     BackupManifest previous = previous(target, database);
@@ -156,7 +156,7 @@ public final class Backup {
 
   /** What failed attempts left goes first, unless it is of use, since it may fill the disk. */
   private Catalog copy(Catalog catalog, Set<SegmentId.Job> earlier) {
-    Set<SegmentId.Job> needed = Source.jobs(catalog);
+    Set<SegmentId.Job> needed = DatabaseSource.jobs(catalog);
     needed.addAll(earlier);
     RefusalRefs.Snapshot refused = source.refusals();
     refused.tables().forEach(table -> needed.add(table.job()));
@@ -180,7 +180,7 @@ public final class Backup {
             List<Block> blocks = source.reading(id.job(), () -> source.readAll(id));
             source.host.await(folder.put(id, blocks));
             copied.add(id);
-            copiedBytes.addAndGet(Source.bytes(blocks));
+            copiedBytes.addAndGet(DatabaseSource.bytes(blocks));
           }
           sound.add(id);
           done.accept(1);

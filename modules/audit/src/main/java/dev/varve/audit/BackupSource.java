@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A backup, which is only read. */
-public final class BackupSource extends Source {
+public final class BackupSource extends DatabaseSource {
   private record Pieces(SegmentFolder folder, BackupManifest manifest) implements Holder {
     @Override
     public String name() {

@@ -45,7 +45,7 @@ final class ContentCheck {
    */
   private record Replayed(Frontier before, Frontier after, NavigableMap<Long, Sum> sums) {}
 
-  private final Source source;
+  private final DatabaseSource source;
   private final Findings findings;
   private final SealedReader sealed;
   private final Set<SegmentId.Job> trusted;
@@ -57,7 +57,7 @@ final class ContentCheck {
   /**
    * Takes the jobs that an earlier check has passed, and that need no reading for their own sake.
    */
-  ContentCheck(Source source, Findings findings, Set<SegmentId.Job> trusted) {
+  ContentCheck(DatabaseSource source, Findings findings, Set<SegmentId.Job> trusted) {
     this.source = source;
     this.findings = findings;
     this.sealed = new SealedReader(source.host, source.segments);

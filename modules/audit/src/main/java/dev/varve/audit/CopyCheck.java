@@ -31,18 +31,18 @@ final class CopyCheck {
 
   private static final Duration PAUSE = Duration.ofMillis(500);
 
-  private record Page(Source.Holder holder, List<SegmentId> ids) {}
+  private record Page(DatabaseSource.Holder holder, List<SegmentId> ids) {}
 
-  private final Source source;
+  private final DatabaseSource source;
   private final Findings findings;
-  private final List<Source.Holder> reachable = new CopyOnWriteArrayList<>();
+  private final List<DatabaseSource.Holder> reachable = new CopyOnWriteArrayList<>();
   private final Map<SegmentId, Map<String, SegmentFolder.Copy>> seen = new ConcurrentHashMap<>();
   private final List<String> holders;
 
-  CopyCheck(Source source, Findings findings) {
+  CopyCheck(DatabaseSource source, Findings findings) {
     this.source = source;
     this.findings = findings;
-    List<Source.Holder> all = source.holders();
+    List<DatabaseSource.Holder> all = source.holders();
     this.holders = names(all);
     source.forEach(
         all,
@@ -57,7 +57,7 @@ final class CopyCheck {
                 }));
   }
 
-  List<Source.Holder> reachable() {
+  List<DatabaseSource.Holder> reachable() {
     return reachable;
   }
 
@@ -70,8 +70,8 @@ final class CopyCheck {
     }
   }
 
-  private static List<String> names(List<Source.Holder> holders) {
-    return holders.stream().map(Source.Holder::name).toList();
+  private static List<String> names(List<DatabaseSource.Holder> holders) {
+    return holders.stream().map(DatabaseSource.Holder::name).toList();
   }
 
   long files() {
@@ -105,7 +105,7 @@ final class CopyCheck {
 
   private void inspect(Predicate<SegmentId> wanted, boolean announce) {
     List<List<Page>> byHolder = new ArrayList<>();
-    for (Source.Holder holder : reachable) {
+    for (DatabaseSource.Holder holder : reachable) {
       findings.check(
           holder.name(),
           () ->

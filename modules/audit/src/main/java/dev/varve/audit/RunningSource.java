@@ -4,7 +4,7 @@ import dev.varve.model.Batch;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
-import dev.varve.peer.WriterClient;
+import dev.varve.peer.write.WriterClient;
 import dev.varve.quorum.Holdings;
 import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.LogFiles;
@@ -13,9 +13,9 @@ import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.Pace;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
+import dev.varve.runtime.flow.Pace;
 import dev.varve.segments.SegmentFolder;
 import dev.varve.storage.Block;
 import dev.varve.storage.LogTail;
@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * A cluster whose storage nodes are running. Each checks its own files. It is read at a bounded
  * rate, since applications are reading too.
  */
-public final class RunningSource extends Source {
+public final class RunningSource extends DatabaseSource {
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration INSPECT_TIMEOUT = Duration.ofMinutes(5);

@@ -24,7 +24,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The folders of a cluster's storage nodes, none of which is running. They are only read. */
-public final class StoppedSource extends Source {
+public final class StoppedSource extends DatabaseSource {
   private record Folder(String name, Disk disk, SegmentFolder folder, StoppedLog log)
       implements Holder {
     @Override

@@ -37,11 +37,11 @@ public final class Verifier {
       long files,
       List<String> problems) {}
 
-  private final Source source;
+  private final DatabaseSource source;
   private final Findings findings;
   private final TreeReader tree;
 
-  private Verifier(Source source, Consumer<String> progress) {
+  private Verifier(DatabaseSource source, Consumer<String> progress) {
     this.source = source;
     this.findings = new Findings(source.host, progress);
     this.tree = new TreeReader(source.host, source.stored);
@@ -52,7 +52,8 @@ public final class Verifier {
    *
    * @param kept checkpoints that the log must start with. Their signatures are the caller's affair
    */
-  public static Report verify(Source source, List<Checkpoint> kept, Consumer<String> progress) {
+  public static Report verify(
+      DatabaseSource source, List<Checkpoint> kept, Consumer<String> progress) {
     Verifier verifier = new Verifier(source, progress);
     CopyCheck copies = new CopyCheck(source, verifier.findings);
     long lastT = source.lastT();
@@ -85,7 +86,10 @@ public final class Verifier {
 
   /** Checks what a backup has added to some jobs that an earlier one checked. */
   static Report verifyNew(
-      Source source, List<Checkpoint> kept, Set<SegmentId.Job> trusted, Consumer<String> progress) {
+      DatabaseSource source,
+      List<Checkpoint> kept,
+      Set<SegmentId.Job> trusted,
+      Consumer<String> progress) {
     return new Verifier(source, progress).content(source.lastT(), kept, trusted, 0);
   }
 
@@ -145,7 +149,7 @@ public final class Verifier {
   }
 
   /** One member's committed tail must lead to the same tree as anyone else's. */
-  private void tailOf(Source.Holder holder, long lastT) {
+  private void tailOf(DatabaseSource.Holder holder, long lastT) {
     LogTail tail = holder.tail();
     if (tail == null) {
       return;

@@ -1,7 +1,7 @@
 package dev.varve.audit;
 
-import dev.varve.db.Allowance;
 import dev.varve.db.Db;
+import dev.varve.db.memory.Allowance;
 import dev.varve.index.run.KeyedDigest;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;

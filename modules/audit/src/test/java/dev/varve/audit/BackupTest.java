@@ -30,7 +30,7 @@ import dev.varve.simhost.SimWorld;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.segment.SegmentClient;
 import dev.varve.storage.tail.TailClient;
-import dev.varve.tx.TxProtocol;
+import dev.varve.tx.protocol.TxProtocol;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -260,7 +260,7 @@ class BackupTest {
     CompletableFuture<?> writing = world.spawn(() -> rig.write(400));
     world.disk("b").slow(3000);
     long collectedBefore = rig.catalog().root().version();
-    Set<SegmentId.Job> atStart = Source.jobs(rig.catalog());
+    Set<SegmentId.Job> atStart = DatabaseSource.jobs(rig.catalog());
     long acknowledged = rig.peer().db().t();
     assertThat(backUp(rig, "b").end().t()).isGreaterThanOrEqualTo(acknowledged);
     world.await(writing);
@@ -268,7 +268,7 @@ class BackupTest {
     assertThat(open("b").catalog().root().version())
         .as("it had to start again")
         .isGreaterThan(collectedBefore + 10);
-    assertThat(Source.jobs(open("b").catalog())).doesNotContainAnyElementsOf(atStart);
+    assertThat(DatabaseSource.jobs(open("b").catalog())).doesNotContainAnyElementsOf(atStart);
     assertThat(Rig.problems(open("b"))).isEmpty();
   }
 
@@ -399,7 +399,7 @@ class BackupTest {
     backUp(rig, "b");
     List<Frame> other = Rig.withAnotherReserve(real, 40);
     twin.forge(other, other, other);
-    assertThat(Source.jobs(twin.catalog())).isEqualTo(Source.jobs(rig.catalog()));
+    assertThat(DatabaseSource.jobs(twin.catalog())).isEqualTo(DatabaseSource.jobs(rig.catalog()));
 
     SimHost host = twin.world.host("b", Role.ADMIN);
     twin.world.disk("b").restore(world.disk("b").copy());
@@ -428,10 +428,11 @@ class BackupTest {
     Disk empty = world.host("empty", Role.ADMIN).disk();
     Disk target = world.host("b", Role.ADMIN).disk();
 
-    Source one = rig.stopped(disks -> names.subList(0, 2).forEach(name -> disks.put(name, empty)));
+    DatabaseSource one =
+        rig.stopped(disks -> names.subList(0, 2).forEach(name -> disks.put(name, empty)));
     assertThatThrownBy(() -> Backup.run(one, target, _ -> {}))
         .hasMessageContainingAll("more may have been acknowledged", names.get(0), names.get(1));
-    Source two = rig.stopped(disks -> disks.put(names.getFirst(), empty));
+    DatabaseSource two = rig.stopped(disks -> disks.put(names.getFirst(), empty));
     assertThat(Backup.run(two, target, _ -> {}).end().t()).isEqualTo(t);
   }
 

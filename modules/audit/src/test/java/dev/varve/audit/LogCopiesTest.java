@@ -30,7 +30,7 @@ class LogCopiesTest {
         (_, bytes) -> Arrays.copyOf(bytes, (int) (bytes.length * kept));
     assertThat(Rig.problems(rig.stopped(disks -> editLog(disks.get("storage-1"), cut))))
         .noneMatch(problem -> problem.contains("majority"));
-    Source two =
+    DatabaseSource two =
         rig.stopped(disks -> {
           editLog(disks.get("storage-1"), cut);
           editLog(disks.get("storage-2"), cut);

@@ -305,7 +305,7 @@ class RecoveryTest {
   @Test
   void aCatalogWhoseJobsWereCollectedIsMadeWholeAgain() {
     Map<String, SimDisk.Image> old = copyDisks();
-    Set<SegmentId.Job> listed = Source.jobs(rig.catalog());
+    Set<SegmentId.Job> listed = DatabaseSource.jobs(rig.catalog());
     List<Frame> log = rig.frames();
     rig.write(150);
     rig.settle();

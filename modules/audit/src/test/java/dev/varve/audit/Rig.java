@@ -204,12 +204,12 @@ final class Rig {
     world.runFor(Duration.ofSeconds(8));
   }
 
-  Source running() {
+  DatabaseSource running() {
     return RunningSource.of(admin, cluster, Long.MAX_VALUE);
   }
 
   /** Reads copies of the storage nodes' disks as they are now, after a change to them. */
-  Source stopped(Consumer<Map<String, Disk>> change) throws IOException {
+  DatabaseSource stopped(Consumer<Map<String, Disk>> change) throws IOException {
     Map<String, Disk> disks = new TreeMap<>();
     for (Cluster.Node node : cluster.nodes(Role.STORAGE)) {
       disks.put(node.name(), world.host("copy of " + node.name(), Role.ADMIN).disk());
@@ -219,7 +219,7 @@ final class Rig {
     return StoppedSource.of(admin, cluster, disks);
   }
 
-  static List<String> problems(Source source, Checkpoint... kept) {
+  static List<String> problems(DatabaseSource source, Checkpoint... kept) {
     return Verifier.verify(source, List.of(kept), _ -> {}).problems();
   }
 

@@ -80,7 +80,7 @@ class VerifierTest {
     for (Map.Entry<String, Integer> file : files.entrySet()) {
       for (int at :
           new int[] {0, rig.world.random().nextInt(file.getValue()), file.getValue() - 1}) {
-        Source source =
+        DatabaseSource source =
             rig.stopped(_ -> rig.world.disk("copy of storage-2").flipByte(file.getKey(), at));
         assertThat(Rig.problems(source))
             .as("byte %d of %s", at, file)
@@ -158,7 +158,7 @@ class VerifierTest {
   @Test
   void aLastTransactionDroppedFromEveryDiskIsMissedByACheckpoint() throws IOException {
     rig.settle();
-    Source earlier = rig.stopped(_ -> {});
+    DatabaseSource earlier = rig.stopped(_ -> {});
     rig.write(1);
     assertThat(Rig.problems(earlier)).isEmpty();
     assertThat(Rig.problems(earlier, rig.peer().checkpoint(Basis.NEWEST)))

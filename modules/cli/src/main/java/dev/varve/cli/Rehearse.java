@@ -1,5 +1,14 @@
 package dev.varve.cli;
 
+import dev.varve.cli.client.Client;
+import dev.varve.cli.cluster.Demo;
+import dev.varve.cli.cluster.Deploy;
+import dev.varve.cli.directory.ClusterDir;
+import dev.varve.cli.directory.DirOption;
+import dev.varve.cli.directory.Layout;
+import dev.varve.cli.directory.Ports;
+import dev.varve.cli.imports.ImportCommand;
+import dev.varve.cli.node.RunNode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;

@@ -4,11 +4,17 @@ import static dev.varve.cli.MockPeer.reply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.cli.client.Client;
+import dev.varve.cli.client.LinePrinter;
+import dev.varve.cli.client.Trust;
+import dev.varve.cli.data.Transact;
+import dev.varve.cli.directory.ClusterDir;
+import dev.varve.cli.directory.Layout;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
-import dev.varve.server.Format;
+import dev.varve.server.format.Format;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;

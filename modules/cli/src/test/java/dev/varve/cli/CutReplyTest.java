@@ -3,9 +3,14 @@ package dev.varve.cli;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.cli.client.Client;
+import dev.varve.cli.client.LinePrinter;
+import dev.varve.cli.client.Trust;
+import dev.varve.cli.data.QueryCommand;
+import dev.varve.cli.directory.ClusterDir;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
-import dev.varve.server.Format;
+import dev.varve.server.format.Format;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;

@@ -6,7 +6,7 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Role;
-import dev.varve.server.Format;
+import dev.varve.server.format.Format;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;

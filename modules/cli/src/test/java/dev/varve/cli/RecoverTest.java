@@ -8,7 +8,13 @@ import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.api.Subscription;
 import dev.varve.audit.Backup;
-import dev.varve.audit.Source;
+import dev.varve.audit.DatabaseSource;
+import dev.varve.cli.backup.RateOption;
+import dev.varve.cli.backup.Sources;
+import dev.varve.cli.client.Client;
+import dev.varve.cli.cluster.Members;
+import dev.varve.cli.cluster.Recover;
+import dev.varve.cli.directory.ClusterDir;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Index;
 import dev.varve.model.TxRequest;
@@ -54,7 +60,7 @@ class RecoverTest {
     Process pipe = varve.builder("import", "--key", "k", "-").redirectInput(Redirect.PIPE).start();
     try (Connection app = Varve.connect(dir.root());
         Sources sources = new Sources()) {
-      Source begun = sources.oneHistory(dir, new RateOption());
+      DatabaseSource begun = sources.oneHistory(dir, new RateOption());
       // More than a pipe holds, so the import has begun once it is written.
       pipe.outputWriter().append(" ".repeat(200_000)).flush();
       app.transact("[{:db/doc \"kept\"}]");

@@ -3,7 +3,10 @@ package dev.varve.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.varve.server.Format;
+import dev.varve.cli.client.Client;
+import dev.varve.cli.directory.ClusterDir;
+import dev.varve.cli.directory.Ports;
+import dev.varve.server.format.Format;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package dev.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.varve.server.Format;
+import dev.varve.server.format.Format;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -3,6 +3,10 @@ package dev.varve.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.cli.backup.RestoreCommand;
+import dev.varve.cli.data.Evidence;
+import dev.varve.cli.directory.ClusterDir;
+import dev.varve.cli.directory.Ports;
 import dev.varve.node.Embedded;
 import dev.varve.node.KeyFiles;
 import dev.varve.peer.PeerConfig;

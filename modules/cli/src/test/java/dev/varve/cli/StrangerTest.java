@@ -3,8 +3,12 @@ package dev.varve.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.cli.client.Client;
+import dev.varve.cli.client.Trust;
+import dev.varve.cli.directory.ClusterDir;
+import dev.varve.cli.node.Survey;
 import dev.varve.runtime.Cluster;
-import dev.varve.server.Format;
+import dev.varve.server.format.Format;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,6 +2,10 @@ package dev.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.cli.client.Client;
+import dev.varve.cli.cluster.Members;
+import dev.varve.cli.directory.ClusterDir;
+import dev.varve.cli.directory.Layout;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
 import java.io.IOException;

@@ -1,9 +1,10 @@
 package dev.varve.db;
 
+import dev.varve.db.history.Field;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
-import dev.varve.db.lists.Field;
-import dev.varve.db.lists.Sieve;
+import dev.varve.db.history.Sieve;
+import dev.varve.db.memory.ReadMemory;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Datom;
 import dev.varve.model.Scan;
@@ -56,7 +57,7 @@ public interface Backend {
               bytes[0] += history.heapBytes();
               return bytes[0] < Runs.BATCH_BYTES;
             })
-        .thenApply(_ -> found);
+        .thenApply(unused -> found);
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.varve.db;
 
 import com.carrotsearch.hppc.LongArrayList;
+import dev.varve.db.memory.Allowance;
 import dev.varve.model.Scan;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,7 @@
 package dev.varve.db;
 
-import dev.varve.db.lists.Sieve;
+import dev.varve.db.history.Sieve;
+import dev.varve.db.memory.Allowance;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
@@ -117,7 +118,7 @@ public interface Db {
    * @param soon attributes that the caller is about to ask of the same entities
    */
   default CompletableFuture<Db> pinned(List<Scan> scans, int[] soon, Allowance allowance) {
-    return prefetch(scans).thenApply(_ -> this);
+    return prefetch(scans).thenApply(unused -> this);
   }
 
   /** Finds the last transaction up to t whose instant is at or before this one, or 0. */

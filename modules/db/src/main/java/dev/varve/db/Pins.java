@@ -1,8 +1,10 @@
 package dev.varve.db;
 
+import dev.varve.db.history.Field;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
-import dev.varve.db.lists.Field;
+import dev.varve.db.memory.Allowance;
+import dev.varve.db.memory.Hold;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import java.util.Arrays;

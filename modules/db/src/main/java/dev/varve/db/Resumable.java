@@ -1,11 +1,14 @@
 package dev.varve.db;
 
-import dev.varve.db.novelty.Views;
+import dev.varve.db.history.Datoms;
+import dev.varve.db.history.HeapSize;
+import dev.varve.db.memory.Hold;
+import dev.varve.db.scan.Scanner;
 import dev.varve.model.Datom;
 import dev.varve.model.Scan;
 import dev.varve.model.Values;
-import dev.varve.runtime.Room;
 import dev.varve.runtime.Unit;
+import dev.varve.runtime.flow.WeightedSemaphore;
 import java.lang.ref.SoftReference;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
@@ -64,7 +67,7 @@ final class Resumable extends Datoms.Source {
     if (stepsInTurn == 0) {
       return step();
     }
-    Room room = source.readMemory().largeSteps;
+    WeightedSemaphore room = source.readMemory().largeSteps;
     CompletableFuture<Unit> turn = room.enter(1);
     try {
       source.await(turn);
@@ -95,7 +98,7 @@ final class Resumable extends Datoms.Source {
   }
 
   private void pass(Datom datom) {
-    boolean isLarge = Views.heapBytes(datom.v()) >= Hold.LARGE_BYTES;
+    boolean isLarge = HeapSize.ofValue(datom.v()) >= Hold.LARGE_BYTES;
     stepsInTurn = isLarge ? STEPS_NEAR_LARGE : Math.max(0, stepsInTurn - 1);
     if (isByEntity) {
       given = datom.e() == startE ? given : 0;

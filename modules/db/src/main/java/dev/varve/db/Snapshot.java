@@ -1,11 +1,16 @@
 package dev.varve.db;
 
+import dev.varve.db.history.Datoms;
+import dev.varve.db.history.Field;
+import dev.varve.db.history.HeapSize;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
-import dev.varve.db.lists.Field;
-import dev.varve.db.lists.Fields;
-import dev.varve.db.lists.Sieve;
+import dev.varve.db.history.Sieve;
+import dev.varve.db.memory.Allowance;
+import dev.varve.db.memory.BuildLimiter;
+import dev.varve.db.memory.Hold;
 import dev.varve.db.novelty.Views;
+import dev.varve.db.scan.Scanner;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
@@ -18,7 +23,7 @@ import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
-import dev.varve.runtime.Hurry;
+import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.runtime.Outlined;
 import dev.varve.runtime.Unit;
 import java.util.ArrayList;
@@ -54,7 +59,7 @@ public final class Snapshot implements Db {
   /** The last real transaction. Those after it were given to {@link #with}. */
   private final long baseT;
 
-  private final Imagined imagined;
+  private final SpeculativeTransactions speculative;
   private final @Nullable Pins pins;
 
   /** Counts the facts that are read, for a caller that keeps them all. */
@@ -69,7 +74,15 @@ public final class Snapshot implements Db {
   }
 
   Snapshot(Backend source, long t, Schema schema, long lastFamily) {
-    this(source, t, schema, lastFamily, Imagined.NONE, t, null, (held, _) -> held);
+    this(
+        source,
+        t,
+        schema,
+        lastFamily,
+        SpeculativeTransactions.NONE,
+        t,
+        null,
+        (held, unused) -> held);
   }
 
   private Snapshot(
@@ -77,11 +90,11 @@ public final class Snapshot implements Db {
       long t,
       Schema schema,
       long lastFamily,
-      Imagined imagined,
+      SpeculativeTransactions speculative,
       long baseT,
       @Nullable Pins pins,
       LaterNames today) {
-    this(source, t, schema, lastFamily, imagined, baseT, pins, today, null);
+    this(source, t, schema, lastFamily, speculative, baseT, pins, today, null);
   }
 
   private Snapshot(
@@ -89,7 +102,7 @@ public final class Snapshot implements Db {
       long t,
       Schema schema,
       long lastFamily,
-      Imagined imagined,
+      SpeculativeTransactions speculative,
       long baseT,
       @Nullable Pins pins,
       LaterNames today,
@@ -99,7 +112,7 @@ public final class Snapshot implements Db {
     this.t = t;
     this.schema = schema;
     this.lastFamily = lastFamily;
-    this.imagined = imagined;
+    this.speculative = speculative;
     this.baseT = baseT;
     this.pins = pins;
     this.today = today;
@@ -122,10 +135,11 @@ public final class Snapshot implements Db {
           "t = " + earlierT + " is outside this database value, which runs from 0 to " + t);
     }
     Schema then = schema.asOf(earlierT);
-    Imagined earlier =
+    SpeculativeTransactions earlier =
         earlierT <= baseT
-            ? Imagined.NONE
-            : new Imagined(imagined.frames.subList(0, (int) (earlierT - baseT)), then);
+            ? SpeculativeTransactions.NONE
+            : new SpeculativeTransactions(
+                speculative.frames.subList(0, (int) (earlierT - baseT)), then);
     return new Snapshot(
         source, earlierT, then, lastFamily, earlier, Math.min(baseT, earlierT), null, today);
   }
@@ -134,10 +148,17 @@ public final class Snapshot implements Db {
   public Db with(Frame frame) {
     TieredDb.requireNext(frame, t);
     Schema next = schema.with(frame.datoms());
-    List<Frame> frames = new ArrayList<>(imagined.frames);
+    List<Frame> frames = new ArrayList<>(speculative.frames);
     frames.add(frame);
     return new Snapshot(
-        source, t + 1, next, lastFamily, new Imagined(frames, next), baseT, null, today);
+        source,
+        t + 1,
+        next,
+        lastFamily,
+        new SpeculativeTransactions(frames, next),
+        baseT,
+        null,
+        today);
   }
 
   @Override
@@ -192,7 +213,7 @@ public final class Snapshot implements Db {
   public List<Datom> facts(long e, int a) {
     List<Datom> facts = read(e, a);
     if (kept != null) {
-      kept.keep(heapBytes(facts));
+      kept.keep(HeapSize.ofDatoms(facts));
     }
     return facts;
   }
@@ -205,19 +226,19 @@ public final class Snapshot implements Db {
     History history = historyOf(e);
     if (!history.isGiant()) {
       return isLarge(history, e)
-          ? decode(() -> history.facts(e, a, t, schema), Snapshot::heapBytes)
+          ? decode(() -> history.facts(e, a, t, schema), HeapSize::ofDatoms)
           : history.facts(e, a, t, schema);
     }
     Attribute only = schema.attribute(a);
     List<Attribute> attributes =
         a == Scan.ANY ? schema.attributes() : only == null ? List.of() : List.of(only);
-    List<Datom> unsaved = imagined.select(Scan.entity(e, a), baseT);
+    List<Datom> unsaved = speculative.select(Scan.entity(e, a), baseT);
     // Whether a history is giant depends on later facts, so it must not decide what a read may
     // hold.
     try (Allowance own = pins == null ? allowance() : pins.allowance.part()) {
       // A transaction that guards an entity reads all of it, and only the heap limits that.
       return scanner()
-          .giantEntity(e, attributes, baseT, unsaved, own, pins == null ? _ -> {} : own::take);
+          .giantEntity(e, attributes, baseT, unsaved, own, pins == null ? unused -> {} : own::take);
     }
   }
 
@@ -236,7 +257,8 @@ public final class Snapshot implements Db {
 
   private List<Attribute> maybeUsedByGiant(long e) {
     return scanner()
-        .maybeUsed(e, schema.attributes(), baseT, imagined.select(Scan.entity(e, Scan.ANY), baseT));
+        .maybeUsed(
+            e, schema.attributes(), baseT, speculative.select(Scan.entity(e, Scan.ANY), baseT));
   }
 
   @Override
@@ -274,7 +296,7 @@ public final class Snapshot implements Db {
     }
     History history = Objects.requireNonNull(historyOf(scan, true));
     if (history.isGiant()) {
-      return scanner().facts(scan, baseT, imagined.select(scan, baseT), pinsAllowance());
+      return scanner().facts(scan, baseT, speculative.select(scan, baseT), pinsAllowance());
     }
     Iterator<Datom> facts = history.facts(scan, sieve, t, schema);
     if (scan.index() != Index.VAET || scan.a() != Scan.ANY) {
@@ -296,13 +318,14 @@ public final class Snapshot implements Db {
     }
     History history = Objects.requireNonNull(historyOf(scan, true));
     if (history.isGiant()) {
-      return scanner().history(scan, afterT, baseT, imagined.select(scan, afterT), pinsAllowance());
+      return scanner()
+          .history(scan, afterT, baseT, speculative.select(scan, afterT), pinsAllowance());
     }
     List<Datom> changes =
         (isOneEntity(scan)
                 ? isLarge(history, scan.firstE())
-                : history.heapBytes() >= Turnstile.LEAST_BYTES)
-            ? decode(() -> history.changes(scan, afterT, t), Snapshot::heapBytes)
+                : history.heapBytes() >= BuildLimiter.LEAST_BYTES)
+            ? decode(() -> history.changes(scan, afterT, t), HeapSize::ofDatoms)
             : history.changes(scan, afterT, t);
     if (scan.index() != Index.EAVT) {
       changes.sort(scan.index().historyOrder());
@@ -336,17 +359,17 @@ public final class Snapshot implements Db {
     List<Scan> missing = pinning.missing(scans);
     return missing.isEmpty()
         ? CompletableFuture.completedFuture(pinning)
-        : pinning.hold(missing, soon, Fields.spanManyFamilies(scans)).thenApply(_ -> pinning);
+        : pinning.hold(missing, soon, Fields.spanManyFamilies(scans)).thenApply(unused -> pinning);
   }
 
   @Override
   public CompletableFuture<Unit> prefetch(List<Scan> scans) {
-    return load(missing(scans), MOST_PREFETCHED_BYTES, (_, _) -> true);
+    return load(missing(scans), MOST_PREFETCHED_BYTES, (unused, unused2) -> true);
   }
 
   @Override
   public CompletableFuture<Long> tAt(long instantMicros, List<Scan> lookups) {
-    long imaginedT = imagined.tAt(instantMicros);
+    long imaginedT = speculative.tAt(instantMicros);
     if (imaginedT >= 0) {
       return CompletableFuture.completedFuture(imaginedT);
     }
@@ -371,7 +394,7 @@ public final class Snapshot implements Db {
 
   @Override
   public long nextFamily() {
-    return Math.max(lastFamily, imagined.lastFamily) + 1;
+    return Math.max(lastFamily, speculative.lastFamily) + 1;
   }
 
   @Override
@@ -382,24 +405,24 @@ public final class Snapshot implements Db {
     return last == Ids.NONE ? 0 : Ids.member(last) + 1;
   }
 
-  /** Tells whether every transaction of this value was committed, and none only imagined. */
+  /** Tells whether every transaction of this value was committed, and none only speculative. */
   public boolean isSaved() {
     return t == baseT;
   }
 
   /** Returns the transactions given to {@link #with}, which follow this value's last real one. */
   public List<Frame> imaginedFrames() {
-    return imagined.frames;
+    return speculative.frames;
   }
 
   /** Returns the same value, which asks for today's schema before it calls a name unknown. */
   public Snapshot withToday(LaterNames newest) {
-    return new Snapshot(source, t, schema, lastFamily, imagined, baseT, null, newest);
+    return new Snapshot(source, t, schema, lastFamily, speculative, baseT, null, newest);
   }
 
   /** Returns the same value for a transaction's rules, which keep the facts that they read. */
   public Snapshot keptIn(Hold hold) {
-    return new Snapshot(source, t, schema, lastFamily, imagined, baseT, null, today, hold);
+    return new Snapshot(source, t, schema, lastFamily, speculative, baseT, null, today, hold);
   }
 
   /** Returns the schema in which to look for a name that was given after t. */
@@ -409,7 +432,8 @@ public final class Snapshot implements Db {
 
   /** Returns the same value for one thread's use, which keeps what {@link #pin} loads. */
   Snapshot pinning(Allowance allowance) {
-    return new Snapshot(source, t, schema, lastFamily, imagined, baseT, new Pins(allowance), today);
+    return new Snapshot(
+        source, t, schema, lastFamily, speculative, baseT, new Pins(allowance), today);
   }
 
   /** Fetches these scans together and holds them, in place of those held before. */
@@ -443,13 +467,13 @@ public final class Snapshot implements Db {
         };
     CompletableFuture<Map<Field, List<Datom>>> counted =
         fields.thenApply(found -> {
-          room.need(found.values().stream().mapToLong(Snapshot::heapBytes).sum());
+          room.need(found.values().stream().mapToLong(HeapSize::ofDatoms).sum());
           return found;
         });
     return load(split.whole(), Runs.BATCH_BYTES, keeper)
         .thenCombine(
             counted,
-            (_, found) -> {
+            (unused, found) -> {
               held.loaded = loaded;
               held.fields = found;
               return Unit.UNIT;
@@ -496,13 +520,13 @@ public final class Snapshot implements Db {
 
   /** Tells whether an entity's part of a history has to be read through {@link #decode}. */
   public static boolean isLarge(History history, long e) {
-    return history.heapBytes() >= Turnstile.LEAST_BYTES
-        && history.bytesOf(e) >= Turnstile.LEAST_BYTES;
+    return history.heapBytes() >= BuildLimiter.LEAST_BYTES
+        && history.bytesOf(e) >= BuildLimiter.LEAST_BYTES;
   }
 
   /** Decodes what may be large, and counts it until the same thread next does. */
   public <T> T decode(Supplier<T> work, ToLongFunction<T> size) {
-    Hurry.beforeSlowWork();
+    NonBlockingAttempt.beforeSlowWork();
     return source
         .readMemory()
         .decoding
@@ -513,15 +537,6 @@ public final class Snapshot implements Db {
           }
           return decoded;
         });
-  }
-
-  /** Estimates the heap that some datoms take. */
-  public static long heapBytes(List<Datom> datoms) {
-    long bytes = 0;
-    for (Datom datom : datoms) {
-      bytes += Views.heapBytesOf(datom);
-    }
-    return bytes;
   }
 
   /** Returns null unless the value was fetched without its entity's history. */
@@ -577,7 +592,7 @@ public final class Snapshot implements Db {
           ? Unit.done()
           : then(
               source.load(keys, baseT, this::take),
-              _ -> spareBytes > 0 && isGiant.containsValue(true) ? round() : Unit.done());
+              unused -> spareBytes > 0 && isGiant.containsValue(true) ? round() : Unit.done());
     }
 
     private boolean take(Key key, History history) {
@@ -608,7 +623,7 @@ public final class Snapshot implements Db {
     if (scan.a() == Scan.ANY) {
       return scan.index() == Index.VAET && value instanceof Long target ? Key.refs(target) : null;
     }
-    return source.hasValueKeys(scan.a()) && imagined.links(scan.a())
+    return source.hasValueKeys(scan.a()) && speculative.links(scan.a())
         ? Key.value(scan.a(), value)
         : null;
   }
@@ -657,7 +672,7 @@ public final class Snapshot implements Db {
     if (history == null && fetch) {
       history = Outlined.call(() -> source.await(source.load(List.of(key), baseT))).get(key);
     }
-    History joined = history == null ? null : imagined.join(key, history);
+    History joined = history == null ? null : speculative.join(key, history);
     if (joined != null && fetch && pins != null) {
       pins.use(joined);
     }
@@ -685,7 +700,7 @@ public final class Snapshot implements Db {
   }
 
   private Iterator<Datom> longList(Scan field) {
-    return scanner().longList(field, baseT, imagined.select(field, baseT), pinsAllowance());
+    return scanner().longList(field, baseT, speculative.select(field, baseT), pinsAllowance());
   }
 
   private @Nullable Allowance pinsAllowance() {

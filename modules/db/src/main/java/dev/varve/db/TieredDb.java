@@ -3,18 +3,20 @@ package dev.varve.db;
 import com.carrotsearch.hppc.LongArrayList;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.varve.db.history.Field;
 import dev.varve.db.history.History;
-import dev.varve.db.history.HistoryCache;
 import dev.varve.db.history.Key;
-import dev.varve.db.lists.Field;
-import dev.varve.db.lists.Fields;
-import dev.varve.db.lists.Sieve;
-import dev.varve.db.lists.Sieves;
+import dev.varve.db.history.Sieve;
+import dev.varve.db.memory.ReadMemory;
 import dev.varve.db.novelty.Chunk;
 import dev.varve.db.novelty.Links;
 import dev.varve.db.novelty.Novelty;
 import dev.varve.db.novelty.RecentInstants;
+import dev.varve.db.novelty.Tiers;
 import dev.varve.db.novelty.Views;
+import dev.varve.db.scan.NewestRuns;
+import dev.varve.db.scan.NoRuns;
+import dev.varve.db.scan.Scanner;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
@@ -264,7 +266,7 @@ public final class TieredDb implements LiveDb, Backend {
     }
     long sweptT = Math.min(t, now.sweptT());
     // Whoever reads those keys next joins this fetch, and hears of its failure.
-    var _ = cache.load(alongside, t, (_, _) -> true);
+    var unused = cache.load(alongside, t, (unused2, unused3) -> true);
     return runs.read(newest -> newest.tAt(instantMicros))
         .thenApply(found -> Math.min(found, sweptT));
   }

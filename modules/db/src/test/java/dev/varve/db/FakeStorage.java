@@ -2,6 +2,7 @@ package dev.varve.db;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.db.history.Datoms;
 import dev.varve.db.history.Key;
 import dev.varve.index.run.Holding;
 import dev.varve.index.run.Runs;

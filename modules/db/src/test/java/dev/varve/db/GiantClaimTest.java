@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.varve.db.changes.Changes;
+import dev.varve.db.memory.Allowance;
 import dev.varve.db.pull.Pull;
 import dev.varve.db.pull.PullPattern;
 import dev.varve.index.run.RunConfig;

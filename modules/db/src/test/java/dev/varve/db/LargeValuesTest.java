@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.changes.Changes;
+import dev.varve.db.history.HeapSize;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
-import dev.varve.db.novelty.Views;
+import dev.varve.db.memory.Allowance;
+import dev.varve.db.memory.ReadMemory;
 import dev.varve.db.pull.Pull;
 import dev.varve.db.pull.PullPattern;
 import dev.varve.index.run.RunConfig;
@@ -297,14 +299,14 @@ class LargeValuesTest {
   @Test
   void aLongDecimalIsSizedByItsDigits() {
     BigDecimal number = new BigDecimal("7".repeat(1000));
-    assertThat(Views.heapBytes(number)).isGreaterThan(number.unscaledValue().toByteArray().length);
+    assertThat(HeapSize.ofValue(number)).isGreaterThan(number.unscaledValue().toByteArray().length);
   }
 
   @Test
   void everyKindOfTextIsSizedByItsLength() {
     String text = "a".repeat(4000);
     for (Object value : List.of(text, URI.create(text), new Keyword(text), new Symbol(text))) {
-      assertThat(Views.heapBytes(value)).isGreaterThan(text.length());
+      assertThat(HeapSize.ofValue(value)).isGreaterThan(text.length());
     }
   }
 

@@ -2,6 +2,8 @@ package dev.varve.db;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.db.memory.Hold;
+import dev.varve.db.scan.Scanner;
 import dev.varve.index.run.RunConfig;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;

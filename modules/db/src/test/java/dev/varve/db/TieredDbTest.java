@@ -10,7 +10,8 @@ import static dev.varve.db.Ledger.list;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.varve.db.lists.Sieve;
+import dev.varve.db.history.Sieve;
+import dev.varve.db.memory.Allowance;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.changes.Changes;
+import dev.varve.db.memory.Hold;
 import dev.varve.index.run.RunConfig;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;

@@ -12,10 +12,10 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
-import dev.varve.runtime.Polling;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Timer;
 import dev.varve.runtime.Unit;
+import dev.varve.runtime.flow.Polling;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -323,7 +323,7 @@ public final class Follower implements Following {
   /** Only a root can make room in full novelty, and one may have come since the last look. */
   private void hurryRoot() {
     if (hurriedLook.isDone()) {
-      hurriedLook = lookForRoot().thenCompose(_ -> host.delay(HURRIED_ROOT_PACE));
+      hurriedLook = lookForRoot().thenCompose(unused -> host.delay(HURRIED_ROOT_PACE));
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.varve.feed;
 
+import dev.varve.db.history.Field;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
-import dev.varve.db.lists.Field;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Datom;
 import dev.varve.model.Position;
@@ -176,7 +176,7 @@ public final class RelayProtocol {
     return new Read(
         new Heard(in.readVarLong(), in.readVarLong(), BitSet.valueOf(in.readBytes())),
         new Wait(readPosition(in), in.readVarInt(), in.readByte() != 0),
-        readList(in, _ -> new Want(Key.read(in), in.readSigned())),
+        readList(in, unused -> new Want(Key.read(in), in.readSigned())),
         in.readByte() == 0 ? null : new Date(in.readSigned(), in.readVarLong()));
   }
 
@@ -210,7 +210,8 @@ public final class RelayProtocol {
     long[] instants = readDeltas(in);
     List<Found> found =
         readList(
-            in, _ -> new Found(Key.read(in), in.readSigned(), in.readVarLong(), History.read(in)));
+            in,
+            unused -> new Found(Key.read(in), in.readSigned(), in.readVarLong(), History.read(in)));
     return new Reply(new News(status, schema, changed, instants), found, in.readSigned());
   }
 
@@ -258,7 +259,7 @@ public final class RelayProtocol {
 
   private static Values readValues(ByteReader in) {
     return new Values(
-        readList(in, _ -> new Field(in.readVarLong(), in.readVarInt())),
+        readList(in, unused -> new Field(in.readVarLong(), in.readVarInt())),
         readList(in, ByteReader::readVarInt),
         in.readVarLong());
   }
@@ -274,7 +275,7 @@ public final class RelayProtocol {
   private static List<Datom> readDatoms(ByteReader in) {
     return readList(
         in,
-        _ ->
+        unused ->
             new Datom(
                 in.readVarLong(),
                 in.readVarInt(),

@@ -168,7 +168,7 @@ public final class Upstream {
     considerReturning(after);
     int asked = current;
     CompletableFuture<@Nullable Request> sequel =
-        sequel(asked, unanswered.computeIfAbsent(asked, _ -> send(asked, after)));
+        sequel(asked, unanswered.computeIfAbsent(asked, unused -> send(asked, after)));
     CompletableFuture<Unit> woken = interruption.copy();
 
     unanswered.forEach((server, request) -> {
@@ -176,7 +176,7 @@ public final class Upstream {
         request.reply.thenRun(() -> woken.complete(Unit.UNIT));
       }
     });
-    sequel.whenComplete((_, _) -> woken.complete(Unit.UNIT));
+    sequel.whenComplete((unused, unused2) -> woken.complete(Unit.UNIT));
     host.awaitAtMost(config.patience(), woken);
 
     Batch best = null;

@@ -41,7 +41,7 @@ final class Collector {
   private record Death(long dueNs, long sealedT) {}
 
   private final Host host;
-  private final Term term;
+  private final IndexerTerm term;
   private final LogStore log;
   private final SegmentStore store;
   private final Duration grace;
@@ -53,7 +53,7 @@ final class Collector {
   private long nextSweepNs;
   private boolean swept;
 
-  Collector(Host host, Term term, LogStore log, SegmentStore store, Duration grace) {
+  Collector(Host host, IndexerTerm term, LogStore log, SegmentStore store, Duration grace) {
     this.host = host;
     this.term = term;
     this.log = log;
@@ -153,7 +153,7 @@ final class Collector {
       if (nowNs - death.dueNs() < 0) {
         continue;
       }
-      if (Term.Kind.of(job) == Term.Kind.RUN) {
+      if (IndexerTerm.Kind.of(job) == IndexerTerm.Kind.RUN) {
         runs.add(job);
       } else if (copiedT >= death.sealedT()) {
         stretches.add(job);
@@ -179,7 +179,7 @@ final class Collector {
   static void deleteDeadRuns(Host host, SegmentStore store, Catalog catalog) {
     List<SegmentId.Job> dead =
         catalog.dead(host.await(store.jobs())).stream()
-            .filter(job -> Term.Kind.of(job) == Term.Kind.RUN)
+            .filter(job -> IndexerTerm.Kind.of(job) == IndexerTerm.Kind.RUN)
             .toList();
     if (!dead.isEmpty()) {
       host.await(store.delete(dead));

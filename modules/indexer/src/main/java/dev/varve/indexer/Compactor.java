@@ -33,10 +33,10 @@ final class Compactor<T> {
   private static final int LARGE = 100;
 
   private final Host host;
-  private final Term term;
+  private final IndexerTerm term;
   private final Pacer pacer;
-  private final Workshop workshop;
-  private final Crew crew;
+  private final TaskRunner runner;
+  private final IndexScheduler scheduler;
   private final Pieces<T> pieces;
   private final Tiering tiering;
   private final Duration longestRest;
@@ -46,10 +46,10 @@ final class Compactor<T> {
 
   Compactor(
       Host host,
-      Term term,
+      IndexerTerm term,
       Pacer pacer,
-      Workshop workshop,
-      Crew crew,
+      TaskRunner runner,
+      IndexScheduler scheduler,
       Pieces<T> pieces,
       Tiering tiering,
       Duration longestRest) {
@@ -57,8 +57,8 @@ final class Compactor<T> {
     this.host = host;
     this.term = term;
     this.pacer = pacer;
-    this.workshop = workshop;
-    this.crew = crew;
+    this.runner = runner;
+    this.scheduler = scheduler;
     this.pieces = pieces;
     this.tiering = tiering;
     merges = host.metrics().counter("indexer_merges", "Merges of runs or of sealed stretches");
@@ -81,7 +81,7 @@ final class Compactor<T> {
         Arrays.fill(sizes, 0, imported, Tiering.BUSY);
       }
       start(tiering.due(sizes), listed, false);
-      if (pieces.kind() == Term.Kind.RUN) {
+      if (pieces.kind() == IndexerTerm.Kind.RUN) {
         startLarge(listed);
       }
     }
@@ -111,7 +111,7 @@ final class Compactor<T> {
   }
 
   private void start(List<Tiering.Merge> merges, List<T> listed, boolean imported) {
-    int places = MERGES_PER_TIER + (imported ? crew.helpers() : 0);
+    int places = MERGES_PER_TIER + (imported ? scheduler.helpers() : 0);
     for (Tiering.Merge due : merges) {
       if (running.stream().filter(merge -> merge.tier() == due.tier()).count() < places) {
         start(List.copyOf(listed.subList(due.from(), due.to())), due.tier(), imported);
@@ -171,10 +171,10 @@ final class Compactor<T> {
             }
           };
       Task.Made made =
-          crew.perform(
+          scheduler.perform(
               task,
               imported || (behind && !large),
-              () -> workshop.make(task, imported ? Workshop.hurried(throttle) : throttle));
+              () -> runner.make(task, imported ? TaskRunner.hurried(throttle) : throttle));
       term.update(catalog -> pieces.replaced(catalog, neighbours, made));
       merges.increment();
       return Unit.UNIT;

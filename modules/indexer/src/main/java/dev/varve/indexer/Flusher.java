@@ -49,10 +49,10 @@ final class Flusher {
   private static final int LEAST_FACT_BYTES = 8;
 
   private final Host host;
-  private final Term term;
+  private final IndexerTerm term;
   private final LogTail tail;
-  private final Workshop workshop;
-  private final Crew crew;
+  private final TaskRunner runner;
+  private final IndexScheduler scheduler;
   private final IndexerConfig config;
   private final LongAdder flushedFacts;
   private final LongAdder flushedBytes;
@@ -71,12 +71,18 @@ final class Flusher {
   private @Nullable Schema schema;
   private Frontier tree;
 
-  Flusher(Host host, Term term, LogTail tail, Workshop workshop, Crew crew, IndexerConfig config) {
-    this.crew = crew;
+  Flusher(
+      Host host,
+      IndexerTerm term,
+      LogTail tail,
+      TaskRunner runner,
+      IndexScheduler scheduler,
+      IndexerConfig config) {
+    this.scheduler = scheduler;
     this.host = host;
     this.term = term;
     this.tail = tail;
-    this.workshop = workshop;
+    this.runner = runner;
     this.config = config;
     Catalog catalog = term.catalog();
     position = catalog.root().indexed();
@@ -103,7 +109,8 @@ final class Flusher {
 
   /** Reads once from the log, starts whatever is due, and returns how long to rest. */
   Duration step() {
-    while (!flushes.isEmpty() && (flushes.element().isDone() || flushes.size() >= crew.places())) {
+    while (!flushes.isEmpty()
+        && (flushes.element().isDone() || flushes.size() >= scheduler.places())) {
       host.await(flushes.element());
       flushes.remove();
     }
@@ -180,7 +187,7 @@ final class Flusher {
 
   /** Returns the schema after the frames taken so far. Before any, it is read from the root. */
   private Schema schema() {
-    return schema != null ? schema : workshop.schema(term.catalog().root().runs());
+    return schema != null ? schema : runner.schema(term.catalog().root().runs());
   }
 
   static boolean shapesSchema(Frame frame) {
@@ -217,14 +224,14 @@ final class Flusher {
   /** Makes one attempt, under new names: a failed one may have left anything under the old. */
   private Unit publish(Piece piece, CompletableFuture<Unit> previous) {
     long startNs = host.nowNs();
-    SegmentId.Job runJob = term.begin(Term.Kind.RUN);
-    SegmentId.Job logJob = term.begin(Term.Kind.STRETCH);
+    SegmentId.Job runJob = term.begin(IndexerTerm.Kind.RUN);
+    SegmentId.Job logJob = term.begin(IndexerTerm.Kind.STRETCH);
     try {
       Root root = term.catalog().root();
       Task.Flush task = new Task.Flush(runJob, logJob, piece.before(), piece.after(), root.runs());
       boolean shared = piece.full() && piece.schema().t() <= root.indexed().t();
       Task.Made made =
-          crew.perform(task, shared, () -> workshop.flush(task, piece.frames(), piece.schema()));
+          scheduler.perform(task, shared, () -> runner.flush(task, piece.frames(), piece.schema()));
       RunRef run = made.runs().getFirst();
       Stretch stretch = made.stretches().getFirst();
       host.await(previous);

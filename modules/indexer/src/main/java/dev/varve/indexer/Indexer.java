@@ -46,14 +46,14 @@ public final class Indexer implements AutoCloseable {
   private final Refs refs;
   private final SegmentStore store;
   private final IndexerConfig config;
-  private final Workshop workshop;
+  private final TaskRunner runner;
   private final Duration beat;
 
   /** Outlasts a term, since indexers that wait for a lost run keep replacing each other. */
   private final Map<SegmentId.Job, Long> unreachableSinceNs = new ConcurrentHashMap<>();
 
   private volatile boolean closed;
-  private volatile @Nullable Term term;
+  private volatile @Nullable IndexerTerm term;
   private volatile @Nullable Flusher activeFlusher;
   private volatile boolean elected;
   private volatile long reachedNs;
@@ -71,7 +71,7 @@ public final class Indexer implements AutoCloseable {
     this.refs = refs;
     this.store = store;
     this.config = config;
-    workshop = new Workshop(host, log, store, config);
+    runner = new TaskRunner(host, log, store, config);
     beat = config.timing().lease().dividedBy(4);
     reachedNs = host.nowNs();
     host.metrics().watch(this::trouble);
@@ -98,7 +98,7 @@ public final class Indexer implements AutoCloseable {
       IndexerConfig config) {
     Indexer indexer = new Indexer(host, others, log, refs, store, config);
     if (!others.isEmpty()) {
-      new Helper(host, indexer.workshop, config).serve();
+      new TaskServer(host, indexer.runner, config).serve();
     }
     host.spawn(() -> indexer.keepUp(indexer::run));
     host.spawn(() -> indexer.keepUp(indexer::collectWhileTheCatalogStandsStill));
@@ -107,14 +107,14 @@ public final class Indexer implements AutoCloseable {
 
   /** Tells whether this indexer holds the epoch, as far as it knows. */
   public boolean active() {
-    Term current = term;
+    IndexerTerm current = term;
     return elected && current != null && !current.ended().isDone();
   }
 
   @Override
   public void close() {
     closed = true;
-    Term current = term;
+    IndexerTerm current = term;
     if (current != null) {
       current.end();
     }
@@ -138,7 +138,7 @@ public final class Indexer implements AutoCloseable {
             name,
             help + ", or 0 on a standby",
             () -> {
-              Term current = term;
+              IndexerTerm current = term;
               return current != null && active()
                   ? (double) figure.applyAsLong(current.catalog())
                   : 0;
@@ -173,7 +173,7 @@ public final class Indexer implements AutoCloseable {
         Catalog.Lease lease = catalog.lease();
         if (learning.isDone() && !lease.holder().equals(host.name())) {
           // Whatever takes the active indexer away may take the keepers of old runs too.
-          learning = workshop.learnSchema(catalog.root().runs());
+          learning = runner.learnSchema(catalog.root().runs());
         }
         // A lease in this node's own name, found at start, is left from its last life.
         boolean vacant =
@@ -232,7 +232,7 @@ public final class Indexer implements AutoCloseable {
 
   /** Tries to take the epoch and, if that works, returns when the term has ended. */
   private void serve(RefReader.Ref seen) {
-    Term next = new Term(host, refs, seen, config.timing().poll());
+    IndexerTerm next = new IndexerTerm(host, refs, seen, config.timing().poll());
     elected = false;
     term = next;
     try {
@@ -251,9 +251,9 @@ public final class Indexer implements AutoCloseable {
     }
   }
 
-  private void startDuties(Term current) {
-    Crew crew = new Crew(host, current, others, config);
-    Flusher flusher = new Flusher(host, current, log, workshop, crew, config);
+  private void startDuties(IndexerTerm current) {
+    IndexScheduler scheduler = new IndexScheduler(host, current, others, config);
+    Flusher flusher = new Flusher(host, current, log, runner, scheduler, config);
     activeFlusher = flusher;
     Rebuilder rebuilder = new Rebuilder(host, current, log, store, config, unreachableSinceNs);
     Duration stallLimit = config.timing().lease().multipliedBy(STALL_LEASES);
@@ -276,9 +276,9 @@ public final class Indexer implements AutoCloseable {
             host,
             current,
             pacer,
-            workshop,
-            crew,
-            new Pieces.OfRuns(workshop),
+            runner,
+            scheduler,
+            new Pieces.OfRuns(runner),
             config.runTiers(),
             config.timing().grace());
     Compactor<Stretch> stretches =
@@ -286,8 +286,8 @@ public final class Indexer implements AutoCloseable {
             host,
             current,
             pacer,
-            workshop,
-            crew,
+            runner,
+            scheduler,
             new Pieces.OfStretches(),
             config.logTiers(),
             config.timing().grace());

@@ -1,7 +1,7 @@
 package dev.varve.indexer;
 
 import dev.varve.runtime.Host;
-import dev.varve.runtime.Pace;
+import dev.varve.runtime.flow.Pace;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Shares a rate of traffic between merges, first come, first served. Thread-safe. */

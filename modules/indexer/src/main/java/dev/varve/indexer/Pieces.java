@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /** What a compactor has to know of its kind of piece. */
 interface Pieces<T> {
-  Term.Kind kind();
+  IndexerTerm.Kind kind();
 
   List<T> listed(Catalog catalog);
 
@@ -26,10 +26,10 @@ interface Pieces<T> {
 
   Catalog replaced(Catalog catalog, List<T> neighbours, Task.Made made);
 
-  record OfRuns(Workshop workshop) implements Pieces<RunRef> {
+  record OfRuns(TaskRunner runner) implements Pieces<RunRef> {
     @Override
-    public Term.Kind kind() {
-      return Term.Kind.RUN;
+    public IndexerTerm.Kind kind() {
+      return IndexerTerm.Kind.RUN;
     }
 
     @Override
@@ -49,7 +49,7 @@ interface Pieces<T> {
 
     @Override
     public Optional<RunRef> outdated(Catalog catalog) {
-      return workshop.lackingAnIndex(catalog.root());
+      return runner.lackingAnIndex(catalog.root());
     }
 
     @Override
@@ -65,8 +65,8 @@ interface Pieces<T> {
 
   record OfStretches() implements Pieces<Stretch> {
     @Override
-    public Term.Kind kind() {
-      return Term.Kind.STRETCH;
+    public IndexerTerm.Kind kind() {
+      return IndexerTerm.Kind.STRETCH;
     }
 
     @Override

@@ -35,7 +35,7 @@ final class Rebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuilder.class);
 
   private final Host host;
-  private final Term term;
+  private final IndexerTerm term;
   private final LogTail tail;
   private final SegmentStore store;
   private final IndexerConfig config;
@@ -49,7 +49,7 @@ final class Rebuilder {
 
   Rebuilder(
       Host host,
-      Term term,
+      IndexerTerm term,
       LogTail tail,
       SegmentStore store,
       IndexerConfig config,
@@ -118,7 +118,7 @@ final class Rebuilder {
     Frontier before = remains.treeBefore(lost);
     StretchWriter out =
         new StretchWriter(
-            host, store, config.stretches(), this::worked, begin(Term.Kind.STRETCH), before);
+            host, store, config.stretches(), this::worked, begin(IndexerTerm.Kind.STRETCH), before);
     remains.replay(lost.afterT(), lost.lastT(), out::add);
     Stretch made = out.finish();
     remains.checkTreeAfter(
@@ -142,7 +142,7 @@ final class Rebuilder {
     return new Remains(host, tail, store, term.catalog().log(), config.limits().readBytes());
   }
 
-  private SegmentId.Job begin(Term.Kind kind) {
+  private SegmentId.Job begin(IndexerTerm.Kind kind) {
     jobs.add(term.begin(kind));
     return jobs.getLast();
   }
@@ -190,7 +190,7 @@ final class Rebuilder {
     }
 
     private void flush() {
-      runs.add(writer.write(begin(Term.Kind.RUN), frames, schema));
+      runs.add(writer.write(begin(IndexerTerm.Kind.RUN), frames, schema));
       worked(bytes);
       frames.clear();
       bytes = 0;
@@ -204,10 +204,10 @@ final class Rebuilder {
       List<RunRef> newest = runs.subList(Math.max(0, runs.size() - fanIn), runs.size());
       RunRef merged =
           writer.merge(
-              begin(Term.Kind.RUN),
+              begin(IndexerTerm.Kind.RUN),
               List.copyOf(newest),
               schema,
-              Workshop.hurried(Rebuilder.this::worked));
+              TaskRunner.hurried(Rebuilder.this::worked));
       for (RunRef piece : newest) {
         jobs.remove(piece.job());
         term.finish(piece.job());

@@ -103,7 +103,7 @@ final class Remains {
   private Optional<List<Frame>> salvage(long t) {
     if (jobs.isEmpty()) {
       host.await(store.jobs()).stream()
-          .filter(job -> Term.Kind.of(job) == Term.Kind.STRETCH)
+          .filter(job -> IndexerTerm.Kind.of(job) == IndexerTerm.Kind.STRETCH)
           .forEach(jobs::add);
       log.stretches().stream()
           .filter(stretch -> t <= stretch.afterT() || t > stretch.lastT())

@@ -57,11 +57,11 @@ class GarbageTest {
     rig.write(200);
     rig.awaitIndexed();
     first.host().kill();
-    assertThat(dead()).anyMatch(job -> Term.Kind.of(job) == Term.Kind.RUN);
+    assertThat(dead()).anyMatch(job -> IndexerTerm.Kind.of(job) == IndexerTerm.Kind.RUN);
     rig.world.network().drop(SimNetwork.requests("ref"));
     rig.start("a");
     rig.world.runFor(Duration.ofSeconds(15));
-    assertThat(dead()).noneMatch(job -> Term.Kind.of(job) == Term.Kind.RUN);
+    assertThat(dead()).noneMatch(job -> IndexerTerm.Kind.of(job) == IndexerTerm.Kind.RUN);
   }
 
   @Test
@@ -98,7 +98,7 @@ class GarbageTest {
     rig.write(200);
     rig.awaitIndexed();
     rig.world.runFor(Duration.ofSeconds(20));
-    assertThat(dead()).anyMatch(job -> Term.Kind.of(job) == Term.Kind.STRETCH);
+    assertThat(dead()).anyMatch(job -> IndexerTerm.Kind.of(job) == IndexerTerm.Kind.STRETCH);
     rig.sound = true;
     rig.world.runFor(Duration.ofSeconds(20));
     assertThat(dead()).isEmpty();

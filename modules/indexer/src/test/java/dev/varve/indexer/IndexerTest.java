@@ -212,11 +212,11 @@ class IndexerTest {
 
   @Test
   void whatStorageGarblesIsNotPublished() {
-    for (Term.Kind kind : Term.Kind.values()) {
+    for (IndexerTerm.Kind kind : IndexerTerm.Kind.values()) {
       Rig garbling = new Rig(1, false);
       garbling.damage =
           (id, blocks) ->
-              Term.Kind.of(id.job()) == kind ? blocks.subList(0, blocks.size() - 1) : blocks;
+              IndexerTerm.Kind.of(id.job()) == kind ? blocks.subList(0, blocks.size() - 1) : blocks;
       garbling.start("a");
       garbling.write(20);
       garbling.world.runFor(Duration.ofSeconds(3));
@@ -232,7 +232,8 @@ class IndexerTest {
         (id, blocks) -> {
           Block first = blocks.getFirst();
           byte[] payload = first.payload().clone();
-          payload[payload.length - 1] ^= (byte) (Term.Kind.of(id.job()) == Term.Kind.RUN ? 1 : 0);
+          payload[payload.length - 1] ^=
+              (byte) (IndexerTerm.Kind.of(id.job()) == IndexerTerm.Kind.RUN ? 1 : 0);
           List<Block> changed = new ArrayList<>(blocks);
           changed.set(0, new Block(first.number(), first.firstKey(), first.lastKey(), payload));
           return changed;

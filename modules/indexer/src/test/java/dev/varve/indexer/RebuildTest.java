@@ -33,7 +33,7 @@ class RebuildTest {
   }
 
   private static boolean isOfRun(SegmentId id) {
-    return Term.Kind.of(id.job()) == Term.Kind.RUN;
+    return IndexerTerm.Kind.of(id.job()) == IndexerTerm.Kind.RUN;
   }
 
   private static double figure(SimHost host, String name) {

@@ -85,8 +85,8 @@ final class SchemaFold {
 
   private List<Datom> changesOf(Datom datom) {
     return changes
-        .computeIfAbsent(datom.t(), _ -> new TreeMap<>())
-        .computeIfAbsent(datom.e(), _ -> new ArrayList<>());
+        .computeIfAbsent(datom.t(), unused -> new TreeMap<>())
+        .computeIfAbsent(datom.e(), unused -> new ArrayList<>());
   }
 
   private void define(long t, Map<Long, List<Datom>> changed) {

@@ -121,21 +121,21 @@ public final class Values {
   private static int rank(@Nullable Object value) {
     return switch (value) {
       case null -> 0;
-      case String _ -> 8;
-      case Keyword _ -> 9;
-      case Long _ -> 2;
-      case Instant _ -> 7;
-      case BigDecimal _ -> 4;
-      case UUID _ -> 11;
-      case Boolean _ -> 1;
-      case BigInteger _ -> 3;
-      case Float _ -> 5;
-      case Double _ -> 6;
-      case Symbol _ -> 10;
-      case URI _ -> 12;
-      case Bytes _ -> 13;
-      case List<?> _ -> 14;
-      case LocalDate _ -> 15;
+      case String unused -> 8;
+      case Keyword unused -> 9;
+      case Long unused -> 2;
+      case Instant unused -> 7;
+      case BigDecimal unused -> 4;
+      case UUID unused -> 11;
+      case Boolean unused -> 1;
+      case BigInteger unused -> 3;
+      case Float unused -> 5;
+      case Double unused -> 6;
+      case Symbol unused -> 10;
+      case URI unused -> 12;
+      case Bytes unused -> 13;
+      case List<?> unused -> 14;
+      case LocalDate unused -> 15;
       default ->
           throw VarveException.invalid("a " + value.getClass().getName() + " is not a value");
     };

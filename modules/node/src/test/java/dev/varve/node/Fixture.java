@@ -6,7 +6,7 @@ import dev.varve.api.Database;
 import dev.varve.api.Fact;
 import dev.varve.api.Transaction;
 import dev.varve.audit.Backup;
-import dev.varve.audit.Source;
+import dev.varve.audit.DatabaseSource;
 import dev.varve.audit.StoppedSource;
 import dev.varve.model.Attribute;
 import dev.varve.model.Index;
@@ -14,10 +14,10 @@ import dev.varve.model.text.Edn;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
-import dev.varve.runtime.DirectoryDisk;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.LocalNetwork;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.disk.DirectoryDisk;
+import dev.varve.runtime.system.LocalNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,7 +77,7 @@ final class Fixture {
   }
 
   /** Does something with a closed database's files. */
-  static <T> T stopped(Path database, Work<Source, T> work) throws IOException {
+  static <T> T stopped(Path database, Work<DatabaseSource, T> work) throws IOException {
     try (Host host = host();
         DirectoryDisk disk = DirectoryDisk.forReading(database)) {
       Cluster cluster = ClusterFile.read(database.resolve(Embedded.CLUSTER_FILE));

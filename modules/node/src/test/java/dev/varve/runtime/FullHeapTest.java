@@ -3,6 +3,11 @@ package dev.varve.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.node.CertificateAuthority;
+import dev.varve.runtime.flow.Polling;
+import dev.varve.runtime.net.Greeting;
+import dev.varve.runtime.net.Outbound;
+import dev.varve.runtime.system.LocalNetwork;
+import dev.varve.runtime.system.SystemHost;
 import dev.varve.simhost.SimWorld;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.IoEventLoop;

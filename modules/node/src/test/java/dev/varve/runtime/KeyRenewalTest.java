@@ -3,6 +3,9 @@ package dev.varve.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.node.CertificateAuthority;
+import dev.varve.runtime.net.Greeting;
+import dev.varve.runtime.net.TlsNetwork;
+import dev.varve.runtime.system.SystemHost;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

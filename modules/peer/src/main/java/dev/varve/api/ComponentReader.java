@@ -106,8 +106,8 @@ final class ComponentReader {
             yield ident instanceof Keyword ? convert(ident, names) : null;
           }
           case Map<?, ?> ref when target == Long.class -> ref.get(ID);
-          case Map<?, ?> _, List<?> _ when target.isRecord() ->
-              RecordShape.of(target).read(value, names);
+          case Map<?, ?> unused when target.isRecord() -> RecordShape.of(target).read(value, names);
+          case List<?> unused when target.isRecord() -> RecordShape.of(target).read(value, names);
           case Keyword keyword when target == String.class -> keyword.text();
           case Keyword keyword -> constants.get(plain(keyword.name()));
           case Long number when target == Integer.class && number == number.intValue() ->

@@ -61,7 +61,7 @@ final class ExportedFacts {
       names.put(datom.e(), (Keyword) datom.v());
     } else if (datom.a() == BuiltIns.IS_COMPONENT) {
       componentFrom
-          .computeIfAbsent(datom.e(), _ -> new TreeMap<>(Map.of(0L, false)))
+          .computeIfAbsent(datom.e(), unused -> new TreeMap<>(Map.of(0L, false)))
           .merge(datom.t(), datom.added() && (Boolean) datom.v(), Boolean::logicalOr);
     }
   }
@@ -84,7 +84,7 @@ final class ExportedFacts {
         if (flags != null
             && datom.v() instanceof Long child
             && (flags.lastEntry().getValue() || flags.floorEntry(datom.t()).getValue())) {
-          children.computeIfAbsent(datom.e(), _ -> new ArrayList<>()).add(child);
+          children.computeIfAbsent(datom.e(), unused -> new ArrayList<>()).add(child);
         }
       }
     }

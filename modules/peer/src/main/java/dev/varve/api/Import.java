@@ -32,7 +32,7 @@ public record Import(
   public record Progress(Mark saved, long repeated, long facts, long t) {}
 
   public static Import of(String name, Iterable<? extends ImportItem> items) {
-    return new Import(name, items, Mark.START, _ -> {}, true);
+    return new Import(name, items, Mark.START, unused -> {}, true);
   }
 
   public Import from(Mark mark) {

@@ -12,6 +12,7 @@ import dev.varve.model.Instants;
 import dev.varve.model.Position;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
+import dev.varve.peer.write.WriterClient;
 import dev.varve.runtime.Host;
 import java.time.Instant;
 import java.util.UUID;

@@ -66,7 +66,7 @@ final class Exports {
               }));
       host.awaitAtMost(HEDGE, CompletableFuture.anyOf(first, calls.getLast()));
     }
-    host.await(CompletableFuture.anyOf(first, Unit.all(calls).exceptionally(_ -> Unit.UNIT)));
+    host.await(CompletableFuture.anyOf(first, Unit.all(calls).exceptionally(unused -> Unit.UNIT)));
     if (!first.isDone()) {
       List<VarveException> causes =
           calls.stream().map(call -> VarveException.from(call.exceptionNow())).toList();

@@ -4,7 +4,7 @@ import dev.varve.api.PeerStatus;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.Polling;
+import dev.varve.runtime.flow.Polling;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.storage.tail.TailProtocol.Glanced;
@@ -96,7 +96,7 @@ final class Freshness implements AutoCloseable {
         goals.removeLast();
       }
       goals.add(new Goal(askedNs, reachedT));
-      var _ = age();
+      var unused = age();
     }
   }
 }

@@ -116,7 +116,7 @@ final class Histories {
         lastT = datom.t();
         provenance = Objects.requireNonNull(provenances.get(lastT));
       }
-      changes.add(new Change(Rows.fact(schema, datom), provenance));
+      changes.add(new Change(FactRows.fact(schema, datom), provenance));
     }
     return Collections.unmodifiableList(changes);
   }

@@ -11,8 +11,8 @@ import dev.varve.model.Ids;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.Room;
 import dev.varve.runtime.Unit;
+import dev.varve.runtime.flow.WeightedSemaphore;
 import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -39,7 +39,7 @@ final class LogIterator implements Iterator<Transaction> {
 
   private final Host host;
   private final StoredDatabase stored;
-  private final Room fetches;
+  private final WeightedSemaphore fetches;
   private final UUID database;
   private final Schema schema;
   private final long lastT;
@@ -58,7 +58,7 @@ final class LogIterator implements Iterator<Transaction> {
   LogIterator(
       Host host,
       StoredDatabase stored,
-      Room fetches,
+      WeightedSemaphore fetches,
       UUID database,
       Schema schema,
       long afterT,
@@ -105,7 +105,7 @@ final class LogIterator implements Iterator<Transaction> {
     try {
       host.await(turn);
       CompletableFuture<Batch> read = stored.log(afterT, readBytes);
-      return read.whenComplete((_, _) -> fetches.leave(1));
+      return read.whenComplete((unused, unused2) -> fetches.leave(1));
     } catch (RuntimeException | Error e) {
       if (!turn.cancel(false)) {
         fetches.leave(1);
@@ -133,7 +133,7 @@ final class LogIterator implements Iterator<Transaction> {
     while (frames.isEmpty()) {
       CompletableFuture<Batch> read = Objects.requireNonNullElseGet(reading.get(), this::start);
       reading = new SoftReference<>(read);
-      host.await(read.handle((_, _) -> Unit.UNIT));
+      host.await(read.handle((unused, unused2) -> Unit.UNIT));
       reading.clear();
       String why = "no storage node that answers has transaction " + (afterT + 1);
       try {

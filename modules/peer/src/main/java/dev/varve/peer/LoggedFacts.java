@@ -61,7 +61,7 @@ final class LoggedFacts extends AbstractList<Fact> {
         if (!more) {
           throw new NoSuchElementException();
         }
-        Fact fact = Rows.fact(schema, cursor.datom());
+        Fact fact = FactRows.fact(schema, cursor.datom());
         more = cursor.next();
         return fact;
       }

@@ -35,7 +35,7 @@ final class Patterns {
     if (!spell(pattern, key, 0)) {
       return PullPattern.parse(pattern);
     }
-    PullPattern result = spelled.get(key.toString(), _ -> PullPattern.parse(pattern));
+    PullPattern result = spelled.get(key.toString(), unused -> PullPattern.parse(pattern));
     if (isConstant(pattern)) {
       last = new Constant(pattern, result);
     }
@@ -97,7 +97,7 @@ final class Patterns {
     return Caffeine.newBuilder()
         .executor(Runnable::run)
         .maximumWeight(MAX_CHARACTERS)
-        .<String, PullPattern>weigher((text, _) -> text.length())
+        .<String, PullPattern>weigher((text, unused) -> text.length())
         .build();
   }
 }

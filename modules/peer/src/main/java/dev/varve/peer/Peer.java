@@ -33,19 +33,22 @@ import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.Hash;
 import dev.varve.model.text.Edn;
+import dev.varve.peer.imports.ImportQueue;
+import dev.varve.peer.imports.Importer;
 import dev.varve.peer.relayed.RelayFollower;
+import dev.varve.peer.write.WriterClient;
 import dev.varve.query.Datalog;
-import dev.varve.query.Steering;
+import dev.varve.query.ast.Steering;
 import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
-import dev.varve.runtime.Room;
+import dev.varve.runtime.flow.WeightedSemaphore;
 import dev.varve.storage.Backoff;
 import dev.varve.storage.SegmentReader;
 import dev.varve.storage.segment.SegmentClient;
 import dev.varve.storage.tail.TailClient;
-import dev.varve.tx.TxRules;
+import dev.varve.tx.rules.TxRules;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +79,7 @@ public final class Peer implements Connection {
   private final TailClient tail;
   private final StoredReader stored;
   private final Exports exports;
-  private final Room logFetches = new Room(MOST_LOG_FETCHES);
+  private final WeightedSemaphore logFetches = new WeightedSemaphore(MOST_LOG_FETCHES);
 
   private final Following follower;
   private final Freshness freshness;
@@ -131,7 +134,7 @@ public final class Peer implements Connection {
             new Patterns(),
             new Datalog(
                 host, () -> follower.view().db().allowance(), config.queryLanes(), Steering.NONE),
-            new TxRules(null, IdRanges.ALL, host, _ -> {}),
+            new TxRules(null, IdRanges.ALL, host, unused -> {}),
             this::frame,
             null);
   }
@@ -354,7 +357,7 @@ public final class Peer implements Connection {
             .thenCompose(end -> follower.when(position -> position.t() >= end.end().t()));
     host.await(
         CompletableFuture.anyOf(
-            reached.exceptionally(_ -> follower.position()), host.delay(CATCH_UP_PATIENCE)));
+            reached.exceptionally(unused -> follower.position()), host.delay(CATCH_UP_PATIENCE)));
   }
 
   private boolean wasClosedByRecovery() {

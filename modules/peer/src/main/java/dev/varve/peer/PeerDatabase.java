@@ -10,10 +10,10 @@ import dev.varve.api.HistoryRequest;
 import dev.varve.api.Query;
 import dev.varve.api.QueryResult;
 import dev.varve.api.Records;
-import dev.varve.db.Allowance;
 import dev.varve.db.Db;
 import dev.varve.db.Lookups;
 import dev.varve.db.Snapshot;
+import dev.varve.db.memory.Allowance;
 import dev.varve.db.pull.Pull;
 import dev.varve.db.pull.PullPattern;
 import dev.varve.feed.Follower;
@@ -32,11 +32,11 @@ import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.query.Datalog;
-import dev.varve.query.Source;
+import dev.varve.query.ast.Source;
 import dev.varve.runtime.Host;
-import dev.varve.tx.EncodedRequest;
-import dev.varve.tx.KeyIsSaved;
-import dev.varve.tx.TxRules;
+import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.rules.KeyIsSaved;
+import dev.varve.tx.rules.TxRules;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -79,9 +79,9 @@ final class PeerDatabase implements Database {
   /**
    * What tells one value from another.
    *
-   * @param imagined its last transactions, which were not saved
+   * @param speculative its last transactions, which were not saved
    */
-  record Lineage(Bookmark end, List<Frame> imagined, long sinceT) {}
+  record Lineage(Bookmark end, List<Frame> speculative, long sinceT) {}
 
   private static final long NOT_SINCE = -1;
 
@@ -141,7 +141,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public Bookmark bookmark() {
-    if (!imagined(db()).isEmpty()) {
+    if (!speculative(db()).isEmpty()) {
       throw VarveException.invalid(
           "a transaction that was not saved has no bookmark: its number would name a real one");
     }
@@ -162,7 +162,7 @@ final class PeerDatabase implements Database {
       }
       shared.bases().checkNotLost(instant, origin.db());
       Db db = unchecked();
-      long savedT = db.t() - imagined(db).size();
+      long savedT = db.t() - speculative(db).size();
       if (savedT < origin.db().t()) {
         long t = shared.host().await(origin.db().tAt(micros));
         if (t > savedT) {
@@ -232,7 +232,7 @@ final class PeerDatabase implements Database {
     for (Object row : query(Query.of(edn, args))) {
       try {
         records.add(Records.read(type, row, schema(), newest));
-      } catch (VarveException _) {
+      } catch (VarveException ignored) {
         // The record may use names that are newer than this value, or that only a source has.
         newest = schemaFor(type, row, args);
         records.add(Records.read(type, row, schema(), newest));
@@ -248,7 +248,7 @@ final class PeerDatabase implements Database {
         try {
           Records.read(type, row, schema(), source.schema());
           return source.schema();
-        } catch (VarveException _) {
+        } catch (VarveException ignored) {
           // The row may be from another source.
         }
       }
@@ -322,7 +322,7 @@ final class PeerDatabase implements Database {
             "a diff goes forward in time, not from t = " + fromT + " to " + t());
       }
       Db from = db().asOf(fromT);
-      if (!imagined(from).equals(imagined(((PeerDatabase) earlier).db()))) {
+      if (!speculative(from).equals(speculative(((PeerDatabase) earlier).db()))) {
         throw VarveException.invalid(
             "a diff starts in this value's own past, and a transaction that was not saved sets the two apart: compare each with the value that both came from");
       }
@@ -360,7 +360,7 @@ final class PeerDatabase implements Database {
         return new Speculation(cutAt(db.with(frame)), TxResult.of(frame));
       } catch (KeyIsSaved e) {
         Frame first =
-            imagined(db).stream()
+            speculative(db).stream()
                 .filter(frame -> frame.t() == e.t())
                 .findAny()
                 .orElseGet(() -> shared.saved().apply(e.t()));
@@ -427,7 +427,7 @@ final class PeerDatabase implements Database {
     Schema then = schema();
     try {
       return Records.pattern(type, then, names(origin.db().schema()));
-    } catch (VarveException _) {
+    } catch (VarveException ignored) {
       return Records.pattern(type, then, names(shared.bases().today()));
     }
   }
@@ -437,10 +437,10 @@ final class PeerDatabase implements Database {
   }
 
   private Lineage lineage() {
-    return new Lineage(number(), imagined(db()), sinceT);
+    return new Lineage(number(), speculative(db()), sinceT);
   }
 
-  private static List<Frame> imagined(Db db) {
+  private static List<Frame> speculative(Db db) {
     return ((Snapshot) db).imaginedFrames();
   }
 
@@ -506,7 +506,9 @@ final class PeerDatabase implements Database {
           while (due == null && datoms.hasNext()) {
             Datom datom = datoms.next();
             due =
-                datom.t() > sinceT && narrowed.admits(datom) ? Rows.fact(db.schema(), datom) : null;
+                datom.t() > sinceT && narrowed.admits(datom)
+                    ? FactRows.fact(db.schema(), datom)
+                    : null;
           }
           return due != null;
         }

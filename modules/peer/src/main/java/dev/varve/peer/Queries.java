@@ -5,6 +5,7 @@ import dev.varve.api.QueryResult;
 import dev.varve.model.VarveException;
 import dev.varve.query.Answer;
 import dev.varve.query.Datalog;
+import dev.varve.query.ast.Find;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -117,7 +118,7 @@ final class Queries {
 
     @Override
     public boolean hasRows() {
-      return answer.shape() == Answer.Shape.RELATION || answer.shape() == Answer.Shape.TUPLE;
+      return answer.shape() == Find.Shape.RELATION || answer.shape() == Find.Shape.TUPLE;
     }
 
     @Override

@@ -9,7 +9,7 @@ import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Era;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
-import dev.varve.runtime.SystemHost;
+import dev.varve.runtime.system.SystemHost;
 import dev.varve.storage.access.AccessWatch;
 import java.nio.file.Path;
 import java.util.UUID;

@@ -1,8 +1,8 @@
 package dev.varve.peer;
 
-import dev.varve.db.Allowance;
 import dev.varve.db.Db;
 import dev.varve.db.Names;
+import dev.varve.db.memory.Allowance;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;

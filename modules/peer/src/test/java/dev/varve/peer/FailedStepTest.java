@@ -23,12 +23,12 @@ import dev.varve.model.Position;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.query.Datalog;
-import dev.varve.query.Steering;
+import dev.varve.query.ast.Steering;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
-import dev.varve.runtime.Room;
+import dev.varve.runtime.flow.WeightedSemaphore;
 import dev.varve.simhost.SimWorld;
-import dev.varve.tx.TxRules;
+import dev.varve.tx.rules.TxRules;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -182,7 +182,8 @@ class FailedStepTest {
                     List.of(frames.get((int) afterT)), new Position(afterT + 1, afterT + 1, true)));
           }
         };
-    return new LogIterator(host, stored, new Room(1), info.id(), live.schema(), t, frames.size());
+    return new LogIterator(
+        host, stored, new WeightedSemaphore(1), info.id(), live.schema(), t, frames.size());
   }
 
   private void assertWholeDespiteFailures(Supplier<Iterator<?>> open) {

@@ -16,7 +16,7 @@ import dev.varve.model.TxRequest;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
-import dev.varve.tx.TxRules;
+import dev.varve.tx.rules.TxRules;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.List;

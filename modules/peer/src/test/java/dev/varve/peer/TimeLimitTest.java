@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.LocalNetwork;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
+import dev.varve.runtime.system.LocalNetwork;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;

@@ -5,6 +5,16 @@ import dev.varve.db.pull.Pull;
 import dev.varve.db.pull.PullPattern;
 import dev.varve.model.KeyedRow;
 import dev.varve.model.Keyword;
+import dev.varve.query.ast.Binding;
+import dev.varve.query.ast.Clause;
+import dev.varve.query.ast.Find;
+import dev.varve.query.budget.Budget;
+import dev.varve.query.exec.Stage;
+import dev.varve.query.rows.Rows;
+import dev.varve.query.rows.Slice;
+import dev.varve.query.typing.EntityColumns;
+import dev.varve.query.typing.Program;
+import dev.varve.query.value.Inputs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -18,21 +28,6 @@ import org.jspecify.annotations.Nullable;
  * answer can be streamed.
  */
 public final class Answer implements Iterable<@Nullable Object> {
-  /** The four forms of {@code :find}. */
-  public enum Shape {
-    /** {@code ?a ?b}: rows. */
-    RELATION,
-    /** {@code [?a ...]}: values. */
-    COLLECTION,
-    /** {@code [?a ?b]}: the first row. */
-    TUPLE,
-    /** {@code ?a .}: the first value. */
-    SCALAR;
-
-    public boolean isSingle() {
-      return this == TUPLE || this == SCALAR;
-    }
-  }
 
   /** How to pull one column. */
   record Puller(int column, Db db, PullPattern pattern) {}
@@ -71,7 +66,7 @@ public final class Answer implements Iterable<@Nullable Object> {
     this.plan = plan;
   }
 
-  public Shape shape() {
+  public Find.Shape shape() {
     return find.shape();
   }
 
@@ -213,7 +208,7 @@ public final class Answer implements Iterable<@Nullable Object> {
   }
 
   private @Nullable Object shaped(@Nullable Object[] row) {
-    if (find.shape() == Shape.COLLECTION || find.shape() == Shape.SCALAR) {
+    if (find.shape() == Find.Shape.COLLECTION || find.shape() == Find.Shape.SCALAR) {
       return row[0];
     }
     if (find.keys().isEmpty()) {

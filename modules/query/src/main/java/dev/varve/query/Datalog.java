@@ -2,14 +2,39 @@ package dev.varve.query;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.varve.db.Allowance;
 import dev.varve.db.Db;
+import dev.varve.db.memory.Allowance;
 import dev.varve.db.pull.Pull;
 import dev.varve.db.pull.PullPattern;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Symbol;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
+import dev.varve.query.ast.Bodies;
+import dev.varve.query.ast.Body;
+import dev.varve.query.ast.Context;
+import dev.varve.query.ast.Find;
+import dev.varve.query.ast.Steering;
+import dev.varve.query.ast.Syntax;
+import dev.varve.query.budget.Budget;
+import dev.varve.query.budget.Lanes;
+import dev.varve.query.budget.PauseDebt;
+import dev.varve.query.exec.Checks;
+import dev.varve.query.exec.Split;
+import dev.varve.query.exec.Stage;
+import dev.varve.query.parse.QueryParser;
+import dev.varve.query.result.Distinctness;
+import dev.varve.query.result.Results;
+import dev.varve.query.rows.Rows;
+import dev.varve.query.rows.Slice;
+import dev.varve.query.rows.Sorter;
+import dev.varve.query.typing.Arguments;
+import dev.varve.query.typing.EntityColumns;
+import dev.varve.query.typing.Program;
+import dev.varve.query.typing.TypeChecker;
+import dev.varve.query.typing.TypedQuery;
+import dev.varve.query.value.Inputs;
+import dev.varve.query.value.Term;
 import dev.varve.runtime.Host;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,14 +68,14 @@ public final class Datalog {
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(MAX_CACHED_CHARACTERS)
-          .<String, List<String>>weigher((text, _) -> text.length())
+          .<String, List<String>>weigher((text, unused) -> text.length())
           .build();
   private final Cache<Text, Program> parsed =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(MAX_CACHED_CHARACTERS)
           .<Text, Program>weigher(
-              (text, _) -> text.query().length() + String.valueOf(text.rules()).length())
+              (text, unused) -> text.query().length() + String.valueOf(text.rules()).length())
           .build();
 
   /**
@@ -82,7 +107,7 @@ public final class Datalog {
    * Runs a query.
    *
    * @param query EDN text, or the data that it stands for
-   * @param arguments one for each of {@link #inputs}. A database is a {@link Source}
+   * @param arguments one for each of {@link #inputs}. A database is a {@code Source}
    */
   public Answer run(Object query, List<@Nullable Object> arguments, Limits limits) {
     return run(query, arguments, limits, false);
@@ -108,7 +133,7 @@ public final class Datalog {
       try (Budget budget = next) {
         Program ready =
             query instanceof String text && (rules == null || rules instanceof String)
-                ? parsed.get(new Text(text, (String) rules), _ -> parse(query, rules))
+                ? parsed.get(new Text(text, (String) rules), unused -> parse(query, rules))
                 : parse(query, rules);
         return budget.limited(
             () -> run(ready, new Arguments(ready, arguments, budget), limits, streamed, budget));

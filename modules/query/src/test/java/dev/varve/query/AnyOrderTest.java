@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.db.DbConfig;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
+import dev.varve.query.ast.Steering;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -8,6 +8,7 @@ import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
+import dev.varve.query.ast.Steering;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.math.BigDecimal;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.db.DbConfig;
 import dev.varve.model.Keyword;
+import dev.varve.query.ast.Steering;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -3,6 +3,9 @@ package dev.varve.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.db.DbConfig;
+import dev.varve.query.budget.Budget;
+import dev.varve.query.budget.Lanes;
+import dev.varve.query.budget.PauseDebt;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Pauses;
 import dev.varve.runtime.Unit;

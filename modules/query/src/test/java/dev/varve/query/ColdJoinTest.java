@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
+import dev.varve.query.ast.Steering;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.db.DbConfig;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.query.ast.Steering;
+import dev.varve.query.budget.Lanes;
 import dev.varve.runtime.Unit;
 import java.util.List;
 import java.util.Map;

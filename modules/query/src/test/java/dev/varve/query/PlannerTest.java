@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.db.DbConfig;
+import dev.varve.query.ast.Steering;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;

@@ -9,6 +9,7 @@ import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.query.ast.Steering;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.ScratchFile;
 import java.lang.reflect.InvocationTargetException;

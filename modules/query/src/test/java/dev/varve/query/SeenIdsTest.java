@@ -3,6 +3,10 @@ package dev.varve.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.db.DbConfig;
+import dev.varve.query.budget.Budget;
+import dev.varve.query.budget.Lanes;
+import dev.varve.query.budget.PauseDebt;
+import dev.varve.query.rows.SeenIds;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

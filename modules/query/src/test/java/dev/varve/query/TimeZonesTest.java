@@ -10,6 +10,7 @@ import dev.varve.model.Datom;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
 import dev.varve.model.TimeZoneVersions;
+import dev.varve.query.value.TimeZones;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;

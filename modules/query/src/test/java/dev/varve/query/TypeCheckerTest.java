@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
 import dev.varve.model.text.Edn;
+import dev.varve.query.ast.Steering;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

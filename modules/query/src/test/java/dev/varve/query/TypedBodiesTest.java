@@ -3,6 +3,7 @@ package dev.varve.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.db.DbConfig;
+import dev.varve.query.ast.Steering;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

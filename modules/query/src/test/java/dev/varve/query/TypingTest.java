@@ -7,6 +7,8 @@ import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
+import dev.varve.query.ast.Source;
+import dev.varve.query.ast.Steering;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
 import dev.varve.model.text.Edn;
+import dev.varve.query.ast.Steering;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

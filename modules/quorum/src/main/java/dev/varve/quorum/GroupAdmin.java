@@ -2,9 +2,9 @@ package dev.varve.quorum;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.quorum.Canvass.Electorate;
 import dev.varve.quorum.LogStatus.State;
 import dev.varve.quorum.Protocol.Report;
+import dev.varve.quorum.QuorumCall.Electorate;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
@@ -246,7 +246,7 @@ final class GroupAdmin {
     if (steadyGroup().includes(name)) {
       return true;
     }
-    Canvass.Outcome<Report> probes =
+    QuorumCall.Outcome<Report> probes =
         host.await(electorate.ask(Protocol.PROBE, Unit.UNIT, _ -> true));
     if (!probes.won()) {
       throw probes.unavailable("say who has been a member");
@@ -263,7 +263,7 @@ final class GroupAdmin {
    */
   void noteDeparture(String name) {
     Stamp news = new Stamp(host.name(), false, steadyGroup(), Map.of(name, Standing.LEFT));
-    Canvass.Outcome<Report> told = host.await(electorate.ask(Protocol.POLL, news, _ -> true));
+    QuorumCall.Outcome<Report> told = host.await(electorate.ask(Protocol.POLL, news, _ -> true));
     if (!told.won()) {
       throw told.unavailable("note that " + name + " has left");
     }

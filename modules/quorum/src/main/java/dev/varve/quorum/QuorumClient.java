@@ -25,7 +25,7 @@ public final class QuorumClient {
 
   public QuorumClient(Host host, Cluster cluster, LogConfig config) {
     GroupView view = GroupView.of(host, cluster);
-    Canvass.Electorate electorate = new Canvass.Electorate(host, view, config);
+    QuorumCall.Electorate electorate = new QuorumCall.Electorate(host, view, config);
     TailClient tail = new TailClient(host, cluster);
     this.host = host;
     this.log = new QuorumLog(electorate, tail);

@@ -2,10 +2,10 @@ package dev.varve.quorum;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.quorum.Canvass.Electorate;
-import dev.varve.quorum.Canvass.Outcome;
 import dev.varve.quorum.Protocol.RefCall;
 import dev.varve.quorum.Protocol.RefVote;
+import dev.varve.quorum.QuorumCall.Electorate;
+import dev.varve.quorum.QuorumCall.Outcome;
 import dev.varve.quorum.Registers.Ballot;
 import dev.varve.quorum.Registers.Value;
 import dev.varve.runtime.Host;

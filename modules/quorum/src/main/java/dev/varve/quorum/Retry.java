@@ -9,12 +9,12 @@ final class Retry {
   private static final int MAX_DOUBLINGS = 7;
 
   private final Host host;
-  private final Canvass.Electorate electorate;
+  private final QuorumCall.Electorate electorate;
   private long generation;
   private long deadlineNs;
   private int attempts;
 
-  Retry(Canvass.Electorate electorate) {
+  Retry(QuorumCall.Electorate electorate) {
     this.host = electorate.host();
     this.electorate = electorate;
     begin();

@@ -1,9 +1,9 @@
 package dev.varve.relay;
 
+import dev.varve.db.Fields;
+import dev.varve.db.history.Field;
 import dev.varve.db.history.History;
-import dev.varve.db.lists.Field;
-import dev.varve.db.lists.Fields;
-import dev.varve.db.lists.Sieve;
+import dev.varve.db.history.Sieve;
 import dev.varve.feed.RelayProtocol.Datoms;
 import dev.varve.feed.RelayProtocol.Holders;
 import dev.varve.feed.RelayProtocol.Values;
@@ -13,7 +13,7 @@ import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Schema;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.Hurry;
+import dev.varve.runtime.NonBlockingAttempt;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -51,7 +51,8 @@ final class ListServer {
     long entities = request.entities().length;
     return gate.reach(request.t())
         .thenCompose(_ -> {
-          Verdicts quick = entities <= FEW_ENTITIES ? Hurry.attempt(() -> verdicts(request)) : null;
+          Verdicts quick =
+              entities <= FEW_ENTITIES ? NonBlockingAttempt.attempt(() -> verdicts(request)) : null;
           return quick != null
               ? CompletableFuture.completedFuture(quick)
               : gate.lists.spawn(

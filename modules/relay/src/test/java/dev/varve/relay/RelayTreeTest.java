@@ -2,7 +2,7 @@ package dev.varve.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.varve.db.NoRuns;
+import dev.varve.db.scan.NoRuns;
 import dev.varve.feed.FeedConfig;
 import dev.varve.feed.FeedServer;
 import dev.varve.index.root.Root;

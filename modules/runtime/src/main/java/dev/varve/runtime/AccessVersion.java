@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AccessVersion {
   /** Peers and relays send no facts in requests, so they cannot make a node wait for a version. */
-  static final Rpc<Long, Unit> TELL =
+  public static final Rpc<Long, Unit> TELL =
       Rpc.restricted(
           "access.version", Long.class, Unit.class, Role.TRANSACTOR, Role.INDEXER, Role.STORAGE);
 
@@ -101,7 +101,7 @@ public final class AccessVersion {
                 new VarveException(
                     ErrorCode.UNAVAILABLE,
                     host.name() + " knows that the access list has changed, and cannot get it"))
-        .thenApply(_ -> facts);
+        .thenApply(unused -> facts);
   }
 
   private void raise(long version) {

@@ -83,7 +83,7 @@ public record Credentials(X509Certificate certificate, X509Certificate authority
    * Checks that the holder of a certificate, met at an address, may be sent the calls for it. Every
    * connection between processes passes this before its first request.
    */
-  static void checkServer(Address meant, Network.Caller holder) {
+  public static void checkServer(Address meant, Network.Caller holder) {
     if (holder.role() == Role.PEER) {
       throw new VarveException(
           ErrorCode.FORBIDDEN, "it holds a peer's credentials, and peers serve no other node");

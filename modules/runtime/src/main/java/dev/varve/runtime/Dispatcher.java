@@ -68,7 +68,7 @@ public final class Dispatcher {
     this.access = access;
     serve(
         AccessVersion.TELL,
-        (_, version) -> {
+        (unused, version) -> {
           access.hear(version);
           return Unit.done();
         });
@@ -121,7 +121,7 @@ public final class Dispatcher {
     }
   }
 
-  static VarveException noReply(Address from, Rpc<?, ?> rpc, String reason) {
+  public static VarveException noReply(Address from, Rpc<?, ?> rpc, String reason) {
     return new VarveException(
         ErrorCode.UNKNOWN_OUTCOME, "no reply to " + rpc.name() + " from " + from + ": " + reason);
   }

@@ -32,7 +32,7 @@ public final class Era {
         first.getMostSignificantBits(), first.getLeastSignificantBits() + Math.max(number, 0));
   }
 
-  long number() {
+  public long number() {
     return number;
   }
 

@@ -129,7 +129,7 @@ public final class HeapBudget {
     }
 
     /** Exports the figures of the whole process. */
-    void export(Metrics metrics) {
+    public void export(Metrics metrics) {
       metrics.gauge("heap_held_bytes", "Heap that caches must leave free", () -> (double) held());
       metrics.gauge(
           "heap_cache_share",

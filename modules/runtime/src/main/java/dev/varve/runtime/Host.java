@@ -59,7 +59,7 @@ public interface Host extends AutoCloseable {
   /** Returns an executor that runs tasks one at a time, in order, on a thread of its own. */
   Loop newLoop(String name);
 
-  /** Returns a loop for tasks that never block, which saves thread hops: see {@link Strand}. */
+  /** Returns a loop for tasks that never block, which saves thread hops: see {@code Strand}. */
   default Loop newStrand(String name) {
     return newLoop(name);
   }
@@ -132,7 +132,7 @@ public interface Host extends AutoCloseable {
    * #deadline} comes first.
    */
   default void awaitAtMost(Duration limit, CompletableFuture<?> future) {
-    CompletableFuture<Unit> over = future.handle((_, _) -> Unit.UNIT);
+    CompletableFuture<Unit> over = future.handle((unused, unused2) -> Unit.UNIT);
     Timer timer = schedule(limit, () -> over.complete(Unit.UNIT));
     try {
       await(over);
@@ -153,7 +153,7 @@ public interface Host extends AutoCloseable {
    */
   default <Q, R> R exchange(
       Address to, Rpc<Q, R> rpc, Q request, Duration timeout, BooleanSupplier stillWanted) {
-    Hurry.beforeSlowWork();
+    NonBlockingAttempt.beforeSlowWork();
     checkDeadline();
     long timeoutNs = TimeUnit.NANOSECONDS.convert(timeout);
     long patienceNs = Math.min(timeoutNs, timeLeftNs());
@@ -194,9 +194,7 @@ public interface Host extends AutoCloseable {
   }
 
   /** Returns the memory that this node can share with the others on its machine. */
-  default SharedMemory sharedMemory() {
-    return new SystemSharedMemory();
-  }
+  SharedMemory sharedMemory();
 
   Metrics metrics();
 
@@ -222,7 +220,7 @@ public interface Host extends AutoCloseable {
     }
     CompletableFuture<T> limited = future.copy();
     Timer timer = schedule(limit, () -> limited.completeExceptionally(late.get()));
-    limited.whenComplete((_, _) -> timer.cancel());
+    limited.whenComplete((unused, unused2) -> timer.cancel());
     return limited;
   }
 

@@ -53,7 +53,9 @@ public final class Metrics {
 
   /** Returns a count that only rises. It is exported with the suffix {@code _total}. */
   public LongAdder counter(String name, String help) {
-    return counters.computeIfAbsent(name, _ -> new Described<>(help, new LongAdder())).figure();
+    return counters
+        .computeIfAbsent(name, unused -> new Described<>(help, new LongAdder()))
+        .figure();
   }
 
   /** Exports a value that is read when asked for. A later call replaces the source. */
@@ -69,7 +71,7 @@ public final class Metrics {
     Histogram histogram =
         timers.computeIfAbsent(
             name,
-            _ ->
+            unused ->
                 Histogram.builder()
                     .name(PREFIX + name + "_seconds")
                     .help(help)

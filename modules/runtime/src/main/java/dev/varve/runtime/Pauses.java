@@ -17,7 +17,7 @@ public record Pauses(long count, long totalMs) {
             .toList();
   }
 
-  static Pauses ofThisProcess() {
+  public static Pauses ofThisProcess() {
     long count = 0;
     long totalMs = 0;
     for (GarbageCollectorMXBean collector : Collectors.STOPPING) {

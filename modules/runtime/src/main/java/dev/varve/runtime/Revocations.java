@@ -98,7 +98,7 @@ public final class Revocations {
   }
 
   /** The log group must form to give the list, so that and a recovery are let through. */
-  <Q, R> Network.Handler<Q, R> guard(Rpc<Q, R> rpc, Network.Handler<Q, R> handler) {
+  public <Q, R> Network.Handler<Q, R> guard(Rpc<Q, R> rpc, Network.Handler<Q, R> handler) {
     boolean forming = FORMING.contains(rpc.name());
     return (caller, request) -> {
       if (awaited
@@ -117,12 +117,12 @@ public final class Revocations {
     return Set.copyOf(serials);
   }
 
-  boolean contains(BigInteger serial) {
+  public boolean contains(BigInteger serial) {
     return !serials.isEmpty() && serials.contains(serial);
   }
 
   /** Reads the file again every so often, for as long as a host runs. */
-  void follow(Host host) {
+  public void follow(Host host) {
     if (file != null) {
       host.newLoop("revocations").every(RELOAD, this::reload);
     }

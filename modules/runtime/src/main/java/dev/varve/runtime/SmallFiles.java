@@ -31,7 +31,7 @@ public final class SmallFiles {
             ".draft",
             "",
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
-    try (Closeable _ = () -> Files.deleteIfExists(draft)) {
+    try (Closeable unused = () -> Files.deleteIfExists(draft)) {
       Files.writeString(draft, content, StandardOpenOption.SYNC);
       Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }

@@ -15,6 +15,6 @@ public enum Unit {
   /** Returns a future that completes when all of these have, and fails if any did. */
   public static CompletableFuture<Unit> all(Collection<? extends CompletableFuture<?>> futures) {
     return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
-        .thenApply(_ -> UNIT);
+        .thenApply(unused -> UNIT);
   }
 }

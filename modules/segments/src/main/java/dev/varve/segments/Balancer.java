@@ -51,8 +51,8 @@ final class Balancer implements AutoCloseable {
   private final Host host;
   private final SegmentConfig config;
   private final Refs refs;
-  private final Shelf shelf;
-  private final Mender mender;
+  private final LocalSegmentStore localStore;
+  private final Repairer repairer;
   private final SegmentClient client;
   private final Loop loop;
   private final Neighbours neighbours;
@@ -69,18 +69,18 @@ final class Balancer implements AutoCloseable {
       Cluster cluster,
       SegmentConfig config,
       Refs refs,
-      Shelf shelf,
-      Mender mender,
+      LocalSegmentStore localStore,
+      Repairer repairer,
       SegmentClient client) {
     this.host = host;
     this.config = config;
     this.refs = refs;
-    this.shelf = shelf;
-    this.mender = mender;
+    this.localStore = localStore;
+    this.repairer = repairer;
     this.client = client;
     this.loop = host.newLoop("segment-balance");
-    this.neighbours = new Neighbours(host, config, shelf, this::doubt);
-    shelf.listen(this::arrived, this::doubt);
+    this.neighbours = new Neighbours(host, config, localStore, this::doubt);
+    localStore.listen(this::arrived, this::doubt);
     Metrics metrics = host.metrics();
     droppedCount =
         metrics.counter("segments_handed_over", "Copies dropped once their owners had them");
@@ -96,17 +96,17 @@ final class Balancer implements AutoCloseable {
 
   /** Zones that were only written into the cluster file protect nothing. */
   private int inOneZone(Cluster cluster) {
-    Keepers keepers = shelf.keepers();
+    Keepers keepers = localStore.keepers();
     return keepers != null && !keepers.hasZones() && cluster.hasZones()
-        ? shelf.segments().size()
+        ? localStore.segments().size()
         : shortfall.inOneZone();
   }
 
   private int misplaced() {
-    Keepers keepers = shelf.keepers();
+    Keepers keepers = localStore.keepers();
     return keepers == null
         ? 1
-        : shortfall.size() + shelf.damaged().size() + neighbours.lacking(keepers);
+        : shortfall.size() + localStore.damaged().size() + neighbours.lacking(keepers);
   }
 
   void beat() {
@@ -149,7 +149,7 @@ final class Balancer implements AutoCloseable {
     Duration pause = config.keepersPoll().dividedBy(4);
     try {
       long doubts = shortfall.doubts();
-      Keepers keepers = shelf.keepers();
+      Keepers keepers = localStore.keepers();
       Keeper me = keepers == null ? null : keepers.named(host.name()).orElse(null);
       if (keepers != null && me != null) {
         makeDuePasses(keepers, me, doubts);
@@ -180,11 +180,11 @@ final class Balancer implements AutoCloseable {
     if (full) {
       long pauseNs = config.repairPause().toNanos();
       nextFullPassNs = startNs + host.random().nextLong(pauseNs / 2, pauseNs + 1);
-      mender.findVanished();
+      repairer.findVanished();
       Set<SegmentId> arrivals = shortfall.arrivals().keySet();
-      shelf.segments().stream().filter(id -> !arrivals.contains(id)).forEach(ids::add);
+      localStore.segments().stream().filter(id -> !arrivals.contains(id)).forEach(ids::add);
     }
-    shelf.damaged().forEach(mender::want);
+    localStore.damaged().forEach(repairer::want);
     shortfall.checked(pass(keepers, me, ids, true));
     if (full) {
       shortfall.clear(doubts, keepers.version());
@@ -196,7 +196,7 @@ final class Balancer implements AutoCloseable {
         Math.min(
             moving ? leastNs : 2 * offerPauseNs + leastNs, config.repairPause().toNanos() / 10);
     nextOfferNs = host.nowNs() + offerPauseNs;
-    if (me.draining() && shelf.segments().isEmpty()) {
+    if (me.draining() && localStore.segments().isEmpty()) {
       leave(keepers, me);
     }
   }
@@ -217,8 +217,8 @@ final class Balancer implements AutoCloseable {
   private Map<SegmentId, List<String>> pass(
       Keepers keepers, Keeper me, Collection<SegmentId> ids, boolean offer) {
     Map<SegmentId, List<String>> lackingOwners = withNoneLacking(ids);
-    List<SegmentId> held = ids.stream().filter(shelf::has).toList();
-    long era = shelf.era();
+    List<SegmentId> held = ids.stream().filter(localStore::has).toList();
+    long era = localStore.era();
     Map<Keeper, Map<SegmentId, Holding>> replies = survey(keepers, me, held, offer);
     Set<SegmentId.Job> deleted = new LinkedHashSet<>();
     Set<Keeper> mute = new HashSet<>();
@@ -236,7 +236,7 @@ final class Balancer implements AutoCloseable {
       }
       if (lacking.isEmpty() && !owners.contains(me)) {
         lacking.addAll(failingToRead(keepers, id, mute));
-        if (lacking.isEmpty() && host.await(shelf.drop(id, keepers.version()))) {
+        if (lacking.isEmpty() && host.await(localStore.drop(id, keepers.version()))) {
           droppedCount.increment();
         }
       }
@@ -247,7 +247,7 @@ final class Balancer implements AutoCloseable {
           ids, keepers.hasZones() ? inNoOtherZone(me, held, replies) : List.of());
     }
     if (!deleted.isEmpty()) {
-      host.await(shelf.delete(List.copyOf(deleted), now -> era < now));
+      host.await(localStore.delete(List.copyOf(deleted), now -> era < now));
     }
     return lackingOwners;
   }
@@ -328,7 +328,7 @@ final class Balancer implements AutoCloseable {
 
   /** Only the drained node knows that it is empty and will stay so, so it strikes itself off. */
   private void leave(Keepers keepers, Keeper me) {
-    host.await(shelf.syncDrops());
+    host.await(localStore.syncDrops());
     Keepers next =
         keepers.next(keepers.all().stream().filter(keeper -> !keeper.equals(me)).toList());
     if (host.await(refs.compareAndSet(Keepers.REF, keepers.version(), next.toRef().bytes()))) {

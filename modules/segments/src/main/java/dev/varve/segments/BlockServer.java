@@ -38,9 +38,9 @@ final class BlockServer implements AutoCloseable {
 
   private final Host host;
   private final SegmentConfig config;
-  private final Shelf shelf;
+  private final LocalSegmentStore localStore;
   private final BiConsumer<SegmentId, String> onDamage;
-  private final Workers workers;
+  private final DiskThreads workers;
   private final HotShards hotShards;
   private final LongAdder messageCount;
   private final LongAdder rangeCount;
@@ -50,12 +50,15 @@ final class BlockServer implements AutoCloseable {
   private final LongConsumer serviceTimes;
 
   BlockServer(
-      Host host, SegmentConfig config, Shelf shelf, BiConsumer<SegmentId, String> onDamage) {
+      Host host,
+      SegmentConfig config,
+      LocalSegmentStore localStore,
+      BiConsumer<SegmentId, String> onDamage) {
     this.host = host;
     this.config = config;
-    this.shelf = shelf;
+    this.localStore = localStore;
     this.onDamage = onDamage;
-    this.workers = new Workers(host, "segment-read", config.readThreads());
+    this.workers = new DiskThreads(host, "segment-read", config.readThreads());
     this.hotShards = new HotShards(config.hotShardRate(), host.nowNs());
     Metrics metrics = host.metrics();
     messageCount = metrics.counter("segment_read_requests", "Read messages served");
@@ -147,7 +150,7 @@ final class BlockServer implements AutoCloseable {
 
       boolean serveFromMemory() {
         try {
-          Segment segment = shelf.open.ifOpen(id);
+          Segment segment = localStore.open.ifOpen(id);
           if (segment == null) {
             return false;
           }
@@ -171,12 +174,12 @@ final class BlockServer implements AutoCloseable {
       }
 
       void serveFromDisk() {
-        if (!shelf.has(id)) {
+        if (!localStore.has(id)) {
           finish(absent());
           return;
         }
         try {
-          Located at = located != null ? located : locate(shelf.open.open(id));
+          Located at = located != null ? located : locate(localStore.open.open(id));
           finish(
               checked(
                   at, at.bytes() == 0 ? NONE : at.segment().file.read(at.position(), at.bytes())));
@@ -217,7 +220,7 @@ final class BlockServer implements AutoCloseable {
       }
 
       private Answer failed(Exception e) {
-        if (!shelf.has(id)) {
+        if (!localStore.has(id)) {
           return absent();
         }
         onDamage.accept(id, e.toString());
@@ -229,7 +232,7 @@ final class BlockServer implements AutoCloseable {
       }
 
       private Answer absent() {
-        boolean deleted = shelf.holding(id) == SegmentProtocol.Holding.DELETED;
+        boolean deleted = localStore.holding(id) == SegmentProtocol.Holding.DELETED;
         return new Answer(deleted ? Outcome.DELETED : Outcome.MISSING, false, 0, NONE);
       }
 

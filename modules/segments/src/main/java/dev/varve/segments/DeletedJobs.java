@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 final class DeletedJobs {
   private static final Logger LOG = LoggerFactory.getLogger(DeletedJobs.class);
-  static final String PATH = Shelf.DIRECTORY + "/deleted";
+  static final String PATH = LocalSegmentStore.DIRECTORY + "/deleted";
   private static final int MAGIC = 0x5644454C; // VDEL
   private static final int VERSION = 1;
   private static final int REMEMBERED = 16_384;
@@ -149,12 +149,12 @@ final class DeletedJobs {
   /** Marks the directory as this database's, unless its segments name only others. */
   private void claim() throws IOException {
     UUID owner = database;
-    for (String name : disk.list(Shelf.DIRECTORY)) {
-      SegmentId id = Shelf.parse(name);
+    for (String name : disk.list(LocalSegmentStore.DIRECTORY)) {
+      SegmentId id = LocalSegmentStore.parse(name);
       if (id == null) {
         continue;
       }
-      try (Disk.OpenFile file = disk.open(Shelf.path(id))) {
+      try (Disk.OpenFile file = disk.open(LocalSegmentStore.path(id))) {
         owner = SegmentFile.<IOException>databaseOf(id, file::read, file.size());
         if (owner.equals(database)) {
           break;

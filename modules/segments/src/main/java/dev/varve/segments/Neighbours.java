@@ -50,16 +50,16 @@ final class Neighbours {
   }
 
   private final Host host;
-  private final Shelf shelf;
+  private final LocalSegmentStore localStore;
   private final Duration patience;
   private final Runnable onChange;
   private final long life;
   private final Map<String, Neighbour> known = new HashMap<>();
 
   /** The listener runs under this object's lock, and must be quick. */
-  Neighbours(Host host, SegmentConfig config, Shelf shelf, Runnable onChange) {
+  Neighbours(Host host, SegmentConfig config, LocalSegmentStore localStore, Runnable onChange) {
     this.host = host;
-    this.shelf = shelf;
+    this.localStore = localStore;
     this.patience = config.keepersPoll().multipliedBy(MISSED_BEATS);
     this.onChange = onChange;
     this.life = host.random().nextLong();
@@ -71,7 +71,7 @@ final class Neighbours {
 
   /** Sends a heartbeat to every other keeper, if this node is one. */
   void beat() {
-    Keepers keepers = shelf.keepers();
+    Keepers keepers = localStore.keepers();
     if (keepers == null) {
       return;
     }

@@ -125,7 +125,7 @@ final class OpenSegments implements AutoCloseable {
   private Segment load(SegmentId id) throws IOException {
     loads.increment();
     SegmentFile format = new SegmentFile(database, id);
-    Disk.LookupFile file = disk.openForLookups(Shelf.path(id));
+    Disk.LookupFile file = disk.openForLookups(LocalSegmentStore.path(id));
     try {
       return new Segment(format, file);
     } catch (IOException | RuntimeException e) {

@@ -34,14 +34,14 @@ final class Preloader implements AutoCloseable {
 
   private final Host host;
   private final SegmentConfig config;
-  private final Shelf shelf;
+  private final LocalSegmentStore localStore;
   private final Loop loop;
   private final LongAdder preloadedBytes;
 
-  Preloader(Host host, SegmentConfig config, Shelf shelf) {
+  Preloader(Host host, SegmentConfig config, LocalSegmentStore localStore) {
     this.host = host;
     this.config = config;
-    this.shelf = shelf;
+    this.localStore = localStore;
     this.loop = host.newLoop("segment-preload");
     this.preloadedBytes =
         host.metrics().counter("segment_preloaded_bytes", "Bytes asked into the page cache");
@@ -67,11 +67,11 @@ final class Preloader implements AutoCloseable {
   }
 
   private List<Sized> preferred() {
-    Keepers keepers = shelf.keepers();
+    Keepers keepers = localStore.keepers();
     List<Sized> preferred = new ArrayList<>();
-    for (SegmentId id : shelf.segments()) {
+    for (SegmentId id : localStore.segments()) {
       if (keepers != null && keepers.owners(id.shard()).getFirst().name().equals(host.name())) {
-        try (Segment segment = shelf.open.ifOpen(id)) {
+        try (Segment segment = localStore.open.ifOpen(id)) {
           if (segment != null) {
             preferred.add(new Sized(id, segment.bytes));
           }
@@ -87,7 +87,7 @@ final class Preloader implements AutoCloseable {
       return;
     }
     Piece piece = rest.next();
-    try (Segment segment = shelf.open.ifOpen(piece.id)) {
+    try (Segment segment = localStore.open.ifOpen(piece.id)) {
       if (segment != null) {
         segment.file.prefetch(piece.position, piece.bytes);
         preloadedBytes.add(piece.bytes);

@@ -24,17 +24,22 @@ final class Scrubber implements AutoCloseable {
   private final Host host;
   private final UUID database;
   private final SegmentConfig config;
-  private final Shelf shelf;
-  private final Mender mender;
+  private final LocalSegmentStore localStore;
+  private final Repairer repairer;
   private final Loop loop;
   private final LongAdder scrubbedBytes;
 
-  Scrubber(Host host, UUID database, SegmentConfig config, Shelf shelf, Mender mender) {
+  Scrubber(
+      Host host,
+      UUID database,
+      SegmentConfig config,
+      LocalSegmentStore localStore,
+      Repairer repairer) {
     this.host = host;
     this.database = database;
     this.config = config;
-    this.shelf = shelf;
-    this.mender = mender;
+    this.localStore = localStore;
+    this.repairer = repairer;
     this.loop = host.newLoop("segment-scrub");
     this.scrubbedBytes =
         host.metrics().counter("segment_scrubbed_bytes", "Bytes read to check them");
@@ -43,7 +48,7 @@ final class Scrubber implements AutoCloseable {
 
   /** A pass starts anywhere, so that a node that restarts often still covers everything. */
   private void startPass() {
-    List<SegmentId> ids = new ArrayList<>(shelf.segments());
+    List<SegmentId> ids = new ArrayList<>(localStore.segments());
     Collections.rotate(ids, host.random().nextInt(ids.size() + 1));
     step(ids.iterator());
   }
@@ -60,11 +65,11 @@ final class Scrubber implements AutoCloseable {
   /** Reads one segment now, reports any damage, and returns what that cost in bytes. Blocks. */
   long scrub(SegmentId id) {
     long bytes = LEAST_COST_BYTES;
-    try (Disk.LookupFile file = host.disk().openForLookups(Shelf.path(id))) {
+    try (Disk.LookupFile file = host.disk().openForLookups(LocalSegmentStore.path(id))) {
       bytes = Math.max(bytes, file.size());
       check(new SegmentFile(database, id), file);
     } catch (IOException | VarveException e) {
-      mender.damaged(id, e.toString());
+      repairer.damaged(id, e.toString());
     }
     return bytes;
   }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentFolder implements SegmentStore {
   /** The directory in which a storage node keeps its segments. */
-  public static final String OF_NODE = Shelf.DIRECTORY;
+  public static final String OF_NODE = LocalSegmentStore.DIRECTORY;
 
   /** Has a running node list every segment that it holds. */
   public static final Rpc<Unit, Ids> LIST = Rpc.restricted("segments.list", Unit.class, Ids.class);
@@ -78,12 +78,12 @@ public final class SegmentFolder implements SegmentStore {
   }
 
   public static String fileName(SegmentId id) {
-    return Shelf.fileName(id);
+    return LocalSegmentStore.fileName(id);
   }
 
   public List<SegmentId> list() {
     return io(directory, () -> disk.list(directory)).stream()
-        .map(Shelf::parse)
+        .map(LocalSegmentStore::parse)
         .filter(Objects::nonNull)
         .toList();
   }
@@ -167,7 +167,7 @@ public final class SegmentFolder implements SegmentStore {
             directory,
             () -> {
               for (String name : disk.list(directory)) {
-                SegmentId id = Shelf.parse(name);
+                SegmentId id = LocalSegmentStore.parse(name);
                 if (id == null ? name.endsWith(".seg.tmp") : doomed.contains(id.job())) {
                   disk.delete(directory + "/" + name);
                 }

@@ -56,8 +56,8 @@ public final class SegmentNode implements AutoCloseable {
   private final Refs refs;
   private final SegmentConfig config;
   private final ListReader lists;
-  private final Shelf shelf;
-  private final Mender mender;
+  private final LocalSegmentStore localStore;
+  private final Repairer repairer;
   private final BlockServer server;
   private final Balancer balancer;
   private final Scrubber scrubber;
@@ -79,17 +79,17 @@ public final class SegmentNode implements AutoCloseable {
     UUID database = cluster.database();
     SegmentClient client = new SegmentClient(host, cluster, refs);
     lists = new ListReader(host, cluster, refs);
-    shelf = new Shelf(host, database, config);
-    mender = new Mender(host, database, config, shelf, client);
-    server = new BlockServer(host, config, shelf, mender::damaged);
-    balancer = new Balancer(host, cluster, config, refs, shelf, mender, client);
-    scrubber = new Scrubber(host, database, config, shelf, mender);
-    preloader = new Preloader(host, config, shelf);
+    localStore = new LocalSegmentStore(host, database, config);
+    repairer = new Repairer(host, database, config, localStore, client);
+    server = new BlockServer(host, config, localStore, repairer::damaged);
+    balancer = new Balancer(host, cluster, config, refs, localStore, repairer, client);
+    scrubber = new Scrubber(host, database, config, localStore, repairer);
+    preloader = new Preloader(host, config, localStore);
     loop = host.newLoop("segment-node");
     putCount = host.metrics().counter("segment_puts", "Segments received and synced");
     putBytes = host.metrics().counter("segment_put_bytes", "Bytes of segments received and synced");
     host.metrics()
-        .gauge("segment_keepers_version", "Version of the keeper list", shelf::keepersVersion);
+        .gauge("segment_keepers_version", "Version of the keeper list", localStore::keepersVersion);
   }
 
   public static SegmentNode start(Host host, Cluster cluster, Refs refs, SegmentConfig config) {
@@ -103,7 +103,7 @@ public final class SegmentNode implements AutoCloseable {
     node.serve(SegmentProtocol.JOBS, _ -> host.spawn(node::jobs));
     node.serve(
         SegmentFolder.LIST,
-        _ -> host.spawn(() -> new SegmentFolder.Ids(List.copyOf(node.shelf.segments()))));
+        _ -> host.spawn(() -> new SegmentFolder.Ids(List.copyOf(node.localStore.segments()))));
     node.serve(SegmentFolder.LIST_CHECKED, _ -> host.spawn(node::listChecked));
     node.serve(
         SegmentFolder.INSPECT,
@@ -157,7 +157,7 @@ public final class SegmentNode implements AutoCloseable {
 
   private void load() {
     try {
-      host.await(shelf.load());
+      host.await(localStore.load());
       refusal.set(null);
       poll();
       loop.every(config.keepersPoll(), this::poll);
@@ -174,7 +174,7 @@ public final class SegmentNode implements AutoCloseable {
   /** The first list must come from a quorum, so that a restart never takes this node backwards. */
   private void poll() {
     if (polling.compareAndSet(false, true)) {
-      Keepers held = shelf.keepers();
+      Keepers held = localStore.keepers();
       (held == null ? confirmKeepers(0) : peekKeepers(held))
           .whenComplete((_, _) -> polling.set(false));
     }
@@ -188,8 +188,8 @@ public final class SegmentNode implements AutoCloseable {
   }
 
   private CompletableFuture<Unit> confirmKeepers(long seenVersion) {
-    RefReader.Ref remembered = shelf.rememberedKeepers();
-    Keepers held = shelf.keepers();
+    RefReader.Ref remembered = localStore.rememberedKeepers();
+    Keepers held = localStore.keepers();
     if (held == null && remembered.version() > 0) {
       held = Keepers.of(cluster, remembered);
     }
@@ -198,7 +198,7 @@ public final class SegmentNode implements AutoCloseable {
 
   /** Takes in the era that the log group's replies have shown. */
   private CompletableFuture<Unit> followEra() {
-    return shelf.enter(Group.eraAfter(refs.recoveries()));
+    return localStore.enter(Group.eraAfter(refs.recoveries()));
   }
 
   /**
@@ -213,7 +213,7 @@ public final class SegmentNode implements AutoCloseable {
             : refs.peek(Keepers.REF).exceptionally(_ -> RefReader.Ref.ABSENT);
     return eraHeard
         .thenCompose(_ -> followEra())
-        .thenCompose(_ -> shelf.delete(request.jobs(), caller::hasMissed));
+        .thenCompose(_ -> localStore.delete(request.jobs(), caller::hasMissed));
   }
 
   private CompletableFuture<Unit> adopt(Keepers keepers) {
@@ -221,14 +221,14 @@ public final class SegmentNode implements AutoCloseable {
   }
 
   private CompletableFuture<Unit> adoptIfNewer(Keepers keepers) {
-    if (keepers.version() <= shelf.keepersVersion()) {
+    if (keepers.version() <= localStore.keepersVersion()) {
       return Unit.done();
     }
-    return shelf
+    return localStore
         .adopt(keepers)
         .thenApply(newer -> {
           if (newer) {
-            mender.forget();
+            repairer.forget();
             balancer.beat();
           }
           return Unit.UNIT;
@@ -240,14 +240,14 @@ public final class SegmentNode implements AutoCloseable {
    * node that knows of some does not act on it without asking.
    */
   private CompletableFuture<Unit> reach(long keepersVersion) {
-    long held = shelf.keepersVersion();
+    long held = localStore.keepersVersion();
     return keepersVersion > held || (held == 0 && cluster.hasZones())
         ? confirmKeepers(keepersVersion)
         : Unit.done();
   }
 
   private RefReader.Ref keepersFor(long callersVersion) {
-    Keepers keepers = shelf.keepers();
+    Keepers keepers = localStore.keepers();
     if (keepers == null) {
       return new RefReader.Ref(SegmentProtocol.UNKNOWN_VERSION, new byte[0]);
     }
@@ -295,11 +295,11 @@ public final class SegmentNode implements AutoCloseable {
   }
 
   private CompletableFuture<Unit> store(Put put) {
-    if (put.keepersVersion() != shelf.keepersVersion() || !shelf.takesSegments()) {
+    if (put.keepersVersion() != localStore.keepersVersion() || !localStore.takesSegments()) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE, "its keeper list is another, or does not name it");
     }
-    return shelf.store(put.id(), put.file(), () -> isNews(put));
+    return localStore.store(put.id(), put.file(), () -> isNews(put));
   }
 
   /** Checks a received file, and tells whether this node lacks it. */
@@ -307,11 +307,11 @@ public final class SegmentNode implements AutoCloseable {
     SegmentId id = put.id();
     SegmentFile format = new SegmentFile(cluster.database(), id);
     SegmentFile.Head head = format.verify(put.file());
-    if (shelf.holding(id) != Holding.SOUND) {
+    if (localStore.holding(id) != Holding.SOUND) {
       return true;
     }
     SegmentFile.Head stored;
-    try (Disk.OpenFile file = host.disk().open(Shelf.path(id))) {
+    try (Disk.OpenFile file = host.disk().open(LocalSegmentStore.path(id))) {
       stored = format.<IOException>readHead(file::read, file.size());
     } catch (IOException | VarveException damage) {
       return true;
@@ -342,7 +342,9 @@ public final class SegmentNode implements AutoCloseable {
 
   /** A copy that arrives meanwhile has just been checked in memory. */
   private Holdings checkedHoldings(Survey survey) {
-    survey.ids().stream().filter(id -> shelf.holding(id) == Holding.SOUND).forEach(scrubber::scrub);
+    survey.ids().stream()
+        .filter(id -> localStore.holding(id) == Holding.SOUND)
+        .forEach(scrubber::scrub);
     return holdings(survey);
   }
 
@@ -350,41 +352,45 @@ public final class SegmentNode implements AutoCloseable {
     RefReader.Ref keepers = keepersFor(survey.keepersVersion());
     boolean fetch = survey.offer() && keepers.version() == survey.keepersVersion();
     if (fetch) {
-      shelf.readmit(survey.ids());
+      localStore.readmit(survey.ids());
     }
     List<Holding> holdings = new ArrayList<>(survey.ids().size());
     for (SegmentId id : survey.ids()) {
-      holdings.add(shelf.doubts(id) ? Holding.LACKING : shelf.holding(id));
+      holdings.add(localStore.doubts(id) ? Holding.LACKING : localStore.holding(id));
       if (fetch && holdings.getLast() == Holding.LACKING) {
-        mender.want(id);
+        repairer.want(id);
       }
     }
     return new Holdings(keepers, holdings);
   }
 
-  /** Whatever is damaged, or has vanished while the shelf lists it, is reported and then mended. */
+  /**
+   * Whatever is damaged, or has vanished while the local store lists it, is reported and then
+   * mended.
+   */
   private SegmentFolder.Copies inspect(List<SegmentId> ids) {
     List<SegmentFolder.Copy> copies =
         new ArrayList<>(
-            new SegmentFolder(host.disk(), Shelf.DIRECTORY, cluster.database()).inspect(ids));
+            new SegmentFolder(host.disk(), LocalSegmentStore.DIRECTORY, cluster.database())
+                .inspect(ids));
     for (SegmentId id : ids) {
-      if (shelf.has(id) && copies.stream().noneMatch(copy -> copy.id().equals(id))) {
-        copies.add(new SegmentFolder.Copy(id, 0, null, Shelf.path(id) + " is missing"));
+      if (localStore.has(id) && copies.stream().noneMatch(copy -> copy.id().equals(id))) {
+        copies.add(new SegmentFolder.Copy(id, 0, null, LocalSegmentStore.path(id) + " is missing"));
       }
     }
     copies.stream()
         .filter(copy -> copy.hash() == null)
-        .forEach(copy -> mender.damaged(copy.id(), copy.damage()));
+        .forEach(copy -> repairer.damaged(copy.id(), copy.damage()));
     return new SegmentFolder.Copies(copies);
   }
 
   private SegmentFolder.Ids listChecked() {
-    mender.findVanished();
-    return new SegmentFolder.Ids(List.copyOf(shelf.segments()));
+    repairer.findVanished();
+    return new SegmentFolder.Ids(List.copyOf(localStore.segments()));
   }
 
   private Jobs jobs() {
-    return new Jobs(shelf.segments().stream().map(SegmentId::job).distinct().toList());
+    return new Jobs(localStore.segments().stream().map(SegmentId::job).distinct().toList());
   }
 
   @Override
@@ -395,8 +401,8 @@ public final class SegmentNode implements AutoCloseable {
     preloader.close();
     scrubber.close();
     balancer.close();
-    mender.close();
+    repairer.close();
     server.close();
-    shelf.close();
+    localStore.close();
   }
 }

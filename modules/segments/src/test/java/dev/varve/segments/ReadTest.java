@@ -136,7 +136,7 @@ class ReadTest {
     SegmentWorld roomy = new SegmentWorld(3, 3);
     List<SegmentId> ids = roomy.fill(30);
     roomy.world.runFor(Duration.ofSeconds(20));
-    long each = roomy.world.disk("s0").files().get(Shelf.path(ids.getFirst()));
+    long each = roomy.world.disk("s0").files().get(LocalSegmentStore.path(ids.getFirst()));
     assertThat(roomy.total("segment_preloaded_bytes")).isEqualTo(30.0 * each);
 
     long room = 2 * each;

@@ -82,7 +82,7 @@ class RecoveredTest {
     List<SegmentId> ids = w.fill(5);
     for (SegmentId id : ids) {
       w.world.run(() -> {
-        w.hosts.get("s0").disk().delete(Shelf.path(id));
+        w.hosts.get("s0").disk().delete(LocalSegmentStore.path(id));
         return id;
       });
     }

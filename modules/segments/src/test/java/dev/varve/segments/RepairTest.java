@@ -33,11 +33,12 @@ import org.junit.jupiter.api.Test;
 class RepairTest {
   private static void flip(SegmentWorld w, String keeper, SegmentId id, int fromEnd) {
     SimDisk disk = w.world.disk(keeper);
-    disk.flipByte(Shelf.path(id), disk.files().get(Shelf.path(id)) - fromEnd);
+    disk.flipByte(
+        LocalSegmentStore.path(id), disk.files().get(LocalSegmentStore.path(id)) - fromEnd);
   }
 
   private static byte[] file(SegmentWorld w, String keeper, SegmentId id) {
-    return w.world.disk(keeper).copy().files().get(Shelf.path(id));
+    return w.world.disk(keeper).copy().files().get(LocalSegmentStore.path(id));
   }
 
   @Test
@@ -126,7 +127,7 @@ class RepairTest {
     SegmentWorld w = new SegmentWorld(4, 3);
     List<SegmentId> ids = w.fill(3);
     flip(w, "s1", ids.get(0), 1);
-    w.world.disk("s1").flipByte(Shelf.path(ids.get(1)), 70);
+    w.world.disk("s1").flipByte(LocalSegmentStore.path(ids.get(1)), 70);
     w.world.runFor(Duration.ofMinutes(11));
     assertThat(w.total("segment_repairs")).isEqualTo(2);
     assertThat(ids).allSatisfy(id -> assertThat(file(w, "s1", id)).isEqualTo(file(w, "s0", id)));
@@ -227,11 +228,12 @@ class RepairTest {
     Map<String, byte[]> files = new HashMap<>();
     for (int i = 0; i < 50_000; i++) {
       SegmentId id = id(i / 500, i);
-      files.put(Shelf.path(id), new SegmentFile(w.cluster.database(), id).encode(blocks));
+      files.put(
+          LocalSegmentStore.path(id), new SegmentFile(w.cluster.database(), id).encode(blocks));
     }
     w.hosts.values().forEach(SimHost::kill);
     w.world.disk("s0").restore(new SimDisk.Image(files));
-    files.remove(Shelf.path(id(99, 49_999)));
+    files.remove(LocalSegmentStore.path(id(99, 49_999)));
     w.world.disk("s1").restore(new SimDisk.Image(files));
     List.of("s0", "s1").forEach(w::start);
     w.world.runFor(Duration.ofSeconds(3));

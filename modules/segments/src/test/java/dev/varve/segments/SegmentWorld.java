@@ -166,8 +166,9 @@ final class SegmentWorld {
 
   List<String> holders(SegmentId id) {
     return hosts.keySet().stream()
-        .filter(
-            name -> hosts.get(name).alive() && world.disk(name).files().containsKey(Shelf.path(id)))
+        .filter(name ->
+            hosts.get(name).alive()
+                && world.disk(name).files().containsKey(LocalSegmentStore.path(id)))
         .toList();
   }
 

@@ -1,6 +1,7 @@
 package dev.varve.server;
 
 import dev.varve.runtime.Metrics;
+import dev.varve.server.format.Reply;
 import java.util.Map;
 
 /** A gauge that says how a node is doing, and its field in a reply. Each role has only some. */

@@ -7,6 +7,17 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Role;
+import dev.varve.server.api.Api;
+import dev.varve.server.auth.Authenticator;
+import dev.varve.server.auth.TokenSource;
+import dev.varve.server.http.Calls;
+import dev.varve.server.http.Exchange;
+import dev.varve.server.http.Lobby;
+import dev.varve.server.http.ServerConfig;
+import dev.varve.server.http.WebConsole;
+import dev.varve.server.http.WriteRetry;
+import dev.varve.server.readlog.ReadsCall;
+import dev.varve.server.route.Route;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -144,7 +155,7 @@ public final class Server implements AutoCloseable {
       add(WebConsole.routes());
     }
     add(monitor.routes(loopback));
-    Gate gate = new Gate(tokens);
+    Authenticator gate = new Authenticator(tokens);
     SslContext ssl = loopback && reads == null ? null : tls.get();
     int cores = node.role() == Role.PEER ? Runtime.getRuntime().availableProcessors() : 1;
     int threadCount = Math.min(cores, MAX_THREADS);
@@ -257,7 +268,8 @@ public final class Server implements AutoCloseable {
     more.forEach(route -> routes.put(route.path(), route));
   }
 
-  private void prepare(Channel channel, @Nullable SslContext ssl, boolean loopback, Gate gate) {
+  private void prepare(
+      Channel channel, @Nullable SslContext ssl, boolean loopback, Authenticator gate) {
     connections.add(channel);
     Lobby lobby = Objects.requireNonNull(lobbies.get(channel.eventLoop()));
     channel.pipeline().addLast(new WriteRetry(calls.config.stall()));

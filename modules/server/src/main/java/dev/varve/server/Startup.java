@@ -3,7 +3,9 @@ package dev.varve.server;
 import dev.varve.api.Connection;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.runtime.Hurry;
+import dev.varve.runtime.NonBlockingAttempt;
+import dev.varve.server.route.Request;
+import dev.varve.server.route.Route;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +47,7 @@ final class Startup {
   }
 
   private void await(Request request) {
-    Hurry.beforeSlowWork();
+    NonBlockingAttempt.beforeSlowWork();
     try {
       var _ = finished.await(request.timeLeft().toNanos(), TimeUnit.NANOSECONDS);
     } catch (InterruptedException _) {

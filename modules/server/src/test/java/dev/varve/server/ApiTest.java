@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.api.Connection;
 import dev.varve.node.Embedded;
 import dev.varve.server.TestServer.Answer;
+import dev.varve.server.auth.Access;
+import dev.varve.server.http.ServerConfig;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Connection;
 import dev.varve.node.Embedded;
+import dev.varve.server.http.ServerConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;

@@ -7,6 +7,7 @@ import dev.varve.api.Database;
 import dev.varve.api.QueryResult;
 import dev.varve.model.VarveException;
 import dev.varve.node.Embedded;
+import dev.varve.server.http.ServerConfig;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;

@@ -7,6 +7,8 @@ import dev.varve.api.Sender;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.node.Embedded;
+import dev.varve.server.auth.Access;
+import dev.varve.server.http.ServerConfig;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.InvocationHandler;

@@ -6,6 +6,7 @@ import dev.varve.api.Connection;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.node.Embedded;
+import dev.varve.server.http.ServerConfig;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

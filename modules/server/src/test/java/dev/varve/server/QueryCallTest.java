@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.api.Connection;
 import dev.varve.api.Query;
 import dev.varve.node.Embedded;
+import dev.varve.server.http.ServerConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;

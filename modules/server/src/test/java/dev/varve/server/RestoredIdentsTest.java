@@ -9,6 +9,7 @@ import dev.varve.db.Db;
 import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import dev.varve.node.Embedded;
+import dev.varve.server.http.ServerConfig;
 import dev.varve.tx.TxFunction;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -11,6 +11,8 @@ import dev.varve.model.Instants;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.Hash;
 import dev.varve.node.Embedded;
+import dev.varve.server.api.Api;
+import dev.varve.server.http.ServerConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

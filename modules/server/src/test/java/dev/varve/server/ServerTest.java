@@ -6,6 +6,7 @@ import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Keyword;
+import dev.varve.server.http.ServerConfig;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;

@@ -10,6 +10,8 @@ import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Keyword;
 import dev.varve.model.VarveException;
 import dev.varve.node.Embedded;
+import dev.varve.server.format.Format;
+import dev.varve.server.http.ServerConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;

@@ -55,6 +55,6 @@ public final class Backoff {
   private <R> CompletableFuture<R> retry(Supplier<CompletableFuture<R>> read) {
     return read.get()
         .exceptionallyCompose(
-            failure -> after(VarveException.from(failure)).thenCompose(_ -> retry(read)));
+            failure -> after(VarveException.from(failure)).thenCompose(unused -> retry(read)));
   }
 }

@@ -14,13 +14,14 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.access.RevokedTokens;
-import dev.varve.tx.Draft;
-import dev.varve.tx.KeyIsSaved;
-import dev.varve.tx.Plan;
-import dev.varve.tx.RecentChanges;
-import dev.varve.tx.Stamp;
-import dev.varve.tx.StillRunning;
-import dev.varve.tx.TxRules;
+import dev.varve.tx.Verdicts;
+import dev.varve.tx.functions.StillRunning;
+import dev.varve.tx.rules.Draft;
+import dev.varve.tx.rules.KeyIsSaved;
+import dev.varve.tx.rules.Plan;
+import dev.varve.tx.rules.RecentChanges;
+import dev.varve.tx.rules.Stamp;
+import dev.varve.tx.rules.TxRules;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -43,7 +44,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Applier implements AutoCloseable {
   /** What the serial stage takes in one piece. */
-  sealed interface Work permits Attempt, Load.Slice {}
+  sealed interface Work permits Attempt, ImportSession.Slice {}
 
   private record Tried(@Nullable String key, long digest) {
     static Tried of(Attempt attempt) {
@@ -80,7 +81,7 @@ final class Applier implements AutoCloseable {
   private final LongAdder busyNs;
   private final LongAdder rejudged;
   private final Queue<Work> ready = new ConcurrentLinkedQueue<>();
-  private final Queue<Load.Slice> slices = new ArrayDeque<>();
+  private final Queue<ImportSession.Slice> slices = new ArrayDeque<>();
   private final Map<Tried, CompletableFuture<?>> tries = new HashMap<>();
   private final AtomicBoolean drainIsDue = new AtomicBoolean();
   private final RecentChanges recent = new RecentChanges(RECENT_BITS);
@@ -236,7 +237,7 @@ final class Applier implements AutoCloseable {
         Optional<VarveException> refusal = apply(attempt, group);
         attempt.judgedNs = OptionalLong.of(host.nowNs());
         attempt.judged.complete(refusal);
-      } else if (work instanceof Load.Slice slice) {
+      } else if (work instanceof ImportSession.Slice slice) {
         slices.add(slice);
       } else {
         break;
@@ -261,8 +262,8 @@ final class Applier implements AutoCloseable {
     return host.nowNs() - turnNs > TURN_NS;
   }
 
-  private Load.@Nullable Slice nextSlice() {
-    for (Load.Slice slice : slices) {
+  private ImportSession.@Nullable Slice nextSlice() {
+    for (ImportSession.Slice slice : slices) {
       if (!slice.isHeld()) {
         return slice;
       }
@@ -274,7 +275,9 @@ final class Applier implements AutoCloseable {
   private Group applySlices(Group open) {
     long startNs = host.nowNs();
     Group group = open;
-    for (Load.Slice slice = nextSlice(); slice != null && !isOver(startNs); slice = nextSlice()) {
+    for (ImportSession.Slice slice = nextSlice();
+        slice != null && !isOver(startNs);
+        slice = nextSlice()) {
       group = apply(slice, group, startNs);
       if (slice.attempts.isEmpty()) {
         slices.remove(slice);
@@ -293,7 +296,7 @@ final class Applier implements AutoCloseable {
    * the queue is kept short until it empties.
    */
   private void refuseIfAbandoned(Attempt attempt) {
-    long limitNs = overloaded ? Turnstile.OVERLOAD_NS : Turnstile.ABANDONED_NS;
+    long limitNs = overloaded ? PreparationLimiter.OVERLOAD_NS : PreparationLimiter.ABANDONED_NS;
     if (attempt.refusal == null && host.nowNs() - attempt.offeredNs > limitNs) {
       attempt.refusal = behind;
       overloaded = true;
@@ -335,7 +338,7 @@ final class Applier implements AutoCloseable {
    * Takes attempts from a slice until the turn is over. Returns the group that is open afterwards:
    * short requests can become long frames.
    */
-  private Group apply(Load.Slice slice, Group open, long turnNs) {
+  private Group apply(ImportSession.Slice slice, Group open, long turnNs) {
     Group group = open;
     while (!slice.attempts.isEmpty()) {
       if (isOver(turnNs)) {
@@ -348,7 +351,7 @@ final class Applier implements AutoCloseable {
         committer.commit(full);
       }
       if (slice.isStopped()) {
-        slice.refuse(Load.startAgain());
+        slice.refuse(ImportSession.startAgain());
         break;
       }
       if (attempt.saved != Ids.NONE && attempt.refusal == null) {
@@ -370,7 +373,8 @@ final class Applier implements AutoCloseable {
         return group;
       } catch (RuntimeException | StackOverflowError e) {
         // A key that was saved just now is compared in the next session.
-        VarveException refusal = e instanceof KeyIsSaved ? Load.startAgain() : refusal(attempt, e);
+        VarveException refusal =
+            e instanceof KeyIsSaved ? ImportSession.startAgain() : refusal(attempt, e);
         slice.call.binding = () -> binding(attempt, refusal);
         slice.refuse(refusal);
         break;
@@ -380,7 +384,7 @@ final class Applier implements AutoCloseable {
     }
     slice.attempts.clear();
     if (slice.endsCall) {
-      Load.Call call = slice.call;
+      ImportSession.Call call = slice.call;
       group.onConfirm.add(_ -> once(call.binding.get(), call::answer, call.reply));
     }
     return group;
@@ -390,7 +394,7 @@ final class Applier implements AutoCloseable {
    * An import's predicates cannot be tried ahead, since the transactions before theirs are not
    * applied yet. So slow ones are left to end while others write, and count as that try.
    */
-  private void hold(Load.Slice slice, Attempt attempt, CompletableFuture<?> predicates) {
+  private void hold(ImportSession.Slice slice, Attempt attempt, CompletableFuture<?> predicates) {
     attempt.plan = null;
     attempt.isWaitedFor = true;
     slice.attempts.addFirst(attempt);
@@ -417,7 +421,7 @@ final class Applier implements AutoCloseable {
    * otherwise hand its successor verdicts on a state that had passed.
    */
   private CompletableFuture<Unit> binding(Attempt attempt, VarveException refusal) {
-    return TxRules.isVerdict(refusal) ? guard.binding(attempt) : Unit.done();
+    return Verdicts.isVerdict(refusal) ? guard.binding(attempt) : Unit.done();
   }
 
   /** A refusal that could not be stored is no answer, so its sender is left to ask again. */
@@ -449,7 +453,7 @@ final class Applier implements AutoCloseable {
     try {
       outcome = applyRules(db, attempt, after);
     } catch (VarveException e) {
-      if (!TxRules.isVerdict(e)) {
+      if (!Verdicts.isVerdict(e)) {
         throw e;
       }
       requireAccess(attempt);
@@ -520,7 +524,7 @@ final class Applier implements AutoCloseable {
   private VarveException refusal(Attempt attempt, Throwable thrown) {
     VarveException e = VarveException.from(thrown);
     endIfBroken(e);
-    if (TxRules.isVerdict(e)
+    if (Verdicts.isVerdict(e)
         || attempt.fate != Attempt.Fate.PLAIN
         || e.getCause() instanceof ClassNotFoundException
         || e.code() == ErrorCode.OVERLOADED

@@ -11,7 +11,7 @@ import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Host;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
-import dev.varve.tx.TxProtocol;
+import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

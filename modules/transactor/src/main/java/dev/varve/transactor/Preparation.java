@@ -9,10 +9,11 @@ import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
-import dev.varve.tx.Draft;
-import dev.varve.tx.Plan;
-import dev.varve.tx.RecentChanges;
-import dev.varve.tx.TxRules;
+import dev.varve.tx.Verdicts;
+import dev.varve.tx.rules.Draft;
+import dev.varve.tx.rules.Plan;
+import dev.varve.tx.rules.RecentChanges;
+import dev.varve.tx.rules.TxRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -233,7 +234,7 @@ final class Preparation {
    * long, would only hold up the serial stage, so that refuses the attempt.
    */
   static void failed(Attempt attempt, VarveException e) {
-    if (attempt.refusal == null && (!TxRules.isVerdict(e) || TxRules.isOverrun(e))) {
+    if (attempt.refusal == null && (!Verdicts.isVerdict(e) || TxRules.isOverrun(e))) {
       attempt.refusal = e;
     }
   }

@@ -16,7 +16,7 @@ import dev.varve.storage.Block;
 import dev.varve.storage.BlockRequest;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentStore;
-import dev.varve.tx.TxProtocol;
+import dev.varve.tx.protocol.TxProtocol;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;

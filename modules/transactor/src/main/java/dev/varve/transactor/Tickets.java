@@ -1,7 +1,7 @@
 package dev.varve.transactor;
 
-import dev.varve.tx.TxProtocol;
-import dev.varve.tx.TxProtocol.Ticket;
+import dev.varve.tx.protocol.TxProtocol;
+import dev.varve.tx.protocol.TxProtocol.Ticket;
 import java.util.LinkedHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;

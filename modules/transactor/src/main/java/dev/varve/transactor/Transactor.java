@@ -28,12 +28,12 @@ import dev.varve.storage.SegmentStore;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.RevokedTokens;
 import dev.varve.storage.tail.TailClient;
-import dev.varve.tx.AdminProtocol;
 import dev.varve.tx.Author;
-import dev.varve.tx.SavedKeys;
-import dev.varve.tx.TxProtocol;
-import dev.varve.tx.TxRules;
-import dev.varve.tx.present.Present;
+import dev.varve.tx.cache.CurrentValueCache;
+import dev.varve.tx.protocol.AdminProtocol;
+import dev.varve.tx.protocol.SavedKeys;
+import dev.varve.tx.protocol.TxProtocol;
+import dev.varve.tx.rules.TxRules;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -54,7 +54,7 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Open the newest root, and follow the feed into a fresh database, which starts to {@link
  *       WarmUp warm up}.
- *   <li>Stand by until the {@link Lookout} has a case for taking over, and storage agrees.
+ *   <li>Stand by until the {@link FailureDetector} has a case for taking over, and storage agrees.
  *   <li>Catch up to where the log ended, keeping the lease meanwhile, and stop following.
  *   <li>Write, until storage ends the epoch. Then drop the database, which may be ahead of the log.
  * </ol>
@@ -84,8 +84,8 @@ public final class Transactor implements AutoCloseable {
   private final TransactorConfig config;
   private final FeedServer feed;
   private final Retries retries;
-  private final Lookout lookout;
-  private final PresentStore files;
+  private final FailureDetector detector;
+  private final CurrentValueStore files;
   private final SegmentStore segments;
   private final RefusalFilters refusalFilters;
   private final List<String> extensions = new TxRules().extensions();
@@ -93,7 +93,7 @@ public final class Transactor implements AutoCloseable {
   private final CompletableFuture<Unit> closed = new CompletableFuture<>();
   private final AtomicReference<@Nullable CompletableFuture<Long>> takeOver =
       new AtomicReference<>();
-  private volatile @Nullable Term term;
+  private volatile @Nullable WriterTerm term;
   private volatile @Nullable LiveDb current;
   private volatile @Nullable WarmUp warmUp;
   private volatile boolean holdsEpoch;
@@ -125,8 +125,8 @@ public final class Transactor implements AutoCloseable {
     this.config = config;
     this.feed = new FeedServer(host, config.feed());
     this.retries = new Retries(host, stored);
-    this.lookout = new Lookout(host, cluster, log, this::standing);
-    this.files = new PresentStore(host, cluster, stored, config);
+    this.detector = new FailureDetector(host, cluster, log, this::standing);
+    this.files = new CurrentValueStore(host, cluster, stored, config);
   }
 
   /** Starts as a standby, without waiting for storage or for the database to be created. */
@@ -193,7 +193,7 @@ public final class Transactor implements AutoCloseable {
     network.serve(TxProtocol.LOAD, (caller, load) -> writing().load(load, author(caller, null)));
     network.serve(SavedKeys.FIND, (_, keys) -> keys.findIn(newest(), host));
     network.serve(SavedKeys.DIGESTS, (_, keys) -> writing().digests(keys));
-    network.serve(TxProtocol.HAIL, (_, hail) -> lookout.hailed(hail));
+    network.serve(TxProtocol.HAIL, (_, hail) -> detector.hailed(hail));
     network.serve(TxProtocol.STANDING, (_, _) -> CompletableFuture.completedFuture(standing()));
     network.serve(
         TxProtocol.INDEXED, (_, _) -> CompletableFuture.completedFuture(measure(LiveDb::indexedT)));
@@ -217,7 +217,7 @@ public final class Transactor implements AutoCloseable {
   }
 
   private CompletableFuture<?> settled() {
-    Term writing = term;
+    WriterTerm writing = term;
     return writing == null ? Unit.done() : writing.settled();
   }
 
@@ -231,7 +231,7 @@ public final class Transactor implements AutoCloseable {
   }
 
   private TxProtocol.Standing standing() {
-    Term writing = term;
+    WriterTerm writing = term;
     return new TxProtocol.Standing(
         host.wallMicros(),
         holdsEpoch,
@@ -246,9 +246,9 @@ public final class Transactor implements AutoCloseable {
     return live == null ? 0 : figure.applyAsLong(live);
   }
 
-  private Term writing(TxProtocol.Submit submit) {
+  private WriterTerm writing(TxProtocol.Submit submit) {
     String key = submit.encoded().key();
-    Term writing = term;
+    WriterTerm writing = term;
     if (writing == null) {
       throw key != null && keysInDoubt.contains(key)
           ? Retries.unknown(host.name() + " stopped writing with this key in flight")
@@ -266,7 +266,7 @@ public final class Transactor implements AutoCloseable {
       @Nullable String tokenHash) {
     TxProtocol.Submit submit = offer.submit();
     Author author = author(caller, submit.onBehalfOf());
-    Term writing = writing(submit);
+    WriterTerm writing = writing(submit);
     CompletableFuture<Unit> informed =
         tokenHash == null || tokens.isRecent() ? Unit.done() : tokens.refresh();
     if (adminToken == null) {
@@ -301,8 +301,8 @@ public final class Transactor implements AutoCloseable {
         caller.isRevoked());
   }
 
-  private Term writing() {
-    Term writing = term;
+  private WriterTerm writing() {
+    WriterTerm writing = term;
     if (writing == null) {
       throw standby();
     }
@@ -321,14 +321,14 @@ public final class Transactor implements AutoCloseable {
   }
 
   private CompletableFuture<Long> takeOver() {
-    Term writing = term;
+    WriterTerm writing = term;
     if (writing != null) {
       return writing.sync().thenApply(_ -> writing.epoch());
     }
     CompletableFuture<Long> fresh = new CompletableFuture<>();
     CompletableFuture<Long> asked =
         Objects.requireNonNullElse(takeOver.compareAndExchange(null, fresh), fresh);
-    Term begun = term;
+    WriterTerm begun = term;
     if (begun != null) {
       answerTakeOver(request -> request.complete(begun.epoch()));
     }
@@ -380,7 +380,7 @@ public final class Transactor implements AutoCloseable {
         () -> {
           if (!closing.isDone()) {
             keepInTouch();
-            lookout.keepInTouch();
+            detector.keepInTouch();
           }
         });
   }
@@ -436,12 +436,13 @@ public final class Transactor implements AutoCloseable {
             ? IdRanges.ALL
             : rangesOfFork(tiered.latest().nextFamily() - 1);
     tiered.skipFamiliesTo(ranges.firstFamily());
-    Present live = new Present(tiered, opened.runs(), config.presentBytes(), host);
-    TxRules rules = new TxRules(live, ranges, host, lookout::missing);
+    CurrentValueCache live =
+        new CurrentValueCache(tiered, opened.runs(), config.presentBytes(), host);
+    TxRules rules = new TxRules(live, ranges, host, detector::missing);
     AtomicReference<Supplier<Position>> progress = new AtomicReference<>();
     WarmUp warming = new WarmUp(host, stored, files, live, rules, () -> positionOf(progress));
     Follower follower =
-        Follower.start(host, cluster, stored, opened, warming.understudy(), config.feed());
+        Follower.start(host, cluster, stored, opened, warming.warmer(), config.feed());
     progress.set(follower::position);
     committed = () -> positionOf(progress);
     current = live;
@@ -482,7 +483,7 @@ public final class Transactor implements AutoCloseable {
             SlowAnswers slow = new SlowAnswers(host, this::background, LOG::warn)) {
           refusals.startUpkeep();
           return write(
-              new Term(
+              new WriterTerm(
                   host,
                   writer.epoch(),
                   live,
@@ -520,7 +521,7 @@ public final class Transactor implements AutoCloseable {
         String evidence = forced ? "an operator asked" : growing ? null : look(notBeforeNs);
         if (evidence != null) {
           LogWriter writer = acquire(forced);
-          lookout.acquired();
+          detector.acquired();
           LOG.info("{} takes over in epoch {}: {}", host.name(), writer.epoch(), evidence);
           return writer;
         }
@@ -540,7 +541,7 @@ public final class Transactor implements AutoCloseable {
     if (host.nowNs() - notBeforeNs < 0) {
       return null;
     }
-    Optional<String> evidence = awaitUnlessClosing(lookout.look());
+    Optional<String> evidence = awaitUnlessClosing(detector.look());
     whyStandby = "it is a standby";
     return evidence.orElse(null);
   }
@@ -570,7 +571,7 @@ public final class Transactor implements AutoCloseable {
   }
 
   private VarveException write(
-      Term begun, Applier applier, CompletableFuture<VarveException> ended) {
+      WriterTerm begun, Applier applier, CompletableFuture<VarveException> ended) {
     term = begun;
     LOG.info(
         "{} writes in epoch {}, after t = {}", host.name(), begun.epoch(), committed.get().t());
@@ -582,7 +583,7 @@ public final class Transactor implements AutoCloseable {
           return new VarveException(
               ErrorCode.INTERNAL, "one transaction has run for more than " + config.stallLimit());
         }
-        Optional<String> better = adopter.step().or(lookout::betterWriter);
+        Optional<String> better = adopter.step().or(detector::betterWriter);
         if (better.isPresent()) {
           host.await(atMost(DRAIN_LIMIT, CompletableFuture.anyOf(begun.drain(), ended)));
           return VarveException.invalid(better.get());

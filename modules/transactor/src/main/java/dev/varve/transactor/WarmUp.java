@@ -13,8 +13,8 @@ import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
-import dev.varve.tx.TxRules;
-import dev.varve.tx.present.Present;
+import dev.varve.tx.cache.CurrentValueCache;
+import dev.varve.tx.rules.TxRules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,8 +31,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fills an empty {@link Present} before requests ask for it, and then has it saved now and again.
- * It runs once the database is live, and again after each jump. It changes no answer.
+ * Fills an empty {@link CurrentValueCache} before requests ask for it, and then has it saved now
+ * and again. It runs once the database is live, and again after each jump. It changes no answer.
  *
  * <p>It takes this transactor's own file or another's. While there is neither, it loads from
  * storage, on the guess that the next writes will be like the last:
@@ -76,16 +76,19 @@ final class WarmUp implements AutoCloseable {
 
   private final Host host;
   private final StoredDatabase stored;
-  private final PresentStore files;
-  private final Present present;
-  private final Understudy understudy;
+  private final CurrentValueStore files;
+  private final CurrentValueCache present;
+  private final StandbyWarmer warmer;
   private final int lanes;
   private final int fetchedTogether;
   private final Supplier<Position> committed;
   private volatile CompletableFuture<Unit> wake = new CompletableFuture<>();
   private volatile boolean closed;
 
-  /** The {@link Present#startT} of the summary that is being warmed, and of the last that was. */
+  /**
+   * The {@link CurrentValueCache#startT} of the summary that is being warmed, and of the last that
+   * was.
+   */
   private volatile long warmingT;
 
   private volatile long warmT = -1;
@@ -94,15 +97,15 @@ final class WarmUp implements AutoCloseable {
   WarmUp(
       Host host,
       StoredDatabase stored,
-      PresentStore files,
-      Present present,
+      CurrentValueStore files,
+      CurrentValueCache present,
       TxRules rules,
       Supplier<Position> committed) {
     this.host = host;
     this.stored = stored;
     this.files = files;
     this.present = present;
-    this.understudy = new Understudy(host, present, rules, this::isWarm);
+    this.warmer = new StandbyWarmer(host, present, rules, this::isWarm);
     this.committed = committed;
     // The memory for current values is all but empty while they are loaded.
     long atOnce = Math.max(1, present.limitBytes() / FETCHED_FAMILY_BYTES);
@@ -111,8 +114,8 @@ final class WarmUp implements AutoCloseable {
   }
 
   /** Returns the present, as the database that a standby's feed goes into. */
-  Understudy understudy() {
-    return understudy;
+  StandbyWarmer warmer() {
+    return warmer;
   }
 
   void start() {
@@ -275,7 +278,7 @@ final class WarmUp implements AutoCloseable {
   }
 
   private static void note(LongHashSet firstMembers, long e) {
-    if (Present.isKeepable(e)) {
+    if (CurrentValueCache.isKeepable(e)) {
       firstMembers.add(Ids.of(Ids.family(e), 0));
     }
   }
@@ -305,7 +308,7 @@ final class WarmUp implements AutoCloseable {
       List<Frame> read = host.await(stored.log(t, READ_BYTES)).frames();
       for (Frame frame : read) {
         bytes += frame.bytes().length;
-        if (frame.t() <= lastT && Understudy.isWorthPlaying(frame)) {
+        if (frame.t() <= lastT && StandbyWarmer.isWorthPlaying(frame)) {
           frames.add(frame);
         }
       }
@@ -320,7 +323,7 @@ final class WarmUp implements AutoCloseable {
     for (Iterator<Frame> left = frames.iterator(); left.hasNext() && mayGoOn(); ) {
       Frame frame = left.next();
       try {
-        understudy.play(frame, Ids.of(lastFamily + 1, 0));
+        warmer.play(frame, Ids.of(lastFamily + 1, 0));
       } catch (VarveException e) {
         LOG.trace("Transaction {} cannot be played any more: {}", frame.t(), e.getMessage());
       }

@@ -2,7 +2,7 @@
  * The single writer and its standby.
  *
  * <p>{@link dev.varve.transactor.Transactor} alternates between following the feed and writing.
- * Each spell of writing is a {@code Term}, which is a pipeline:
+ * Each spell of writing is a {@code WriterTerm}, which is a pipeline:
  *
  * <pre>
  * Admission       on the network thread   bounds bytes in flight, and paces if indexing lags
@@ -11,10 +11,11 @@
  * Committer       one thread              appends groups to the log, publishes, acknowledges
  * </pre>
  *
- * <p>A {@code WarmUp} loads what the next requests will probably read, and an {@code Understudy}
+ * <p>A {@code WarmUp} loads what the next requests will probably read, and a {@code StandbyWarmer}
  * keeps a standby ready for them.
  *
- * <p>An import's calls take the same stages through a {@code Load}, which keeps them in order.
+ * <p>An import's calls take the same stages through a {@code ImportSession}, which keeps them in
+ * order.
  *
  * <p>The private database runs ahead of the log. So nothing that was read from it is told to anyone
  * before the log has caught up, and it is thrown away when the term ends.

@@ -10,7 +10,7 @@ import dev.varve.model.BuiltIns;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.storage.SegmentId;
-import dev.varve.tx.TxProtocol;
+import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;

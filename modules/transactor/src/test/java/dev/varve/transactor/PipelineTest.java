@@ -8,7 +8,7 @@ import dev.varve.model.TxResult;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
-import dev.varve.tx.TxProtocol;
+import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -8,7 +8,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Network;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
-import dev.varve.tx.TxProtocol;
+import dev.varve.tx.protocol.TxProtocol;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;

@@ -25,7 +25,7 @@ import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
 import dev.varve.storage.access.RevokedTokens;
-import dev.varve.tx.TxProtocol;
+import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;

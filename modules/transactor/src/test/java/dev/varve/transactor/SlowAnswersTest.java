@@ -6,7 +6,7 @@ import dev.varve.runtime.Role;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
 import dev.varve.tx.Author;
-import dev.varve.tx.EncodedRequest;
+import dev.varve.tx.protocol.EncodedRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.varve.transactor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.runtime.Disk;
-import dev.varve.tx.TxProtocol;
+import dev.varve.tx.protocol.TxProtocol;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

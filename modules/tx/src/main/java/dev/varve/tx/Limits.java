@@ -58,11 +58,11 @@ public final class Limits {
   public static final int NAME_BYTES = 32 << 20;
 
   /** Counts distinct facts that a transaction changes, long before they are encoded. */
-  static final class Tally {
+  public static final class Tally {
     private long facts;
     private long atLeastBytes;
 
-    void add(Object value) {
+    public void add(Object value) {
       atLeastBytes += length(value);
       check("the number of facts to change", ++facts, FACTS);
       check("the size of the transaction in bytes", atLeastBytes, TRANSACTION_BYTES);
@@ -84,7 +84,7 @@ public final class Limits {
   private Limits() {}
 
   /** Throws a too-large error if an amount is past its limit. */
-  static void check(String what, long amount, long limit) {
+  public static void check(String what, long amount, long limit) {
     if (amount > limit) {
       throw new VarveException(
           ErrorCode.TOO_LARGE, what + " is " + amount + ", and the limit is " + limit);
@@ -95,7 +95,7 @@ public final class Limits {
    * Bounds the history of a schema, which every node keeps in memory and a run in its manifest. A
    * database that is already past one limit can still do what does not add to it.
    */
-  static void check(Schema.Size before, Schema.Size after) {
+  public static void check(Schema.Size before, Schema.Size after) {
     check(
         "the number of times that idents have been given or retracted",
         after.identFacts(),
@@ -110,7 +110,7 @@ public final class Limits {
         Math.max(NAME_BYTES, before.nameBytes()));
   }
 
-  static void check(Frame frame) {
+  public static void check(Frame frame) {
     check("the size of the transaction in bytes", frame.bytes().length, TRANSACTION_BYTES);
   }
 }

@@ -7,8 +7,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A place in a request: a chain of list positions and map keys. Errors are made here. */
-final class Place {
-  static final Place DATA = new Place(null, "data", false);
+public final class Place {
+  public static final Place DATA = new Place(null, "data", false);
 
   private final @Nullable Place parent;
   private final Object step;
@@ -22,29 +22,29 @@ final class Place {
     this.step = step;
   }
 
-  Place at(Object next) {
+  public Place at(Object next) {
     return new Place(this, next, false);
   }
 
   /** Returns this place as a call or swap: an operation that depends on the state before. */
-  Place reading() {
+  public Place reading() {
     return new Place(parent, step, true);
   }
 
-  boolean isRead() {
+  public boolean isRead() {
     return reader != null;
   }
 
   @SuppressWarnings("ReferenceEquality")
-  boolean hasSameReader(Place other) {
+  public boolean hasSameReader(Place other) {
     return reader == other.reader;
   }
 
-  VarveException invalid(String cause) {
+  public VarveException invalid(String cause) {
     return VarveException.invalid(this + ": " + cause);
   }
 
-  ConflictException conflict(
+  public ConflictException conflict(
       ConflictException.Reason reason,
       String cause,
       @Nullable Object expected,
@@ -54,12 +54,12 @@ final class Place {
   }
 
   /** Adds this place to an error that names only its cause. */
-  VarveException locate(VarveException e) {
+  public VarveException locate(VarveException e) {
     return new VarveException(e.code(), this + ": " + e.getMessage(), e);
   }
 
   /** Returns the position in the request of the operation that holds this place. */
-  long operation() {
+  public long operation() {
     return (Long) path().get(1);
   }
 

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * An attribute and a value as a hash key, with decimals compared by value. It is comparable so that
  * values whose hashes collide cannot make a hash table slow.
  */
-record UniqueValue(int a, Object v) implements Comparable<UniqueValue> {
-  UniqueValue {
+public record UniqueValue(int a, Object v) implements Comparable<UniqueValue> {
+  public UniqueValue {
     v = v instanceof String ? v : Values.key(v);
   }
 

@@ -7,6 +7,8 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.TxRequest;
+import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.rules.TxRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

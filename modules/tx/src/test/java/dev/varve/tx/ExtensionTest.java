@@ -9,6 +9,8 @@ import dev.varve.model.BuiltIns;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
+import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.rules.Plan;
 import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
 import java.util.List;

@@ -3,8 +3,8 @@ package dev.varve.tx;
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
 import dev.varve.db.LiveDb;
-import dev.varve.db.NoRuns;
 import dev.varve.db.TieredDb;
+import dev.varve.db.scan.NoRuns;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.ConflictException;
@@ -21,7 +21,12 @@ import dev.varve.model.text.Edn;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
-import dev.varve.tx.present.Present;
+import dev.varve.tx.cache.CurrentValueCache;
+import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.rules.Plan;
+import dev.varve.tx.rules.RecentChanges;
+import dev.varve.tx.rules.Stamp;
+import dev.varve.tx.rules.TxRules;
 import java.time.Instant;
 import java.util.List;
 
@@ -61,7 +66,7 @@ final class Ledger {
   /** Takes the memory for its summary of the present, or 0 to read only the database. */
   Ledger(boolean isLive, long presentBytes) {
     TieredDb tiered = TieredDb.empty(host, DbConfig.defaults());
-    Present present = new Present(tiered, new NoRuns(), presentBytes, host);
+    CurrentValueCache present = new CurrentValueCache(tiered, new NoRuns(), presentBytes, host);
     live = presentBytes == 0 ? tiered : present;
     rules = new TxRules(presentBytes == 0 ? null : present);
     position = Position.start(isLive);

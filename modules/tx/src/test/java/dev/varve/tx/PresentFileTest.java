@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.DbConfig;
-import dev.varve.db.NoRuns;
 import dev.varve.db.TieredDb;
+import dev.varve.db.scan.NoRuns;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
@@ -13,10 +13,10 @@ import dev.varve.model.Position;
 import dev.varve.model.Scan;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.runtime.Contents;
-import dev.varve.tx.present.Present;
-import dev.varve.tx.present.PresentFile;
-import dev.varve.tx.present.Replay;
-import dev.varve.tx.present.Save;
+import dev.varve.tx.cache.CurrentValueCache;
+import dev.varve.tx.cache.CurrentValueFile;
+import dev.varve.tx.cache.Replay;
+import dev.varve.tx.cache.Save;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,9 +36,9 @@ class PresentFileTest {
   private static final long BYTES = 64 << 20;
 
   private final Ledger ledger = new Ledger(true, BYTES);
-  private final Present original = (Present) ledger.live;
-  private final Present copy =
-      new Present(
+  private final CurrentValueCache original = (CurrentValueCache) ledger.live;
+  private final CurrentValueCache copy =
+      new CurrentValueCache(
           TieredDb.empty(ledger.host, DbConfig.defaults()), new NoRuns(), BYTES, ledger.host);
   private final List<Frame> log = new ArrayList<>();
   private final ByteWriter file = new ByteWriter();
@@ -171,7 +171,7 @@ class PresentFileTest {
   private void restore() throws IOException {
     int arrived = log.size() - 100;
     log.subList(0, arrived).forEach(copy::append);
-    try (Present.Backlog backlog = copy.backlog()) {
+    try (CurrentValueCache.Backlog backlog = copy.backlog()) {
       Replay replay = read(DATABASE);
       log.subList(Math.min((int) replay.afterT(), arrived), arrived).forEach(replay::apply);
       assertThat(replay.isLevel()).isFalse();
@@ -202,8 +202,8 @@ class PresentFileTest {
   }
 
   private Replay read(UUID database) throws IOException {
-    PresentFile.Source source =
-        new PresentFile.Source() {
+    CurrentValueFile.Source source =
+        new CurrentValueFile.Source() {
           @Override
           public byte[] index(long at, int length) {
             return Arrays.copyOfRange(file.buffer(), (int) at, (int) at + length);
@@ -231,7 +231,7 @@ class PresentFileTest {
             return own;
           }
         };
-    return Objects.requireNonNull(PresentFile.read(copy, database, 0, source));
+    return Objects.requireNonNull(CurrentValueFile.read(copy, database, 0, source));
   }
 
   /** The first save writes what has changed, and the second empties the chunk that it left. */
@@ -247,13 +247,13 @@ class PresentFileTest {
   }
 
   /** Makes so many transactions after each block of records. */
-  private Save draft(Present present, int changes) throws IOException {
+  private Save draft(CurrentValueCache present, int changes) throws IOException {
     file.truncate(0);
     return Save.write(
         present,
         DATABASE,
         random,
-        new PresentFile.Sink() {
+        new CurrentValueFile.Sink() {
           @Override
           public void index(ByteWriter bytes) {
             file.writeRaw(bytes.toArray());

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.db.DbConfig;
 import dev.varve.db.LiveDb;
-import dev.varve.db.NoRuns;
 import dev.varve.db.TieredDb;
+import dev.varve.db.scan.NoRuns;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
-import dev.varve.tx.present.Present;
+import dev.varve.tx.cache.CurrentValueCache;
+import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.rules.Plan;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
@@ -22,7 +24,7 @@ import org.junit.jupiter.api.Test;
 /** What a writer's summary knows, and that it stays out of the way where it does not. */
 class PresentTest {
   private final Ledger ledger = new Ledger(Ledger.CLAIMS);
-  private final Present present = (Present) ledger.live;
+  private final CurrentValueCache present = (CurrentValueCache) ledger.live;
 
   @Test
   void aRevisedAttributeIsKeptFromThenOnAndOthersAreNot() {
@@ -107,7 +109,7 @@ class PresentTest {
         (LiveDb)
             Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {LiveDb.class}, overtaken);
-    Present summary = new Present(live, new NoRuns(), 1 << 20, source.host);
+    CurrentValueCache summary = new CurrentValueCache(live, new NoRuns(), 1 << 20, source.host);
     Consumer<String> commit = data -> summary.append(source.commit(Ledger.request(data)));
     commit.accept(Ledger.CLAIMS);
     commit.accept("{:claim/number \"A\" :claim/amount 1M}");

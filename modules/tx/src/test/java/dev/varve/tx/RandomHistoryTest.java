@@ -10,6 +10,8 @@ import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.model.Values;
 import dev.varve.model.VarveException;
+import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.rules.Plan;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -8,6 +8,8 @@ import dev.varve.model.BuiltIns;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
+import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.rules.Plan;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;

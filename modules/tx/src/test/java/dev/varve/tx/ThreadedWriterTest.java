@@ -18,10 +18,17 @@ import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.LocalNetwork;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.system.LocalNetwork;
 import dev.varve.storage.SegmentId;
-import dev.varve.tx.present.Present;
+import dev.varve.tx.cache.CurrentValueCache;
+import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.rules.Draft;
+import dev.varve.tx.rules.KeyIsSaved;
+import dev.varve.tx.rules.Plan;
+import dev.varve.tx.rules.RecentChanges;
+import dev.varve.tx.rules.Stamp;
+import dev.varve.tx.rules.TxRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -106,7 +113,7 @@ class ThreadedWriterTest {
   /** One term, which starts from the runs and the log after them. */
   private final class Writer {
     private final RecentChanges recent = new RecentChanges(12);
-    private final Present live;
+    private final CurrentValueCache live;
     private final TxRules rules;
     private volatile long rulesT;
 
@@ -115,7 +122,7 @@ class ThreadedWriterTest {
       DbConfig small = DbConfig.defaults().withCacheBytes(32 << 10);
       TieredDb tiered =
           new TieredDb(host, first, () -> CompletableFuture.completedFuture(first), small);
-      live = new Present(tiered, first, presentBytes, host);
+      live = new CurrentValueCache(tiered, first, presentBytes, host);
       rules = new TxRules(live);
       unindexed.forEach(live::append);
     }

@@ -1,9 +1,9 @@
 package dev.varve.bench;
 
 import dev.varve.api.Basis;
-import dev.varve.db.Allowance;
 import dev.varve.db.Db;
 import dev.varve.db.changes.Changes;
+import dev.varve.db.memory.Allowance;
 import dev.varve.db.pull.Pull;
 import dev.varve.db.pull.PullPattern;
 import dev.varve.model.Datom;
@@ -13,8 +13,8 @@ import dev.varve.oracle.load.Claim;
 import dev.varve.oracle.load.ClaimsSchema;
 import dev.varve.oracle.load.StandardLoad;
 import dev.varve.query.Datalog;
-import dev.varve.query.Source;
-import dev.varve.query.Steering;
+import dev.varve.query.ast.Source;
+import dev.varve.query.ast.Steering;
 import dev.varve.runtime.Host;
 import java.time.Duration;
 import java.time.Instant;

@@ -5,7 +5,7 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
 import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.SystemHost;
+import dev.varve.runtime.system.SystemHost;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.tail.TailClient;
 import java.io.IOException;

@@ -15,7 +15,7 @@ import dev.varve.model.codec.ByteReader;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.simhost.SimWorld;
-import dev.varve.tx.TxProtocol;
+import dev.varve.tx.protocol.TxProtocol;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package dev.varve.sim;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.peer.WriterClient;
+import dev.varve.peer.write.WriterClient;
 import dev.varve.quorum.LogStatus;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
@@ -10,7 +10,7 @@ import dev.varve.runtime.Unit;
 import dev.varve.segments.KeeperAdmin;
 import dev.varve.simhost.SimHost;
 import dev.varve.storage.tail.Group;
-import dev.varve.tx.TxProtocol;
+import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

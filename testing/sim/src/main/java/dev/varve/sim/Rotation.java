@@ -1,6 +1,6 @@
 package dev.varve.sim;
 
-import dev.varve.audit.Margin;
+import dev.varve.audit.RedundancyCheck;
 import dev.varve.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,14 +29,14 @@ final class Rotation {
 
   private final Rig rig;
   private final Recovery recovery;
-  private final Margin margin;
+  private final RedundancyCheck margin;
   private final SimWorld world;
   private final List<String> storage;
 
   Rotation(Trial trial) {
     rig = trial.rig;
     recovery = trial.recovery;
-    margin = new Margin(rig.admin, rig.setup.cluster());
+    margin = new RedundancyCheck(rig.admin, rig.setup.cluster());
     world = rig.world;
     storage = new ArrayList<>(trial.operator.storage());
     Collections.shuffle(storage, world.random());

@@ -6,13 +6,13 @@ import dev.varve.runtime.Deadline;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.Hurry;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Network;
+import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.runtime.SharedMemory;
-import dev.varve.runtime.Strand;
 import dev.varve.runtime.Timer;
+import dev.varve.runtime.system.Strand;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -267,7 +267,7 @@ public final class SimHost implements Host {
   @Override
   public <T> T await(CompletableFuture<T> future) {
     if (!future.isDone()) {
-      Hurry.beforeSlowWork();
+      NonBlockingAttempt.beforeSlowWork();
     }
     Deadline deadline = deadline();
     CompletableFuture<T> limited =

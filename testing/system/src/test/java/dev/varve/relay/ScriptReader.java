@@ -10,7 +10,7 @@ import dev.varve.model.Datom;
 import dev.varve.peer.relayed.FileReader;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.SharedMemory;
-import dev.varve.runtime.SystemSharedMemory;
+import dev.varve.runtime.disk.SystemSharedMemory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -11,7 +11,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.SharedMemory;
-import dev.varve.runtime.SystemSharedMemory;
+import dev.varve.runtime.disk.SystemSharedMemory;
 import dev.varve.simhost.SimWorld;
 import java.io.IOException;
 import java.nio.file.Path;

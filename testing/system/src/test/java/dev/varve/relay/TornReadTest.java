@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.varve.runtime.SystemSharedMemory;
+import dev.varve.runtime.disk.SystemSharedMemory;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;

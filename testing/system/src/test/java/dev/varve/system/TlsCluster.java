@@ -11,7 +11,7 @@ import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
-import dev.varve.runtime.SystemHost;
+import dev.varve.runtime.system.SystemHost;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

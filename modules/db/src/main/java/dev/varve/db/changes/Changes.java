@@ -7,10 +7,12 @@ import static java.util.stream.Collectors.toList;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
-import dev.varve.db.Allowance;
 import dev.varve.db.Batches;
 import dev.varve.db.Db;
 import dev.varve.db.Snapshot;
+import dev.varve.db.history.HeapSize;
+import dev.varve.db.memory.Allowance;
+import dev.varve.db.memory.ReadAhead;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
@@ -89,7 +91,7 @@ public final class Changes {
           db instanceof Snapshot snapshot && snapshot.isSaved()
               ? allowance.readAhead()
               : new ReadAhead(0);
-      ReadAhead.Key key = new ReadAhead.Key(db.t(), e, a, components, start);
+      ReadAhead.Key key = new ReadAhead.Key(db.t(), e, a, components, start.t(), start.skipped());
       ReadAhead.Rows rows = ahead.take(key);
       if (rows == null || !rows.hold(limit)) {
         rows = read(db, key, limit, rows == null ? 0 : ahead.limitBytes);
@@ -105,7 +107,7 @@ public final class Changes {
       long nextT = datoms.get(to).t();
       Start next = new Start(nextT, rows.before(to, nextT));
       ahead.keep(
-          new ReadAhead.Key(db.t(), e, a, components, next),
+          new ReadAhead.Key(db.t(), e, a, components, next.t(), next.skipped()),
           rows.from(to).hold(limit) ? rows.from(to) : ReadAhead.Rows.NONE);
       return new Page(page, next);
     }
@@ -113,7 +115,7 @@ public final class Changes {
 
   /** Reads a page, and as far beyond it as some spare memory holds, if that can be had. */
   private static ReadAhead.Rows read(Db db, ReadAhead.Key page, int limit, long spareBytes) {
-    boolean isFar = page.start().skipped() > MOST_SKIPPED_IN_PAGE;
+    boolean isFar = page.skipped() > MOST_SKIPPED_IN_PAGE;
     try {
       return read(db, page, limit, spareBytes, isFar);
     } catch (VarveException e) {
@@ -121,7 +123,7 @@ public final class Changes {
       if (spareBytes > 0 && (isTooLarge || e.code() == ErrorCode.OVERLOADED)) {
         return read(db, page, limit, 0);
       }
-      if (isTooLarge && !isFar && page.start().skipped() > 0) {
+      if (isTooLarge && !isFar && page.skipped() > 0) {
         return read(db, page, limit, 0, true);
       }
       throw e;
@@ -131,7 +133,7 @@ public final class Changes {
   /** Takes whether to go past the skipped rows first, so that they are not held beside the page. */
   private static ReadAhead.Rows read(
       Db db, ReadAhead.Key page, int limit, long spareBytes, boolean skipsApart) {
-    int left = page.start().skipped();
+    int left = page.skipped();
     OldestRows.Floor floor = null;
     while (skipsApart && left > 0) {
       ReadAhead.Rows some = walk(db, page, floor, 1, SKIPPED_BYTES);
@@ -149,7 +151,7 @@ public final class Changes {
 
   private static ReadAhead.Rows walk(
       Db db, ReadAhead.Key page, OldestRows.@Nullable Floor floor, long wanted, long spareBytes) {
-    long fromT = page.start().t();
+    long fromT = page.startT();
     try (Allowance allowance = db.allowance()) {
       Batches batches = new Batches(db, allowance);
       Supplier<OldestRows> listeners =
@@ -218,7 +220,7 @@ public final class Changes {
     Map<Long, S> stamps = HashMap.newHashMap(entities.size());
     try (Allowance ofRows = db.allowance();
         Allowance allowance = ofRows.part()) {
-      ofRows.take(Snapshot.heapBytes(rows));
+      ofRows.take(HeapSize.ofDatoms(rows));
       Batches batches = new Batches(db, allowance);
       batches.forEach(
           entities,
@@ -293,7 +295,7 @@ public final class Changes {
       if (row.t() > afterT) {
         odd.compute(
             List.of(row.e(), row.a(), row.v(), Values.key(row.v())),
-            (_, before) -> before == null ? row : null);
+            (unused, before) -> before == null ? row : null);
         if (odd.size() > longest) {
           longest++;
           allowance.take(row);

@@ -1,7 +1,8 @@
 package dev.varve.db.changes;
 
-import dev.varve.db.Allowance;
-import dev.varve.db.novelty.Views;
+import dev.varve.db.history.HeapSize;
+import dev.varve.db.memory.Allowance;
+import dev.varve.db.memory.ReadAhead;
 import dev.varve.model.Datom;
 import dev.varve.model.Scan;
 import java.util.ArrayList;
@@ -88,6 +89,6 @@ final class OldestRows implements WholeHistory.Listener {
   }
 
   private static long bytesOf(Datom row) {
-    return (long) Views.DATOM_BYTES + Views.heapBytes(row.v());
+    return (long) HeapSize.DATOM_BYTES + HeapSize.ofValue(row.v());
   }
 }

@@ -5,9 +5,9 @@ import com.carrotsearch.hppc.LongObjectHashMap;
 import com.carrotsearch.hppc.cursors.LongObjectCursor;
 import com.carrotsearch.hppc.sorting.IndirectSort;
 import dev.varve.db.Batches;
-import dev.varve.db.Datoms;
 import dev.varve.db.Snapshot;
 import dev.varve.db.history.Attributes;
+import dev.varve.db.history.Datoms;
 import dev.varve.db.history.History;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
@@ -103,7 +103,7 @@ final class WholeHistory {
     }
     if (first.lastT() != Long.MAX_VALUE) {
       // It heard some rows twice, so the members that it passed over may matter after all.
-      whole.visitEveryone(_ -> {});
+      whole.visitEveryone(unused -> {});
     }
     L second = listeners.get();
     whole.visitEveryone(second);
@@ -242,7 +242,8 @@ final class WholeHistory {
 
   private void admitTargets(Attribute attribute, long lastT) {
     Periods component =
-        asComponent.computeIfAbsent(attribute.id(), _ -> Periods.of(attribute.componentFlips()));
+        asComponent.computeIfAbsent(
+            attribute.id(), unused -> Periods.of(attribute.componentFlips()));
     // The sort is stable, so each target's times stay in order.
     int[] order =
         IndirectSort.mergesort(

@@ -1,6 +1,5 @@
 package dev.varve.db.history;
 
-import dev.varve.db.Datoms;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Schema;

@@ -1,7 +1,5 @@
 package dev.varve.db.history;
 
-import dev.varve.db.Datoms;
-import dev.varve.db.lists.Sieve;
 import dev.varve.index.run.PackedDatoms;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
@@ -102,7 +100,7 @@ public final class History {
       return GIANT;
     }
     Layer[] layers = new Layer[in.readLength()];
-    Arrays.setAll(layers, _ -> Layer.read(in, (_, length) -> in.readRaw(length)));
+    Arrays.setAll(layers, unused -> Layer.read(in, (unused2, length) -> in.readRaw(length)));
     return layers.length == 0 ? EMPTY : new History(layers);
   }
 

@@ -1,7 +1,6 @@
 package dev.varve.db.history;
 
 import com.carrotsearch.hppc.BitMixer;
-import dev.varve.db.novelty.Views;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Ids;
@@ -154,14 +153,14 @@ public record Key(Kind kind, long id, @Nullable Object value, long hash) {
 
   /** Estimates the heap that a looked-up value takes. */
   public int valueHeapBytes() {
-    return Views.heapBytes(value);
+    return HeapSize.ofValue(value);
   }
 
-  boolean isLookup() {
+  public boolean isLookup() {
     return kind == Kind.VALUE || kind == Kind.REFS;
   }
 
-  boolean mayHoldBuiltIns() {
+  public boolean mayHoldBuiltIns() {
     return switch (kind) {
       case FAMILY -> id == Ids.SCHEMA_FAMILY;
       case SLICE -> id == 0;

@@ -1,9 +1,6 @@
 /**
- * Histories, and their cache.
- *
- * <p>A {@code History} is every datom of one {@code Key}, which names a family or one value's
- * holders, packed in {@code Layer}s. It answers for any t that it reaches. The {@code HistoryCache}
- * fetches one from the runs, and extends it from novelty.
+ * A {@code History} is every datom of one {@code Key}, which names a family or one value's holders,
+ * packed in {@code Layer}s. It answers for any t that it reaches.
  */
 @NullMarked
 package dev.varve.db.history;

@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  * <p>A family may take either of two counters. Two that had to share one, and were read in turn,
  * would wipe out each other's costs for ever.
  */
-final class FamilyCosts {
+public final class FamilyCosts {
   private static final int COUNT_BITS = 7;
 
   static final int MOST = (1 << COUNT_BITS) - 1;
@@ -17,22 +17,22 @@ final class FamilyCosts {
   /** Each has part of a family's number, and what it has cost since it took the place. */
   private final AtomicIntegerArray counters;
 
-  FamilyCosts(long counters) {
+  public FamilyCosts(long counters) {
     this.counters = new AtomicIntegerArray(2 * Math.clamp(counters / 2, 1, 1 << 21));
   }
 
-  int of(long family) {
+  public int of(long family) {
     return costIn(counters.getPlain(placeOf(family)), family);
   }
 
-  void charge(long family, int cost) {
+  public void charge(long family, int cost) {
     int place = placeOf(family);
     int total = Math.min(costIn(counters.getPlain(place), family) + cost, MOST);
     counters.setPlain(place, (int) family << COUNT_BITS | total);
   }
 
   /** Frees the counter of a family that has one. */
-  void forget(long family) {
+  public void forget(long family) {
     counters.setPlain(placeOf(family), 0);
   }
 

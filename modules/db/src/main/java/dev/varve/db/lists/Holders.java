@@ -1,5 +1,6 @@
 package dev.varve.db.lists;
 
+import dev.varve.db.history.Sieve;
 import dev.varve.index.run.Holding;
 import dev.varve.model.Ids;
 import dev.varve.model.Search;
@@ -21,10 +22,10 @@ import org.roaringbitmap.RoaringBitmap;
  * @param recent kept small, since it is copied whenever it grows
  * @param screen of {@code settled}
  */
-record Holders(
+public record Holders(
     List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holding recent, Screen screen)
     implements Tenures {
-  static final Holders NONE =
+  public static final Holders NONE =
       new Holders(List.of(), new RoaringBitmap(), new RoaringBitmap(), Holding.empty(0, 0));
 
   private static final int MOST_ERAS = 128;
@@ -42,7 +43,7 @@ record Holders(
    *
    * @param coarse whether it gained so many that it is worth cutting up
    */
-  record Era(
+  public record Era(
       long afterT,
       long lastT,
       RoaringBitmap before,
@@ -64,12 +65,12 @@ record Holders(
   }
 
   /** Returns null for a t in {@link #recent}. */
-  @Nullable Era eraOf(long t) {
+  public @Nullable Era eraOf(long t) {
     return t >= recent.afterT() ? null : eras.get(placeOf(t));
   }
 
   /** Takes a t up to {@link #coversT}. */
-  Sieve at(long t) {
+  public Sieve at(long t) {
     if (t >= recent.afterT()) {
       boolean exact = t == coversT();
       RoaringBitmap gained = exact ? recent.held() : recent.asserted();
@@ -103,7 +104,7 @@ record Holders(
   }
 
   /** Goes on through the stretches that follow {@link #coversT}, keeping the eras within a size. */
-  Holders plus(List<Holding> later, long maxBytes) {
+  public Holders plus(List<Holding> later, long maxBytes) {
     Holders holders = this;
     for (Holding next : later) {
       holders = holders.plus(next, maxBytes);
@@ -140,7 +141,7 @@ record Holders(
   }
 
   /** Puts shorter stretches in place of the era that they tile, if it is still here. */
-  Holders refined(List<Holding> shorter, long maxBytes) {
+  public Holders refined(List<Holding> shorter, long maxBytes) {
     int place = placeOf(shorter.getFirst().afterT());
     Era era = eras.get(place);
     if (era.afterT() != shorter.getFirst().afterT() || era.lastT() != shorter.getLast().lastT()) {

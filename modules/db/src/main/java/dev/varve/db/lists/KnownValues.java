@@ -1,7 +1,8 @@
 package dev.varve.db.lists;
 
-import dev.varve.db.Datoms;
-import dev.varve.db.novelty.Views;
+import dev.varve.db.history.Datoms;
+import dev.varve.db.history.Field;
+import dev.varve.db.history.HeapSize;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Datom;
 import java.util.Collection;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The last datoms of single-valued attributes that {@link Runs#latest} has found, in a table of
  * fixed size. Like a cached history, an entry is never invalid, only short. Thread-safe.
  */
-final class KnownValues {
+public final class KnownValues {
   /** About the heap that a place takes, once it is filled. */
   private static final int PLACE_BYTES = 160;
 
@@ -25,9 +26,9 @@ final class KnownValues {
   private static final int MOST_PLACES = 1 << 22;
 
   /** A field has this last datom, or none, from the datom's t to {@code coversT}. */
-  static final class Known {
-    final Field field;
-    final @Nullable Datom last;
+  public static final class Known {
+    public final Field field;
+    public final @Nullable Datom last;
     volatile long coversT;
     boolean used;
 
@@ -38,7 +39,7 @@ final class KnownValues {
     }
 
     /** Takes runs that reach t. */
-    boolean reaches(long t, Runs runs) {
+    public boolean reaches(long t, Runs runs) {
       long knownT = coversT;
       if (t > knownT) {
         if (runs.mayHoldField(field.e(), field.a(), knownT, t)) {
@@ -53,12 +54,12 @@ final class KnownValues {
 
   private final AtomicReferenceArray<@Nullable Known> table;
 
-  KnownValues(long bytes) {
+  public KnownValues(long bytes) {
     table = new AtomicReferenceArray<>(Math.clamp(bytes / PLACE_BYTES, 1, MOST_PLACES));
   }
 
   /** Returns what the table knows of a field up to t at most, which may be nothing after 0. */
-  Known kept(Field field, long t) {
+  public Known kept(Field field, long t) {
     Known kept = table.get(placeOf(field));
     if (kept == null || !kept.field.equals(field) || (kept.last != null && t < kept.last.t())) {
       return new Known(field, null, 0);
@@ -68,7 +69,7 @@ final class KnownValues {
   }
 
   /** Brings what is known of distinct fields up to t, and offers that to the table. */
-  CompletableFuture<Map<Field, Known>> extend(Runs runs, Collection<Known> all, long t) {
+  public CompletableFuture<Map<Field, Known>> extend(Runs runs, Collection<Known> all, long t) {
     List<Runs.Seek> seeks =
         all.stream().map(old -> new Runs.Seek(old.field.e(), old.field.a(), old.coversT)).toList();
     return runs.latest(seeks, t)
@@ -98,7 +99,7 @@ final class KnownValues {
     if (old != null && !same && old.used) {
       old.used = false;
     } else if ((old == null || !same || old.coversT < next.coversT)
-        && (next.last == null || Views.heapBytes(next.last.v()) <= MAX_KEPT_VALUE_BYTES)) {
+        && (next.last == null || HeapSize.ofValue(next.last.v()) <= MAX_KEPT_VALUE_BYTES)) {
       next.used = same;
       table.set(place, next);
     }

@@ -1,5 +1,6 @@
 package dev.varve.db.lists;
 
+import dev.varve.db.history.Sieve;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import java.lang.invoke.MethodHandles;
@@ -15,7 +16,7 @@ import java.util.Iterator;
  * <p>The table grows in place. A word that changes after a reader's t still gives that reader a
  * right verdict, or none.
  */
-final class Spans implements Tenures {
+public final class Spans implements Tenures {
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final int PAGE_BITS = 12;
   private static final int PAGE_WORDS = 1 << PAGE_BITS;
@@ -35,11 +36,11 @@ final class Spans implements Tenures {
   private volatile long coversT;
 
   /** Starts empty, with ticks that reach to twice some t at least. */
-  Spans(long t) {
+  public Spans(long t) {
     shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(t) + 2 - TICK_BITS);
   }
 
-  static long heapBytesFor(long families) {
+  public static long heapBytesFor(long families) {
     return (families + PAGE_WORDS) * Long.BYTES;
   }
 
@@ -53,7 +54,7 @@ final class Spans implements Tenures {
     return coversT;
   }
 
-  boolean canReach(long t) {
+  public boolean canReach(long t) {
     return tick(t + 1) < NEVER;
   }
 
@@ -62,7 +63,7 @@ final class Spans implements Tenures {
    *
    * @param history the value's datoms up to t, with each entity's in order of time
    */
-  void fill(Iterator<Datom> history, long t) {
+  public void fill(Iterator<Datom> history, long t) {
     long afterT = coversT;
     history.forEachRemaining(datom -> {
       if (datom.t() > afterT && !Ids.isTransaction(datom.e())) {
@@ -73,12 +74,12 @@ final class Spans implements Tenures {
   }
 
   /** As {@link #fill}, for datoms in memory that start no later than {@link #coversT}. */
-  synchronized void extend(Iterable<Datom> later, long t) {
+  public synchronized void extend(Iterable<Datom> later, long t) {
     fill(later.iterator(), t);
   }
 
   /** Takes a t up to {@link #coversT}. */
-  Sieve at(long t) {
+  public Sieve at(long t) {
     return new Cut(t);
   }
 

@@ -1,7 +1,7 @@
 package dev.varve.db.lists;
 
 /** What is kept about who has held one common value, and when. */
-sealed interface Tenures permits Holders, Spans {
+public sealed interface Tenures permits Holders, Spans {
   long coversT();
 
   long heapBytes();

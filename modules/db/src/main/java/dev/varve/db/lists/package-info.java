@@ -1,8 +1,6 @@
 /**
- * Reads across many families that fetch none of them whole, as a worklist needs.
- *
- * <p>{@code Sieves} tell from memory which families hold a common value, by {@code Holders} and
- * {@code Spans}. {@code Fields} fetches single values, and keeps them in {@code KnownValues}.
+ * What is kept in memory for reads across many families that fetch none of them whole: who holds a
+ * common value, and single values that were looked up.
  */
 @NullMarked
 package dev.varve.db.lists;

@@ -1,7 +1,7 @@
 package dev.varve.db.novelty;
 
 import com.carrotsearch.hppc.IntArrayList;
-import dev.varve.db.Datoms;
+import dev.varve.db.history.Datoms;
 import dev.varve.db.history.Key;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Frame;

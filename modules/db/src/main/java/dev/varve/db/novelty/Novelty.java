@@ -1,5 +1,6 @@
 package dev.varve.db.novelty;
 
+import dev.varve.db.history.HeapSize;
 import dev.varve.db.history.Key;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
@@ -113,7 +114,7 @@ public record Novelty(Chunk[] chunks, BitSet linked, long fullBytes) {
         upToT,
         datom -> {
           out.add(datom);
-          bytes[0] += Views.heapBytes(datom.v());
+          bytes[0] += HeapSize.ofValue(datom.v());
           return out.size() <= maxDatoms && bytes[0] <= maxBytes;
         });
     return out.size() <= maxDatoms && bytes[0] <= maxBytes ? out : null;

@@ -1,6 +1,7 @@
 package dev.varve.db.novelty;
 
-import dev.varve.db.Datoms;
+import dev.varve.db.history.Datoms;
+import dev.varve.db.history.HeapSize;
 import dev.varve.model.Datom;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,12 +33,12 @@ final class SortedInPasses extends Datoms.Source {
         return;
       }
       datoms.add(datom);
-      bytes += Views.heapBytesOf(datom);
+      bytes += HeapSize.ofDatom(datom);
       if (bytes > partBytes) {
         datoms.sort(order);
         while (bytes > partBytes / 2 && datoms.size() > 1) {
           firstLeftOut = datoms.removeLast();
-          bytes -= Views.heapBytesOf(firstLeftOut);
+          bytes -= HeapSize.ofDatom(firstLeftOut);
         }
       }
     }

@@ -4,29 +4,21 @@ import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.cursors.LongCursor;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.varve.db.Datoms;
-import dev.varve.db.Tiers;
+import dev.varve.db.history.Datoms;
+import dev.varve.db.history.HeapSize;
 import dev.varve.db.history.Key;
-import dev.varve.model.Bytes;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
-import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.Search;
-import dev.varve.model.Symbol;
 import dev.varve.model.Values;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.net.URI;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * half that room at most. It reads the other frames as they are, which is slower.
  */
 public final class Views {
-  public static final int DATOM_BYTES = 44;
 
   /** Names a chunk without holding on to it. */
   private record Name(long firstT, Index index, int a) {
@@ -74,53 +65,13 @@ public final class Views {
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(maxBytes)
-            .<Name, View>weigher((_, view) -> Math.clamp(view.heapBytes(), 0, Integer.MAX_VALUE))
+            .<Name, View>weigher(
+                (unused, view) -> Math.clamp(view.heapBytes(), 0, Integer.MAX_VALUE))
             .build();
   }
 
   public void resize(long maxBytes) {
     views.policy().eviction().orElseThrow().setMaximum(maxBytes);
-  }
-
-  /** Estimates the heap that a datom takes, with its value and its place in a list. */
-  public static int heapBytesOf(Datom datom) {
-    return DATOM_BYTES + heapBytes(datom.v());
-  }
-
-  /** Estimates the heap that a decoded value takes. */
-  public static int heapBytes(@Nullable Object value) {
-    // A pull asks about every value, and these tests are cheaper than the switch.
-    if (value instanceof String text) {
-      return 40 + 2 * text.length();
-    }
-    if (value instanceof Long) {
-      return 16;
-    }
-    if (value instanceof Instant) {
-      return 40;
-    }
-    if (value instanceof BigDecimal number) {
-      // Up to 18 digits fit the object itself.
-      return number.precision() <= 18 ? 40 : 96 + number.precision() / 2;
-    }
-    if (value instanceof Keyword keyword) {
-      return 64 + keyword.text().length();
-    }
-    return value == null
-        ? 0
-        : value instanceof Boolean || value instanceof UUID ? 40 : rareBytes(value);
-  }
-
-  private static int rareBytes(Object value) {
-    return switch (value) {
-      case Bytes bytes -> 40 + bytes.length();
-      // A URI keeps its text, and copies of its parts.
-      case URI uri -> 200 + 4 * uri.toString().length();
-      case Symbol symbol -> 64 + symbol.text().length();
-      case BigInteger number -> 56 + number.bitLength() / 8;
-      case List<?> tuple -> 96 + tuple.stream().mapToInt(Views::heapBytes).sum();
-      default -> 40;
-    };
   }
 
   /** Forgets the views of dropped chunks. */
@@ -258,7 +209,8 @@ public final class Views {
     Name name = new Name(chunk.firstT, scan.index(), scan.a());
     View known = Objects.requireNonNullElse(views.getIfPresent(name), new View(0, List.of(), 128));
     if (known.heapBytes() > roomBytes
-        || (scan.a() != Scan.ANY && (long) DATOM_BYTES * chunk.datomsOf(scan.a()) > roomBytes)) {
+        || (scan.a() != Scan.ANY
+            && (long) HeapSize.DATOM_BYTES * chunk.datomsOf(scan.a()) > roomBytes)) {
       return null;
     }
     if (known.lastT() >= upToT) {
@@ -268,7 +220,7 @@ public final class Views {
     long[] heapBytes = {known.heapBytes()};
     Predicate<Datom> adds =
         datom -> {
-          heapBytes[0] += heapBytesOf(datom);
+          heapBytes[0] += HeapSize.ofDatom(datom);
           return heapBytes[0] <= roomBytes && datoms.add(datom);
         };
     for (Frame frame : chunk.frames(known.lastT(), upToT)) {

@@ -1,7 +1,7 @@
 package dev.varve.db.pull;
 
-import dev.varve.db.Datoms;
 import dev.varve.db.Db;
+import dev.varve.db.history.Datoms;
 import dev.varve.model.Datom;
 import dev.varve.model.Scan;
 import java.util.ArrayList;

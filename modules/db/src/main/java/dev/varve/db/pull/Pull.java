@@ -1,13 +1,13 @@
 package dev.varve.db.pull;
 
 import com.carrotsearch.hppc.BitMixer;
-import dev.varve.db.Allowance;
 import dev.varve.db.Batches;
 import dev.varve.db.Db;
-import dev.varve.db.Hold;
 import dev.varve.db.Snapshot;
+import dev.varve.db.history.HeapSize;
 import dev.varve.db.history.History;
-import dev.varve.db.novelty.Views;
+import dev.varve.db.memory.Allowance;
+import dev.varve.db.memory.Hold;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
@@ -93,7 +93,7 @@ public final class Pull {
   /** As {@link #pullMany}, for a caller that holds the results within an allowance of its own. */
   public static List<@Nullable Map<Keyword, Object>> pullWithin(
       Allowance allowance, Db db, PullPattern pattern, long... entities) {
-    try (var _ = allowance.scope()) {
+    try (var unused = allowance.scope()) {
       return new Pull(db, allowance).roots(PullPlan.of(db, pattern), entities);
     }
   }
@@ -279,7 +279,7 @@ public final class Pull {
       if (value != null) {
         if (plan.repeatsAttributes && !(value instanceof List)) {
           // Whoever writes the row out makes a copy for each name.
-          charge(Views.heapBytes(value));
+          charge(HeapSize.ofValue(value));
         }
         rows.put(plan.keysMayRepeat ? first : rows.top, step.selection().options().key(), value);
       }
@@ -305,7 +305,7 @@ public final class Pull {
                 ? firstFacts(trail.e(), plan, step.place())
                 : db.facts(trail.e(), step.attribute().id());
         for (Datom fact : page(facts, step.selection().options())) {
-          int bytes = Views.heapBytes(fact.v());
+          int bytes = HeapSize.ofValue(fact.v());
           charge(bytes);
           readBytes += bytes;
         }
@@ -374,7 +374,7 @@ public final class Pull {
   private @Nullable Object completed(PullPattern.Options options, @Nullable Object value) {
     Object result = options.complete(value);
     if (options.transform() != null && !(value instanceof String)) {
-      charge(Views.heapBytes(result));
+      charge(HeapSize.ofValue(result));
     }
     return result;
   }
@@ -440,7 +440,7 @@ public final class Pull {
       } else if (attribute.isRef()) {
         value = nested(reverse ? fact.e() : (Long) value, attribute, step, trail, history);
       } else {
-        charge(RowBuilder.PAIR_BYTES + Views.heapBytes(value));
+        charge(RowBuilder.PAIR_BYTES + HeapSize.ofValue(value));
       }
       if (value != null) {
         values.add(value);

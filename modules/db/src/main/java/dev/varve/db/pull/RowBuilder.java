@@ -1,9 +1,8 @@
 package dev.varve.db.pull;
 
-import dev.varve.db.Snapshot;
 import dev.varve.db.history.Attributes;
+import dev.varve.db.history.HeapSize;
 import dev.varve.db.history.History;
-import dev.varve.db.novelty.Views;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Keyword;
@@ -112,7 +111,7 @@ final class RowBuilder {
     long bytes = 0;
     for (int i = base; i < top; i++) {
       if (stack[i] instanceof List<?> list && !list.isEmpty() && list.getFirst() instanceof Datom) {
-        bytes += Snapshot.heapBytes((List<Datom>) list);
+        bytes += HeapSize.ofDatoms((List<Datom>) list);
       }
     }
     return bytes;
@@ -154,7 +153,7 @@ final class RowBuilder {
     hasFacts = true;
     boolean isPlain = !attribute.many() && !attribute.isRef();
     if (isPlain) {
-      valueBytes += PAIR_BYTES + Views.heapBytes(stored);
+      valueBytes += PAIR_BYTES + HeapSize.ofValue(stored);
     }
     if (place >= 0) {
       stack[place] = stored;

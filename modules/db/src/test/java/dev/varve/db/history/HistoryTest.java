@@ -3,7 +3,6 @@ package dev.varve.db.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.db.Ledger;
-import dev.varve.db.lists.Sieve;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;

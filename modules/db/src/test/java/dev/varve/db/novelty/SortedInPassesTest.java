@@ -2,6 +2,7 @@ package dev.varve.db.novelty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.db.history.HeapSize;
 import dev.varve.model.Datom;
 import dev.varve.model.Index;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ class SortedInPassesTest {
             partBytes)
         .forEachRemaining(sorted::add);
     assertThat(sorted).isEqualTo(datoms.stream().sorted(Index.AVET.historyOrder()).toList());
-    long bytes = datoms.stream().mapToLong(Views::heapBytesOf).sum();
+    long bytes = datoms.stream().mapToLong(HeapSize::ofDatom).sum();
     assertThat(passes[0]).isGreaterThanOrEqualTo((int) Math.min(500, bytes / partBytes));
   }
 }

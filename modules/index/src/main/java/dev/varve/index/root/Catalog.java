@@ -82,7 +82,7 @@ public record Catalog(Root root, SealedLog log, long liveT, Lease lease, Tombsto
   /** Stores this as a database's first catalog, unless that database already has one. */
   public CompletableFuture<Unit> create(Refs refs) {
     return refs.compareAndSet(REF, 0, encode())
-        .thenCompose(_ -> refs.read(REF))
+        .thenCompose(unused -> refs.read(REF))
         .thenApply(ref -> {
           UUID found = decode(ref).root.database().stored().id();
           if (!found.equals(root.database().id())) {

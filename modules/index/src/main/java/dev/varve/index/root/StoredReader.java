@@ -137,7 +137,7 @@ public final class StoredReader implements StoredDatabase {
       } catch (VarveException e) {
         if (e.code() == ErrorCode.UNAVAILABLE && stale++ == 0) {
           // Keepers forget old deletions, and one that is down denies nothing.
-          Catalog newer = host.await(catalog().exceptionally(_ -> first));
+          Catalog newer = host.await(catalog().exceptionally(unused -> first));
           if (!newer.equals(catalog)) {
             catalog = newer;
             continue;

@@ -90,8 +90,8 @@ public final class TreeReader {
     subtrees.stream()
         .distinct()
         .filter(subtree -> !known.containsKey(subtree))
-        .forEach(
-            subtree -> byLastT.computeIfAbsent(subtree.to(), _ -> new ArrayList<>()).add(subtree));
+        .forEach(subtree ->
+            byLastT.computeIfAbsent(subtree.to(), unused -> new ArrayList<>()).add(subtree));
     visit(
         byLastT.navigableKeySet(),
         (before, frame) -> {

@@ -1,7 +1,7 @@
 package dev.varve.index.run;
 
+import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.LongValues;
-import dev.varve.index.run.format.Rows;
 import dev.varve.index.run.verify.Audit;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
@@ -33,7 +33,7 @@ public final class KeyedDigest {
     long sum = 0;
     for (Frame.Cursor at = frame.cursor(); at.next(); ) {
       hasher
-          .start(at.e(), at.a(), Rows.time(frame.t(), at.added()))
+          .start(at.e(), at.a(), DatomRows.time(frame.t(), at.added()))
           .writeRaw(frame.bytes(), at.valueStart(), at.valueEnd() - at.valueStart());
       sum += hasher.finish();
     }
@@ -50,7 +50,7 @@ public final class KeyedDigest {
     Hasher hasher = new Hasher();
     return datom -> {
       ValueCodec.write(
-          hasher.start(datom.e(), datom.a(), Rows.time(datom.t(), datom.added())), datom.v());
+          hasher.start(datom.e(), datom.a(), DatomRows.time(datom.t(), datom.added())), datom.v());
       return hasher.finish();
     };
   }
@@ -61,14 +61,14 @@ public final class KeyedDigest {
     private final LongValues.Places places = new LongValues.Places();
 
     @Override
-    public long of(Rows rows, int i) {
+    public long of(DatomRows rows, int i) {
       start(rows.e[i], rows.a[i], rows.time[i])
           .writeRaw(rows.bytes(), rows.start[i], rows.length[i]);
       return finish();
     }
 
     @Override
-    public long ofPointerTo(Rows rows, int i) {
+    public long ofPointerTo(DatomRows rows, int i) {
       places.writePointer(start(rows.e[i], rows.a[i], rows.time[i]), rows, i);
       return finish();
     }

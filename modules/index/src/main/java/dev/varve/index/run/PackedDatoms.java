@@ -1,7 +1,7 @@
 package dev.varve.index.run;
 
+import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.Order;
-import dev.varve.index.run.format.Rows;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
@@ -20,10 +20,10 @@ import java.util.RandomAccess;
  * them from a block without building an object for each.
  */
 public final class PackedDatoms extends AbstractList<Datom> implements RandomAccess {
-  private final Rows rows;
+  private final DatomRows rows;
 
   /** Takes rows whose values lie one after another, with none shared. */
-  public PackedDatoms(Rows rows) {
+  public PackedDatoms(DatomRows rows) {
     this.rows = rows;
   }
 
@@ -42,14 +42,14 @@ public final class PackedDatoms extends AbstractList<Datom> implements RandomAcc
     if (datoms instanceof PackedDatoms packed) {
       return packed;
     }
-    Rows rows = new Rows(datoms.size(), 16 * datoms.size());
+    DatomRows rows = new DatomRows(datoms.size(), 16 * datoms.size());
     for (Datom datom : datoms) {
       int start = rows.values.size();
       ValueCodec.write(rows.values, datom.v());
       rows.add(
           datom.e(),
           datom.a(),
-          Rows.time(datom.t(), datom.added()),
+          DatomRows.time(datom.t(), datom.added()),
           start,
           rows.values.size() - start);
     }
@@ -58,12 +58,12 @@ public final class PackedDatoms extends AbstractList<Datom> implements RandomAcc
 
   /** Returns a frame's datoms, which are in EAVT history order, without decoding them. */
   public static PackedDatoms of(Frame frame) {
-    Rows rows = new Rows(frame.datomCount(), frame.bytes().length);
+    DatomRows rows = new DatomRows(frame.datomCount(), frame.bytes().length);
     for (Frame.Cursor at = frame.cursor(); at.next(); ) {
       rows.add(
           at.e(),
           at.a(),
-          Rows.time(frame.t(), at.added()),
+          DatomRows.time(frame.t(), at.added()),
           frame.bytes(),
           at.valueStart(),
           at.valueEnd() - at.valueStart());

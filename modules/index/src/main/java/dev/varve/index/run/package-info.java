@@ -7,8 +7,8 @@
  * dev.varve.index.run.read} opens and reads it with the help of {@link dev.varve.index.run.cache},
  * and {@link dev.varve.index.run.verify} checks it.
  *
- * <p>Datoms move between them as {@code Rows} under a {@code Cursor}, and become objects only when
- * they are returned.
+ * <p>Datoms move between them as {@code DatomRows} under a {@code Cursor}, and become objects only
+ * when they are returned.
  */
 @NullMarked
 package dev.varve.index.run;

@@ -149,7 +149,7 @@ final class DerivedCodecs {
 
   private static long[] readLongs(ByteReader in) {
     long[] values = new long[in.readLength()];
-    Arrays.setAll(values, _ -> in.readSigned());
+    Arrays.setAll(values, unused -> in.readSigned());
     return values;
   }
 

@@ -57,7 +57,7 @@ public final class Edn {
   /** Writes data on one line, so that {@link #parse} reads it back. */
   public static String print(@Nullable Object data) {
     StringBuilder out = new StringBuilder();
-    print(out, data, _ -> {});
+    print(out, data, unused -> {});
     return out.toString();
   }
 
@@ -82,7 +82,13 @@ public final class Edn {
       case Symbol symbol when !readsBack(symbol) -> quote(out.append("#symbol "), symbol.text());
       case Keyword keyword when !readsBack(keyword) ->
           quote(out.append("#keyword "), keyword.text());
-      case Keyword _, Symbol _, Long _, Integer _, Boolean _, Double _, Float _ -> out.append(data);
+      case Keyword unused -> out.append(data);
+      case Symbol unused -> out.append(data);
+      case Long unused -> out.append(data);
+      case Integer unused -> out.append(data);
+      case Boolean unused -> out.append(data);
+      case Double unused -> out.append(data);
+      case Float unused -> out.append(data);
       case BigDecimal number -> out.append(number).append('M');
       case BigInteger number -> out.append(number).append('N');
       case Instant instant -> quote(out.append("#inst "), Instants.format(instant));

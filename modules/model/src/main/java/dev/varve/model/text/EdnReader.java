@@ -240,14 +240,14 @@ final class EdnReader {
         throw invalid(start, "#: is followed by a namespace and a map");
       }
       case Token.END_OF_INPUT -> throw invalid(start, "the text ends where a form belongs");
-      case Token _ -> throw invalid(start, "unexpected " + text.charAt(start));
+      case Token unused -> throw invalid(start, "unexpected " + text.charAt(start));
       case Tag tag -> {
         Object body = form(token(depth + 1), depth + 1);
         yield at(start, () -> tagged(tag.toString(), body));
       }
 
       case us.bpsm.edn.Symbol symbol -> new Symbol(symbol.toString());
-      case Character _ -> throw invalid(start, "a character is not a value: write a string");
+      case Character unused -> throw invalid(start, "a character is not a value: write a string");
       case Double number when number.isInfinite() ->
           throw invalid(start, "the number is too large for a double");
       default -> token;

@@ -1,7 +1,7 @@
 package dev.varve.node.functions;
 
 import dev.varve.db.Db;
-import dev.varve.db.novelty.Views;
+import dev.varve.db.history.HeapSize;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Keyword;
@@ -105,7 +105,7 @@ final class Answers {
     long most = Math.max(FIRST_PAGE, asked.had());
     for (long bytes = 0; page.size() < most && bytes < PAGE_BYTES && datoms.hasNext(); ) {
       page.add(datoms.next());
-      bytes += Views.heapBytesOf(page.getLast());
+      bytes += HeapSize.ofDatom(page.getLast());
     }
     boolean more = datoms.hasNext();
     if (more && asked.had() > 0) {

@@ -1,7 +1,7 @@
 package dev.varve.node.functions;
 
-import dev.varve.db.Allowance;
 import dev.varve.db.Db;
+import dev.varve.db.memory.Allowance;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
 import dev.varve.model.Datom;
@@ -12,7 +12,7 @@ import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.node.functions.Wire.DbMethod;
 import dev.varve.runtime.Unit;
-import dev.varve.tx.EncodedRequest;
+import dev.varve.tx.protocol.EncodedRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -8,7 +8,7 @@ import dev.varve.model.Frame;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.Codec;
-import dev.varve.tx.TxProtocol.Refusal;
+import dev.varve.tx.protocol.TxProtocol.Refusal;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;

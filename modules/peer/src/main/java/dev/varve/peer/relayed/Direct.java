@@ -1,8 +1,8 @@
 package dev.varve.peer.relayed;
 
 import dev.varve.db.DbConfig;
-import dev.varve.db.ReadMemory;
 import dev.varve.db.TieredDb;
+import dev.varve.db.memory.ReadMemory;
 import dev.varve.feed.FeedConfig;
 import dev.varve.feed.Follower;
 import dev.varve.index.root.StoredDatabase;

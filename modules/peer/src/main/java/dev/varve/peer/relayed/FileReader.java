@@ -3,10 +3,10 @@ package dev.varve.peer.relayed;
 import static dev.varve.feed.CacheFile.BLOCK_BYTES;
 import static dev.varve.feed.CacheFile.PAGE_BYTES;
 
-import dev.varve.db.Turnstile;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.db.history.Layer;
+import dev.varve.db.memory.BuildLimiter;
 import dev.varve.feed.CacheFile;
 import dev.varve.feed.Cell;
 import dev.varve.feed.FileHeader;
@@ -35,7 +35,7 @@ public final class FileReader implements AutoCloseable {
   private final SharedMemory.Reader file;
   private final FileDates dates;
   private final FileNews news;
-  private final Turnstile large = new Turnstile();
+  private final BuildLimiter large = new BuildLimiter();
   private final LongAdder hits;
   private final LongAdder misses;
   private final LongAdder doubts;
@@ -178,7 +178,7 @@ public final class FileReader implements AutoCloseable {
     }
     int firstLacking = first;
     History later =
-        starts[count] - starts[first] < Turnstile.LEAST_BYTES
+        starts[count] - starts[first] < BuildLimiter.LEAST_BYTES
             ? copyLayers(record, first, starts, checksums)
             : large.<@Nullable History>pass(
                 () -> copyLayers(record, firstLacking, starts, checksums));
@@ -199,7 +199,7 @@ public final class FileReader implements AutoCloseable {
         doubts.increment();
         return null;
       }
-      layers.add(Layer.read(copied, (_, length) -> copied.readRaw(length)));
+      layers.add(Layer.read(copied, (unused, length) -> copied.readRaw(length)));
     }
     return History.of(layers);
   }

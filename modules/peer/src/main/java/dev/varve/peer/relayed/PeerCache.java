@@ -12,8 +12,8 @@ import dev.varve.feed.RelayProtocol.Status;
 import dev.varve.feed.RelayProtocol.Want;
 import dev.varve.model.Position;
 import dev.varve.model.Schema;
-import dev.varve.runtime.FifoCache;
 import dev.varve.runtime.Metrics;
+import dev.varve.runtime.flow.FifoCache;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +80,7 @@ final class PeerCache {
   /** Starts at t = 0. Takes the backend that its database values are to read from. */
   PeerCache(Backend backend, long maxBytes, Metrics metrics) {
     this.backend = backend;
-    entries = new FifoCache<>(maxBytes, Entry::heapBytes, (_, _) -> {});
+    entries = new FifoCache<>(maxBytes, Entry::heapBytes, (unused, unused2) -> {});
     Position start = Position.start(false);
     state = stateOf(new Status(start, 0, 0, 0, null, false), start, Schema.BUILT_IN, 0);
     metrics.gauge(
@@ -195,7 +195,7 @@ final class PeerCache {
     entries.merge(
         key.hash(),
         entry,
-        (old, _) -> old.key.equals(key) && old.coverage(now) > entry.coversT ? old : entry);
+        (old, unused) -> old.key.equals(key) && old.coverage(now) > entry.coversT ? old : entry);
   }
 
   /** Families are always asked for, since a look-up's reply brings the holder's. */

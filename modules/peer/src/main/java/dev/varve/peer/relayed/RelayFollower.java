@@ -1,7 +1,7 @@
 package dev.varve.peer.relayed;
 
 import dev.varve.db.DbConfig;
-import dev.varve.db.ReadMemory;
+import dev.varve.db.memory.ReadMemory;
 import dev.varve.feed.FeedConfig;
 import dev.varve.feed.FeedWriter;
 import dev.varve.feed.Follower;

@@ -1,14 +1,14 @@
 package dev.varve.peer.relayed;
 
 import dev.varve.db.Backend;
-import dev.varve.db.Hold;
-import dev.varve.db.ReadMemory;
 import dev.varve.db.TieredDb;
+import dev.varve.db.history.Field;
+import dev.varve.db.history.HeapSize;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
-import dev.varve.db.lists.Field;
-import dev.varve.db.lists.Sieve;
-import dev.varve.db.novelty.Views;
+import dev.varve.db.history.Sieve;
+import dev.varve.db.memory.Hold;
+import dev.varve.db.memory.ReadMemory;
 import dev.varve.feed.Follower;
 import dev.varve.feed.Progress;
 import dev.varve.feed.RelayProtocol.Date;
@@ -33,10 +33,10 @@ import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.peer.relayed.PeerCache.Held;
 import dev.varve.runtime.AccessVersion;
-import dev.varve.runtime.FifoCache;
 import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
+import dev.varve.runtime.flow.FifoCache;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -87,7 +87,7 @@ final class RelayedDb implements Backend {
   private final PeerCache cache;
   private final Progress progress = new Progress(Position.start(false));
   private final FifoCache<Scan, Estimate> estimates =
-      new FifoCache<>(MOST_ESTIMATES, Estimate::weight, (_, _) -> {});
+      new FifoCache<>(MOST_ESTIMATES, Estimate::weight, (unused, unused2) -> {});
   private final Map<Key, CompletableFuture<Held>> underWay = new ConcurrentHashMap<>();
   private final AtomicBoolean hearingFromFile = new AtomicBoolean();
   private final HeapBudget.Account heap;
@@ -232,7 +232,7 @@ final class RelayedDb implements Backend {
     // A transaction's own facts are few, so waiting for another's fetch of them saves nothing.
     Key sole = missing.size() == 1 && keys.size() == 1 ? keys.iterator().next() : null;
     if (sole != null && !Ids.isTransaction(sole.scan().firstE())) {
-      var _ = taker.test(sole, loadOne(sole, t));
+      var unused = taker.test(sole, loadOne(sole, t));
     } else {
       // A reply is limited in size, so it may take several.
       boolean wantsMore = true;
@@ -370,7 +370,7 @@ final class RelayedDb implements Backend {
         && scan.index() == Index.VAET
         && scan.soleValue() instanceof Long target
         && Ids.isOrdinary(target)) {
-      var _ = load(List.of(key), t);
+      var unused = load(List.of(key), t);
     }
     Held held = key == null || scan.soleValue() == null ? Held.NOTHING : cache.get(key);
     if (held.coversT() >= 0 && !held.history().isGiant()) {
@@ -391,13 +391,13 @@ final class RelayedDb implements Backend {
               newestT,
               host.nowNs(),
               1 + (bytesOf(scan.from()) + bytesOf(scan.to())) / BYTES_PER_ESTIMATE);
-      estimates.merge(scan, known, (_, newer) -> newer);
+      estimates.merge(scan, known, (unused, newer) -> newer);
     }
     return known.datoms;
   }
 
   private static int bytesOf(Scan.@Nullable Bound bound) {
-    return bound == null ? 0 : Views.heapBytes(bound.value());
+    return bound == null ? 0 : HeapSize.ofValue(bound.value());
   }
 
   @Override

@@ -1,7 +1,7 @@
 package dev.varve.peer.relayed;
 
 import dev.varve.db.history.Key;
-import dev.varve.db.lists.Sieve;
+import dev.varve.db.history.Sieve;
 import dev.varve.feed.RelayProtocol.Holders;
 import dev.varve.feed.RelayProtocol.Verdicts;
 import dev.varve.feed.Timed;

@@ -187,7 +187,7 @@ final class Relays {
           && host.nowNs() - startNs > LONG_WAIT.toNanos()
           && seeingThrough.compareAndSet(false, true)) {
         host.spawn(() -> readFromFirstThatAnswers(relayed, direct))
-            .whenComplete((_, _) -> seeingThrough.set(false));
+            .whenComplete((unused, unused2) -> seeingThrough.set(false));
       }
       throw e;
     }
@@ -286,7 +286,7 @@ final class Relays {
 
   /** A relay that is cut off still answers old reads, so an answer alone does not recommend it. */
   private <Q, R> R callIfUpToDate(int place, Rpc<Timed<Q>, R> rpc, Q request) {
-    CompletableFuture<Boolean> upToDate = isUpToDate(place, _ -> true);
+    CompletableFuture<Boolean> upToDate = isUpToDate(place, unused -> true);
     R reply = call(place, rpc, request, Watch.NONE);
     if (!host.await(upToDate)) {
       throw new VarveException(ErrorCode.NOT_READY, at(place).node() + " is behind this peer");
@@ -377,7 +377,7 @@ final class Relays {
         return false;
       }
       host.spawn(source::get)
-          .whenComplete((_, failure) -> {
+          .whenComplete((unused, failure) -> {
             asking.set(false);
             if (failure == null && !answered) {
               ifFirst.run();

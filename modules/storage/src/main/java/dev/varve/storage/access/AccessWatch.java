@@ -101,7 +101,7 @@ public final class AccessWatch implements RevokedTokens {
     host.network()
         .serve(
             REVOKED,
-            (_, _) -> {
+            (unused, unused2) -> {
               long held = access.held();
               return CompletableFuture.completedFuture(new Revoked(revocations(), held));
             });
@@ -168,7 +168,8 @@ public final class AccessWatch implements RevokedTokens {
   }
 
   private CompletableFuture<Unit> glanceBriefly() {
-    return CompletableFuture.anyOf(glance(), host.delay(SILENCE)).handle((_, _) -> Unit.UNIT);
+    return CompletableFuture.anyOf(glance(), host.delay(SILENCE))
+        .handle((unused, unused2) -> Unit.UNIT);
   }
 
   private CompletableFuture<?> glance() {
@@ -188,7 +189,7 @@ public final class AccessWatch implements RevokedTokens {
 
   private void ask() {
     glance()
-        .whenComplete((_, failure) -> {
+        .whenComplete((unused, failure) -> {
           if (failure != null) {
             LOG.debug("Cannot read the access list: {}", VarveException.from(failure).getMessage());
           }

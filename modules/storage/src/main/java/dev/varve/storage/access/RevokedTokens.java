@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 /** What a transactor or a relay has to do with peers' tokens. Thread-safe. */
 public interface RevokedTokens {
   /** Those of a cluster that has no tokens. */
-  RevokedTokens NONE = _ -> false;
+  RevokedTokens NONE = unused -> false;
 
   /** Takes a token's hash in hex. */
   boolean isRevoked(String hash);

@@ -27,7 +27,9 @@ final class Rounds {
       waiting = done;
       last = done;
     }
-    before.thenCompose(_ -> begin()).whenComplete((_, _) -> done.complete(Unit.UNIT));
+    before
+        .thenCompose(unused -> begin())
+        .whenComplete((unused, unused2) -> done.complete(Unit.UNIT));
     return done;
   }
 

@@ -300,7 +300,7 @@ final class Fetcher {
             hedge.cancel();
             Consumer<Step> outcome =
                 failure == null ? accept : step -> failed(step, VarveException.from(failure));
-            step(outcome.andThen(_ -> lanes.landed(route)));
+            step(outcome.andThen(unused -> lanes.landed(route)));
           });
     }
 

@@ -229,7 +229,7 @@ public final class Keepers {
 
   /** Returns the keepers that should hold a shard, the one preferred for reads first. */
   public List<Keeper> owners(long shard) {
-    return choose(shard, copies, _ -> true);
+    return choose(shard, copies, unused -> true);
   }
 
   /** Returns a shard's owners that are up, and the stand-ins for the others. */

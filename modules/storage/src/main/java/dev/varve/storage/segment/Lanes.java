@@ -223,6 +223,6 @@ final class Lanes {
   }
 
   private Lane lane(Route route) {
-    return lanes.computeIfAbsent(route, _ -> new Lane());
+    return lanes.computeIfAbsent(route, unused -> new Lane());
   }
 }

@@ -75,7 +75,7 @@ final class Roster {
   <Q, R> CompletableFuture<R> call(Keeper keeper, Rpc<Q, R> rpc, Q request, Duration timeout) {
     long sentNs = host.nowNs();
     CompletableFuture<R> call = host.network().call(keeper.address(), rpc, request, timeout);
-    return call.whenComplete((_, failure) -> {
+    return call.whenComplete((unused, failure) -> {
       ErrorCode code = failure == null ? null : VarveException.from(failure).code();
       if (code == ErrorCode.UNAVAILABLE || code == ErrorCode.UNKNOWN_OUTCOME) {
         // A call from before a keeper came back times out long after, and says nothing of it now.

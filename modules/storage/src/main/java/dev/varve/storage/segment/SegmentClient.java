@@ -96,7 +96,7 @@ public final class SegmentClient implements SegmentStore {
       List<Keeper> owners = keepers.owners(id.shard());
       keepers.ownersAmong(id.shard(), this::isUp).stream()
           .filter(keeper -> !owners.contains(keeper))
-          .forEach(keeper -> offers.computeIfAbsent(keeper, _ -> new ArrayList<>()).add(id));
+          .forEach(keeper -> offers.computeIfAbsent(keeper, unused -> new ArrayList<>()).add(id));
     }
     offers.forEach((keeper, offered) -> survey(keeper, keepers.version(), true, offered));
   }
@@ -129,7 +129,7 @@ public final class SegmentClient implements SegmentStore {
       asked.add(
           host.network()
               .call(keeper.address(), SegmentProtocol.ROOM, Unit.UNIT, ROOM_TIMEOUT)
-              .whenComplete((room, _) -> {
+              .whenComplete((room, unused) -> {
                 if (room == null) {
                   down.set(true);
                 } else if (room.freeBytes() < room.totalBytes() / 2) {
@@ -138,8 +138,8 @@ public final class SegmentClient implements SegmentStore {
               }));
     }
     return Unit.all(asked)
-        .exceptionally(_ -> Unit.UNIT)
-        .thenCompose(_ ->
+        .exceptionally(unused -> Unit.UNIT)
+        .thenCompose(unused ->
             down.get() && filling.get()
                 ? haveCopies(keepers, ids, 2)
                 : CompletableFuture.completedFuture(false));
@@ -173,7 +173,7 @@ public final class SegmentClient implements SegmentStore {
       lacking.put(id, new ArrayList<>());
       keepers
           .takers(id.shard())
-          .forEach(keeper -> asks.computeIfAbsent(keeper, _ -> new ArrayList<>()).add(id));
+          .forEach(keeper -> asks.computeIfAbsent(keeper, unused -> new ArrayList<>()).add(id));
     }
     Predicate<List<Keeper>> enough =
         holders -> holders.size() >= copies && keepers.areSafe(holders);
@@ -187,7 +187,7 @@ public final class SegmentClient implements SegmentStore {
                     result.complete(true);
                   }
                 })));
-    Unit.all(surveys).whenComplete((_, _) -> result.complete(ids.isEmpty()));
+    Unit.all(surveys).whenComplete((unused, unused2) -> result.complete(ids.isEmpty()));
     return result;
   }
 
@@ -201,7 +201,7 @@ public final class SegmentClient implements SegmentStore {
         if (holding == SegmentProtocol.Holding.SOUND) {
           lacking.computeIfPresent(
               id,
-              (_, holders) -> {
+              (unused, holders) -> {
                 holders.add(keeper);
                 return enough.test(holders) ? null : holders;
               });
@@ -216,18 +216,20 @@ public final class SegmentClient implements SegmentStore {
   public CompletableFuture<List<SegmentId>> unseen(List<SegmentId> ids) {
     Keepers keepers = roster.keepers();
     return unseen(keepers, ids, id -> keepers.owners(id.shard()).subList(0, 1))
-        .thenCompose(rest -> unseen(keepers, rest, _ -> keepers.all()));
+        .thenCompose(rest -> unseen(keepers, rest, unused -> keepers.all()));
   }
 
   private CompletableFuture<List<SegmentId>> unseen(
       Keepers keepers, List<SegmentId> ids, Function<SegmentId, List<Keeper>> whomToAsk) {
     Map<Keeper, List<SegmentId>> asks = new LinkedHashMap<>();
     for (SegmentId id : ids) {
-      whomToAsk.apply(id).forEach(to -> asks.computeIfAbsent(to, _ -> new ArrayList<>()).add(id));
+      whomToAsk
+          .apply(id)
+          .forEach(to -> asks.computeIfAbsent(to, unused -> new ArrayList<>()).add(id));
     }
     List<CompletableFuture<Map<SegmentId, SegmentProtocol.Holding>>> surveys = new ArrayList<>();
     asks.forEach((to, asked) ->
-        surveys.add(survey(to, keepers.version(), false, asked).exceptionally(_ -> Map.of())));
+        surveys.add(survey(to, keepers.version(), false, asked).exceptionally(unused -> Map.of())));
     return collect(surveys)
         .thenApply(replies ->
             ids.stream()
@@ -281,7 +283,7 @@ public final class SegmentClient implements SegmentStore {
       List<SegmentId> page = ids.subList(from, Math.min(ids.size(), from + pageSize));
       pages =
           pages
-              .thenCompose(_ -> ask.apply(page))
+              .thenCompose(unused -> ask.apply(page))
               .thenAccept(reply -> {
                 roster.learn(reply.keepers());
                 if (reply.keepers().version() == keepersVersion) {
@@ -291,7 +293,7 @@ public final class SegmentClient implements SegmentStore {
                 }
               });
     }
-    return pages.thenApply(_ -> found);
+    return pages.thenApply(unused -> found);
   }
 
   @Override
@@ -303,7 +305,8 @@ public final class SegmentClient implements SegmentStore {
 
   @Override
   public CompletableFuture<Unit> delete(List<SegmentId.Job> jobs) {
-    return askAll(SegmentProtocol.DELETE, new SegmentProtocol.Jobs(jobs)).thenApply(_ -> Unit.UNIT);
+    return askAll(SegmentProtocol.DELETE, new SegmentProtocol.Jobs(jobs))
+        .thenApply(unused -> Unit.UNIT);
   }
 
   /** Returns the replies of the keepers that answer. Silence from all fails as it does a put. */
@@ -315,7 +318,7 @@ public final class SegmentClient implements SegmentStore {
                 brieflyIfDown(keeper, roster.call(keeper, rpc, request, config.callTimeout())))
             .toList();
     return Unit.all(calls)
-        .handle((_, failure) -> {
+        .handle((unused, failure) -> {
           List<R> replies =
               calls.stream()
                   .filter(call -> !call.isCompletedExceptionally())
@@ -333,6 +336,7 @@ public final class SegmentClient implements SegmentStore {
   }
 
   private static <T> CompletableFuture<List<T>> collect(List<CompletableFuture<T>> futures) {
-    return Unit.all(futures).thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+    return Unit.all(futures)
+        .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
   }
 }

@@ -21,7 +21,7 @@ final class Spreading {
 
   /** Notes a read, and tells whether any owner will do for it. */
   boolean spreads(SegmentId id, long nowNs) {
-    long jobAgeNs = nowNs - firstReadNs.computeIfAbsent(id.job(), _ -> nowNs);
+    long jobAgeNs = nowNs - firstReadNs.computeIfAbsent(id.job(), unused -> nowNs);
     trim(firstReadNs);
     Long hotNs = calledHotNs.get(id.shard());
     return jobAgeNs < NEW_JOB_NS || (hotNs != null && nowNs - hotNs < HOT_SHARD_NS);

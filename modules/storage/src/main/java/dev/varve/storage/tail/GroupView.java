@@ -38,7 +38,9 @@ public final class GroupView {
         () -> {
           GroupView view = new GroupView(host, cluster);
           host.network()
-              .serve(TailProtocol.GROUP, (_, _) -> CompletableFuture.completedFuture(view.group()));
+              .serve(
+                  TailProtocol.GROUP,
+                  (unused, unused2) -> CompletableFuture.completedFuture(view.group()));
           return view;
         });
   }

@@ -144,6 +144,6 @@ final class Search<Q, R extends Answer> {
 
   private void after(Duration delay, Runnable action) {
     Timer timer = host.schedule(delay, action);
-    result.whenComplete((_, _) -> timer.cancel());
+    result.whenComplete((unused, unused2) -> timer.cancel());
   }
 }

@@ -80,7 +80,7 @@ public final class TailClient implements LogTail, RefReader {
               search(name).thenAccept(found::complete);
               askAgainLater(name, found);
             });
-    found.whenComplete((_, _) -> timer.cancel());
+    found.whenComplete((unused, unused2) -> timer.cancel());
   }
 
   private CompletableFuture<Ref> search(String name) {

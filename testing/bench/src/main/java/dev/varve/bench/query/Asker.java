@@ -2,12 +2,12 @@ package dev.varve.bench.query;
 
 import dev.varve.db.Db;
 import dev.varve.query.Datalog;
-import dev.varve.query.Source;
-import dev.varve.query.Steering;
+import dev.varve.query.ast.Source;
+import dev.varve.query.ast.Steering;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.LocalNetwork;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.system.LocalNetwork;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;

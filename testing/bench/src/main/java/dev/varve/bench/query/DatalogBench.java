@@ -1,10 +1,10 @@
 package dev.varve.bench.query;
 
-import dev.varve.query.Steering;
+import dev.varve.query.ast.Steering;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.LocalNetwork;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.system.LocalNetwork;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.DoubleSummaryStatistics;

@@ -1,6 +1,6 @@
 package dev.varve.bench.query;
 
-import dev.varve.query.Steering;
+import dev.varve.query.ast.Steering;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package dev.varve.bench.wide;
 
-import dev.varve.server.Format;
+import dev.varve.server.format.Format;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

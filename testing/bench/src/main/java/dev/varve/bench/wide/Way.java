@@ -4,7 +4,7 @@ import dev.varve.api.Export;
 import dev.varve.bench.LocalCluster;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.server.Format;
+import dev.varve.server.format.Format;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.HttpURLConnection;

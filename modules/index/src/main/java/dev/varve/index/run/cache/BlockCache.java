@@ -1,7 +1,7 @@
 package dev.varve.index.run.cache;
 
 import dev.varve.model.Search;
-import dev.varve.runtime.FifoCache;
+import dev.varve.runtime.flow.FifoCache;
 import dev.varve.storage.Block;
 import dev.varve.storage.SegmentId;
 import java.util.Arrays;
@@ -37,7 +37,7 @@ public final class BlockCache {
   public BlockCache(long limitBytes) {
     this.limitBytes = limitBytes;
     this.roomBytes = limitBytes;
-    this.slabs = new FifoCache<>(limitBytes, Slab::heapBytes, (name, _) -> unlist(name));
+    this.slabs = new FifoCache<>(limitBytes, Slab::heapBytes, (name, unused) -> unlist(name));
   }
 
   public long bytes() {
@@ -128,14 +128,14 @@ public final class BlockCache {
       System.arraycopy(held, place, more, place + 1, held.length - place);
       more[place] = slab;
       bySegment.put(segment, more);
-      slabs.merge(new Name(segment, slab.firstNumber), slab, (old, _) -> old);
+      slabs.merge(new Name(segment, slab.firstNumber), slab, (old, unused) -> old);
     }
   }
 
   private void unlist(Name name) {
     bySegment.computeIfPresent(
         name.segment(),
-        (_, held) -> {
+        (unused, held) -> {
           int place = place(held, name.number());
           Slab[] fewer = Arrays.copyOf(held, held.length - 1);
           System.arraycopy(held, place + 1, fewer, place, fewer.length - place);

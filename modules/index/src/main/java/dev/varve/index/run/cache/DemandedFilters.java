@@ -16,7 +16,7 @@ final class DemandedFilters implements FilterCache {
 
   DemandedFilters(Host host, long limitBytes) {
     this.host = host;
-    residents = new Residents(host, limitBytes, BYTES_PER_MISS, _ -> {});
+    residents = new Residents(host, limitBytes, BYTES_PER_MISS, unused -> {});
     host.heap().cache("filters", limitBytes, residents::resize);
   }
 

@@ -100,7 +100,7 @@ final class FilterFile {
         }
       }
       return true;
-    } catch (IOException _) {
+    } catch (IOException ignored) {
       return false;
     }
   }

@@ -168,7 +168,7 @@ final class FilterFiles {
   private boolean open(FilterSlot slot) {
     try {
       return install(slot);
-    } catch (NoSuchFileException _) {
+    } catch (NoSuchFileException ignored) {
       return false;
     } catch (IOException e) {
       LOG.info("{} cannot use {}: {}", host.name(), path(slot), e.getMessage());
@@ -219,7 +219,7 @@ final class FilterFiles {
               task.run();
               return Unit.UNIT;
             })
-        .exceptionally(_ -> Unit.UNIT);
+        .exceptionally(unused -> Unit.UNIT);
   }
 
   private static String path(FilterSlot slot) {

@@ -90,6 +90,6 @@ public final class WholeExtents {
     long rows = stats == null ? extent.rows() : Math.min(extent.rows(), stats.datoms());
     fetcher.wholes.missed(
         slots.computeIfAbsent(
-            new Name(extent.part(), extent.firstBlock(), a), _ -> new Slot(extent, a, rows)));
+            new Name(extent.part(), extent.firstBlock(), a), unused -> new Slot(extent, a, rows)));
   }
 }

@@ -24,7 +24,7 @@ public record AttributeStats(
     long[] common) {
   /** Assertions and retractions are counted apart, since their difference is what still holds. */
   public static long token(long valueHash, boolean added) {
-    return Rows.time(valueHash >>> 33, added);
+    return DatomRows.time(valueHash >>> 33, added);
   }
 
   public boolean lacksIndexOf(Attribute attribute) {

@@ -55,7 +55,7 @@ public final class BlockDecoder {
 
   private final int count;
   private final int valueBytes;
-  private final Rows rows;
+  private final DatomRows rows;
   private long[] times;
   private int[] rowOfValue;
   private int timeCount;
@@ -72,7 +72,7 @@ public final class BlockDecoder {
       }
     }
     int expected = whole ? count : Math.min(count, LIKELY_ROWS);
-    rows = new Rows(expected, (int) ((long) valueBytes * expected / Math.max(1, count)) + 10);
+    rows = new DatomRows(expected, (int) ((long) valueBytes * expected / Math.max(1, count)) + 10);
     times = new long[expected];
     rowOfValue = new int[expected];
     check(count > 0 && in.remaining() == 0);
@@ -83,16 +83,16 @@ public final class BlockDecoder {
    *
    * @throws VarveException corrupt, if the bytes are not a block
    */
-  public static Rows decode(byte[] payload) {
+  public static DatomRows decode(byte[] payload) {
     return new BlockDecoder(new ByteReader(payload), true).rows(0, Long.MAX_VALUE);
   }
 
   /** Stops before the first row past an entity, among attributes from one on. There may be none. */
-  public static Rows decodeUpTo(byte[] payload, int fromA, long lastE) {
+  public static DatomRows decodeUpTo(byte[] payload, int fromA, long lastE) {
     return new BlockDecoder(new ByteReader(payload), false).rows(fromA, lastE);
   }
 
-  private Rows rows(int fromA, long lastE) {
+  private DatomRows rows(int fromA, long lastE) {
     long e = 0;
     int a = 0;
     long t = 0;
@@ -120,7 +120,7 @@ public final class BlockDecoder {
             default -> newTime((newEntity ? entityT : t) + columns[TIMES].readSigned());
           };
       entityT = newEntity ? t : entityT;
-      long time = Rows.time(t, (flags & ADDED) != 0);
+      long time = DatomRows.time(t, (flags & ADDED) != 0);
       if (source == i) {
         rowOfValue[valueCount++] = i;
         rows.add(e, a, time, start, rows.values.size() - start);

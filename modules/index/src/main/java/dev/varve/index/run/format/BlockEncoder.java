@@ -56,10 +56,10 @@ public final class BlockEncoder implements AutoCloseable {
   private int values;
 
   public BlockEncoder() {
-    Arrays.setAll(columns, _ -> new ByteWriter());
+    Arrays.setAll(columns, unused -> new ByteWriter());
   }
 
-  public byte[] encode(Rows rows) {
+  public byte[] encode(DatomRows rows) {
     reset(rows.size);
     long e = 0;
     int a = 0;
@@ -126,7 +126,7 @@ public final class BlockEncoder implements AutoCloseable {
     return NEW_T;
   }
 
-  private int value(Rows rows, int i) {
+  private int value(DatomRows rows, int i) {
     if (i > 0 && rows.sameBytes(i, rows, i - 1)) {
       return SAME_VALUE;
     }
@@ -149,7 +149,7 @@ public final class BlockEncoder implements AutoCloseable {
     return tag == ValueCodec.BIGDEC ? decimal(rows, i) : literal(rows, i);
   }
 
-  private int decimal(Rows rows, int i) {
+  private int decimal(DatomRows rows, int i) {
     ByteReader body = rows.body(i);
     long scale = body.readSigned();
     if (body.readVarInt() > Long.BYTES) {
@@ -165,7 +165,7 @@ public final class BlockEncoder implements AutoCloseable {
   }
 
   /** Differences may overflow, and the decoder's sum then overflows back. */
-  private void number(int kind, long number, Rows rows, int i) {
+  private void number(int kind, long number, DatomRows rows, int i) {
     int context = rows.a[i] % CONTEXTS;
     int head = 0;
     long best = 0;
@@ -195,7 +195,7 @@ public final class BlockEncoder implements AutoCloseable {
     return step % 1000 != 0 ? 0 : step % 1_000_000 != 0 ? 2 : step % unit(4) != 0 ? 3 : 4;
   }
 
-  private int literal(Rows rows, int i) {
+  private int literal(DatomRows rows, int i) {
     int tag = rows.tag(i);
     ByteReader body = rows.body(i);
     if (hasLength(tag)) {

@@ -6,8 +6,8 @@ import dev.varve.index.run.read.BlockStream;
 import dev.varve.index.run.read.Cursor;
 import dev.varve.index.run.read.OpenRun;
 import dev.varve.index.run.write.ExtentWriter;
+import dev.varve.index.run.write.RunInput;
 import dev.varve.index.run.write.RunOutput;
-import dev.varve.index.run.write.Source;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
@@ -83,7 +83,7 @@ public record CommonValue(int a, Object value, int number, int wholeBytes, int e
 
   /** Builds a value's eras from the datoms in some sources. Blocks. */
   public static List<Holding> gather(
-      Runs.Read history, List<? extends Source> sources, long afterT, long lastT) {
+      Runs.Read history, List<? extends RunInput> sources, long afterT, long lastT) {
     Order order = Order.of(history.scan().index());
     KeyRange keys = KeyRange.of(history);
     List<Cursor> cursors = new ArrayList<>();

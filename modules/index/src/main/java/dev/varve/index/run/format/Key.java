@@ -84,7 +84,7 @@ public final class Key {
   }
 
   /** Returns a hash on which values that compare as equal agree. */
-  public static long hash(Rows rows, int i) {
+  public static long hash(DatomRows rows, int i) {
     int tag = rows.tag(i);
     return tag == ValueCodec.BIGDEC || tag == ValueCodec.LIST
         ? hash(rows.value(i))

@@ -10,7 +10,7 @@ public record KeyRange(byte[] from, byte[] to) {
     Scan scan = read.scan();
     Key from = new Key();
     Key to = new Key();
-    boolean _ =
+    boolean unused =
         switch (scan.index()) {
           case EAVT ->
               numbers(from, scan.firstE(), to, scan.lastE())

@@ -29,28 +29,28 @@ public final class LongValues {
 
   private LongValues() {}
 
-  public static boolean isLong(Rows rows, int i) {
+  public static boolean isLong(DatomRows rows, int i) {
     return rows.length[i] > MAX_INLINE_BYTES;
   }
 
-  public static boolean isPointer(Rows rows, int i) {
+  public static boolean isPointer(DatomRows rows, int i) {
     return rows.tag(i) == POINTER_TAG;
   }
 
   /** Numbers the long values of a cursor in EAVT or AEVT order. */
   public static final class Places {
-    private @Nullable Rows lastRows;
+    private @Nullable DatomRows lastRows;
     private int last;
     private int place;
 
-    int of(Rows rows, int i) {
+    int of(DatomRows rows, int i) {
       place = lastRows != null && rows.ties(i, lastRows, last) ? place + 1 : 0;
       lastRows = rows;
       last = i;
       return place;
     }
 
-    public void writePointer(ByteWriter out, Rows rows, int i) {
+    public void writePointer(ByteWriter out, DatomRows rows, int i) {
       out.writeByte(POINTER_TAG).writeVarLong(of(rows, i));
     }
   }
@@ -59,7 +59,7 @@ public final class LongValues {
   public static Cursor replaced(Cursor all) {
     return new Cursor() {
       private final Places places = new Places();
-      private Rows pointers = new Rows();
+      private DatomRows pointers = new DatomRows();
 
       @Override
       public boolean next() {
@@ -68,7 +68,7 @@ public final class LongValues {
         }
         follow(all);
         if (isLong(rows, at)) {
-          pointers = pointers.size < LARGEST_BATCH_ROWS ? pointers : new Rows();
+          pointers = pointers.size < LARGEST_BATCH_ROWS ? pointers : new DatomRows();
           int start = pointers.values.size();
           places.writePointer(pointers.values, rows, at);
           pointers.add(
@@ -89,7 +89,7 @@ public final class LongValues {
     return new Cursor() {
       private final Deque<Stretch> unstarted = new ArrayDeque<>();
       private int batchRows = FIRST_BATCH_ROWS;
-      private Rows batch = new Rows(0, 0);
+      private DatomRows batch = new DatomRows(0, 0);
       private @Nullable Stretch[] stretchOf = {};
       private int next;
 
@@ -113,7 +113,7 @@ public final class LongValues {
       }
 
       private boolean fill() {
-        batch = new Rows();
+        batch = new DatomRows();
         next = 0;
         while (batch.size < batchRows && all.next()) {
           batch.add(all.rows, all.at);
@@ -135,7 +135,7 @@ public final class LongValues {
   /** Pointers whose values lie close enough in one run's EAVT to be read together. */
   private record Stretch(
       OpenRun run, List<Integer> pointers, BlockStream blocks, Cursor values, Places places) {
-    static Stretch of(OpenRun run, Rows batch, List<Integer> pointers) {
+    static Stretch of(OpenRun run, DatomRows batch, List<Integer> pointers) {
       byte[] from = Order.EAVT.key(batch, pointers.getFirst());
       byte[] last = Order.EAVT.key(batch, pointers.getLast());
       BlockStream blocks =
@@ -145,7 +145,7 @@ public final class LongValues {
     }
 
     /** Returns a cursor that stands on the value of its next pointer. */
-    Cursor resolve(Rows batch, int i) {
+    Cursor resolve(DatomRows batch, int i) {
       int wanted = batch.body(i).readVarInt();
       do {
         if (!values.next()) {
@@ -168,7 +168,7 @@ public final class LongValues {
     BlockStream.start(streams, tally.share(BlockStream.FIRST_READ_BYTES));
   }
 
-  private static List<Stretch> stretches(OpenRun run, Rows batch) {
+  private static List<Stretch> stretches(OpenRun run, DatomRows batch) {
     List<List<Integer>> groups = new ArrayList<>();
     int last = -1;
     for (int i = 0; i < batch.size; i++) {

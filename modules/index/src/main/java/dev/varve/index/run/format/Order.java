@@ -8,7 +8,9 @@ import dev.varve.model.codec.ValueCodec;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
-/** The four {@link Index#historyOrder history orders} over {@link Rows}, and their block keys. */
+/**
+ * The four {@link Index#historyOrder history orders} over {@link DatomRows}, and their block keys.
+ */
 public enum Order {
   EAVT(0),
   AEVT(1),
@@ -41,7 +43,7 @@ public enum Order {
     return code * 2 + 1;
   }
 
-  public int compare(Rows x, int i, Rows y, int j) {
+  public int compare(DatomRows x, int i, DatomRows y, int j) {
     int byAttribute = Integer.compare(x.a[i], y.a[j]);
     int byEntity = Long.compare(x.e[i], y.e[j]);
     int order =
@@ -62,7 +64,7 @@ public enum Order {
   }
 
   /** With {@link #minor}, orders rows as {@link #compare} does, except that it has more ties. */
-  public long major(Rows rows, int i) {
+  public long major(DatomRows rows, int i) {
     return switch (this) {
       case EAVT -> rows.e[i];
       case AEVT, AVET -> rows.a[i];
@@ -70,7 +72,7 @@ public enum Order {
     };
   }
 
-  public long minor(Rows rows, int i) {
+  public long minor(DatomRows rows, int i) {
     return switch (this) {
       case EAVT -> rows.a[i];
       case AEVT -> rows.e[i];
@@ -80,7 +82,7 @@ public enum Order {
   }
 
   /** Returns a number that never falls as the values of one type rise. */
-  public static long prefix(Rows rows, int i) {
+  public static long prefix(DatomRows rows, int i) {
     ByteReader body = rows.body(i);
     switch (rows.tag(i)) {
       case ValueCodec.LONG, ValueCodec.INSTANT, ValueCodec.DATE -> {
@@ -103,7 +105,7 @@ public enum Order {
   }
 
   /** Returns a row's key, which never falls as rows rise, though neighbours may share one. */
-  public byte[] key(Rows rows, int i) {
+  public byte[] key(DatomRows rows, int i) {
     Key key = new Key();
     return switch (this) {
       case EAVT -> key.number(rows.e[i]).number(rows.a[i]).number(rows.t(i)).start();
@@ -114,12 +116,12 @@ public enum Order {
   }
 
   /** Returns how many of some sorted rows have a key below the given one. */
-  public int countBelow(byte[] key, Rows rows, int count, IntUnaryOperator rowAt) {
+  public int countBelow(byte[] key, DatomRows rows, int count, IntUnaryOperator rowAt) {
     return Search.first(count, i -> Key.compare(key(rows, rowAt.applyAsInt(i)), key) >= 0);
   }
 
   /** Agrees with {@link Values#compare}, and builds no objects for the common types. */
-  static int compareValues(Rows x, int i, Rows y, int j) {
+  static int compareValues(DatomRows x, int i, DatomRows y, int j) {
     int tag = x.tag(i);
     if (tag == y.tag(j)) {
       ByteReader left = x.body(i);

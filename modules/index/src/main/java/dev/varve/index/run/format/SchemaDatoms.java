@@ -53,7 +53,7 @@ public final class SchemaDatoms implements Iterable<Datom> {
   @Override
   public Iterator<Datom> iterator() {
     ByteReader in = new ByteReader(bytes, start, start + length);
-    return IntStream.range(0, count).mapToObj(_ -> DATOM.read(in)).iterator();
+    return IntStream.range(0, count).mapToObj(unused -> DATOM.read(in)).iterator();
   }
 
   @Override

@@ -4,7 +4,7 @@ import dev.varve.index.run.cache.BlockCache;
 import dev.varve.index.run.cache.Residents;
 import dev.varve.index.run.cache.WholeExtents;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.Room;
+import dev.varve.runtime.flow.WeightedSemaphore;
 import dev.varve.storage.Block;
 import dev.varve.storage.BlockRequest;
 import dev.varve.storage.SegmentReader;
@@ -23,7 +23,8 @@ public final class BlockFetcher {
   final BlockCache cache;
 
   /** Bounds the {@link LargeBlocks} that all short reads are fetching. */
-  private final Room largeBlocks = new Room(2 * LargeBlocks.TOGETHER_BYTES);
+  private final WeightedSemaphore largeBlocks =
+      new WeightedSemaphore(2 * LargeBlocks.TOGETHER_BYTES);
 
   /** Takes its memory from the cache of blocks. */
   public final Residents wholes;
@@ -55,7 +56,7 @@ public final class BlockFetcher {
   <T> CompletableFuture<T> withLarge(long blockBytes, Callable<T> work) {
     return largeBlocks
         .enter(blockBytes)
-        .thenCompose(_ ->
+        .thenCompose(unused ->
             host.spawn(() -> {
               count(blockBytes);
               try {
@@ -64,7 +65,7 @@ public final class BlockFetcher {
                 count(-blockBytes);
               }
             }))
-        .whenComplete((_, _) -> largeBlocks.leave(blockBytes));
+        .whenComplete((unused, unused2) -> largeBlocks.leave(blockBytes));
   }
 
   private synchronized void count(long blockBytes) {

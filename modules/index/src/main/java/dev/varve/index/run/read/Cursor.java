@@ -1,16 +1,16 @@
 package dev.varve.index.run.read;
 
+import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.Order;
-import dev.varve.index.run.format.Rows;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Walks sorted rows. The {@link Rows} that it has stood on stay valid after it moves on. */
+/** Walks sorted rows. The {@link DatomRows} that it has stood on stay valid after it moves on. */
 public abstract class Cursor {
-  private static final Rows NONE = new Rows(0, 0);
+  private static final DatomRows NONE = new DatomRows(0, 0);
 
-  public Rows rows = NONE;
+  public DatomRows rows = NONE;
   public int at;
 
   /** Moves to the next row, and returns false if there is none. May block. */
@@ -25,7 +25,7 @@ public abstract class Cursor {
 
   /** Tells whether a row is wanted. */
   public interface Test {
-    boolean passes(Rows rows, int i);
+    boolean passes(DatomRows rows, int i);
   }
 
   public final Cursor where(Test test) {
@@ -44,7 +44,7 @@ public abstract class Cursor {
   }
 
   /** Walks the rows whose numbers lie in part of an array. */
-  public static Cursor over(Rows source, int[] numbers, int from, int to) {
+  public static Cursor over(DatomRows source, int[] numbers, int from, int to) {
     return new Cursor() {
       private int position = from;
 

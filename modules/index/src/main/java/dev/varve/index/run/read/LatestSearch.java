@@ -51,7 +51,7 @@ public final class LatestSearch {
     }
     return search
         .round(groups, 1)
-        .thenApply(_ -> Arrays.stream(search.found).filter(Objects::nonNull).toList());
+        .thenApply(unused -> Arrays.stream(search.found).filter(Objects::nonNull).toList());
   }
 
   /** Neighbouring seeks of an entity that start in the same run share a read. */
@@ -142,7 +142,7 @@ public final class LatestSearch {
     for (Group group : giants) {
       for (int place : group.places()) {
         done =
-            done.thenCompose(_ -> runs.last(group.e(), seeks.get(place).a(), group.upToT()))
+            done.thenCompose(unused -> runs.last(group.e(), seeks.get(place).a(), group.upToT()))
                 .thenApply(last -> {
                   if (!last.isEmpty()) {
                     settle(place, PackedDatoms.of(last), 0);

@@ -13,7 +13,7 @@ import dev.varve.index.run.format.Manifest;
 import dev.varve.index.run.format.Order;
 import dev.varve.index.run.format.SchemaDatoms;
 import dev.varve.index.run.format.Zone;
-import dev.varve.index.run.write.Source;
+import dev.varve.index.run.write.RunInput;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.Search;
@@ -28,7 +28,7 @@ import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
 
 /** One run, with its manifest in memory. Thread-safe. */
-public final class OpenRun implements Source {
+public final class OpenRun implements RunInput {
   public final RunRef ref;
   public final long firstInstantMicros;
   public final long lastInstantMicros;

@@ -27,7 +27,7 @@ public final class ReadPlan {
   private final Schema schema;
   private final @Nullable FilterCache filters;
   private final int sortBytes;
-  private LongConsumer room = _ -> {};
+  private LongConsumer room = unused -> {};
   private final List<BlockStream> streams = new ArrayList<>();
   private boolean fetchesLater;
 

@@ -69,10 +69,10 @@ public final class RunOpener {
     RunRef.checkTiling(0, runs);
     List<CompletableFuture<OpenRun>> opening = keep(runs);
     return CompletableFuture.allOf(opening.toArray(CompletableFuture<?>[]::new))
-        .thenCompose(_ -> {
+        .thenCompose(unused -> {
           List<OpenRun> open = opening.stream().map(CompletableFuture::resultNow).toList();
           Runs tiled = new TiledRuns(host, open, schemaOf(runs, open), filters, config);
-          return filters.follow(open).thenApply(_ -> tiled);
+          return filters.follow(open).thenApply(unused2 -> tiled);
         });
   }
 
@@ -93,7 +93,7 @@ public final class RunOpener {
             .toList();
     return CompletableFuture.allOf(opening.toArray(CompletableFuture<?>[]::new))
         .thenApply(
-            _ -> schemaOf(runs, opening.stream().map(CompletableFuture::resultNow).toList()));
+            unused -> schemaOf(runs, opening.stream().map(CompletableFuture::resultNow).toList()));
   }
 
   /** Lists every segment of a run. */

@@ -1,8 +1,8 @@
 package dev.varve.index.run.read;
 
 import com.carrotsearch.hppc.sorting.IndirectSort;
+import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.Order;
-import dev.varve.index.run.format.Rows;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -40,7 +40,7 @@ final class SortingCursor extends Cursor {
 
   private void pass() {
     more = false;
-    Rows kept = new Rows();
+    DatomRows kept = new DatomRows();
     int ceiling = 0;
     long reportedBytes = 0;
     for (Cursor all = input.get(); all.next(); ) {
@@ -64,12 +64,12 @@ final class SortingCursor extends Cursor {
     sorted = Cursor.over(kept, sort(kept), 0, kept.size);
   }
 
-  private static int[] sort(Rows rows) {
+  private static int[] sort(DatomRows rows) {
     return IndirectSort.mergesort(0, rows.size, (i, j) -> Order.AVET.compare(rows, i, rows, j));
   }
 
-  private static Rows lowerHalf(Rows all) {
-    Rows half = new Rows();
+  private static DatomRows lowerHalf(DatomRows all) {
+    DatomRows half = new DatomRows();
     int[] order = sort(all);
     for (int i = 0; i < order.length / 2; i++) {
       half.add(all, order[i]);

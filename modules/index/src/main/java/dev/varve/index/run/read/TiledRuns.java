@@ -8,8 +8,8 @@ import dev.varve.index.run.cache.FilterCache;
 import dev.varve.index.run.cache.FilterSlot;
 import dev.varve.index.run.format.BlockDecoder;
 import dev.varve.index.run.format.CommonValue;
+import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.Key;
-import dev.varve.index.run.format.Rows;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
@@ -257,7 +257,7 @@ final class TiledRuns implements Runs {
   }
 
   private static Fetched drain(Cursor cursor, int maxDatoms) {
-    Rows rows = new Rows(8, 128);
+    DatomRows rows = new DatomRows(8, 128);
     long bytesLeft = Math.max(ALWAYS_FETCHED_BYTES, maxDatoms * REQUEST_BYTES_PER_DATOM);
     while (cursor.next()) {
       bytesLeft -= cursor.rows.length[cursor.at];
@@ -271,7 +271,7 @@ final class TiledRuns implements Runs {
 
   @Override
   public Iterator<Datom> scan(Read read) {
-    return scan(read, _ -> {});
+    return scan(read, unused -> {});
   }
 
   @Override
@@ -359,7 +359,7 @@ final class TiledRuns implements Runs {
           for (Iterator<BlockStream> left = seeks.iterator(); left.hasNext() && last.isEmpty(); ) {
             BlockStream seek = left.next();
             for (Block block = seek.next(); block != null; block = seek.next()) {
-              Rows rows = BlockDecoder.decode(block.payload());
+              DatomRows rows = BlockDecoder.decode(block.payload());
               int i = rows.size - 1;
               while (i >= 0 && !test.passes(rows, i)) {
                 i--;
@@ -400,9 +400,9 @@ final class TiledRuns implements Runs {
   private <T> CompletableFuture<T> finish(
       CompletableFuture<?> answered, List<BlockStream> streams, Supplier<T> work) {
     boolean inMemory = streams.stream().allMatch(BlockStream::isFetched);
-    return answered.thenCompose(_ ->
+    return answered.thenCompose(unused ->
         inMemory || isQuick(streams)
-            ? Unit.done().thenApply(_ -> work.get())
+            ? Unit.done().thenApply(unused2 -> work.get())
             : host.spawn(work::get));
   }
 

@@ -1,10 +1,10 @@
 package dev.varve.index.run.verify;
 
 import dev.varve.index.run.DatomDigest;
+import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.Layout;
 import dev.varve.index.run.format.LongValues;
 import dev.varve.index.run.format.Order;
-import dev.varve.index.run.format.Rows;
 import dev.varve.model.VarveException;
 import dev.varve.storage.SegmentId;
 import org.jspecify.annotations.Nullable;
@@ -16,22 +16,22 @@ import org.jspecify.annotations.Nullable;
 public final class Audit {
   /** Hashes rows, to be summed. */
   public interface Digest {
-    long of(Rows rows, int i);
+    long of(DatomRows rows, int i);
 
     /** Hashes the pointer that AEVT has for a long value. Takes each of EAVT's, in order. */
-    long ofPointerTo(Rows rows, int i);
+    long ofPointerTo(DatomRows rows, int i);
   }
 
   /** The {@link DatomDigest} that is stored with a run. */
   private static final Digest STORED =
       new Digest() {
         @Override
-        public long of(Rows rows, int i) {
+        public long of(DatomRows rows, int i) {
           return digest(rows, i, LongValues.isPointer(rows, i) ? 0 : rows.bytesHash(i));
         }
 
         @Override
-        public long ofPointerTo(Rows rows, int i) {
+        public long ofPointerTo(DatomRows rows, int i) {
           return digest(rows, i, 0);
         }
       };
@@ -44,7 +44,7 @@ public final class Audit {
   private final long[] expectedDigests = new long[ORDERS];
   private final long[] counts = new long[ORDERS];
   private final long[] digests = new long[ORDERS];
-  private final @Nullable Rows[] lastBlocks = new Rows[2 * ORDERS];
+  private final @Nullable DatomRows[] lastBlocks = new DatomRows[2 * ORDERS];
 
   public Audit(Layout layout) {
     this(layout, STORED);
@@ -56,8 +56,8 @@ public final class Audit {
   }
 
   /** Takes a section's next block. */
-  public void see(Order order, int section, Rows rows) {
-    Rows before = lastBlocks[section];
+  public void see(Order order, int section, DatomRows rows) {
+    DatomRows before = lastBlocks[section];
     boolean sorted = before == null || order.compare(before, before.size - 1, rows, 0) <= 0;
     lastBlocks[section] = rows;
     for (int i = 0; i < rows.size; i++) {
@@ -114,7 +114,7 @@ public final class Audit {
     expectedDigests[order.code] += digest;
   }
 
-  private static long digest(Rows rows, int i, long valueHash) {
+  private static long digest(DatomRows rows, int i, long valueHash) {
     return DatomDigest.of(rows.e[i], rows.a[i], valueHash, rows.t(i), rows.added(i));
   }
 }

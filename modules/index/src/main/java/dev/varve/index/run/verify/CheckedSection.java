@@ -1,10 +1,10 @@
 package dev.varve.index.run.verify;
 
 import dev.varve.index.run.format.BlockDecoder;
+import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.Extent;
 import dev.varve.index.run.format.Key;
 import dev.varve.index.run.format.Order;
-import dev.varve.index.run.format.Rows;
 import dev.varve.index.run.read.BlockStream;
 import dev.varve.index.run.read.Cursor;
 import dev.varve.index.run.read.OpenRun;
@@ -24,7 +24,7 @@ final class CheckedSection extends Cursor {
   private final OpenRun run;
   private final Order order;
   private final int section;
-  private final Consumer<Rows> witness;
+  private final Consumer<DatomRows> witness;
   private final BlockStream blocks;
   private final Iterator<Extent> extents;
   private @Nullable Extent extent;
@@ -32,7 +32,7 @@ final class CheckedSection extends Cursor {
   private long rowsLeft;
 
   /** The witness sees each block as it is reached. */
-  CheckedSection(OpenRun run, Order order, int section, Consumer<Rows> witness) {
+  CheckedSection(OpenRun run, Order order, int section, Consumer<DatomRows> witness) {
     this.run = run;
     this.order = order;
     this.section = section;

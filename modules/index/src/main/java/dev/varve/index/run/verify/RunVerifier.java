@@ -2,16 +2,16 @@ package dev.varve.index.run.verify;
 
 import dev.varve.index.run.Holding;
 import dev.varve.index.run.KeyedDigest;
+import dev.varve.index.run.ParallelTasks;
 import dev.varve.index.run.Runs;
-import dev.varve.index.run.Workers;
 import dev.varve.index.run.format.AttributeStats;
 import dev.varve.index.run.format.CommonValue;
+import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.Key;
 import dev.varve.index.run.format.KeyRange;
 import dev.varve.index.run.format.Layout;
 import dev.varve.index.run.format.LongValues;
 import dev.varve.index.run.format.Order;
-import dev.varve.index.run.format.Rows;
 import dev.varve.index.run.format.ValueFilter;
 import dev.varve.index.run.read.Cursor;
 import dev.varve.index.run.read.OpenRun;
@@ -55,7 +55,7 @@ public final class RunVerifier {
       tasks.add(() -> new RunVerifier(run, key).read(order));
     }
     RunVerifier all = new RunVerifier(run, key);
-    for (RunVerifier part : Workers.run(host, host.cores(), tasks)) {
+    for (RunVerifier part : ParallelTasks.run(host, host.cores(), tasks)) {
       all.audit.add(part.audit);
       all.census.add(part.census);
       if (all.keyed != null && part.keyed != null) {
@@ -78,7 +78,7 @@ public final class RunVerifier {
     Cursor retired = section(order, order.retired());
     boolean moreLive = live.next();
     while (retired.next()) {
-      Rows rows = retired.rows;
+      DatomRows rows = retired.rows;
       int i = retired.at;
       while (moreLive && order.compare(live.rows, live.at, rows, i) < 0) {
         moreLive = live.next();
@@ -102,7 +102,7 @@ public final class RunVerifier {
     return new CheckedSection(run, order, section, rows -> see(order, section, rows));
   }
 
-  private void see(Order order, int section, Rows rows) {
+  private void see(Order order, int section, DatomRows rows) {
     audit.see(order, section, rows);
     if (keyed != null) {
       keyed.see(order, section, rows);
@@ -124,7 +124,7 @@ public final class RunVerifier {
     check(t != run.ref.lastT() || micros == run.lastInstantMicros, "its dates");
   }
 
-  private void checkFilters(Rows rows) {
+  private void checkFilters(DatomRows rows) {
     for (int i = 0; i < rows.size; i++) {
       AttributeStats stats = run.stats(rows.a[i]);
       if (stats != null && stats.filterWords() > 0) {
@@ -136,7 +136,7 @@ public final class RunVerifier {
   /** The two sections take turns, so the last few filters are kept. All could take gigabytes. */
   private ValueFilter filterOf(AttributeStats stats) {
     filters.keySet().removeIf(a -> a < stats.a() && filters.size() > 2);
-    return filters.computeIfAbsent(stats.a(), _ -> ValueFilter.read(run, stats));
+    return filters.computeIfAbsent(stats.a(), unused -> ValueFilter.read(run, stats));
   }
 
   /** Checks what reads rely on to pass over a run or a section. */

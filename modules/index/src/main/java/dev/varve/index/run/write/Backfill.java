@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * What some runs' AVET lacks, since they were written before an attribute was indexed. It is sorted
  * from AEVT, one attribute at a time, in as many passes as bounded memory needs.
  */
-final class Backfill implements Source {
+final class Backfill implements RunInput {
   private final List<OpenRun> runs;
   private final Schema schema;
   private final int sortBytes;

@@ -2,11 +2,11 @@ package dev.varve.index.run.write;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.varve.index.run.format.AttributeStats;
+import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.Key;
 import dev.varve.index.run.format.Layout;
 import dev.varve.index.run.format.LongValues;
 import dev.varve.index.run.format.Order;
-import dev.varve.index.run.format.Rows;
 import dev.varve.index.run.format.SchemaDatoms;
 import dev.varve.index.run.format.Zone;
 import dev.varve.model.BuiltIns;
@@ -41,7 +41,7 @@ public final class Census {
     long lastE;
   }
 
-  public void see(Order order, int section, Rows rows) {
+  public void see(Order order, int section, DatomRows rows) {
     if (order == Order.EAVT) {
       for (int i = 0; i < rows.size; i++) {
         count(rows, i);
@@ -53,7 +53,7 @@ public final class Census {
     }
   }
 
-  private void count(Rows rows, int i) {
+  private void count(DatomRows rows, int i) {
     long e = rows.e[i];
     if (!Ids.isTransaction(e) && (i == 0 || Ids.family(e) != Ids.family(rows.e[i - 1]))) {
       families.add((int) Ids.family(e));

@@ -1,14 +1,14 @@
 package dev.varve.index.run.write;
 
 import dev.varve.index.run.Holding;
+import dev.varve.index.run.ParallelTasks;
 import dev.varve.index.run.Runs;
-import dev.varve.index.run.Workers;
 import dev.varve.index.run.format.CommonValue;
+import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.KeyRange;
 import dev.varve.index.run.format.Layout;
 import dev.varve.index.run.format.LongValues;
 import dev.varve.index.run.format.Order;
-import dev.varve.index.run.format.Rows;
 import dev.varve.model.Ids;
 import dev.varve.model.Values;
 import java.util.ArrayList;
@@ -37,7 +37,7 @@ final class CommonValues {
     this.layout = layout;
   }
 
-  void see(Order order, Rows block) {
+  void see(Order order, DatomRows block) {
     int a = block.a[0];
     int last = block.size - 1;
     if (order == (layout.holds(Order.VAET, a) ? Order.VAET : Order.AVET)
@@ -56,7 +56,7 @@ final class CommonValues {
    * source has to sort first is left for the next merge.
    */
   List<CommonValue> write(
-      List<? extends Source> sources, RunBuilder.Span span, RunOutput output, int workers) {
+      List<? extends RunInput> sources, RunBuilder.Span span, RunOutput output, int workers) {
     long leastRows = Math.max(output.config.blockBytes() / 4, span.datoms() / RAREST);
     List<Supplier<CommonValue>> tasks = new ArrayList<>();
     rowCounts.forEach((next, rows) -> {
@@ -72,6 +72,6 @@ final class CommonValues {
         });
       }
     });
-    return Workers.run(output.host, workers, tasks);
+    return ParallelTasks.run(output.host, workers, tasks);
   }
 }

@@ -1,8 +1,8 @@
 package dev.varve.index.run.write;
 
+import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.Key;
 import dev.varve.index.run.format.Order;
-import dev.varve.index.run.format.Rows;
 import dev.varve.index.run.format.ValueFilter;
 import dev.varve.index.run.read.Cursor;
 import dev.varve.model.Schema;
@@ -48,7 +48,7 @@ final class FilterWriter {
   }
 
   /** Takes a block of AVET. Thread-safe. */
-  void see(Rows block) {
+  void see(DatomRows block) {
     ValueFilter filter = null;
     for (int i = 0; i < block.size; i++) {
       filter = i > 0 && block.a[i] == block.a[i - 1] ? filter : filling.get(block.a[i]);
@@ -59,7 +59,7 @@ final class FilterWriter {
   }
 
   /** Stores every filter, once all of AVET has been seen. Blocks. */
-  void write(List<? extends Source> sources, RunOutput output) {
+  void write(List<? extends RunInput> sources, RunOutput output) {
     List<Integer> others = words.keySet().stream().filter(a -> !filling.containsKey(a)).toList();
     filling.forEach((a, filter) -> filter.write(a, output));
     filling.clear();
@@ -72,12 +72,12 @@ final class FilterWriter {
   }
 
   private ValueFilter part(
-      int a, int firstWord, int allWords, List<? extends Source> sources, RunOutput output) {
+      int a, int firstWord, int allWords, List<? extends RunInput> sources, RunOutput output) {
     ValueFilter part =
         new ValueFilter(
             new long[Math.min(mostWords, allWords - firstWord)], ValueFilter.GROUP_WORDS);
     List<Cursor> cursors = new ArrayList<>();
-    for (Source source : sources) {
+    for (RunInput source : sources) {
       cursors.addAll(
           source.cursors(Order.AVET, new Key().number(a).start(), new Key().number(a + 1).start()));
     }

@@ -2,8 +2,8 @@ package dev.varve.index.run.write;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.varve.index.run.DatomDigest;
+import dev.varve.index.run.ParallelTasks;
 import dev.varve.index.run.RunRef;
-import dev.varve.index.run.Workers;
 import dev.varve.index.run.format.Extent;
 import dev.varve.index.run.format.Key;
 import dev.varve.index.run.format.Manifest;
@@ -46,7 +46,7 @@ final class ReadBack {
         return Unit.UNIT;
       });
     }
-    Workers.run(fetcher.host, fetcher.host.cores(), sections);
+    ParallelTasks.run(fetcher.host, fetcher.host.cores(), sections);
     if (difference.get() != 0) {
       throw VarveException.corrupt(run + " does not read back as it was written");
     }

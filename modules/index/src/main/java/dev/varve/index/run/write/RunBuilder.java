@@ -1,15 +1,15 @@
 package dev.varve.index.run.write;
 
+import dev.varve.index.run.ParallelTasks;
 import dev.varve.index.run.RunRef;
-import dev.varve.index.run.Workers;
 import dev.varve.index.run.format.BlockEncoder;
 import dev.varve.index.run.format.CommonValue;
+import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.Key;
 import dev.varve.index.run.format.Layout;
 import dev.varve.index.run.format.LongValues;
 import dev.varve.index.run.format.Manifest;
 import dev.varve.index.run.format.Order;
-import dev.varve.index.run.format.Rows;
 import dev.varve.index.run.read.Cursor;
 import dev.varve.index.run.verify.Audit;
 import dev.varve.model.Ids;
@@ -32,7 +32,7 @@ public final class RunBuilder {
 
   private final RunOutput output;
   private final Layout layout;
-  private final List<? extends Source> sources;
+  private final List<? extends RunInput> sources;
   private final FilterWriter filters;
   private final Audit audit;
   private final CommonValues commonValues;
@@ -51,7 +51,10 @@ public final class RunBuilder {
 
   /** Takes the number of datoms that each attribute has in the sources. */
   RunBuilder(
-      RunOutput output, Schema schema, List<? extends Source> sources, Map<Integer, Long> counts) {
+      RunOutput output,
+      Schema schema,
+      List<? extends RunInput> sources,
+      Map<Integer, Long> counts) {
     this.output = output;
     this.layout = Layout.of(schema);
     this.sources = sources;
@@ -73,7 +76,7 @@ public final class RunBuilder {
         start = end;
       }
     }
-    Workers.run(output.host, workers, tasks);
+    ParallelTasks.run(output.host, workers, tasks);
     audit.check(job, span.datoms(), span.digest());
     List<CommonValue> common = commonValues.write(sources, span, output, workers);
     filters.write(sources, output);
@@ -102,12 +105,12 @@ public final class RunBuilder {
 
   /** Returns the key at which each task ends. EAVT is cut between shards. */
   private Set<byte[]> cuts(Order order, long rowsPerTask) {
-    List<Source.Sample> samples = new ArrayList<>();
+    List<RunInput.Sample> samples = new ArrayList<>();
     sources.forEach(source -> samples.addAll(source.samples(order)));
-    samples.sort(Comparator.comparing(Source.Sample::key, Key::compare));
+    samples.sort(Comparator.comparing(RunInput.Sample::key, Key::compare));
     Set<byte[]> cuts = new TreeSet<>(Key::compare);
     long rows = 0;
-    for (Source.Sample sample : samples) {
+    for (RunInput.Sample sample : samples) {
       if (rows >= rowsPerTask
           && sources.stream().allMatch(source -> source.canCut(order, sample.key()))) {
         cuts.add(order == Order.EAVT ? startOfShard(sample.key()) : sample.key());
@@ -174,7 +177,7 @@ public final class RunBuilder {
   private void divide(Order order, Cursor all, SectionWriter live, SectionWriter retired) {
     boolean more = all.next();
     while (more) {
-      Rows rows = all.rows;
+      DatomRows rows = all.rows;
       int i = all.at;
       more = all.next();
       if (more && mayRetire(order, rows, i) && retracts(all.rows, all.at, rows, i)) {
@@ -191,12 +194,12 @@ public final class RunBuilder {
    * Pointers cannot be compared, so AEVT retires none, nor any row that could tie with one: a merge
    * would not know which came first.
    */
-  private boolean mayRetire(Order order, Rows rows, int i) {
+  private boolean mayRetire(Order order, DatomRows rows, int i) {
     return rows.added(i)
         && (order != Order.AEVT || (layout.single(rows.a[i]) && !LongValues.isPointer(rows, i)));
   }
 
-  public static boolean retracts(Rows x, int i, Rows asserted, int j) {
+  public static boolean retracts(DatomRows x, int i, DatomRows asserted, int j) {
     return !x.added(i)
         && x.e[i] == asserted.e[j]
         && x.a[i] == asserted.a[j]

@@ -1,9 +1,9 @@
 package dev.varve.index.run.write;
 
 import dev.varve.index.run.DatomDigest;
+import dev.varve.index.run.ParallelTasks;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.RunRef;
-import dev.varve.index.run.Workers;
 import dev.varve.index.run.format.Layout;
 import dev.varve.index.run.read.BlockFetcher;
 import dev.varve.index.run.read.OpenRun;
@@ -39,7 +39,7 @@ public final class RunWriter {
 
   /** Paces a merge. Its workers call it concurrently. */
   public interface Throttle {
-    Throttle NONE = _ -> {};
+    Throttle NONE = unused -> {};
 
     /**
      * Hears of bytes that are stored or read back. May block to slow the merge, or throw to end it.
@@ -73,7 +73,7 @@ public final class RunWriter {
         return SortedRows.of(chunk, layout);
       });
     }
-    List<SortedRows> sorted = Workers.run(host, host.cores(), sorts);
+    List<SortedRows> sorted = ParallelTasks.run(host, host.cores(), sorts);
     Map<Integer, Long> counts = new TreeMap<>();
     sorted.forEach(chunk -> chunk.countInto(counts));
     RunBuilder.Span span =
@@ -125,7 +125,7 @@ public final class RunWriter {
     for (OpenRun run : runs) {
       run.attributes().forEach(stats -> counts.merge(stats.a(), stats.datoms(), Long::sum));
     }
-    List<Source> sources = new ArrayList<>(runs);
+    List<RunInput> sources = new ArrayList<>(runs);
     sources.add(new Backfill(runs, schema, config));
     RunBuilder.Span span =
         new RunBuilder.Span(

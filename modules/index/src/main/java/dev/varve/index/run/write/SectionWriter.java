@@ -3,10 +3,10 @@ package dev.varve.index.run.write;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.format.BlockDecoder;
 import dev.varve.index.run.format.BlockEncoder;
+import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.Key;
 import dev.varve.index.run.format.Layout;
 import dev.varve.index.run.format.Order;
-import dev.varve.index.run.format.Rows;
 import dev.varve.model.Ids;
 import java.util.function.Consumer;
 
@@ -35,9 +35,9 @@ public final class SectionWriter {
   private final int section;
   private final RunConfig config;
   private final BlockEncoder encoder;
-  private final Consumer<Rows> witness;
+  private final Consumer<DatomRows> witness;
   private final ExtentWriter extents;
-  private final Rows block = new Rows();
+  private final DatomRows block = new DatomRows();
   private int weight;
   private long lastE = Ids.NONE;
   private boolean startsFamily;
@@ -49,7 +49,7 @@ public final class SectionWriter {
       Layout layout,
       RunOutput output,
       BlockEncoder encoder,
-      Consumer<Rows> witness) {
+      Consumer<DatomRows> witness) {
     this.order = order;
     this.layout = layout;
     this.section = section;
@@ -59,7 +59,7 @@ public final class SectionWriter {
     this.extents = new ExtentWriter(output);
   }
 
-  public void add(Rows rows, int i) {
+  public void add(DatomRows rows, int i) {
     int last = block.size - 1;
     boolean repeats = last >= 0 && rows.sameBytes(i, block, last);
     long e = rows.e[i];

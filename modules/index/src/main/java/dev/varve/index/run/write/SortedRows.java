@@ -1,10 +1,10 @@
 package dev.varve.index.run.write;
 
 import com.carrotsearch.hppc.sorting.IndirectSort;
+import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.Key;
 import dev.varve.index.run.format.Layout;
 import dev.varve.index.run.format.Order;
-import dev.varve.index.run.format.Rows;
 import dev.varve.index.run.read.Cursor;
 import dev.varve.model.Frame;
 import java.util.ArrayList;
@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  *
  * @param orders for each order, the numbers of the rows in that order
  */
-record SortedRows(Rows rows, Map<Order, int[]> orders) implements Source {
+record SortedRows(DatomRows rows, Map<Order, int[]> orders) implements RunInput {
   private static final int SAMPLES = 256;
 
   /**
@@ -28,10 +28,10 @@ record SortedRows(Rows rows, Map<Order, int[]> orders) implements Source {
    * processor's caches: EAVT takes from each attribute in turn, and AVET stays within one.
    */
   static SortedRows of(List<Frame> frames, Layout layout) {
-    Rows logged = rowsOf(frames);
+    DatomRows logged = rowsOf(frames);
     int[] all = IntStream.range(0, logged.size).toArray();
     int[] eavt = RadixSort.by(RadixSort.by(all, i -> logged.a[i]), i -> logged.e[i]);
-    Rows rows = new Rows(logged.size, logged.values.size());
+    DatomRows rows = new DatomRows(logged.size, logged.values.size());
     int[] movedTo = new int[logged.size];
     for (int i : RadixSort.by(eavt, i -> logged.a[i])) {
       movedTo[i] = rows.size;
@@ -54,7 +54,7 @@ record SortedRows(Rows rows, Map<Order, int[]> orders) implements Source {
   }
 
   /** Takes rows in AEVT order. Only those whose values begin alike have to be compared. */
-  private static int[] byValue(Rows rows, int[] indexed) {
+  private static int[] byValue(DatomRows rows, int[] indexed) {
     long[] prefixes = new long[rows.size];
     for (int i : indexed) {
       prefixes[i] = Order.prefix(rows, i);
@@ -78,14 +78,14 @@ record SortedRows(Rows rows, Map<Order, int[]> orders) implements Source {
     return sorted;
   }
 
-  private static Rows rowsOf(List<Frame> frames) {
-    Rows rows =
-        new Rows(
+  private static DatomRows rowsOf(List<Frame> frames) {
+    DatomRows rows =
+        new DatomRows(
             frames.stream().mapToInt(Frame::datomCount).sum(),
             frames.stream().mapToInt(frame -> frame.bytes().length).sum());
     for (Frame frame : frames) {
       for (Frame.Cursor at = frame.cursor(); at.next(); ) {
-        long time = Rows.time(frame.t(), at.added());
+        long time = DatomRows.time(frame.t(), at.added());
         int length = at.valueEnd() - at.valueStart();
         rows.add(at.e(), at.a(), time, frame.bytes(), at.valueStart(), length);
       }

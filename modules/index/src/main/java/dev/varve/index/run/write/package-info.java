@@ -2,7 +2,7 @@
  * Writes runs, from the log or from other runs.
  *
  * <p>{@link dev.varve.index.run.write.RunWriter} is the way in. {@code RunBuilder} merges {@code
- * Source}s into {@code SectionWriter}s, while {@code Audit} and {@code Census} watch what comes
+ * RunInput}s into {@code SectionWriter}s, while {@code Audit} and {@code Census} watch what comes
  * out. {@code RunOutput} stores the segments, and {@code ReadBack} checks that a reader finds them.
  */
 @NullMarked

@@ -30,7 +30,7 @@ final class ValueOrderTest {
       ValueType type = RandomValues.oneOf(random, ValueType.values());
       Object x = RandomValues.of(type, random);
       Object y = random.nextInt(4) == 0 ? RandomValues.any(random) : RandomValues.of(type, random);
-      Rows rows = rowsOf(x, y);
+      DatomRows rows = rowsOf(x, y);
       int expected = Integer.signum(Values.compare(x, y));
       byte[] keyX = new Key().value(x).start();
       byte[] keyY = new Key().value(y).start();
@@ -65,8 +65,8 @@ final class ValueOrderTest {
         .containsExactly(new Datom(Ids.of(1, 0), price, new BigDecimal("1.50"), 2, true));
   }
 
-  static Rows rowsOf(Object... values) {
-    Rows rows = new Rows();
+  static DatomRows rowsOf(Object... values) {
+    DatomRows rows = new DatomRows();
     for (Object value : values) {
       int start = rows.values.size();
       ValueCodec.write(rows.values, value);

@@ -10,11 +10,11 @@ import dev.varve.index.run.Runs;
 import dev.varve.index.run.Shelf;
 import dev.varve.index.run.format.BlockDecoder;
 import dev.varve.index.run.format.BlockEncoder;
+import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.Key;
 import dev.varve.index.run.format.LongValues;
 import dev.varve.index.run.format.Manifest;
 import dev.varve.index.run.format.Order;
-import dev.varve.index.run.format.Rows;
 import dev.varve.index.run.read.RunOpener;
 import dev.varve.index.run.write.RunWriter;
 import dev.varve.memstore.MemorySegments;
@@ -58,7 +58,7 @@ final class DamageTest {
       byte[] payload = mangled(blocks.get(random.nextInt(blocks.size())).payload());
       refused +=
           isCorrupt(() -> {
-            Rows rows = BlockDecoder.decode(payload);
+            DatomRows rows = BlockDecoder.decode(payload);
             IntStream.range(0, rows.size)
                 .filter(row -> !LongValues.isPointer(rows, row))
                 .forEach(rows::datom);
@@ -102,7 +102,7 @@ final class DamageTest {
   void theVerifierFindsOneChangedDatomInAnyOrder() {
     for (Order order : Order.values()) {
       Block victim = blocksOf(section -> section == order.live()).getFirst();
-      Rows rows = BlockDecoder.decode(victim.payload());
+      DatomRows rows = BlockDecoder.decode(victim.payload());
       rows.time[rows.size / 2] ^= 1;
       try (BlockEncoder encoder = new BlockEncoder()) {
         RunOpener opener = openerWith(victim, encoder.encode(rows));
@@ -121,7 +121,7 @@ final class DamageTest {
   @Test
   void aMergeOfDamagedInputStoresNoManifest() {
     Block victim = blocksOf(section -> section == Order.AEVT.live()).getFirst();
-    Rows rows = BlockDecoder.decode(victim.payload());
+    DatomRows rows = BlockDecoder.decode(victim.payload());
     rows.size--;
     MemorySegments store = new MemorySegments();
     try (BlockEncoder encoder = new BlockEncoder()) {

@@ -7,12 +7,12 @@ import dev.varve.index.run.Shelf;
 import dev.varve.index.run.format.AttributeStats;
 import dev.varve.index.run.format.BlockEncoder;
 import dev.varve.index.run.format.CommonValue;
+import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.Extent;
 import dev.varve.index.run.format.Key;
 import dev.varve.index.run.format.Layout;
 import dev.varve.index.run.format.Manifest;
 import dev.varve.index.run.format.Order;
-import dev.varve.index.run.format.Rows;
 import dev.varve.index.run.format.ValueFilter;
 import dev.varve.index.run.read.BlockFetcher;
 import dev.varve.index.run.read.Cursor;
@@ -38,7 +38,7 @@ import java.util.stream.Stream;
  */
 final class Forgery {
   /** One row of a section. */
-  record Row(Rows rows, int i) {}
+  record Row(DatomRows rows, int i) {}
 
   final Map<Integer, List<Row>> sections = new TreeMap<>();
   final List<CommonValue> commonValues = new ArrayList<>();

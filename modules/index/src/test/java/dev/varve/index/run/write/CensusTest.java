@@ -3,8 +3,8 @@ package dev.varve.index.run.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.Order;
-import dev.varve.index.run.format.Rows;
 import dev.varve.model.Ids;
 import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;
@@ -13,10 +13,10 @@ class CensusTest {
   @Test
   void anAttributeWithFewFactsTakesLittleMemory() {
     int attributes = 30_000;
-    Rows rows = new Rows();
+    DatomRows rows = new DatomRows();
     rows.values.writeRaw(new byte[8]);
     for (int a = 0; a < attributes; a++) {
-      rows.add(Ids.of(1, 0), Ids.FIRST_USER_MEMBER + a, Rows.time(1, true), 0, 1);
+      rows.add(Ids.of(1, 0), Ids.FIRST_USER_MEMBER + a, DatomRows.time(1, true), 0, 1);
     }
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();

@@ -1,0 +1,143 @@
+package dev.varve.cli.backup;
+
+import dev.varve.audit.BackupSource;
+import dev.varve.audit.Restore;
+import dev.varve.cli.access.AccessSync;
+import dev.varve.cli.client.Client;
+import dev.varve.cli.client.DatabaseOption;
+import dev.varve.cli.cluster.Up;
+import dev.varve.cli.directory.ClusterDir;
+import dev.varve.cli.directory.Copies;
+import dev.varve.cli.node.LocalNodes;
+import dev.varve.cli.output.Console;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.Instants;
+import dev.varve.model.VarveException;
+import dev.varve.node.Embedded;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.server.Server;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "restore", description = "Check a backup, and make a new cluster from it.")
+public final class RestoreCommand implements Callable<Integer> {
+  /**
+   * The setting that names the nodes that a restore has started, and must stop if it is run again.
+   */
+  public static final String STARTED = "restoreStarted";
+
+  @Option(names = "--from", required = true, paramLabel = "B", description = "The backup.")
+  private Path from = Path.of("");
+
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "D",
+      description = "A new directory, or one from \"varve init\" whose storage nodes are running.")
+  private Path root = Path.of("");
+
+  @Option(names = "--port", paramLabel = "P", description = "As for \"varve up\".")
+  private @Nullable Integer port;
+
+  @Option(names = "--storage", paramLabel = "N", description = "As for \"varve up\".")
+  private @Nullable Integer storage;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterDir dir = new ClusterDir(root);
+    try (Sources sources = new Sources()) {
+      BackupSource backup = sources.backup(from);
+      checkUnused(dir, backup);
+      Restore restore = Restore.checked(backup, Console::note);
+      try (LocalNodes local = new LocalNodes(dir)) {
+        checkUnused(dir, backup);
+        dir.set(ClusterDir.RESTORING, backup.fingerprint());
+        if (!dir.exists()) {
+          Up up = new Up();
+          up.port = port;
+          up.storage = storage;
+          up.initialise(dir);
+        }
+        report(dir, fill(dir, local, restore), restore.isImporting());
+      }
+    }
+    return 0;
+  }
+
+  private static void checkUnused(ClusterDir dir, BackupSource backup) throws IOException {
+    dir.checkNoRemains();
+    String begun = dir.setting(ClusterDir.RESTORING);
+    if (Files.exists(dir.root().resolve(Embedded.CLUSTER_FILE))
+        || (dir.exists() && dir.setting(ClusterDir.CREATE_IMPORTING) == null && begun == null)) {
+      throw VarveException.invalid(
+          dir.root() + " already holds a database: restore into a new directory");
+    }
+    if (begun != null && !begun.equals(backup.fingerprint())) {
+      throw VarveException.invalid(
+          dir.root() + " holds part of another backup: restore into a new directory");
+    }
+    Copies copies = new Copies(dir);
+    if (dir.exists() && !copies.isOriginal()) {
+      throw copies.notOriginal();
+    }
+  }
+
+  /** Storage nodes on this machine run only for as long as it takes. */
+  private static DatabaseInfo fill(ClusterDir dir, LocalNodes local, Restore restore)
+      throws IOException, InterruptedException {
+    List<Cluster.Node> stores = dir.nodes(Role.STORAGE);
+    Client client = new Client(dir);
+    List<String> startedBefore =
+        List.of(Objects.requireNonNullElse(dir.setting(STARTED), "").split(",", -1));
+    List<Cluster.Node> own =
+        client.health(stores).stream()
+            .filter(node -> !node.answered() || startedBefore.contains(node.node().name()))
+            .map(Client.Health::node)
+            .filter(node -> Server.isLoopback(node.address()))
+            .toList();
+    dir.set(STARTED, own.stream().map(Cluster.Node::name).collect(Collectors.joining(",")));
+    try (Host admin = dir.admin()) {
+      Up.check(dir, local.start(own, Up.PATIENCE, () -> client.firstUnhealthy(own)));
+      DatabaseInfo database = restore.into(admin, dir.cluster(), Console::note);
+      AccessSync.merge(dir, admin);
+      dir.set(ClusterDir.CREATE_IMPORTING, null);
+      dir.set(ClusterDir.RESTORING, null);
+      new Copies(dir).markUsed();
+      return database;
+    } finally {
+      local.stop(own);
+      dir.set(STARTED, null);
+    }
+  }
+
+  private static void report(ClusterDir dir, DatabaseInfo database, boolean importing) {
+    DatabaseInfo.Fork fork = database.forks().getLast();
+    Console.print(
+        "Restored database %s up to t = %d, as the new database %s"
+            .formatted(fork.parent(), fork.t(), database.id()));
+    if (fork.restoredMicros() > fork.settledMicros()) {
+      Console.print(
+          "The dates after %s up to %s are lost"
+              .formatted(
+                  importing
+                      ? "the last that is imported"
+                      : Instants.format(Instants.ofMicros(fork.settledMicros())),
+                  Instants.format(Instants.ofMicros(fork.restoredMicros()))));
+    }
+    Console.note(DatabaseOption.advice(database));
+    Console.note("Its credentials, tokens and signing key are new.");
+    if (dir.nodes().stream().allMatch(node -> Server.isLoopback(node.address()))) {
+      Console.note("Start it with: varve up --dir " + dir.root());
+    }
+  }
+}

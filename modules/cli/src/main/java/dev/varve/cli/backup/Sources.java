@@ -1,0 +1,102 @@
+package dev.varve.cli.backup;
+
+import dev.varve.audit.Backup;
+import dev.varve.audit.BackupSource;
+import dev.varve.audit.DatabaseSource;
+import dev.varve.audit.RunningSource;
+import dev.varve.audit.StoppedSource;
+import dev.varve.cli.client.Client;
+import dev.varve.cli.directory.ClusterDir;
+import dev.varve.cli.output.Console;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Disk;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.disk.DirectoryDisk;
+import dev.varve.runtime.system.LocalNetwork;
+import dev.varve.server.Server;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * What a directory holds, however it can be reached: through its storage nodes if any is running,
+ * and otherwise in their folders, which are then locked against a start.
+ */
+public final class Sources implements AutoCloseable {
+  private final Deque<Runnable> closers = new ArrayDeque<>();
+
+  DatabaseSource database(ClusterDir dir, RateOption rate) throws IOException {
+    return database(dir, rate, dir::admin);
+  }
+
+  /** As {@link #database}, and fails from the next recovery on, which gives numbers again. */
+  public DatabaseSource oneHistory(ClusterDir dir, RateOption rate) throws IOException {
+    return database(dir, rate, dir::adminUntilRecovery);
+  }
+
+  private DatabaseSource database(ClusterDir dir, RateOption rate, Supplier<Host> operator)
+      throws IOException {
+    Map<String, Disk> disks = new TreeMap<>();
+    if (dir.isEmbedded()) {
+      Cluster cluster = dir.embedded();
+      disks.put(cluster.nodes(Role.STORAGE).getFirst().name(), read(dir.root()));
+      return StoppedSource.of(host(), cluster, disks);
+    }
+    List<Cluster.Node> stores = dir.nodes(Role.STORAGE);
+    if (stores.stream()
+            .anyMatch(node ->
+                !Server.isLoopback(node.address()) || dir.pidFile(node.name()).pid() != null)
+        || new Client(dir).health(stores).stream().anyMatch(Client.Health::answered)) {
+      Host admin = operator.get();
+      closers.push(admin::close);
+      return RunningSource.of(admin, dir.cluster(), rate.bytesPerSecond());
+    }
+    Console.note("The cluster is stopped, so its files are read as they lie");
+    stores.forEach(node -> disks.put(node.name(), read(dir.data(node.name()))));
+    return StoppedSource.of(host(), dir.cluster(), disks);
+  }
+
+  BackupSource backup(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      throw VarveException.invalid(directory + " is not a directory");
+    }
+    return BackupSource.of(host(), read(directory));
+  }
+
+  /** Looks first, so that a directory given by mistake is not left with a lock file. */
+  public Disk target(Path directory) throws IOException {
+    try (DirectoryDisk look = DirectoryDisk.forReading(directory)) {
+      Backup.checkTarget(look);
+    }
+    return keep(DirectoryDisk.forWriting(directory));
+  }
+
+  private Disk read(Path directory) {
+    return keep(DirectoryDisk.forReading(directory));
+  }
+
+  private Disk keep(DirectoryDisk disk) {
+    closers.push(disk::close);
+    return disk;
+  }
+
+  private Host host() {
+    Host host = new LocalNetwork().host("admin", Role.ADMIN, new Address("admin", 0), null);
+    closers.push(host::close);
+    return host;
+  }
+
+  @Override
+  public void close() {
+    closers.forEach(Runnable::run);
+  }
+}

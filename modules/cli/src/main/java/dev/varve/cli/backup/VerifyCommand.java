@@ -1,0 +1,111 @@
+package dev.varve.cli.backup;
+
+import dev.varve.audit.Verifier;
+import dev.varve.cli.data.Evidence;
+import dev.varve.cli.directory.ClusterDir;
+import dev.varve.cli.output.Console;
+import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Checkpoint;
+import dev.varve.model.merkle.PublicKey;
+import dev.varve.node.KeyFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "verify",
+    description =
+        "Check every stored byte, the log against its tree, and the indexes against the log.")
+public final class VerifyCommand implements Callable<Integer> {
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      defaultValue = "${env:VARVE_DIR}",
+      description = "A cluster's or an embedded database's directory. Default: $$VARVE_DIR.")
+  private @Nullable Path dir;
+
+  @Option(names = "--backup", paramLabel = "B", description = "A backup, to check in its place.")
+  private @Nullable Path backup;
+
+  @Option(
+      names = "--checkpoint",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "Checkpoints kept outside, which the log must agree with.")
+  private List<Path> checkpoints = new ArrayList<>();
+
+  @Option(
+      names = "--key",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "Public keys that signed them. Default: those in D.")
+  private List<Path> keys = new ArrayList<>();
+
+  @Mixin private final RateOption rate = new RateOption();
+
+  @Override
+  public Integer call() throws IOException {
+    List<Checkpoint> kept = kept();
+    Verifier.Report report;
+    try (Sources sources = new Sources()) {
+      report =
+          Verifier.verify(
+              backup != null ? sources.backup(backup) : sources.database(dir(), rate),
+              kept,
+              Console::note);
+    }
+    report.problems().forEach(Console::print);
+    if (!report.problems().isEmpty()) {
+      throw VarveException.corrupt(
+          "database " + report.database().id() + " is not known to be sound");
+    }
+    Console.print(
+        "Sound: database %s up to t = %d, with %s in %s up to t = %d, %s and %s"
+            .formatted(
+                report.database().id(),
+                report.t(),
+                Console.count(report.facts(), "fact"),
+                Console.count(report.runs(), "run"),
+                report.indexedT(),
+                Console.count(report.files(), "segment file"),
+                Console.count(kept.size(), "checkpoint")));
+    if (kept.isEmpty()) {
+      Console.note(
+          "Only a --checkpoint kept outside can show that history was not rewritten whole");
+    }
+    return 0;
+  }
+
+  private ClusterDir dir() {
+    if (dir == null) {
+      throw VarveException.invalid("give --dir or --backup");
+    }
+    return new ClusterDir(dir);
+  }
+
+  private List<Checkpoint> kept() throws IOException {
+    boolean own = keys.isEmpty() && backup == null && Files.isDirectory(dir().keys());
+    List<PublicKey> known = Evidence.keys(own ? KeyFiles.publicKeys(dir().keys()) : keys);
+    List<Checkpoint> kept = new ArrayList<>();
+    for (Path file : checkpoints) {
+      Checkpoint checkpoint = Evidence.checkpoint(file);
+      if (Evidence.checkSignature(checkpoint, known)) {
+        kept.add(checkpoint);
+      } else if (keys.isEmpty()) {
+        Console.note("The signature in " + file + " is not checked: give its --key for that");
+        kept.add(checkpoint);
+      } else {
+        throw VarveException.invalid(
+            "no --key is for " + file + ", which is of " + checkpoint.origin());
+      }
+    }
+    return kept;
+  }
+}

@@ -1,0 +1,246 @@
+package dev.varve.cli.client;
+
+import dev.varve.model.Coercion;
+import dev.varve.model.Keyword;
+import dev.varve.model.Symbol;
+import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
+import dev.varve.server.format.Format;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A JSON or EDN file of requests. The name {@code -} stands for standard input. */
+public record DataFile(String name) {
+  private static final Set<String> REQUEST_FIELDS = Set.of("data", "key", "user", "reason");
+
+  /** What JSON has outside its strings, or a comment that comes before any value. */
+  private static final Pattern JSON_TOKEN =
+      Pattern.compile("[\\s\\[\\]{},:]|-?[0-9][0-9.eE+-]*|true|false|null|;.*");
+
+  /** Tells whether an argument names such a file. */
+  public static boolean isNamedBy(String argument) {
+    return argument.equals("-") || argument.matches("(?i)[^\\[:=][^=]*\\.(json|edn)");
+  }
+
+  /** Reads text whose format nothing names: as JSON if it is that, and otherwise as EDN. */
+  public static List<Object> readEither(byte[] bytes) {
+    try {
+      return Format.JSON.read(bytes);
+    } catch (VarveException asJson) {
+      try {
+        return Format.EDN.read(bytes);
+      } catch (VarveException asEdn) {
+        throw asEdn.getMessage().equals(asJson.getMessage())
+            ? asEdn
+            : VarveException.invalid(
+                "neither JSON nor EDN. " + asJson.getMessage() + ". " + asEdn.getMessage());
+      }
+    }
+  }
+
+  public InputStream open() throws IOException {
+    if (Files.isDirectory(Path.of(name))) {
+      throw invalid("this is a directory, not a file");
+    }
+    return name.equals("-") ? System.in : Files.newInputStream(Path.of(name));
+  }
+
+  /** Tells whether it can be read twice. */
+  public boolean isRegular() {
+    return !name.equals("-") && Files.isRegularFile(Path.of(name));
+  }
+
+  /** Returns the name without a final {@code .gz}. */
+  public String plainName() {
+    return name.regionMatches(true, name.length() - 3, ".gz", 0, 3)
+        ? name.substring(0, name.length() - 3)
+        : name;
+  }
+
+  /** Reads text in the format that this file's name says. */
+  List<Object> parse(byte[] bytes) {
+    Format format = format();
+    if (format != null) {
+      return format.read(bytes);
+    }
+    if (isJsonUpToAComment(Format.decode(bytes))) {
+      throw VarveException.invalid(
+          "this starts as JSON, which allows no \";\" or \"#_\". If it is EDN, put it in a file whose name ends with .edn");
+    }
+    return readEither(bytes);
+  }
+
+  /** Read as EDN, such a text would lose what follows the sign. */
+  static boolean isJsonUpToAComment(String text) {
+    Matcher token = JSON_TOKEN.matcher(text);
+    boolean begun = false;
+    for (int at = 0; at < text.length(); at++) {
+      char c = text.charAt(at);
+      if (begun && (c == ';' || text.startsWith("#_", at))) {
+        return true;
+      } else if (c == '"') {
+        for (at++; at < text.length() && text.charAt(at) != '"'; at++) {
+          at += text.charAt(at) == '\\' ? 1 : 0;
+        }
+      } else if (token.region(at, text.length()).lookingAt()) {
+        at = token.end() - 1;
+      } else {
+        return false;
+      }
+      begun |= c == '"' || c == ']';
+    }
+    return false;
+  }
+
+  /** Returns null if the name does not say. */
+  public @Nullable Format format() {
+    String plain = plainName();
+    return switch (plain.substring(plain.lastIndexOf('.') + 1).toLowerCase(Locale.ROOT)) {
+      case "json", "jsonl", "ndjson" -> Format.JSON;
+      case "edn" -> Format.EDN;
+      default -> null;
+    };
+  }
+
+  /** Reads one transaction, which may have no fields but its own four. */
+  public static TxRequest asRequest(Object item) {
+    Map<?, ?> object = item instanceof Map<?, ?> map ? map : Map.of("data", item);
+    if (!(Client.field(object, "data") instanceof List<?> data)) {
+      throw VarveException.invalid(notATransaction(item));
+    }
+    Map<String, @Nullable String> texts = new HashMap<>();
+    object.forEach((key, value) -> {
+      String field = fieldName(key);
+      if (!REQUEST_FIELDS.contains(field) || texts.containsKey(field)) {
+        throw VarveException.invalid(
+            "unexpected field "
+                + Coercion.describe(key)
+                + ": a transaction has data, key, user and reason, once each");
+      }
+      if (!field.equals("data") && value != null && !(value instanceof String)) {
+        throw VarveException.invalid(
+            "the " + field + " must be a string, not " + Coercion.describe(value));
+      }
+      texts.put(field, value instanceof String text ? text : null);
+    });
+    return new TxRequest(
+        TxRequest.of(data).data(), texts.get("key"), texts.get("user"), texts.get("reason"));
+  }
+
+  private static String notATransaction(@Nullable Object item) {
+    return "a transaction is a list of operations, or an object with that list as \"data\", not "
+        + Coercion.describe(item)
+        + (item instanceof Symbol
+            ? ". Files are JSON or EDN, and this looks like plain text or CSV"
+            : "");
+  }
+
+  /** Returns the top-level values, of which there is at least one. */
+  List<Object> values() throws IOException {
+    byte[] bytes;
+    try (InputStream in = open()) {
+      bytes = in.readAllBytes();
+    }
+    List<Object> values;
+    try {
+      values = parse(bytes);
+    } catch (VarveException e) {
+      throw new VarveException(e.code(), name + ": " + e.getMessage(), e);
+    }
+    if (values.isEmpty()) {
+      throw invalid("the file is empty");
+    }
+    return values;
+  }
+
+  /** Returns the fields of the file's one request. */
+  public Map<String, @Nullable Object> request() throws IOException {
+    List<Object> values = values();
+    if (values.size() == 1 && values.getFirst() instanceof Map<?, ?> request) {
+      return fields(request);
+    }
+    throw invalid("the file must hold one object, with the fields of the request");
+  }
+
+  /** Returns the fields of a query's request, from a file that holds those or only the query. */
+  public Map<String, @Nullable Object> query() throws IOException {
+    List<Object> values = values();
+    boolean bare =
+        values.size() == 1
+            && (!(values.getFirst() instanceof Map<?, ?> map)
+                || map.containsKey(Keyword.of("find")));
+    if (bare) {
+      return Map.of("query", values.getFirst());
+    }
+    if (values.size() == 1 && values.getFirst() instanceof Map<?, ?> request) {
+      return fields(request);
+    }
+    throw invalid("the file must hold one query, or one object with the fields of the request");
+  }
+
+  /**
+   * Returns the fields of each transaction. A transaction is a list of operations or an object with
+   * {@code data}. A file holds one, several in a row, or a list of them.
+   */
+  public List<Map<String, @Nullable Object>> transactions() throws IOException {
+    List<Map<String, @Nullable Object>> transactions = new ArrayList<>();
+    for (Object value : values()) {
+      List<?> group =
+          value instanceof List<?> items
+                  && !items.isEmpty()
+                  && items.stream().allMatch(DataFile::isTransaction)
+              ? items
+              : List.of(value);
+      for (Object item : group) {
+        Map<String, @Nullable Object> request =
+            fields(item instanceof Map<?, ?> object ? object : Map.of("data", item));
+        if (!(request.get("data") instanceof List)) {
+          throw invalid(notATransaction(item));
+        }
+        transactions.add(request);
+      }
+    }
+    return transactions;
+  }
+
+  /** An operation is a list that starts with a name, or a map of attributes. This is neither. */
+  private static boolean isTransaction(@Nullable Object item) {
+    return switch (item) {
+      case List<?> list ->
+          !list.isEmpty() && (list.getFirst() instanceof List || list.getFirst() instanceof Map);
+      case Map<?, ?> map ->
+          Client.field(map, "data") instanceof List
+              && map.keySet().stream().allMatch(key -> REQUEST_FIELDS.contains(fieldName(key)));
+      case null, default -> false;
+    };
+  }
+
+  private Map<String, @Nullable Object> fields(Map<?, ?> object) {
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+    object.forEach((key, value) -> fields.put(fieldName(key), value));
+    if (fields.size() < object.size()) {
+      throw invalid("a field is given twice, as a string and as a keyword");
+    }
+    return fields;
+  }
+
+  private static String fieldName(Object key) {
+    return key instanceof Keyword keyword ? keyword.text() : key.toString();
+  }
+
+  public VarveException invalid(String problem) {
+    return VarveException.invalid(name + ": " + problem);
+  }
+}

@@ -1,0 +1,126 @@
+package dev.varve.cli.cluster;
+
+import dev.varve.audit.RedundancyCheck;
+import dev.varve.cli.client.Client;
+import dev.varve.cli.directory.ClusterDir;
+import dev.varve.cli.directory.DirOption;
+import dev.varve.cli.output.Console;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
+import dev.varve.tx.protocol.TxProtocol;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "can-lose",
+    description =
+        "Say whether a node or a zone may be stopped or wiped now. Exits with 0 only if it may.")
+public final class CanLose implements Callable<Integer> {
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  @Mixin private final DirOption dirOption = new DirOption();
+
+  @Parameters(paramLabel = "NAME", arity = "0..1", description = "The node.")
+  private @Nullable String name;
+
+  @Option(names = "--zone", description = "Ask about all the nodes of a zone at once.")
+  private @Nullable String zone;
+
+  @Option(names = "--wait", description = "Ask again until it may.")
+  private boolean wait;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    ClusterDir dir = dirOption.get();
+    List<Cluster.Node> going = going(dir);
+    try (Host host = dir.admin()) {
+      RedundancyCheck margin = new RedundancyCheck(host, dir.cluster());
+      List<String> told = List.of();
+      while (true) {
+        List<String> objections = new ArrayList<>();
+        if (going.stream().anyMatch(node -> node.role() == Role.STORAGE)) {
+          objections.addAll(
+              zone != null
+                  ? margin.objectionsToZone(zone)
+                  : margin.objections(going.getFirst().name()));
+        }
+        going.stream()
+            .map(Cluster.Node::role)
+            .distinct()
+            .forEach(role -> objections.addAll(lackOfStandby(dir, host, role, going)));
+        if (objections.isEmpty()) {
+          Console.print(
+              "Yes: " + (zone != null ? "the zone " + zone : name) + " may be taken away now");
+          return 0;
+        }
+        if (!wait) {
+          objections.forEach(objection -> Console.print("No: " + objection));
+          return 1;
+        }
+        if (!objections.equals(told)) {
+          objections.forEach(objection -> Console.note("Not yet: " + objection));
+        }
+        told = objections;
+        Thread.sleep(PAUSE);
+      }
+    }
+  }
+
+  private List<Cluster.Node> going(ClusterDir dir) {
+    if ((name == null) == (zone == null)) {
+      throw VarveException.invalid("give either a node's name or --zone");
+    }
+    if (name != null) {
+      return List.of(dir.node(name));
+    }
+    List<Cluster.Node> nodes =
+        dir.nodes().stream().filter(node -> node.zone().equals(zone)).toList();
+    if (nodes.isEmpty()) {
+      throw VarveException.invalid(
+          "the cluster has no zone named "
+              + zone
+              + ": it has "
+              + Zones.zonesOf(dir.nodes(), _ -> true));
+    }
+    return nodes;
+  }
+
+  /** Only storage has data, but writes need a transactor and an indexer. */
+  private static List<String> lackOfStandby(
+      ClusterDir dir, Host host, Role role, List<Cluster.Node> going) {
+    List<Cluster.Node> others =
+        dir.nodes().stream()
+            .filter(other -> other.role() == role && !going.contains(other))
+            .toList();
+    boolean needed = role == Role.TRANSACTOR || role == Role.INDEXER;
+    return needed
+            && new Client(dir)
+                .health(others).stream()
+                    .noneMatch(other ->
+                        other.isUp() && !other.isFailing() && isAccepted(host, other.node()))
+        ? List.of("no other " + role.label() + " is up, with credentials that hold")
+        : List.of();
+  }
+
+  /** A node whose credentials are revoked still gives its health. */
+  private static boolean isAccepted(Host host, Cluster.Node node) {
+    try {
+      host.await(host.network().call(node.address(), TxProtocol.STANDING, Unit.UNIT, PATIENCE));
+      return true;
+    } catch (VarveException e) {
+      // An indexer says this over a connection that has been accepted.
+      return e.getMessage().contains(" is not serving ") && node.role() == Role.INDEXER;
+    }
+  }
+}

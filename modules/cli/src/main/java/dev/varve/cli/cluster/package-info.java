@@ -1,0 +1,5 @@
+/** The commands that make, inspect and change a cluster. */
+@NullMarked
+package dev.varve.cli.cluster;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** The commands that read and write facts. */
+@NullMarked
+package dev.varve.cli.data;
+
+import org.jspecify.annotations.NullMarked;

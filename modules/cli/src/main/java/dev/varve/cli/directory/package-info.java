@@ -1,0 +1,5 @@
+/** A cluster's directory and the files in it. */
+@NullMarked
+package dev.varve.cli.directory;
+
+import org.jspecify.annotations.NullMarked;

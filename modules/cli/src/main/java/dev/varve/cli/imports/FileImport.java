@@ -1,0 +1,123 @@
+package dev.varve.cli.imports;
+
+import dev.varve.api.Import;
+import dev.varve.api.ImportItem;
+import dev.varve.cli.output.Console;
+import dev.varve.model.ConflictException;
+import dev.varve.model.VarveException;
+import dev.varve.peer.imports.ImportQueue;
+import dev.varve.peer.imports.Importer;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.tx.Verdicts;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs the import of some files, and tells the user how it goes. */
+final class FileImport {
+  private static final long NOTE_EVERY_NS = Duration.ofSeconds(2).toNanos();
+
+  private final Host host;
+  private final Cluster cluster;
+  private final ImportFiles files;
+  private final String name;
+  private Import.Progress progress = Importer.NOTHING;
+  private long notedNs = System.nanoTime();
+  private long notedFacts;
+
+  FileImport(Host host, Cluster cluster, ImportFiles files, String name) {
+    this.host = host;
+    this.cluster = cluster;
+    this.files = files;
+    this.name = name;
+  }
+
+  void run(boolean anyOrder) {
+    try {
+      report(anyOrder ? saveOnArrival() : checkAndSave());
+    } catch (VarveException e) {
+      throw new VarveException(e.code(), e.getMessage() + outcome(e) + advice(e), e);
+    }
+  }
+
+  private Import.Progress checkAndSave() {
+    Iterable<ImportItem> items = () -> files.read(this::hasRead);
+    return Importer.run(
+        host,
+        cluster,
+        Import.of(name, items).withListener(this::hasSaved),
+        files.hasPipe() ? Importer.Input.PIPED : Importer.Input.STORED);
+  }
+
+  /** The reading thread is not the host's, which on closing would wait for a quiet pipe. */
+  private Import.Progress saveOnArrival() {
+    ImportQueue queue = new ImportQueue(host, cluster, name, item -> item, this::hasSaved);
+    CompletableFuture<Boolean> reading =
+        CompletableFuture.supplyAsync(
+            () -> {
+              try (queue) {
+                files.read(_ -> {}).forEachRemaining(queue::add);
+                return true;
+              }
+            },
+            Thread.ofPlatform().daemon().name("import-reader")::start);
+    host.await(queue.ended());
+    host.await(reading);
+    return queue.flush();
+  }
+
+  private void hasRead(long transactions) {
+    if (progress.saved().transactions() == 0 && System.nanoTime() - notedNs > NOTE_EVERY_NS) {
+      note("%,d transactions read".formatted(transactions));
+    }
+  }
+
+  private void hasSaved(Import.Progress now) {
+    progress = now;
+    long passedNs = System.nanoTime() - notedNs;
+    if (passedNs > NOTE_EVERY_NS) {
+      note(
+          "%,d transactions saved, %,.0f facts/s"
+              .formatted(now.saved().transactions(), (now.facts() - notedFacts) * 1e9 / passedNs));
+    }
+  }
+
+  private void note(String text) {
+    notedNs = System.nanoTime();
+    notedFacts = progress.facts();
+    Console.note(files.name() + ": " + text);
+  }
+
+  private void report(Import.Progress done) {
+    Console.print(
+        "%s: imported %,d transactions and %,d facts%s%s"
+            .formatted(
+                files.name(),
+                done.saved().transactions() - done.repeated(),
+                done.facts(),
+                done.t() == 0 ? "" : ", up to t = " + done.t(),
+                done.repeated() == 0 ? "" : "; %,d were saved before".formatted(done.repeated())));
+  }
+
+  /** Other errors may leave calls unanswered. */
+  private String outcome(VarveException e) {
+    long saved = progress.saved().transactions();
+    if (!Verdicts.isVerdict(e)) {
+      return saved == 0 ? "" : ". At least transactions 1 to %d are saved".formatted(saved);
+    }
+    return saved == 0
+        ? ". This run saved nothing"
+        : ". Transactions 1 to %d are saved: mend the input and run this again to go on"
+            .formatted(saved);
+  }
+
+  private static String advice(VarveException e) {
+    if (!(e instanceof ConflictException conflict)
+        || conflict.detail().reason() != ConflictException.Reason.KEY_REUSED) {
+      return "";
+    }
+    return e.getMessage().contains("belongs later")
+        ? ". Put new transactions at the end. If all have keys and their order does not matter, give --any-order"
+        : ". To go on, put back what was imported. If these are other transactions, they need other keys, or another --key";
+  }
+}

@@ -1,0 +1,173 @@
+package dev.varve.cli.imports;
+
+import static dev.varve.audit.PassingFaults.patiently;
+
+import dev.varve.api.Basis;
+import dev.varve.cli.client.DataFile;
+import dev.varve.cli.client.DatabaseOption;
+import dev.varve.cli.directory.ClusterDir;
+import dev.varve.cli.directory.DirOption;
+import dev.varve.cli.output.Console;
+import dev.varve.index.root.Catalog;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.peer.Numbering;
+import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.QuorumClient;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
+import dev.varve.server.format.Format;
+import dev.varve.storage.Refs;
+import dev.varve.tx.protocol.TxProtocol;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "import",
+    description =
+        "Commit the transactions in files of any size, in order. Run it again to go on after a crash.")
+public final class ImportCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration PAUSE = Duration.ofMillis(100);
+
+  @Mixin private final DirOption dirOption = new DirOption();
+
+  @Parameters(
+      paramLabel = "FILE",
+      description = "JSON, JSON lines or EDN, gzipped or not, or - for standard input.")
+  private List<String> files = new ArrayList<>();
+
+  @Option(
+      names = "--key",
+      description =
+          "Names this import. Transactions without keys need it, and are saved as KEY/1, KEY/2 and so on.")
+  private @Nullable String key;
+
+  /** Off for the reasons given at {@link dev.varve.api.Import#inAnyOrder}. */
+  @Option(
+      names = "--any-order",
+      description = "Save transactions as they arrive, even if a later one is already saved.")
+  private boolean anyOrder;
+
+  @Option(
+      names = "--format",
+      paramLabel = "json|edn",
+      description =
+          "The format of the input. Default: edn if its name ends with .edn, or else json.")
+  private @Nullable Format format;
+
+  @Mixin private final DatabaseOption database = new DatabaseOption();
+
+  @Spec private @Nullable CommandSpec spec;
+
+  @Option(
+      names = "--finish",
+      description = "Go live: from now on instants follow the clock. This cannot be undone.")
+  private boolean finish;
+
+  @Override
+  public Integer call() throws IOException {
+    List<DataFile> inputs = inputs();
+    try (Host host = dirOption.get().adminUntilRecovery()) {
+      Cluster cluster = dirOption.get().cluster();
+      numbering(host, cluster).requireOwn(database.get());
+      if (!inputs.isEmpty()) {
+        // With no --key the name makes no key, and only tells the writer's sessions apart.
+        String name = key == null ? UUID.randomUUID().toString() : key;
+        try (ImportFiles input = new ImportFiles(inputs, format, key == null)) {
+          new FileImport(host, cluster, input, name).run(anyOrder);
+        }
+      }
+    }
+    if (finish) {
+      Console.print("The database is live, at t = " + goLive(dirOption.get()).t());
+    }
+    return 0;
+  }
+
+  /** Returns the judge of which database an import must name. */
+  private static Numbering numbering(Host host, Cluster cluster) {
+    Refs refs = new QuorumClient(host, cluster, LogConfig.defaults()).refs();
+    Catalog catalog = Catalog.decode(patiently(host, () -> host.await(refs.read(Catalog.REF))));
+    DatabaseInfo info = catalog.root().database();
+    host.network().era().require(info.era(), "the catalog");
+    return new Numbering(info, null);
+  }
+
+  /** Finds what is wrong with any argument before anything is saved. */
+  private List<DataFile> inputs() throws IOException {
+    if (files.isEmpty() && (!finish || key != null)) {
+      throw usage(finish ? "--key needs a FILE to import" : "Give a FILE to import, or --finish");
+    }
+    if (key != null && key.isBlank()) {
+      throw usage("--key is empty");
+    }
+    Set<Path> seen = new HashSet<>();
+    for (String name : files) {
+      Path path = Path.of(name);
+      if (!name.equals("-") && (!Files.isReadable(path) || Files.isDirectory(path))) {
+        new DataFile(name).open().close();
+      }
+      if (!seen.add(path.toAbsolutePath().normalize())) {
+        throw usage(name + " is given twice");
+      }
+    }
+    return files.stream().map(DataFile::new).toList();
+  }
+
+  private ParameterException usage(String problem) {
+    return new ParameterException(Objects.requireNonNull(spec).commandLine(), problem);
+  }
+
+  /** Asks each transactor in turn, since only the writer agrees. Asking twice does no harm. */
+  public static Position goLive(ClusterDir dir) {
+    List<Cluster.Node> transactors = dir.nodes(Role.TRANSACTOR);
+    String problem = "none is listed";
+    String backlog = "";
+    try (Host host = dir.admin()) {
+      for (long startNs = host.nowNs(); host.nowNs() - startNs < PATIENCE.toNanos(); ) {
+        for (Cluster.Node node : transactors) {
+          try {
+            return host.await(
+                host.network()
+                    .call(node.address(), TxProtocol.GO_LIVE, Unit.UNIT, Basis.DEFAULT_TIMEOUT));
+          } catch (VarveException e) {
+            problem = e.getMessage();
+            if (e.code() == ErrorCode.OVERLOADED && !problem.equals(backlog)) {
+              Console.note("Waiting: " + problem);
+              backlog = problem;
+              startNs = host.nowNs();
+            }
+          }
+        }
+        host.await(host.delay(PAUSE));
+      }
+    }
+    throw new VarveException(
+        ErrorCode.UNAVAILABLE,
+        backlog.isEmpty()
+            ? "no transactor is writing: " + problem
+            : backlog + ": check that an indexer is running");
+  }
+}

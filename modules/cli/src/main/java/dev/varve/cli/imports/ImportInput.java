@@ -1,0 +1,112 @@
+package dev.varve.cli.imports;
+
+import dev.varve.cli.client.DataFile;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bytes of a file to import. A gzipped one gives none until all its checksums have passed,
+ * since damage can turn one well-formed value into another. A gzipped pipe is copied to disk for
+ * that.
+ */
+final class ImportInput implements Closeable {
+  private static final int GZIP_MAGIC = 0x1F8B;
+
+  private final DataFile file;
+  private final InputStream raw;
+  private final boolean gzipped;
+
+  /** Is null for a pipe that is read as it arrives. */
+  private @Nullable FileChannel stored;
+
+  private @Nullable SteadyFile steady;
+
+  private ImportInput(DataFile file, InputStream raw, boolean gzipped) {
+    this.file = file;
+    this.raw = raw;
+    this.gzipped = gzipped;
+  }
+
+  static ImportInput checked(DataFile file) throws IOException {
+    InputStream raw = new BufferedInputStream(file.open());
+    ImportInput input = new ImportInput(file, raw, firstTwo(raw) == GZIP_MAGIC);
+    try {
+      input.check();
+      return input;
+    } catch (IOException | RuntimeException e) {
+      input.close();
+      throw e;
+    }
+  }
+
+  /** Looks at the start of a stream that can be marked. */
+  static int firstTwo(InputStream bytes) throws IOException {
+    bytes.mark(2);
+    int two = bytes.read() << 8 | bytes.read();
+    bytes.reset();
+    return two;
+  }
+
+  DataFile file() {
+    return file;
+  }
+
+  /** Starts from the beginning, which a pipe can do only once. Closing this closes the stream. */
+  InputStream read() throws IOException {
+    if (steady == null) {
+      return raw;
+    }
+    InputStream bytes = new BufferedInputStream(Channels.newInputStream(steady.read()), 1 << 16);
+    // The JDK's reader would take whatever is no sound header, after a member, for the end.
+    return gzipped
+        ? new BufferedInputStream(
+            GzipCompressorInputStream.builder()
+                .setInputStream(bytes)
+                .setDecompressConcatenated(true)
+                .get())
+        : bytes;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (raw) {
+      if (stored != null) {
+        stored.close();
+      }
+    }
+  }
+
+  private void check() throws IOException {
+    if (file.isRegular()) {
+      stored = FileChannel.open(Path.of(file.name()));
+    } else if (gzipped) {
+      stored =
+          FileChannel.open(
+              Files.createTempFile("varve-import-", ".gz"),
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.DELETE_ON_CLOSE);
+      raw.transferTo(Channels.newOutputStream(stored));
+    }
+    steady = stored == null ? null : new SteadyFile(file.name(), stored);
+    if (gzipped) {
+      try {
+        read().transferTo(OutputStream.nullOutputStream());
+      } catch (IOException e) {
+        throw file.invalid(
+            "the gzip file is damaged, cut short or followed by other data, so nothing was taken from it"
+                + (e.getMessage() == null ? "" : ": " + e.getMessage()));
+      }
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package dev.varve.index.run.write;
+
+import dev.varve.index.run.format.Order;
+import dev.varve.index.run.read.Cursor;
+import java.util.List;
+
+/** Sorted datoms that go into a run: another run, or rows in memory. Thread-safe. */
+public interface RunInput {
+  /** About so many rows start at a key. */
+  record Sample(byte[] key, long rows) {}
+
+  /** Returns keys by which the work on an order can be divided. */
+  List<Sample> samples(Order order);
+
+  /** Tells whether {@link #cursors} may be asked to start or end at a sample's key. */
+  default boolean canCut(Order order, byte[] key) {
+    return true;
+  }
+
+  /** Returns sorted cursors that between them have the rows with keys in [from, to). */
+  List<Cursor> cursors(Order order, byte[] from, byte[] to);
+}

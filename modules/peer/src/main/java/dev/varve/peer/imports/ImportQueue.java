@@ -1,0 +1,170 @@
+package dev.varve.peer.imports;
+
+import dev.varve.api.Import;
+import dev.varve.api.ImportItem;
+import dev.varve.api.ImportWriter;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** An import whose items come over time. A task of its own sends whatever has come. */
+public final class ImportQueue implements ImportWriter {
+  private static final int ROOM_BYTES = 4 << 20;
+  private static final int OVERHEAD_BYTES = 512;
+
+  private final Host host;
+  private final UnaryOperator<ImportItem> check;
+  private final CompletableFuture<Unit> ended = new CompletableFuture<>();
+  private volatile boolean hasThrown;
+
+  // Guarded by this.
+  private final Deque<ImportItem> waiting = new ArrayDeque<>();
+  private Import.Progress progress = Importer.NOTHING;
+  private @Nullable CompletableFuture<Unit> changed;
+  private long bytes;
+  private long added;
+  private boolean closed;
+
+  /** Each item is replaced by what the check makes of it. */
+  public ImportQueue(
+      Host host,
+      Cluster cluster,
+      String name,
+      UnaryOperator<ImportItem> check,
+      Consumer<Import.Progress> listener) {
+    this.host = host;
+    this.check = check;
+    Importer importer = new Importer(host, cluster, name, listener.andThen(this::advance));
+    ImportEncoder encoder = new ImportEncoder(host, name, 0, this::poll);
+    host.spawnHeavy(
+            "import-sender",
+            () -> {
+              while (awaitItem()) {
+                importer.sendAll(encoder::nextOrThrow);
+              }
+              return Unit.UNIT;
+            })
+        .whenComplete((unused, failure) -> {
+          if (failure == null) {
+            ended.complete(Unit.UNIT);
+          } else {
+            ended.completeExceptionally(failure);
+          }
+          signal();
+        });
+  }
+
+  @Override
+  public void add(ImportItem item) {
+    ImportItem checked = check.apply(item);
+    awaitAsCaller(() -> offer(checked));
+    signal();
+  }
+
+  @Override
+  public Import.Progress flush() {
+    long wanted;
+    synchronized (this) {
+      wanted = added;
+    }
+    awaitAsCaller(() -> progress.saved().transactions() >= wanted);
+    synchronized (this) {
+      return progress;
+    }
+  }
+
+  @Override
+  public void close() {
+    synchronized (this) {
+      closed = true;
+    }
+    signal();
+    if (!hasThrown) {
+      flush();
+    }
+  }
+
+  /** Completes once it is closed and all is saved, or fails as soon as a transaction does. */
+  public CompletableFuture<Unit> ended() {
+    return ended;
+  }
+
+  private synchronized boolean offer(ImportItem item) {
+    if (closed && !ended.isCompletedExceptionally()) {
+      throw VarveException.invalid("this import is closed");
+    }
+    if (bytes >= ROOM_BYTES || ended.isDone()) {
+      return false;
+    }
+    waiting.add(item);
+    bytes += item.bytes() + OVERHEAD_BYTES;
+    added++;
+    return true;
+  }
+
+  private synchronized @Nullable ImportItem poll() {
+    ImportItem item = waiting.poll();
+    bytes -= item == null ? 0 : item.bytes() + OVERHEAD_BYTES;
+    return item;
+  }
+
+  /** Returns false if none will come. */
+  private boolean awaitItem() {
+    await(() -> closed || !waiting.isEmpty());
+    synchronized (this) {
+      return !waiting.isEmpty();
+    }
+  }
+
+  private void advance(Import.Progress now) {
+    synchronized (this) {
+      progress = now;
+    }
+    signal();
+  }
+
+  private void awaitAsCaller(BooleanSupplier condition) {
+    try {
+      await(condition);
+    } catch (VarveException e) {
+      hasThrown = ended.isDone();
+      throw Importer.cutShort(e);
+    }
+  }
+
+  /** Tests the condition with the lock held, and waits without it. */
+  private void await(BooleanSupplier condition) {
+    while (true) {
+      CompletableFuture<Unit> next;
+      synchronized (this) {
+        if (condition.getAsBoolean()) {
+          return;
+        }
+        if (changed == null) {
+          changed = new CompletableFuture<>();
+        }
+        next = ended.isDone() ? ended : changed;
+      }
+      host.await(next);
+    }
+  }
+
+  private void signal() {
+    CompletableFuture<Unit> awaited;
+    synchronized (this) {
+      awaited = changed;
+      changed = null;
+    }
+    if (awaited != null) {
+      awaited.complete(Unit.UNIT);
+    }
+  }
+}

@@ -1,0 +1,352 @@
+package dev.varve.peer.imports;
+
+import dev.varve.api.Import;
+import dev.varve.model.ConflictException;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
+import dev.varve.tx.protocol.SavedKeys;
+import dev.varve.tx.protocol.TxProtocol;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one {@link Import}: many transactions to a call and several calls in flight, which the
+ * transactor applies in order. After any trouble it starts a new session from the first transaction
+ * that is not acknowledged, and keys keep those that were in doubt from being saved twice.
+ *
+ * <p>A session's first call is empty, and nothing more is sent until it is answered. Only a first
+ * call starts a session, so no late call of an abandoned one can save what a later one refused.
+ *
+ * <p>A call is answered only as a whole, and its transactions may be costly. So after one has
+ * failed, calls are small and go one at a time. They grow, as does the window, while answers are
+ * prompt.
+ */
+public final class Importer {
+  /** Where the items of an ordered import come from, which decides how they are checked. */
+  public enum Input {
+    /** They are always read twice: to check them, and to save them. */
+    STORED,
+    /** The same, but they are read once if nothing is saved that they could come before. */
+    GENERATED,
+    /** As {@link #GENERATED}, but a temporary file stands in for the second reading. */
+    PIPED
+  }
+
+  public static final Import.Progress NOTHING = new Import.Progress(Import.Mark.START, 0, 0, 0);
+
+  private static final int CALL_BYTES = 256 << 10;
+  private static final int CALL_TRANSACTIONS = 4096;
+  private static final int SMALL_CALL_TRANSACTIONS = 16;
+  private static final long WINDOW_BYTES = 8 << 20;
+  private static final int WINDOW_CALLS = 128;
+  private static final Duration CALL_LIMIT = Duration.ofSeconds(20);
+  private static final Duration PROMPT = CALL_LIMIT.dividedBy(5);
+  private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  private record Sent(
+      List<ImportEncoder.Entry> entries,
+      long bytes,
+      long atNs,
+      CompletableFuture<TxProtocol.Loaded> reply) {}
+
+  private final Host host;
+  private final List<Address> transactors;
+  private final String name;
+  private final Consumer<Import.Progress> listener;
+  private final Deque<ImportEncoder.Entry> toResend = new ArrayDeque<>();
+  private final Deque<Sent> inFlight = new ArrayDeque<>();
+  private Import.Progress progress = NOTHING;
+  private @Nullable RuntimeException sourceFailure;
+  private long progressNs;
+  private volatile int writer;
+  private long session;
+  private long calls;
+  private long bytesInFlight;
+  private int callTransactions = CALL_TRANSACTIONS;
+
+  /** Starts at one call, so that little is sent to a standby or to a transactor that is full. */
+  private long windowBytes;
+
+  Importer(Host host, Cluster cluster, String name, Consumer<Import.Progress> listener) {
+    this.host = host;
+    this.transactors = cluster.nodes(Role.TRANSACTOR).stream().map(Cluster.Node::address).toList();
+    this.name = name;
+    this.listener = listener;
+    newSession();
+  }
+
+  /** Does what {@link dev.varve.api.Connection#importAll} says, with no need of a peer. */
+  public static Import.Progress run(Host host, Cluster cluster, Import job) {
+    return run(host, cluster, job, Input.GENERATED);
+  }
+
+  public static Import.Progress run(Host host, Cluster cluster, Import job, Input input) {
+    Importer importer = new Importer(host, cluster, job.name(), job.listener());
+    ImportCheck check = new ImportCheck(host, job, importer);
+    Import.Progress passed = check.passSaved();
+    if (!job.ordered() || (input != Input.STORED && !check.isMoreSaved())) {
+      return importer.goOn(passed, check.uncheckedRest());
+    }
+    try (ImportReplay replay =
+        input == Input.PIPED
+            ? new ImportReplay.Spool(host)
+            : new ImportReplay.Reread(host, job, passed.saved().transactions())) {
+      check.checkRest(replay::keep);
+      return importer.goOn(passed, replay::next);
+    }
+  }
+
+  private Import.Progress goOn(
+      Import.Progress passed, Supplier<ImportEncoder.@Nullable Entry> rest) {
+    progress = passed;
+    if (passed.repeated() > 0) {
+      listener.accept(passed);
+    }
+    sendAll(rest);
+    return progress;
+  }
+
+  /** Returns what is saved under each key. Blocks, and any thread may call it. */
+  List<SavedKeys.Saved> saved(List<String> keys) {
+    List<SavedKeys.Saved> saved = new ArrayList<>();
+    while (saved.size() < keys.size()) {
+      saved.addAll(
+          ask(SavedKeys.DIGESTS, new SavedKeys(keys.subList(saved.size(), keys.size()))).saved());
+    }
+    return saved;
+  }
+
+  long newestT() {
+    return ask(TxProtocol.SYNC, Unit.UNIT).t();
+  }
+
+  private <Q, R> R ask(Rpc<Q, R> rpc, Q question) {
+    for (long startNs = host.nowNs(); ; host.await(host.delay(PAUSE))) {
+      int asked = writer;
+      try {
+        return host.await(host.network().call(transactors.get(asked), rpc, question, CALL_LIMIT));
+      } catch (VarveException e) {
+        turnFrom(asked, e);
+        checkPatience(startNs, e);
+      }
+    }
+  }
+
+  /** Returns once the source has no more and all is saved. If it throws, so is all that it gave. */
+  void sendAll(Supplier<ImportEncoder.@Nullable Entry> source) {
+    progressNs = host.nowNs();
+    try {
+      while (true) {
+        if (hasRoom() && send(source)) {
+          continue;
+        }
+        if (inFlight.isEmpty()) {
+          break;
+        }
+        receive();
+      }
+      if (sourceFailure != null) {
+        throw sourceFailure;
+      }
+    } catch (VarveException e) {
+      throw cutShort(e);
+    }
+  }
+
+  /** An interrupt or a closed host can end any wait, while calls are in flight. */
+  static VarveException cutShort(VarveException e) {
+    return isPassing(e) && e.code() != ErrorCode.UNKNOWN_OUTCOME
+        ? new VarveException(
+            ErrorCode.UNKNOWN_OUTCOME,
+            "the import was cut short, and more may be saved than it has reported. Run it again to go on: "
+                + e.getMessage(),
+            e)
+        : e;
+  }
+
+  private boolean hasRoom() {
+    return inFlight.isEmpty()
+        || (bytesInFlight < windowBytes
+            && inFlight.size() < WINDOW_CALLS
+            && !inFlight.element().reply().isDone());
+  }
+
+  private ImportEncoder.@Nullable Entry next(Supplier<ImportEncoder.@Nullable Entry> source) {
+    try {
+      return toResend.isEmpty() && sourceFailure == null ? source.get() : toResend.poll();
+    } catch (RuntimeException e) {
+      sourceFailure = e;
+      return null;
+    }
+  }
+
+  /** Returns false if there is nothing to send. */
+  private boolean send(Supplier<ImportEncoder.@Nullable Entry> source) {
+    List<ImportEncoder.Entry> entries = new ArrayList<>();
+    long bytes = 0;
+    long startNs = host.nowNs();
+    while (bytes < CALL_BYTES && entries.size() < callTransactions) {
+      ImportEncoder.Entry entry = next(source);
+      if (entry == null) {
+        break;
+      }
+      entries.add(entry);
+      bytes += entry.request().body().length + entry.item().bytes() / 4;
+    }
+    // The input may be quiet for hours, which is no fault of the writer's.
+    progressNs += host.nowNs() - startNs;
+    if (entries.isEmpty()) {
+      return false;
+    }
+    if (calls == 0) {
+      entries.reversed().forEach(toResend::addFirst);
+      entries.clear();
+      bytes = 0;
+    }
+    TxProtocol.Load load =
+        new TxProtocol.Load(
+            name, session, calls++, entries.stream().map(ImportEncoder.Entry::request).toList());
+    bytesInFlight += bytes;
+    inFlight.add(
+        new Sent(
+            entries,
+            bytes,
+            host.nowNs(),
+            host.network().call(transactors.get(writer), TxProtocol.LOAD, load, CALL_LIMIT)));
+    return true;
+  }
+
+  private void receive() {
+    Sent oldest = inFlight.element();
+    TxProtocol.Loaded loaded;
+    try {
+      loaded = host.await(oldest.reply());
+    } catch (VarveException e) {
+      turnFrom(writer, e);
+      startAgain(0, e);
+      return;
+    }
+    advance(oldest.entries().subList(0, loaded.saved()), loaded);
+    if (loaded.refusal() == null) {
+      inFlight.remove();
+      bytesInFlight -= oldest.bytes();
+      grow(oldest);
+      return;
+    }
+    VarveException refusal = loaded.refusal().toException("");
+    if (!isPassing(refusal)) {
+      String place = oldest.entries().get(loaded.saved()).place() + ": ";
+      boolean changed =
+          refusal instanceof ConflictException conflict
+              && conflict.detail().reason() == ConflictException.Reason.KEY_REUSED;
+      throw loaded
+          .refusal()
+          .toException(
+              changed
+                  ? place + "this has changed since it was imported, or repeats a key: "
+                  : place);
+    }
+    startAgain(loaded.saved(), refusal);
+  }
+
+  private void grow(Sent answered) {
+    if (answered.entries().isEmpty() || host.nowNs() - answered.atNs() > PROMPT.toNanos()) {
+      return;
+    }
+    if (callTransactions < CALL_TRANSACTIONS) {
+      callTransactions = Math.min(CALL_TRANSACTIONS, 2 * callTransactions);
+    } else {
+      windowBytes = Math.min(WINDOW_BYTES, windowBytes + 2 * answered.bytes());
+    }
+  }
+
+  private void advance(List<ImportEncoder.Entry> saved, TxProtocol.Loaded loaded) {
+    if (saved.isEmpty()) {
+      return;
+    }
+    Import.Mark mark = progress.saved();
+    for (ImportEncoder.Entry entry : saved) {
+      mark = entry.after(mark);
+    }
+    progress =
+        new Import.Progress(
+            mark,
+            progress.repeated() + loaded.repeated(),
+            progress.facts() + loaded.facts(),
+            Math.max(progress.t(), loaded.t()));
+    progressNs = host.nowNs();
+    listener.accept(progress);
+  }
+
+  /** Chooses whom to ask after a call has failed, or throws if nobody would do better. */
+  private void turnFrom(int asked, VarveException e) {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new VarveException(
+          ErrorCode.UNKNOWN_OUTCOME, "the import was interrupted. Run it again to go on", e);
+    }
+    if (!isPassing(e)) {
+      throw e;
+    }
+    writer = (asked + (e.code() == ErrorCode.OVERLOADED ? 0 : 1)) % transactors.size();
+  }
+
+  private void checkPatience(long sinceNs, VarveException cause) {
+    if (host.nowNs() - sinceNs > PATIENCE.toNanos()) {
+      throw new VarveException(
+          ErrorCode.UNKNOWN_OUTCOME,
+          "nothing was acknowledged for %s s. Run the import again to go on. Last heard: %s"
+              .formatted(PATIENCE.toSeconds(), cause.getMessage()),
+          cause);
+    }
+  }
+
+  /** Takes how many transactions of the oldest call are saved. */
+  private void startAgain(int saved, VarveException cause) {
+    checkPatience(progressNs, cause);
+    LoggerFactory.getLogger(Importer.class).debug("Starting again: {}", cause.getMessage());
+    int failed = inFlight.element().entries().size();
+    if (failed > 0) {
+      callTransactions = Math.clamp(failed / 4, 1, SMALL_CALL_TRANSACTIONS);
+    }
+    while (!inFlight.isEmpty()) {
+      List<ImportEncoder.Entry> entries = inFlight.removeLast().entries();
+      entries
+          .subList(inFlight.isEmpty() ? saved : 0, entries.size())
+          .reversed()
+          .forEach(toResend::addFirst);
+    }
+    newSession();
+    if (saved == 0) {
+      host.await(host.delay(PAUSE));
+    }
+  }
+
+  private void newSession() {
+    session = host.random().nextLong();
+    calls = 0;
+    bytesInFlight = 0;
+    windowBytes = 0;
+  }
+
+  private static boolean isPassing(VarveException e) {
+    return switch (e.code()) {
+      case UNAVAILABLE, OVERLOADED, UNKNOWN_OUTCOME, TIMEOUT, FENCED -> true;
+      default -> false;
+    };
+  }
+}

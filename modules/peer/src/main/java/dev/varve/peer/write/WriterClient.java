@@ -1,0 +1,290 @@
+package dev.varve.peer.write;
+
+import dev.varve.api.Sender;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
+import dev.varve.model.TxRequest;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.model.codec.ByteWriter;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Loop;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
+import dev.varve.tx.protocol.AdminProtocol;
+import dev.varve.tx.protocol.TxProtocol;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends requests to whichever transactor is writing, across failovers. Thread-safe.
+ *
+ * <p>Requests leave in the order in which they were made. When a writer is found, all that are
+ * unanswered leave again in that order, ahead of any new one.
+ */
+public final class WriterClient implements AutoCloseable {
+  private static final int MAX_PENDING = 20_000;
+  private static final Duration SUSPICION = Duration.ofMillis(150);
+
+  private final Host host;
+  private final WriterSearch search;
+  private final LongConsumer onSaved;
+
+  /** Apart from the host's timers, one of which may be kept sending all that is due. */
+  private final Loop deadlines;
+
+  // Guarded by this. Whichever thread finds nobody sending sends all that is due.
+  private final SequencedSet<Exchange<?>> pending = new LinkedHashSet<>();
+  private final SequencedSet<Exchange<?>> due = new LinkedHashSet<>();
+  private WriterSearch.Finding followed;
+  private boolean sending;
+  private boolean watching;
+  private boolean closed;
+
+  public WriterClient(Host host, Cluster cluster) {
+    this(host, cluster, unused -> {});
+  }
+
+  /** Takes who is to hear the number of each saved transaction, before its caller does. */
+  public WriterClient(Host host, Cluster cluster, LongConsumer onSaved) {
+    this.host = host;
+    this.onSaved = onSaved;
+    this.deadlines = host.newLoop("write-deadlines");
+    this.search = new WriterSearch(host, cluster, this::sendWhatIsDue);
+    this.followed = search.finding();
+  }
+
+  /** Commits a transaction, giving it a key if it has none. */
+  public CompletableFuture<TxResult> transact(
+      TxRequest request, @Nullable String onBehalfOf, Duration timeout) {
+    return transactFor(new Sender(onBehalfOf, null, null, Duration.ZERO), request, timeout);
+  }
+
+  public CompletableFuture<TxResult> transactFor(
+      Sender sender, TxRequest request, Duration timeout) {
+    return start(write(sender, request, timeout));
+  }
+
+  /** Commits a transaction and waits for it. An interrupt ends the call, as its timeout would. */
+  public TxResult transactAndWait(TxRequest request, Duration timeout) {
+    Exchange<TxResult> write = write(Sender.SELF, request, timeout);
+    CompletableFuture<TxResult> answer = start(write);
+    try {
+      return host.await(answer);
+    } catch (VarveException e) {
+      write.giveUp(e.getMessage());
+      if (answer.isCompletedExceptionally()) {
+        throw VarveException.from(answer.exceptionNow());
+      }
+      return answer.join();
+    }
+  }
+
+  /** Returns a position that covers everything acknowledged before this call. */
+  public CompletableFuture<Position> sync(Duration timeout) {
+    return ask(TxProtocol.SYNC, timeout);
+  }
+
+  /** Ends importing. Needs an operator's credentials. */
+  public CompletableFuture<Position> goLive(Duration timeout) {
+    return ask(TxProtocol.GO_LIVE, timeout);
+  }
+
+  /** Ends every call. A write that may have reached a transactor has an unknown outcome. */
+  @Override
+  public void close() {
+    List<Exchange<?>> left;
+    synchronized (this) {
+      closed = true;
+      left = List.copyOf(pending);
+    }
+    left.forEach(exchange -> exchange.giveUp(whyClosed()));
+    deadlines.close();
+  }
+
+  private String whyClosed() {
+    return host.network().era().closed("the connection");
+  }
+
+  private Exchange<TxResult> write(Sender sender, TxRequest request, Duration timeout) {
+    long ageNs = sender.age().toNanos();
+    String key = request.key() == null ? freshKey() : request.key();
+    TxProtocol.Submit submit = new TxProtocol.Submit(request.withKey(key), sender.client());
+    return new Exchange<>(
+        host,
+        search,
+        this::send,
+        key,
+        timeout,
+        (finding, waitedNs, limit) ->
+            offer(
+                    finding.writer(),
+                    new TxProtocol.Offer(
+                        submit,
+                        finding.ticket(),
+                        request.key() == null ? TxProtocol.Offer.ONLY_CALL : ageNs + waitedNs),
+                    sender,
+                    limit)
+                .thenApply(answer -> heard(finding, answer)));
+  }
+
+  private CompletableFuture<TxProtocol.Answer> offer(
+      Address writer, TxProtocol.Offer offer, Sender sender, Duration limit) {
+    String adminToken = sender.adminToken();
+    Long attempt = sender.attempt();
+    if (attempt != null) {
+      TxProtocol.Relayed relayed = new TxProtocol.Relayed(offer, attempt, adminToken);
+      TxProtocol.Forwarded call = new TxProtocol.Forwarded(relayed, 0, sender.tokenHash());
+      return host.network().call(writer, TxProtocol.FORWARDED, call, limit);
+    }
+    return adminToken == null
+        ? host.network().call(writer, TxProtocol.OFFER, offer, limit)
+        : host.network()
+            .call(writer, AdminProtocol.OFFER, new AdminProtocol.Offer(offer, adminToken), limit);
+  }
+
+  private Exchange.Reply<TxResult> heard(WriterSearch.Finding asked, TxProtocol.Answer answer) {
+    search.renew(asked, answer.ticket());
+    TxResult result = answer.result();
+    if (result != null) {
+      return new Exchange.Done<>(result, () -> onSaved.accept(result.t()));
+    }
+    return answer.refusal() == null
+        ? new Exchange.Again<>()
+        : new Exchange.Refused<>(answer.refusal().toException(""));
+  }
+
+  private <R> CompletableFuture<R> ask(Rpc<Unit, R> rpc, Duration timeout) {
+    return start(
+        new Exchange<R>(
+            host,
+            search,
+            this::send,
+            null,
+            timeout,
+            (finding, unused, limit) ->
+                host.network()
+                    .call(finding.writer(), rpc, Unit.UNIT, limit)
+                    .thenApply(reply -> new Exchange.Done<>(reply, () -> {}))));
+  }
+
+  private <R> CompletableFuture<R> start(Exchange<R> exchange) {
+    if (exchange.isOutOfTime()) {
+      return refusal(
+          ErrorCode.UNAVAILABLE, "a timeout of 0 leaves no time to reach the transactor");
+    }
+    synchronized (this) {
+      if (closed) {
+        return refusal(ErrorCode.UNAVAILABLE, whyClosed());
+      }
+      if (pending.size() == MAX_PENDING) {
+        return refusal(
+            ErrorCode.OVERLOADED,
+            "this peer has " + MAX_PENDING + " requests waiting for the transactor");
+      }
+      pending.add(exchange);
+      watch();
+    }
+    search.keepInTouch();
+    CompletableFuture<R> answer = exchange.start(deadlines);
+    answer.whenComplete((unused, unused2) -> forget(exchange));
+    return answer;
+  }
+
+  /** One timer looks after all that are pending, so that an outage costs little for each. */
+  private synchronized void watch() {
+    if (!watching && !pending.isEmpty()) {
+      host.scheduleSurely(WriterSearch.PACE, this::check);
+      watching = true;
+    }
+  }
+
+  private void check() {
+    boolean suspicious;
+    synchronized (this) {
+      suspicious = !pending.isEmpty() && pending.getFirst().waitedNs() >= SUSPICION.toNanos();
+    }
+    if (suspicious || search.isDoubted()) {
+      search.search();
+    }
+    synchronized (this) {
+      watching = false;
+      watch();
+    }
+  }
+
+  private synchronized void forget(Exchange<?> exchange) {
+    pending.remove(exchange);
+  }
+
+  private void send(Exchange<?> exchange) {
+    synchronized (this) {
+      due.add(exchange);
+    }
+    sendWhatIsDue();
+  }
+
+  private void sendWhatIsDue() {
+    synchronized (this) {
+      if (sending) {
+        return;
+      }
+      sending = true;
+    }
+    try {
+      sendInTurn();
+    } catch (RuntimeException | Error e) {
+      synchronized (this) {
+        sending = false;
+      }
+      throw e;
+    }
+  }
+
+  private void sendInTurn() {
+    while (true) {
+      Exchange<?> next;
+      WriterSearch.Finding finding;
+      synchronized (this) {
+        finding = search.finding();
+        if (finding.number() != followed.number() || !finding.route().equals(followed.route())) {
+          followed = finding;
+          due.clear();
+          due.addAll(pending);
+        }
+        if (due.isEmpty()) {
+          sending = false;
+          return;
+        }
+        next = due.removeFirst();
+      }
+      next.attempt(finding);
+    }
+  }
+
+  /**
+   * Starts with the time, so that fresh keys sort together and compress. Uniqueness rests on
+   * chance.
+   */
+  private String freshKey() {
+    byte[] chance =
+        new ByteWriter(12)
+            .writeLong(host.random().nextLong())
+            .writeInt(host.random().nextInt())
+            .toArray();
+    return Long.toString(host.wallMicros() / 1000, 36)
+        + Base64.getUrlEncoder().encodeToString(chance);
+  }
+
+  private static <R> CompletableFuture<R> refusal(ErrorCode code, String message) {
+    return CompletableFuture.failedFuture(new VarveException(code, message));
+  }
+}

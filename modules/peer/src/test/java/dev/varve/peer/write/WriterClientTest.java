@@ -1,0 +1,169 @@
+package dev.varve.peer.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.model.ConflictException;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.TxRequest;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Network;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimWorld;
+import dev.varve.tx.protocol.TxProtocol;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class WriterClientTest {
+  private static final TxResult SAVED = new TxResult(1, 1, Map.of());
+  private static final TxProtocol.Ticket TICKET = new TxProtocol.Ticket(1, 1);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private final SimWorld world = new SimWorld(1);
+  private final Cluster cluster =
+      new Cluster(new UUID(0, 1), List.of(transactor("a"), transactor("b")));
+  private final WriterClient client =
+      new WriterClient(world.host("peer", Role.PEER, new Address("peer", 1)), cluster);
+  private final List<String> keys = new ArrayList<>();
+
+  @Test
+  void findsTheWriterBehindAStandby() {
+    answer("a", () -> refusal(ErrorCode.UNAVAILABLE), false);
+    answer("b", () -> CompletableFuture.completedFuture(SAVED), true);
+    assertThat(send()).isEqualTo(SAVED);
+  }
+
+  @Test
+  void resendsTheSameKeyWhenTheWriterFreezes() {
+    answer("a", CompletableFuture::new, false);
+    answer("b", () -> CompletableFuture.completedFuture(SAVED), true);
+    assertThat(send()).isEqualTo(SAVED);
+    assertThat(keys).hasSize(2).containsOnly(keys.getFirst());
+  }
+
+  @Test
+  void withNoWriterNothingWasSaved() {
+    answer("a", () -> refusal(ErrorCode.UNAVAILABLE), false);
+    assertFails(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void backPressureIsPassedOn() {
+    answer("a", () -> refusal(ErrorCode.OVERLOADED), true);
+    assertFails(ErrorCode.OVERLOADED);
+  }
+
+  @Test
+  void afterAnUnansweredAttemptNoRefusalSaysNotSaved() {
+    for (ErrorCode code : List.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.INVALID)) {
+      int before = keys.size();
+      Supplier<CompletableFuture<TxResult>> inDoubtThenRefusing =
+          () -> keys.size() == before + 1 ? refusal(ErrorCode.UNKNOWN_OUTCOME) : refusal(code);
+      answer("a", inDoubtThenRefusing, true);
+      answer("b", inDoubtThenRefusing, true);
+      assertFails(ErrorCode.UNKNOWN_OUTCOME);
+    }
+  }
+
+  @Test
+  void aConflictSettlesAnUnansweredAttempt() {
+    ConflictException conflict =
+        new ConflictException(
+            "refused",
+            new ConflictException.Detail(ConflictException.Reason.CAS, List.of(), 1L, 2L));
+    answer(
+        "a",
+        () ->
+            keys.size() == 1
+                ? refusal(ErrorCode.UNKNOWN_OUTCOME)
+                : CompletableFuture.failedFuture(conflict),
+        true);
+    assertFails(ErrorCode.CONFLICT);
+  }
+
+  @Test
+  void requestsThatAreHandedBackAreSentAgainAheadOfNewOnes() {
+    answer("a", () -> CompletableFuture.completedFuture(SAVED), true);
+    List<String> sent = IntStream.range(0, 200).mapToObj(i -> "k" + i).toList();
+    for (String key : sent) {
+      client.transact(TxRequest.of(List.of()).withKey(key), null, TIMEOUT);
+      world.runFor(Duration.ofNanos(50_000));
+    }
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(keys).isEqualTo(sent);
+  }
+
+  @Test
+  void aSlowWriterIsSentARequestOnce() {
+    answer("a", CompletableFuture::new, true);
+    assertFails(ErrorCode.UNKNOWN_OUTCOME);
+    assertThat(keys).hasSize(1);
+  }
+
+  @Test
+  void closingEndsEveryCall() {
+    answer("a", CompletableFuture::new, true);
+    CompletableFuture<TxResult> unanswered =
+        client.transact(TxRequest.of(List.of()), null, TIMEOUT);
+    world.runFor(Duration.ofMillis(100));
+    client.close();
+    assertThat(VarveException.from(unanswered.exceptionNow()).code())
+        .isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
+    assertFails(ErrorCode.UNAVAILABLE);
+  }
+
+  private TxResult send() {
+    return world.await(client.transact(TxRequest.of(List.of()), null, TIMEOUT));
+  }
+
+  private void assertFails(ErrorCode code) {
+    assertThatThrownBy(this::send)
+        .isInstanceOfSatisfying(VarveException.class, e -> assertThat(e.code()).isEqualTo(code));
+  }
+
+  private void answer(String name, Supplier<CompletableFuture<TxResult>> reply, boolean active) {
+    Network network = world.host(cluster.node(name)).network();
+    network.serve(
+        TxProtocol.OFFER,
+        (_, offer) -> {
+          if (active && !offer.ticket().equals(TICKET)) {
+            return CompletableFuture.completedFuture(new TxProtocol.Answer(TICKET, null, null));
+          }
+          keys.add(offer.submit().request().key());
+          return reply
+              .get()
+              .handle((result, failure) -> {
+                if (failure != null && !(failure instanceof ConflictException)) {
+                  throw VarveException.from(failure);
+                }
+                return new TxProtocol.Answer(
+                    TICKET,
+                    result,
+                    failure == null ? null : TxProtocol.Refusal.of(VarveException.from(failure)));
+              });
+        });
+    network.serve(
+        TxProtocol.TICKET,
+        (_, _) ->
+            active ? CompletableFuture.completedFuture(TICKET) : refusal(ErrorCode.UNAVAILABLE));
+  }
+
+  private static <T> CompletableFuture<T> refusal(ErrorCode code) {
+    return CompletableFuture.failedFuture(new VarveException(code, "refused"));
+  }
+
+  private static Cluster.Node transactor(String name) {
+    return new Cluster.Node(
+        name, Role.TRANSACTOR, new Address(name, 1), new Address(name, 2), false, false);
+  }
+}

@@ -1,0 +1,508 @@
+package dev.varve.query.builtin;
+
+import dev.varve.db.Db;
+import dev.varve.model.Attribute;
+import dev.varve.model.Coercion;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
+import dev.varve.model.Symbol;
+import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
+import dev.varve.query.ast.Builtin;
+import dev.varve.query.ast.Probe;
+import dev.varve.query.value.Inputs;
+import dev.varve.query.value.Nil;
+import dev.varve.query.value.Numbers;
+import dev.varve.query.value.Operand;
+import dev.varve.query.value.Texts;
+import dev.varve.query.value.Type;
+import dev.varve.query.value.Type.Computed;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every function that a query can call. None reads a clock, chance or locale, and there is no
+ * other.
+ */
+public final class Builtins {
+  private static final int ANY = Integer.MAX_VALUE;
+  private static final int MAX_RANGE = 100_000;
+  private static final Map<String, Builtin> ALL = new HashMap<>();
+
+  private static final Map<String, Computed> RESULTS = new HashMap<>();
+
+  static {
+    results();
+    comparisons();
+    arithmetic();
+    dates();
+    text();
+    collections();
+    database();
+  }
+
+  private Builtins() {}
+
+  public static Builtin find(Symbol name, int arguments) {
+    Builtin function = ALL.get(name.text().replaceFirst("^(clojure\\.core|datomic\\.api)/", ""));
+    if (function == null) {
+      throw VarveException.invalid(name + " is not a function that queries can call");
+    }
+    if (arguments < function.minArgs() || arguments > function.maxArgs()) {
+      throw VarveException.invalid(
+          name
+              + " takes "
+              + (function.minArgs() == function.maxArgs()
+                  ? ""
+                  : arguments < function.minArgs() ? "at least " : "at most ")
+              + Math.clamp(arguments, function.minArgs(), function.maxArgs())
+              + " arguments, not "
+              + arguments);
+    }
+    return function;
+  }
+
+  public static boolean isTrue(@Nullable Object result) {
+    Object value = Nil.unwrap(result);
+    return value != null && !value.equals(false);
+  }
+
+  /** Returns the type of what a function makes. {@code TypeGraphBuilder} knows the others. */
+  public static Computed resultOf(Builtin function) {
+    return Objects.requireNonNull(
+        function.name().endsWith("?")
+            ? new Computed(ValueType.BOOLEAN)
+            : RESULTS.get(function.name()),
+        function.name());
+  }
+
+  private static void results() {
+    gives(Computed.NUMBER, "+ * - / quot rem mod inc dec abs Math/floor Math/ceil");
+    gives(new Computed(ValueType.LONG), "long Math/round Long/parseLong inst-ms count .indexOf");
+    gives(new Computed(ValueType.LONG), "year quarter month day");
+
+    gives(new Computed(ValueType.DOUBLE), "double Math/sqrt Math/pow");
+    gives(new Computed(ValueType.BIGDEC), "bigdec");
+    gives(new Computed(ValueType.BOOLEAN), "not boolean .equalsIgnoreCase .matches");
+    gives(new Computed(ValueType.STRING), "str subs name namespace re-pattern .trim .replace");
+    gives(new Computed(ValueType.STRING), "clojure.string/lower-case clojure.string/upper-case");
+    gives(new Computed(ValueType.STRING), "clojure.string/trim clojure.string/join");
+    gives(
+        new Computed(ValueType.STRING, true, Type.Role.VALUE),
+        "clojure.string/split re-find re-matches");
+    gives(new Computed(ValueType.LONG, true, Type.Role.VALUE), "range");
+    gives(new Computed(ValueType.LONG, false, Type.Role.TRANSACTION), "tx->t");
+  }
+
+  private static void gives(Computed type, String names) {
+    List.of(names.split(" ", -1)).forEach(name -> RESULTS.put(name, type));
+  }
+
+  private static void comparisons() {
+    define(
+        "= .equals",
+        2,
+        ANY,
+        args -> IntStream.range(1, args.size()).allMatch(i -> args.same(i - 1, i)));
+    define("!= not=", 2, 2, args -> !args.same(0, 1));
+    ordered("==", order -> order == 0);
+    ordered("< .before .isBefore", order -> order < 0);
+    ordered("<=", order -> order <= 0);
+    ordered("> .after .isAfter", order -> order > 0);
+    ordered(">=", order -> order >= 0);
+    define("compare .compareTo", 2, 2, args -> (long) Integer.signum(args.compare(0, 1)));
+    define("min", 1, ANY, args -> extreme(args.alike(), -1));
+    define("max", 1, ANY, args -> extreme(args.alike(), 1));
+    define("not", 1, 1, args -> !isTrue(args.value(0)));
+    define("nil?", 1, 1, args -> args.value(0) == null);
+    define("some?", 1, 1, args -> args.value(0) != null);
+    define("true?", 1, 1, args -> Objects.equals(args.value(0), true));
+    define("false?", 1, 1, args -> Objects.equals(args.value(0), false));
+    define("string?", 1, 1, args -> args.value(0) instanceof String);
+    define("keyword?", 1, 1, args -> args.value(0) instanceof Keyword);
+    define("number?", 1, 1, args -> args.value(0) instanceof Number);
+    define("int?", 1, 1, args -> args.value(0) instanceof Long);
+    define(
+        "integer?",
+        1,
+        1,
+        args -> args.value(0) instanceof Long || args.value(0) instanceof BigInteger);
+    define("boolean?", 1, 1, args -> args.value(0) instanceof Boolean);
+    define("inst?", 1, 1, args -> args.value(0) instanceof Instant);
+    define("uuid?", 1, 1, args -> args.value(0) instanceof UUID);
+    define("boolean", 1, 1, args -> isTrue(args.value(0)));
+  }
+
+  private static void arithmetic() {
+    define("+", 0, ANY, args -> fold(Numbers.ADD, 0L, args));
+    define("*", 0, ANY, args -> fold(Numbers.MULTIPLY, 1L, args));
+    define("-", 1, ANY, args -> fold(Numbers.SUBTRACT, 0L, args));
+    define("/", 2, ANY, args -> fold(Numbers.DIVIDE, 1L, args));
+    define("quot", 2, 2, args -> fold(Numbers.QUOTIENT, 1L, args));
+    define("rem", 2, 2, args -> fold(Numbers.REMAINDER, 1L, args));
+    define("mod", 2, 2, args -> Numbers.modulo(args.number(0), args.number(1)));
+    define("inc", 1, 1, args -> Numbers.ADD.apply(args.number(0), 1L));
+    define("dec", 1, 1, args -> Numbers.SUBTRACT.apply(args.number(0), 1L));
+    define(
+        "abs Math/abs",
+        1,
+        1,
+        args ->
+            Numbers.sign(args.number(0)) < 0 ? fold(Numbers.SUBTRACT, 0L, args) : args.number(0));
+    define("zero?", 1, 1, args -> Numbers.sign(args.number(0)) == 0);
+    define("pos?", 1, 1, args -> Numbers.sign(args.number(0)) > 0);
+    define("neg?", 1, 1, args -> Numbers.sign(args.number(0)) < 0);
+    define("even?", 1, 1, args -> args.whole(0) % 2 == 0);
+    define("odd?", 1, 1, args -> args.whole(0) % 2 != 0);
+    define(
+        "long int", 1, 1, args -> Numbers.decimal(args.number(0)).toBigInteger().longValueExact());
+    define("Math/floor", 1, 1, args -> Numbers.whole(args.number(0), RoundingMode.FLOOR));
+    define("Math/ceil", 1, 1, args -> Numbers.whole(args.number(0), RoundingMode.CEILING));
+    define("Math/round", 1, 1, args -> Numbers.round(args.number(0)));
+    define(
+        "Math/sqrt",
+        1,
+        1,
+        args -> Coercion.to(ValueType.DOUBLE, Math.sqrt(args.number(0).doubleValue())));
+    define(
+        "Math/pow",
+        2,
+        2,
+        args ->
+            Coercion.to(
+                ValueType.DOUBLE,
+                StrictMath.pow(args.number(0).doubleValue(), args.number(1).doubleValue())));
+    define("Long/parseLong", 1, 1, args -> Long.parseLong(args.text(0)));
+    define("double", 1, 1, args -> Coercion.to(ValueType.DOUBLE, args.number(0)));
+    define(
+        "bigdec",
+        1,
+        1,
+        args ->
+            Coercion.to(
+                ValueType.BIGDEC,
+                args.value(0) instanceof Number number ? Numbers.decimal(number) : args.value(0)));
+    define(
+        "inst-ms .getTime",
+        1,
+        1,
+        args -> ((Instant) Coercion.to(ValueType.INSTANT, args.value(0))).toEpochMilli());
+  }
+
+  private static void dates() {
+    define("year", 1, 2, args -> (long) Dates.of(args).getYear());
+    define("quarter", 1, 2, args -> (Dates.of(args).getMonthValue() + 2L) / 3);
+    define("month", 1, 2, args -> (long) Dates.of(args).getMonthValue());
+    define("day", 1, 2, args -> (long) Dates.of(args).getDayOfMonth());
+    define("date", 1, 2, args -> args.size() == 1 ? Dates.of(args) : Dates.of(args).toString());
+  }
+
+  private static void text() {
+    define("str .toString .concat", 0, ANY, args -> Texts.join("", args.values()));
+    define(
+        "subs .substring",
+        2,
+        3,
+        args ->
+            args.text(0)
+                .substring(
+                    Math.toIntExact(args.whole(1)),
+                    args.size() == 3 ? Math.toIntExact(args.whole(2)) : args.text(0).length()));
+    define(
+        "clojure.string/starts-with? .startsWith",
+        2,
+        2,
+        args -> args.text(0).startsWith(args.text(1)));
+    define(
+        "clojure.string/ends-with? .endsWith", 2, 2, args -> args.text(0).endsWith(args.text(1)));
+    define(
+        "clojure.string/includes? .contains",
+        2,
+        2,
+        args -> Texts.indexOf(args.text(0), args.text(1), args.work()) >= 0);
+    define(
+        "clojure.string/lower-case .toLowerCase",
+        1,
+        1,
+        args -> Texts.changeCase(args.text(0), String::toLowerCase));
+    define(
+        "clojure.string/upper-case .toUpperCase",
+        1,
+        1,
+        args -> Texts.changeCase(args.text(0), String::toUpperCase));
+    define("clojure.string/trim", 1, 1, args -> args.text(0).strip());
+    define(".trim", 1, 1, args -> args.text(0).trim());
+    define(".equalsIgnoreCase", 2, 2, args -> args.text(0).equalsIgnoreCase(args.text(1)));
+    define(".indexOf", 2, 2, args -> Texts.indexOf(args.text(0), args.text(1), args.work()));
+    define(
+        "clojure.string/join",
+        1,
+        2,
+        args -> Texts.join(args.size() == 1 ? "" : args.text(0), args.items(args.size() - 1)));
+    define(
+        "clojure.string/split", 2, 2, args -> Texts.split(args.text(0), args.text(1), args.work()));
+    define(
+        ".replace",
+        3,
+        3,
+        args -> Texts.replace(args.text(0), args.text(1), args.text(2), args.work()));
+    // A regular expression is its text.
+    define("re-pattern", 1, 1, args -> args.text(0));
+    define(
+        "re-find",
+        2,
+        2,
+        args -> Texts.match(args.text(0), args.text(1), Matcher::find, args.work()));
+    define(
+        "re-matches",
+        2,
+        2,
+        args -> Texts.match(args.text(0), args.text(1), Matcher::matches, args.work()));
+    define(
+        ".matches",
+        2,
+        2,
+        args -> Texts.match(args.text(1), args.text(0), Matcher::matches, args.work()) != null);
+    define("clojure.string/blank?", 1, 1, args -> args.value(0) == null || args.text(0).isBlank());
+    define(
+        "name", 1, 1, args -> args.value(0) instanceof String text ? text : args.keyword(0).name());
+    define(
+        "namespace",
+        1,
+        1,
+        args -> args.keyword(0).namespace().isEmpty() ? null : args.keyword(0).namespace());
+    define(
+        "keyword",
+        1,
+        2,
+        args -> args.size() == 1 ? args.keyword(0) : Keyword.of(args.text(0) + "/" + args.text(1)));
+  }
+
+  private static void collections() {
+    define("ground untuple", 1, 1, args -> args.value(0));
+    ALL.put("identity", new Builtin("ground", 1, 1, false, args -> args.value(0)));
+    define(
+        "tuple vector list",
+        0,
+        ANY,
+        args -> Collections.<@Nullable Object>unmodifiableList(args.values()));
+    define(
+        "count .length",
+        1,
+        1,
+        args ->
+            (long) (args.value(0) instanceof String text ? text.length() : args.items(0).size()));
+    define(
+        "empty? .isEmpty",
+        1,
+        1,
+        args -> args.value(0) instanceof String text ? text.isEmpty() : args.items(0).isEmpty());
+    define("first", 1, 1, args -> item(args, 0));
+    define("second", 1, 1, args -> item(args, 1));
+    define("last", 1, 1, args -> item(args, args.items(0).size() - 1));
+    define(
+        "nth", 2, 2, args -> item(args, Objects.checkIndex(args.whole(1), args.items(0).size())));
+    define(
+        "get",
+        2,
+        3,
+        args -> {
+          Object found =
+              args.value(0) instanceof Map<?, ?> map ? get(map, args) : item(args, args.whole(1));
+          return found == null && args.size() == 3 ? args.value(2) : found;
+        });
+    define("contains?", 2, 2, Builtins::contains);
+    define(
+        "range",
+        1,
+        2,
+        args -> {
+          long from = args.size() == 1 ? 0 : args.whole(0);
+          long to = args.whole(args.size() - 1);
+          if (Math.subtractExact(to, from) > MAX_RANGE) {
+            throw VarveException.invalid("a range has at most " + MAX_RANGE + " numbers");
+          }
+          return LongStream.range(from, to).boxed().toList();
+        });
+  }
+
+  private static void database() {
+    define("t->tx", 1, 1, args -> Ids.transaction(Ids.number(args.whole(0))));
+    define("tx->t", 1, 1, args -> Ids.number(args.whole(0)));
+    reading(
+        "entid",
+        2,
+        2,
+        args -> {
+          Object name = args.value(1);
+          long e =
+              name instanceof Keyword || name instanceof String || name instanceof List
+                  ? Objects.requireNonNull(args.db()).resolve(name)
+                  : entity(args);
+          return e == Ids.NONE ? null : e;
+        });
+    reading("ident", 2, 2, args -> Objects.requireNonNull(args.db()).schema().ident(entity(args)));
+    reading("missing?", 3, 3, args -> facts(args, 2).isEmpty() && !isNobody(args));
+    reading(
+        "get-else",
+        4,
+        4,
+        args -> {
+          if (args.value(3) == null) {
+            throw VarveException.invalid("the default cannot be nil");
+          }
+          Datom found = sole(args, 2);
+          return found != null ? found.v() : isNobody(args) ? null : args.value(3);
+        });
+    reading(
+        "get-some",
+        3,
+        ANY,
+        args ->
+            IntStream.range(2, args.size())
+                .boxed()
+                .flatMap(i -> Stream.ofNullable(sole(args, i)))
+                .findFirst()
+                .map(found -> List.of((long) found.a(), found.v()))
+                .orElse(null));
+  }
+
+  private static long entity(Builtin.Arguments args) {
+    return Probe.entity(Objects.requireNonNull(args.held().get(1)));
+  }
+
+  /** A lookup ref that finds nothing has no values, and lacks none. */
+  private static boolean isNobody(Builtin.Arguments args) {
+    return Inputs.isName(args.value(1));
+  }
+
+  private static List<Datom> facts(Builtin.Arguments args, int attributeAt) {
+    Db db = Objects.requireNonNull(args.db());
+    Attribute attribute =
+        db.attribute(Objects.requireNonNullElse(args.value(attributeAt), Nil.NIL));
+    long e = entity(args);
+    return attribute == null || e == Ids.NONE ? List.of() : db.facts(e, attribute.id());
+  }
+
+  private static @Nullable Datom sole(Builtin.Arguments args, int attributeAt) {
+    Attribute attribute =
+        Objects.requireNonNull(args.db())
+            .attribute(Objects.requireNonNullElse(args.value(attributeAt), Nil.NIL));
+    if (attribute != null && attribute.many()) {
+      throw VarveException.invalid(attribute.ident() + " is many-valued");
+    }
+    List<Datom> facts = facts(args, attributeAt);
+    return facts.isEmpty() ? null : facts.getFirst();
+  }
+
+  /** Asks about the members of a vector too, which is all that JSON can send. */
+  private static boolean contains(Builtin.Arguments args) {
+    return member(args) != null;
+  }
+
+  private static @Nullable Object get(Map<?, ?> map, Builtin.Arguments args) {
+    Object found = map.get(args.value(1));
+    Object key = found == null ? member(args) : null;
+    if (key != null) {
+      for (Map.Entry<?, ?> entry : map.entrySet()) {
+        if (Operand.same(key, entry.getKey(), args.db())) {
+          return entry.getValue();
+        }
+      }
+    }
+    return found;
+  }
+
+  /**
+   * Finds the key or member of the first argument that equals the second, or returns null. Those
+   * that meet several types have been given only one, so they are also tried as they were written.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private static @Nullable Object member(Builtin.Arguments args) {
+    Object held = args.held().getFirst();
+    // No function makes a map or a set, so the caller wrote it.
+    Operand input =
+        held instanceof Operand whole
+            ? whole
+            : held instanceof Map || held instanceof Set ? new Operand(held, held, false) : null;
+    Object typed = Nil.wrap(args.value(0));
+    for (Object items :
+        input == null || input.raw() == typed
+            ? List.of(typed)
+            : List.of(typed, Nil.wrap(input.raw()))) {
+      for (Object item : Builtin.Arguments.itemsOf(Nil.unwrap(items))) {
+        Object member =
+            input != null && item != null ? new Operand(item, item, input.lookedUp()) : item;
+        if (Operand.same(member, args.held().get(1), args.db())) {
+          return Objects.requireNonNullElse(member, Nil.NIL);
+        }
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable Object item(Builtin.Arguments args, long index) {
+    List<?> items = new ArrayList<>(args.items(0));
+    return index >= 0 && index < items.size() ? items.get((int) index) : null;
+  }
+
+  private static Number fold(Numbers.Operation operation, Number unit, Builtin.Arguments args) {
+    Number result = args.size() > 1 ? args.number(0) : unit;
+    for (int i = args.size() > 1 ? 1 : 0; i < args.size(); i++) {
+      result = operation.apply(result, args.number(i));
+    }
+    return result;
+  }
+
+  private static @Nullable Object extreme(Builtin.Arguments args, int sign) {
+    int best = 0;
+    for (int i = 1; i < args.size(); i++) {
+      best = args.compare(i, best) * sign >= 0 ? i : best;
+    }
+    return args.value(best);
+  }
+
+  private static void ordered(String names, IntPredicate holds) {
+    define(
+        names,
+        2,
+        ANY,
+        args -> {
+          if (args.size() == 2) {
+            return holds.test(args.compare(0, 1));
+          }
+          Builtin.Arguments chain = args.alike();
+          return IntStream.range(1, chain.size())
+              .allMatch(i -> holds.test(chain.compare(i - 1, i)));
+        });
+  }
+
+  private static void reading(
+      String name, int minArgs, int maxArgs, Builtin.Implementation implementation) {
+    ALL.put(name, new Builtin(name, minArgs, maxArgs, true, implementation));
+  }
+
+  /** The first of the names is the one that the planner knows the function by. */
+  private static void define(
+      String names, int minArgs, int maxArgs, Builtin.Implementation implementation) {
+    List<String> all = List.of(names.split(" ", -1));
+    all.forEach(name ->
+        ALL.put(name, new Builtin(all.getFirst(), minArgs, maxArgs, false, implementation)));
+  }
+}

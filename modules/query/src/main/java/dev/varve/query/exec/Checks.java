@@ -1,0 +1,153 @@
+package dev.varve.query.exec;
+
+import dev.varve.db.Db;
+import dev.varve.db.Lookups;
+import dev.varve.db.Names;
+import dev.varve.model.Attribute;
+import dev.varve.model.Coercion;
+import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
+import dev.varve.query.ast.Body;
+import dev.varve.query.ast.Clause;
+import dev.varve.query.ast.Context;
+import dev.varve.query.ast.Probe;
+import dev.varve.query.ast.Rule;
+import dev.varve.query.ast.Source;
+import dev.varve.query.ast.Syntax;
+import dev.varve.query.typing.Program;
+import dev.varve.query.value.Nil;
+import dev.varve.query.value.Term;
+import dev.varve.runtime.Unit;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Holds what the caller wrote against the schema before a query runs. So an unknown attribute or an
+ * argument of the wrong type is an error even when no row would have reached its clause.
+ */
+public final class Checks {
+  private static final Set<String> COMPARISONS = Set.of("=", "!=", "==", "<", "<=", ">", ">=");
+
+  /** The attribute whose value a variable is. */
+  private record Typed(Db db, Attribute attribute) {}
+
+  private final Context context;
+  private final Map<Term, List<Object>> given;
+  private final Map<Term, Typed> types = new HashMap<>();
+
+  private Checks(Context context, Map<Term, List<Object>> given) {
+    this.context = context;
+    this.given = given;
+  }
+
+  /** Checks a body, and the rules that it hands its given values to. */
+  public static void run(Context context, Program query, Map<Term, List<Object>> arguments) {
+    new Checks(context, arguments).check(query.body(), 4);
+
+    for (Rule rule : query.rules()) {
+      rule.bodies.forEach(body -> new Checks(context, Map.of()).check(body, 0));
+    }
+  }
+
+  private void check(Body body, int depth) {
+    for (Clause clause : body.clauses()) {
+      if (clause instanceof Clause.Pattern pattern) {
+        Syntax.at(clause.text(), () -> checkPattern(pattern));
+      }
+    }
+    for (Clause clause : body.clauses()) {
+      if (clause instanceof Clause.Call call) {
+        Syntax.at(clause.text(), () -> checkCall(call));
+      } else if (clause instanceof Clause.Use use && depth > 0) {
+        for (Body inner : use.rule().bodies) {
+          Map<Term, List<Object>> passed = new HashMap<>();
+          for (int i = 0; i < use.args().size(); i++) {
+            passed.put(inner.head().get(i), values(use.args().get(i)));
+          }
+          context.budget().tick();
+          new Checks(context, passed).check(inner, depth - 1);
+        }
+      }
+    }
+  }
+
+  private Unit checkPattern(Clause.Pattern pattern) {
+    if (context.source(pattern.source()) instanceof Source.Facts(Db db, boolean unused)) {
+      if (pattern.terms().size() > Probe.ADDED + 1) {
+        throw VarveException.invalid(
+            "a data pattern has at most five parts: entity, attribute, value, transaction and added");
+      }
+      resolve(db, values(pattern.at(Probe.E)));
+      resolve(db, values(pattern.at(Probe.TX)));
+
+      values(pattern.at(Probe.ADDED)).forEach(added -> Coercion.to(ValueType.BOOLEAN, added));
+      List<Object> names = values(pattern.at(Probe.A));
+      names.forEach(name -> db.attribute(name));
+      Attribute attribute = names.size() == 1 ? db.attribute(names.getFirst()) : null;
+      if (attribute != null) {
+        types.put(pattern.at(Probe.V), new Typed(db, attribute));
+        if (attribute.isRef()) {
+          resolve(db, values(pattern.at(Probe.V)));
+        } else {
+          values(pattern.at(Probe.V)).forEach(value -> Names.known(db).coerce(attribute, value));
+        }
+      }
+    }
+    return Unit.UNIT;
+  }
+
+  private Unit checkCall(Clause.Call call) {
+    Db db = context.database(call);
+    if (db != null && call.function().readsDatabase()) {
+      resolve(db, values(call.args().get(1)));
+      int end =
+          call.function().name().equals("get-some")
+              ? call.args().size()
+              : Math.min(3, call.args().size());
+      call.args().subList(2, end).forEach(arg -> values(arg).forEach(name -> db.attribute(name)));
+    } else if (COMPARISONS.contains(call.function().name())) {
+      for (Term side : call.args()) {
+        Typed typed = types.get(side);
+        if (typed != null && side instanceof Term.Variable) {
+          call.args()
+              .forEach(other -> values(other).forEach(value -> checkComparable(typed, value)));
+        }
+      }
+    }
+    return Unit.UNIT;
+  }
+
+  private static void checkComparable(Typed typed, Object value) {
+    boolean numbers =
+        value instanceof Number
+            && EnumSet.of(ValueType.LONG, ValueType.BIGINT, ValueType.BIGDEC, ValueType.REF)
+                .contains(typed.attribute().type());
+    if (!numbers && typed.attribute().type() != ValueType.TUPLE && Nil.unwrap(value) != null) {
+      Names.known(typed.db()).coerce(typed.attribute(), value);
+    }
+  }
+
+  /** Resolves entities, fetching their lookup refs together. */
+  private void resolve(Db db, List<Object> entities) {
+    for (int from = 0; from < entities.size(); from += PatternJoin.FETCH_TOGETHER) {
+      List<Object> some =
+          entities.subList(from, Math.min(entities.size(), from + PatternJoin.FETCH_TOGETHER));
+      try (var unused = context.budget().allowance().scope()) {
+        Db near = some.size() == 1 ? db : context.budget().fetch(db, Lookups.scans(db, some));
+        some.forEach(Names.known(near)::resolve);
+      }
+    }
+  }
+
+  private List<Object> values(Term term) {
+    List<Object> values =
+        term instanceof Term.Constant constant
+            ? List.of(constant.value())
+            : given.getOrDefault(term, List.of());
+    context.budget().work(1 + values.size());
+    return values;
+  }
+}

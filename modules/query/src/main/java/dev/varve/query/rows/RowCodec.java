@@ -1,0 +1,168 @@
+package dev.varve.query.rows;
+
+import dev.varve.model.Keyword;
+import dev.varve.model.ValueSet;
+import dev.varve.model.codec.ByteReader;
+import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.codec.ValueCodec;
+import dev.varve.query.value.Nil;
+import dev.varve.query.value.Ordering;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes or reads a sequence of rows of one width, exactly. A row can hold more than can be stored,
+ * such as sets and half a surrogate pair. A slot that repeats the row before takes one byte.
+ */
+final class RowCodec {
+  private static final int REPEATED = 0;
+  private static final int LONG = 1;
+  private static final int DECIMAL = 2;
+  private static final int INSTANT = 3;
+  private static final int CHARACTERS = 4;
+  private static final int LIST = 5;
+  private static final int SET = 6;
+  private static final int MAP = 7;
+
+  private static final int NIL = 9;
+  private static final int TALLY = 10;
+  private static final int STORABLE = 11;
+  private static final int TEXT = 12;
+  private static final int KEYWORD = 8;
+  private static final int DIGITS_IN_A_LONG = 18;
+
+  private final @Nullable Object[] last;
+
+  RowCodec(int width) {
+    last = new Object[width];
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void write(ByteWriter out, @Nullable Object[] row) {
+    for (int i = 0; i < last.length; i++) {
+      if (row[i] == last[i]) {
+        out.writeByte(REPEATED);
+      } else {
+        writeValue(out, row[i]);
+        last[i] = row[i];
+      }
+    }
+  }
+
+  @Nullable Object[] read(ByteReader in) {
+    for (int i = 0; i < last.length; i++) {
+      int tag = in.readByte();
+      if (tag != REPEATED) {
+        last[i] = readValue(in, tag);
+      }
+    }
+    return last.clone();
+  }
+
+  @SuppressWarnings("IfChainToSwitch") // A switch on types is slower, and this runs for each cell.
+  static void writeValue(ByteWriter out, @Nullable Object value) {
+    if (value instanceof Long number) {
+      out.writeByte(LONG).writeSigned(number);
+    } else if (value instanceof BigDecimal number && number.precision() <= DIGITS_IN_A_LONG) {
+      out.writeByte(DECIMAL)
+          .writeSigned(number.scaleByPowerOfTen(number.scale()).longValue())
+          .writeSigned(number.scale());
+    } else if (value instanceof String text && !hasSurrogate(text)) {
+      out.writeByte(TEXT).writeString(text);
+    } else if (value instanceof Keyword keyword) {
+      out.writeByte(KEYWORD).writeString(keyword.text());
+    } else if (value instanceof Tally tally) {
+      tally.write(out.writeByte(TALLY));
+    } else {
+      writeOther(out, value);
+    }
+  }
+
+  static @Nullable Object readValue(ByteReader in) {
+    return readValue(in, in.readByte());
+  }
+
+  @SuppressWarnings("EnumOrdinal") // No scratch file outlives its process.
+  private static void writeOther(ByteWriter out, @Nullable Object value) {
+    switch (value) {
+      case Instant instant ->
+          out.writeByte(INSTANT)
+              .writeSigned(instant.getEpochSecond())
+              .writeVarLong(instant.getNano());
+      case String text -> {
+        out.writeByte(CHARACTERS).writeVarLong(text.length());
+        text.chars().forEach(out::writeVarLong);
+      }
+
+      case Nil unused -> out.writeByte(NIL);
+      case Collection<?> items -> writeAll(out.writeByte(items instanceof Set ? SET : LIST), items);
+      case Map<?, ?> map -> {
+        writeAll(out.writeByte(MAP), map.keySet());
+        writeAll(out, map.values());
+      }
+      case null, default -> ValueCodec.write(out.writeByte(STORABLE), value);
+    }
+  }
+
+  private static void writeAll(ByteWriter out, Collection<?> items) {
+    out.writeVarLong(items.size());
+    items.forEach(item -> writeValue(out, item));
+  }
+
+  private static @Nullable Object readValue(ByteReader in, int tag) {
+    return switch (tag) {
+      case LONG -> Long.valueOf(in.readSigned());
+      case DECIMAL -> BigDecimal.valueOf(in.readSigned(), (int) in.readSigned());
+      case INSTANT -> Instant.ofEpochSecond(in.readSigned(), in.readVarLong());
+      case TEXT -> in.readString();
+      case KEYWORD -> new Keyword(in.readString());
+      case TALLY -> Tally.read(in);
+      case CHARACTERS -> {
+        char[] characters = new char[in.readLength()];
+        for (int i = 0; i < characters.length; i++) {
+          characters[i] = (char) in.readVarInt();
+        }
+        yield new String(characters);
+      }
+
+      case NIL -> Nil.NIL;
+      case LIST -> Collections.<@Nullable Object>unmodifiableList(readAll(in));
+      case SET -> new ValueSet(readAll(in));
+      case MAP -> {
+        List<@Nullable Object> keys = readAll(in);
+        List<@Nullable Object> values = readAll(in);
+        Map<@Nullable Object, @Nullable Object> map = new TreeMap<>(Ordering::compare);
+        for (int i = 0; i < keys.size(); i++) {
+          map.put(keys.get(i), values.get(i));
+        }
+        yield Collections.<@Nullable Object, @Nullable Object>unmodifiableMap(map);
+      }
+      default -> ValueCodec.readNullable(in);
+    };
+  }
+
+  private static List<@Nullable Object> readAll(ByteReader in) {
+    List<@Nullable Object> items = new ArrayList<>();
+    for (int left = in.readLength(); left > 0; left--) {
+      items.add(readValue(in));
+    }
+    return items;
+  }
+
+  private static boolean hasSurrogate(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

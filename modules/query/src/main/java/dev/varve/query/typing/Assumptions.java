@@ -1,0 +1,65 @@
+package dev.varve.query.typing;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.Symbol;
+import dev.varve.query.ast.Context;
+import dev.varve.query.ast.Source;
+import dev.varve.query.value.Term;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that typing a query has read of one run's schemas and arguments. The typed query serves any
+ * run that agrees on these. One thread fills it, and any may test it then.
+ */
+final class Assumptions {
+  private record Name(Symbol source, Object name) {}
+
+  private final Map<Name, Optional<Attribute>> attributes = new HashMap<>();
+  private final Map<Term, Optional<Object>> arguments = new HashMap<>();
+  private final Map<Symbol, Boolean> databases = new HashMap<>();
+
+  Assumptions(Context context) {
+    context.named().forEach((name, value) -> databases.put(name, value instanceof Source.Facts));
+  }
+
+  @Nullable Attribute attribute(Context context, Symbol source, Object name) {
+    Attribute attribute = context.facts(source).attribute(name);
+    attributes.put(new Name(source, name), Optional.ofNullable(attribute));
+    return attribute;
+  }
+
+  /** Returns the value of an argument that has just one. */
+  @Nullable Object soleValue(Map<Term, List<Object>> given, Term variable) {
+    return arguments.computeIfAbsent(variable, unused -> sole(given, variable)).orElse(null);
+  }
+
+  boolean holdFor(Context context, Map<Term, List<Object>> given) {
+    for (var each : databases.entrySet()) {
+      if ((context.named().get(each.getKey()) instanceof Source.Facts) != each.getValue()) {
+        return false;
+      }
+    }
+    for (var each : arguments.entrySet()) {
+      if (!sole(given, each.getKey()).equals(each.getValue())) {
+        return false;
+      }
+    }
+    for (var each : attributes.entrySet()) {
+      Attribute now = context.facts(each.getKey().source()).attribute(each.getKey().name());
+      if (!Objects.equals(now, each.getValue().orElse(null))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static Optional<Object> sole(Map<Term, List<Object>> given, Term variable) {
+    List<Object> values = given.getOrDefault(variable, List.of());
+    return values.size() == 1 ? Optional.of(values.getFirst()) : Optional.empty();
+  }
+}

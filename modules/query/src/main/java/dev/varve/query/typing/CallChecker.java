@@ -1,0 +1,376 @@
+package dev.varve.query.typing;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.Symbol;
+import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
+import dev.varve.query.ast.Binding;
+import dev.varve.query.ast.Builtin;
+import dev.varve.query.ast.Clause;
+import dev.varve.query.budget.Budget;
+import dev.varve.query.builtin.Builtins;
+import dev.varve.query.builtin.Conversion;
+import dev.varve.query.builtin.Dates;
+import dev.varve.query.value.Inputs;
+import dev.varve.query.value.Nil;
+import dev.varve.query.value.Numbers;
+import dev.varve.query.value.Operand;
+import dev.varve.query.value.Ordering;
+import dev.varve.query.value.Term;
+import dev.varve.query.value.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites one call for a {@link BodyChecker}. The functions that it makes are kept with the query,
+ * so they are made in static methods, where they cannot hold on to this run.
+ */
+final class CallChecker {
+  private static final Set<String> COMPARING =
+      Set.of("=", "!=", "==", "<", "<=", ">", ">=", "compare", "min", "max", "contains?", "get");
+
+  /**
+   * How a comparison takes one of its arguments.
+   *
+   * @param raw for an input, the place of the argument that has it as it was written. Else -1
+   * @param byValue whether it is a computed number, which equals one of any type
+   * @param asTransaction whether a number in it is a transaction's
+   */
+  private record Side(int raw, boolean lookedUp, boolean byValue, boolean asTransaction) {
+    static final Side PLAIN = new Side(-1, false, false, false);
+  }
+
+  private final BodyChecker body;
+  private final TypeGraph graph;
+  private final Budget budget;
+  private final Clause.Call call;
+  private final String name;
+  private final boolean passesWritten;
+  private final List<Term> args = new ArrayList<>();
+  private Builtin function;
+
+  CallChecker(BodyChecker body, Clause.Call call) {
+    this.body = body;
+    this.graph = body.checker.graph;
+    this.budget = body.checker.context.budget();
+    this.call = call;
+    this.function = body.checker.schema.givesDate(call) ? Dates.AS_DATE : call.function();
+    this.name = function.name();
+    this.passesWritten = body.holdings.passesWritten(call);
+  }
+
+  Clause typed() {
+    for (int i = 0; i < call.args().size(); i++) {
+      args.add(argument(i));
+    }
+    if (COMPARING.contains(name)) {
+      typeComparison();
+    }
+    if (call.function().equals(Builtins.find(new Symbol("identity"), 1))) {
+      dropNamesOfNothing(call.args().getFirst());
+    }
+    Binding binding = call.binding();
+    if (binding != null) {
+      Set<ValueType> numbers = body.holdings.numbersMatched(call);
+      if (numbers.size() == 1
+          && call.matched().stream()
+              .noneMatch(term -> body.holdings.isGivenBy(call, term) && body.isWritten(term))) {
+        function = giving(function, numbers.iterator().next());
+      }
+      binding = binding.renamed(this::result);
+    }
+    return new Clause.Call(call.text(), call.source(), function, List.copyOf(args), binding);
+  }
+
+  private Term argument(int i) {
+    Term term = call.args().get(i);
+    if (function.readsDatabase() && i == 1) {
+      Set<Type> entity = Set.of(new Type.Stored(ValueType.REF, call.read()));
+      if (name.equals("entid") && !body.isDirect(term)) {
+        return body.meant(term);
+      }
+      refuseUnlessTheyMeet(types(term), entity);
+      return body.entity(term, entity.iterator().next());
+    }
+    if (!call.passes(i) || !body.isWritten(term)) {
+      return body.meant(term);
+    }
+    if (name.equals("get-else")) {
+      return fallback(term);
+    }
+    if (passesWritten) {
+      return body.written(term);
+    }
+    return switch (name) {
+      case "tuple" -> body.settled(term, graph.result(call), List.of(i));
+      default -> body.settled(term, i == 0 ? body.node(term) : graph.result(call), List.of());
+    };
+  }
+
+  /** The default of {@code get-else} takes its attribute's type if it fits. */
+  private Term fallback(Term term) {
+    Symbol source = call.read();
+    Conversion otherwise = body.settling(term, graph.result(call), List.of());
+    Attribute attribute = body.checker.schema.attribute(body.body, source, call.args().get(2));
+    if (attribute == null) {
+      function = withFallback(function, source, otherwise);
+      return body.written(term);
+    }
+    Conversion conversion = body.triedFirst(term, fallback(source, attribute, otherwise));
+    return body.copy(term, call, conversion, body.meetsEntity(term));
+  }
+
+  private static Conversion fallback(
+      Symbol source, @Nullable Attribute attribute, Conversion otherwise) {
+    return (context, value) -> {
+      Object typed =
+          attribute == null || value instanceof Nil
+              ? null
+              : Inputs.valueIfItFits(context.facts(source), attribute, value);
+      return typed != null ? typed : otherwise.apply(context, value);
+    };
+  }
+
+  private static Builtin withFallback(Builtin getElse, Symbol source, Conversion otherwise) {
+    return getElse.with(args -> {
+      Attribute attribute = args.context().facts(source).attribute(Nil.wrap(args.value(2)));
+      List<@Nullable Object> held = new ArrayList<>(args.held());
+      held.set(
+          3, fallback(source, attribute, otherwise).apply(args.context(), Nil.wrap(held.get(3))));
+      return getElse.implementation().apply(args.with(held));
+    });
+  }
+
+  /** A name that has no entity matches nothing in {@code identity}, as in a data pattern. */
+  private void dropNamesOfNothing(Term term) {
+    if (body.meetsEntity(term) && isInput(term, List.of())) {
+      function =
+          unlessNothing(function, new Typing(graph, body.origin(term), Typing.Origin.DIRECT));
+    }
+  }
+
+  private static Builtin unlessNothing(Builtin identity, Typing typing) {
+    return identity.with(
+        args -> typing.namesNothing(args.context(), args.value(0)) ? null : args.value(0));
+  }
+
+  private static Builtin giving(Builtin function, ValueType type) {
+    UnaryOperator<@Nullable Object> typed =
+        value -> value instanceof Number number ? Numbers.exactly(type, number) : value;
+    return function.with(args -> {
+      Object result = function.implementation().apply(args);
+      return result instanceof List<?> range
+          ? range.stream().<@Nullable Object>map(typed).toList()
+          : typed.apply(result);
+    });
+  }
+
+  /** A result that has to equal an input is compared with it. */
+  private Term result(Term term) {
+    if (body.holdings.of(term) instanceof Holding.Name && !body.holdings.isGivenBy(call, term)) {
+      Set<Type> types = graph.sources(body.node(term), call, budget);
+      Optional<Type> entity = types.stream().filter(Type::isEntity).findFirst();
+      if (entity.isPresent()
+          && types.stream().noneMatch(type -> type.isName() || type.isNumber())) {
+        return body.entity(term, entity.get());
+      }
+    }
+    if (term instanceof Term.Blank
+        || !(passesWritten || body.isWritten(term))
+        || body.holdings.isGivenBy(call, term)) {
+      return body.held(term);
+    }
+    if (term instanceof Term.Variable variable
+        && graph.result(call).types.stream().findFirst().orElse(null)
+            instanceof Type.Computed type) {
+      // Both sides take one type, so that a list of tuples can be joined by hash.
+      Conversion conversion = Conversion.to(type, false);
+      Term.Variable result = body.fresh(variable.name(), true);
+      body.convert(result, conversion, body.copy(term, type, conversion, true));
+      return result;
+    }
+    return body.equalTo(
+        call.text(),
+        term,
+        passesWritten
+                || (!call.passed().isEmpty()
+                    && graph.isInput(graph.result(call), List.of(), budget)
+                    && call.passed().stream().allMatch(body::isWritten)
+                    && !function.readsDatabase())
+            ? new Holding.Written(body.node(term), false)
+            : Holding.Plain.VALUE);
+  }
+
+  private void typeComparison() {
+    int count = args.size();
+    boolean looksUp = name.equals("contains?") || name.equals("get");
+    List<Term> compared = call.args().subList(0, looksUp ? 2 : count);
+    List<Set<Type>> types = compared.stream().map(this::types).toList();
+    boolean ofTransactions = types.stream().anyMatch(CallChecker::areTransactions);
+    if (name.equals("=") || name.equals("!=")) {
+      for (int i = 1; i < count; i++) {
+        refuseUnlessTheyMeet(types.get(i - 1), types.get(i));
+        refuseMixedNumbers(types.get(i - 1), types.get(i));
+        refuseMixedNumbers(types.get(i), types.get(i - 1));
+        lookUp(i, types.get(i), types.get(i - 1));
+        lookUp(i - 1, types.get(i - 1), types.get(i));
+      }
+    }
+    List<Side> sides = new ArrayList<>(Collections.nCopies(count, Side.PLAIN));
+    for (int i = 0; i < compared.size(); i++) {
+      Term term = compared.get(i);
+      boolean staysWritten = passesWritten && i == 0;
+      int raw = isInput(term, looksUp && i == 0 ? List.of(TypeGraph.ITEM) : List.of()) ? i : -1;
+      if (body.isWritten(term) && !staysWritten && graph.needsCopies(body.origin(term), budget)) {
+        raw = args.size();
+        args.add(body.held(term));
+      }
+      boolean lookedUp =
+          raw >= 0
+              && !staysWritten
+              && body.meetsEntity(term)
+              && !graph.meetsAny(
+                  body.origin(term),
+                  type -> type instanceof Type.Stored && !type.isEntity(),
+                  budget);
+      sides.set(
+          i,
+          new Side(
+              raw,
+              lookedUp,
+              equalsByValue(types.get(i)),
+              ofTransactions
+                  && types.get(i).stream()
+                      .noneMatch(type -> type.isEntity() || type instanceof Type.AnyFact)));
+    }
+    if (!sides.stream().allMatch(Side.PLAIN::equals)) {
+      function = comparing(function, sides, looksUp);
+    }
+  }
+
+  /** A stored or computed name that is compared with an entity stands for its own. */
+  private void lookUp(int i, Set<Type> own, Set<Type> others) {
+    if (!others.isEmpty()
+        && own.stream().anyMatch(Type::isName)
+        && others.stream().allMatch(Type::isEntity)) {
+      Type entity = others.iterator().next();
+      args.set(i, body.copy(call.args().get(i), entity, Conversion.to(entity, false), true));
+    }
+  }
+
+  /** Tells whether its numbers are computed or given, and so equal those of any type. */
+  private static boolean equalsByValue(Set<Type> types) {
+    return types.stream().anyMatch(type -> type instanceof Type.Computed && type.isNumber())
+        || (types.stream().anyMatch(Type::isInput)
+            && storedNumbers(types).isEmpty()
+            && !types.contains(new Type.AnyFact()));
+  }
+
+  /** A given number among stored ones has taken their type, and would equal none of another. */
+  private static void refuseMixedNumbers(Set<Type> own, Set<Type> others) {
+    Set<ValueType> numbers = storedNumbers(own);
+    if (own.stream().anyMatch(Type::isInput)
+        && (!numbers.isEmpty() || own.contains(new Type.AnyFact()))
+        && others.stream().anyMatch(type -> type instanceof Type.Stored && type.isNumber())
+        && (numbers.size() > 1 || !numbers.containsAll(storedNumbers(others)))) {
+      throw VarveException.invalid(
+          "an input shares a variable with stored values of another type: compare numbers of two types with ==");
+    }
+  }
+
+  /** An entity counts as a long. */
+  private static Set<ValueType> storedNumbers(Set<Type> types) {
+    Set<ValueType> numbers = new HashSet<>();
+    for (Type type : types) {
+      if (type instanceof Type.Stored stored && (type.isNumber() || type.isEntity())) {
+        numbers.add(type.isEntity() ? ValueType.LONG : stored.type());
+      }
+    }
+    return numbers;
+  }
+
+  private static boolean areTransactions(Set<Type> types) {
+    return types.stream().anyMatch(Type::isTransaction)
+        && types.stream().noneMatch(type -> type.isNumber() || type.isName());
+  }
+
+  private static void refuseUnlessTheyMeet(Set<Type> some, Set<Type> others) {
+    // An input among stored numbers has taken their type.
+    boolean numbers =
+        Stream.concat(some.stream(), others.stream()).allMatch(t -> t.isNumber() || t.isInput());
+    Set<Type> left = new HashSet<>(some);
+    Set<Type> right = new HashSet<>(others);
+    left.removeIf(type -> numbers && type.isInput());
+    right.removeIf(type -> numbers && type.isInput());
+    if (!Holdings.canMeet(left, right)) {
+      throw VarveException.invalid(
+          "%s is never %s: %s"
+              .formatted(
+                  Holdings.label(left), Holdings.label(right), Holdings.remedy(left, right)));
+    }
+  }
+
+  private Set<Type> types(Term term) {
+    return body.isWritten(term) || body.isDirect(term)
+        ? Set.of()
+        : graph.sources(body.node(term), null, budget);
+  }
+
+  private boolean isInput(Term term, List<Integer> path) {
+    return body.isWritten(term)
+        || body.isDirect(term)
+        || graph.isInput(body.node(term), path, budget);
+  }
+
+  private static Builtin comparing(Builtin function, List<Side> sides, boolean looksUp) {
+    boolean ofTransactions = sides.stream().anyMatch(Side::asTransaction);
+    Builtin.Implementation implementation =
+        args -> {
+          @Nullable Object[] held = new Object[sides.size()];
+          for (int i = 0; i < held.length; i++) {
+            Side side = sides.get(i);
+            Object value = args.held().get(i);
+            Object raw = side.raw() < 0 ? value : args.held().get(side.raw());
+            if (side.asTransaction()) {
+              value = transactions(Nil.wrap(value), looksUp && i == 0);
+              raw = transactions(Nil.wrap(raw), looksUp && i == 0);
+            }
+            held[i] =
+                side.raw() >= 0 || (side.byValue() && value instanceof Number)
+                    ? new Operand(raw, value, side.lookedUp())
+                    : value;
+          }
+          return function.implementation().apply(args.with(Arrays.asList(held)));
+        };
+    // Under another name, the comparison gives no hint that would take a number for an id.
+    return new Builtin(
+        function.name() + (ofTransactions ? " of transactions" : ""),
+        sides.size(),
+        sides.size(),
+        false,
+        implementation);
+  }
+
+  private static Object transactions(Object value, boolean isCollection) {
+    if (isCollection && value instanceof Map<?, ?> map) {
+      Map<@Nullable Object, @Nullable Object> keyed = new TreeMap<>(Ordering::compare);
+      map.forEach((key, item) -> keyed.put(key == null ? null : Conversion.transaction(key), item));
+      return keyed;
+    }
+    return isCollection && value instanceof Collection<?> items
+        ? items.stream().filter(Objects::nonNull).map(Conversion::transaction).toList()
+        : Conversion.transaction(value);
+  }
+}

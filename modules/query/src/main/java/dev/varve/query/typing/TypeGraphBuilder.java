@@ -1,0 +1,362 @@
+package dev.varve.query.typing;
+
+import static dev.varve.query.typing.TypeGraph.ITEM;
+import static dev.varve.query.typing.TypeGraph.KEY;
+import static dev.varve.query.typing.TypeGraph.LAST;
+import static dev.varve.query.typing.TypeGraph.STEP_BYTES;
+import static dev.varve.query.typing.TypeGraph.VALUE;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.Keyword;
+import dev.varve.model.Symbol;
+import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
+import dev.varve.query.ast.Binding;
+import dev.varve.query.ast.Body;
+import dev.varve.query.ast.Clause;
+import dev.varve.query.ast.Context;
+import dev.varve.query.ast.Find;
+import dev.varve.query.ast.Probe;
+import dev.varve.query.ast.Rule;
+import dev.varve.query.ast.Source;
+import dev.varve.query.builtin.Builtins;
+import dev.varve.query.typing.TypeGraph.Caller;
+import dev.varve.query.typing.TypeGraph.Edge;
+import dev.varve.query.typing.TypeGraph.Node;
+import dev.varve.query.typing.TypeGraph.Way;
+import dev.varve.query.value.Inputs;
+import dev.varve.query.value.Term;
+import dev.varve.query.value.Type;
+import dev.varve.query.value.Type.AnyFact;
+import dev.varve.query.value.Type.AttributeName;
+import dev.varve.query.value.Type.Computed;
+import dev.varve.query.value.Type.Other;
+import dev.varve.query.value.Type.Picked;
+import dev.varve.query.value.Type.Stored;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Draws a query's {@link TypeGraph} from its clauses and the schema. For one thread. */
+final class TypeGraphBuilder {
+  private static final Keyword TX_INSTANT = Keyword.of("db/txInstant");
+
+  final TypeGraph graph = new TypeGraph();
+  final Assumptions assumptions;
+  private final Context context;
+  private final Body top;
+
+  /** The results of the calls that find an instant's day. */
+  private final List<Node> days = new ArrayList<>();
+
+  private final Map<Term, List<Object>> arguments;
+
+  TypeGraphBuilder(Context context, Program query, Map<Term, List<Object>> arguments) {
+    this.context = context;
+    this.arguments = arguments;
+    this.assumptions = new Assumptions(context);
+    this.top = query.flat();
+    arguments.keySet().forEach(variable -> graph.node(top, variable).isArgument = true);
+    add(null, top);
+    for (Rule rule : Rule.reachableFrom(top.clauses())) {
+      rule.bodies.forEach(body -> add(rule, body));
+    }
+    for (Find.Column column : query.find().columns()) {
+      graph.columns.add(graph.node(top, column.variable()));
+      if (column instanceof Find.Pulled pulled) {
+        graph
+            .columns
+            .getLast()
+            .types
+            .add(new Stored(ValueType.REF, pulled.source(), Type.Role.PULLED));
+      }
+    }
+    typeDays();
+  }
+
+  /** Makes a date of each instant's day that meets one, which others may then meet. */
+  private void typeDays() {
+    for (boolean changed = true; changed; ) {
+      changed = false;
+      for (Node day : days) {
+        if (day.types.getFirst() instanceof Computed && meets(day, ValueType.DATE)) {
+          day.types.set(0, new Stored(ValueType.DATE, null));
+          graph.forget();
+          changed = true;
+        }
+      }
+    }
+  }
+
+  /** Tells whether a call finds an instant's day, and has to give it as a date and not as text. */
+  boolean givesDate(Clause.Call call) {
+    Node day = graph.result(call);
+    if (!days.contains(day) || day.types.getFirst() instanceof Computed) {
+      return false;
+    }
+    if (meets(day, ValueType.STRING)) {
+      throw VarveException.invalid("this day meets both a date and a text: make its text with str");
+    }
+    return true;
+  }
+
+  private boolean meets(Node node, ValueType type) {
+    return graph.met(node, List.of(), context.budget()).stream()
+        .anyMatch(met -> met.type() instanceof Stored stored && stored.type() == type);
+  }
+
+  /** Returns the attribute that a term names in every row, if there is one at the basis. */
+  @Nullable Attribute attribute(Body body, Symbol source, Term name) {
+    Object sole = soleValue(body, name);
+    return sole == null ? null : assumptions.attribute(context, source, sole);
+  }
+
+  /** Returns the type of one place in a data pattern. */
+  Type typeAt(Body body, Clause.Pattern pattern, int place) {
+    Symbol source = pattern.source();
+    if (context.source(source) instanceof Source.Tuples) {
+      return new Other(null);
+    }
+    Attribute attribute = attribute(body, source, pattern.at(Probe.A));
+    Type transaction = new Stored(ValueType.REF, source, Type.Role.TRANSACTION);
+    return switch (place) {
+      case Probe.E ->
+          attribute != null && attribute.ident().equals(TX_INSTANT)
+              ? transaction
+              : new Stored(ValueType.REF, source);
+      case Probe.A -> new AttributeName(source);
+      case Probe.V -> attribute == null ? new AnyFact() : new Stored(attribute.type(), source);
+      case Probe.TX -> transaction;
+      default -> new Stored(ValueType.BOOLEAN, source);
+    };
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private @Nullable Object soleValue(Body body, Term term) {
+    return term instanceof Term.Constant(Object value)
+        ? value
+        : body == top && arguments.containsKey(term)
+            ? assumptions.soleValue(arguments, term)
+            : null;
+  }
+
+  private void add(@Nullable Rule within, Body body) {
+
+    for (Clause clause : body.clauses()) {
+      context.budget().tick();
+      switch (clause) {
+        case Clause.Pattern pattern -> addPattern(within != null, body, pattern);
+        case Clause.Call call -> addCall(within != null, body, call);
+        case Clause.Use use -> addUse(body, new Caller(within, use));
+      }
+    }
+  }
+
+  private void addUse(Body body, Caller caller) {
+    for (Body inner : caller.use.rule().bodies) {
+      context.budget().hold((long) STEP_BYTES * inner.head().size());
+      for (int i = 0; i < inner.head().size(); i++) {
+        Node argument = graph.node(body, caller.use.args().get(i));
+        Node parameter = graph.node(inner, inner.head().get(i));
+        argument.edges.add(new Edge(Way.INTO_RULE, parameter, i, caller, true, true));
+        parameter.edges.add(new Edge(Way.OUT_OF_RULE, argument, i, caller, false, true));
+      }
+    }
+  }
+
+  private void addPattern(boolean inRule, Body body, Clause.Pattern pattern) {
+    if (context.source(pattern.source()) instanceof Source.Facts) {
+      for (int place : new int[] {Probe.E, Probe.A, Probe.TX}) {
+        graph.node(body, pattern.at(place)).types.add(typeAt(body, pattern, place));
+      }
+      addValue(graph.node(body, pattern.at(Probe.V)), body, pattern.source(), pattern.at(Probe.A));
+    } else if (inRule
+        || pattern.terms().stream()
+            .anyMatch(term -> term instanceof Term.Constant || arguments.containsKey(term))) {
+      // The pattern picks some of the tuples, and the others may hold anything.
+      pattern
+          .terms()
+          .forEach(
+              term -> graph.node(body, term).types.add(inRule ? new Other(null) : new Picked()));
+    }
+  }
+
+  private void addValue(Node value, Body body, Symbol db, Term name) {
+    Attribute attribute = attribute(body, db, name);
+    if (attribute == null) {
+      value.types.add(soleValue(body, name) == null ? new AnyFact() : new Other(null));
+    } else if (attribute.type() != ValueType.TUPLE) {
+      value.types.add(new Stored(attribute.type(), db));
+    } else {
+      value.tuple = new Stored(ValueType.TUPLE, db);
+      List<ValueType> slots = attribute.tupleTypes();
+      for (int i = 0; i < slots.size(); i++) {
+        slot(value, slots.size() == 1 ? ITEM : i).types.add(new Stored(slots.get(i), db));
+      }
+      slot(value, LAST).types.add(new Stored(slots.getLast(), db));
+    }
+  }
+
+  private void addCall(boolean inRule, Body body, Clause.Call call) {
+    List<Node> args = call.args().stream().map(term -> graph.node(body, term)).toList();
+    Node result = graph.result(call);
+    if (call.binding() != null) {
+      bind(body, call, result, call.binding());
+    }
+    Symbol db = context.sourceOf(call);
+    if (call.function().readsDatabase()) {
+      args.get(1).types.add(new Stored(ValueType.REF, db));
+    }
+    switch (call.function().name()) {
+      case "=", "!=", "==", "<", "<=", ">", ">=", "compare" ->
+          args.stream().skip(1).forEach(other -> compare(args.getFirst(), other));
+      case "min", "max" -> args.forEach(arg -> join(Way.COMPARED, result, arg, true));
+      case "contains?" -> {
+        compare(part(args.getFirst(), ITEM), args.get(1));
+        compare(part(args.getFirst(), KEY), args.get(1));
+      }
+      case "ground" -> {
+        pass(result, args.getFirst());
+        if (inRule) {
+          result.types.add(other(soleValue(body, call.args().getFirst())));
+        }
+      }
+      case "tuple" -> {
+        result.tuple = new Computed(ValueType.TUPLE);
+        for (int i = 0; i < args.size(); i++) {
+          pass(slot(result, i), args.get(i));
+        }
+        if (!args.isEmpty()) {
+          pass(slot(result, LAST), args.getLast());
+        }
+      }
+      case "first" -> pass(result, part(args.getFirst(), 0));
+      case "second" -> pass(result, part(args.getFirst(), 1));
+      case "last" -> pass(result, part(args.getFirst(), LAST));
+      case "nth", "get" -> {
+        Term key = inRule ? call.args().get(1) : asConstant(body, call.args().get(1));
+        Object index = key instanceof Term.Constant(Object value) ? value : null;
+        if (index == null || index instanceof Long) {
+          int place = index instanceof Long at ? Math.clamp(at, 0, Short.MAX_VALUE) : ITEM;
+          pass(result, part(args.getFirst(), place));
+        }
+        pass(result, part(args.getFirst(), valueUnder(key)));
+        compare(args.get(1), part(args.getFirst(), KEY));
+        if (args.size() == 3) {
+          addDefault(result, args.getLast(), soleValue(body, call.args().getLast()));
+        }
+      }
+      case "get-else" -> {
+        addValue(result, body, call.read(), call.args().get(2));
+        // A constant of the attribute's own type is just one more of its values.
+        if (!(call.args().getLast() instanceof Term.Constant(Object value)
+            && !(value instanceof Number || Inputs.isName(value))
+            && result.types.stream()
+                .anyMatch(
+                    type -> type instanceof Stored && type.valueType() == Inputs.typeOf(value)))) {
+          addDefault(result, args.getLast(), soleValue(body, call.args().getLast()));
+        }
+      }
+      case "get-some" -> {
+        slot(result, 0).types.add(new AttributeName(call.read()));
+        result.tuple = new Stored(ValueType.TUPLE, db);
+        call.args().stream()
+            .skip(2)
+            .forEach(name -> addValue(slot(result, 1), body, call.read(), name));
+      }
+      case "entid" -> result.types.add(new Stored(ValueType.REF, db));
+      case "t->tx" -> result.types.add(new Stored(ValueType.REF, db, Type.Role.TRANSACTION));
+      case "ident", "keyword" -> result.types.add(new Stored(ValueType.KEYWORD, db));
+      case "date" -> {
+        result.types.add(
+            args.size() == 1 ? new Stored(ValueType.DATE, db) : new Computed(ValueType.STRING));
+        if (args.size() == 2) {
+          days.add(result);
+        }
+      }
+      default -> result.types.add(Builtins.resultOf(call.function()));
+    }
+  }
+
+  /**
+   * An argument with one value picks a part just as a constant does, unless some other kind of
+   * clause may change what it means.
+   */
+  private Term asConstant(Body body, Term key) {
+    Object sole =
+        key instanceof Term.Variable variable
+                && body.clauses().stream()
+                    .filter(clause -> clause.slots().get(variable.slot()))
+                    .allMatch(clause ->
+                        clause instanceof Clause.Call call
+                            && Set.of("nth", "get").contains(call.function().name()))
+            ? soleValue(body, key)
+            : null;
+    return sole == null ? key : new Term.Constant(sole);
+  }
+
+  private static void addDefault(Node result, Node fallback, @Nullable Object value) {
+    pass(result, fallback);
+    result.types.add(other(value));
+  }
+
+  private void bind(Body body, Clause call, Node value, Binding binding) {
+    switch (binding) {
+      case Binding.Scalar(Term term) -> {
+        value.boundBy = call;
+        pass(graph.node(body, term), value);
+      }
+      case Binding.Each(Binding each) -> bind(body, call, part(value, ITEM), each);
+      case Binding.Tuple(List<Binding> parts) -> {
+        for (int i = 0; i < parts.size(); i++) {
+          bind(body, call, part(value, i), parts.get(i));
+        }
+      }
+    }
+  }
+
+  /** Returns a part that is taken from a whole. */
+  private Node part(Node whole, int place) {
+    return part(whole, place, true);
+  }
+
+  /** Returns a part that goes to make a whole. */
+  private Node slot(Node whole, int place) {
+    return part(whole, place, false);
+  }
+
+  private Node part(Node whole, int place, boolean taken) {
+    Node part = new Node();
+    graph.places = Math.max(graph.places, place + 1);
+    whole.edges.add(new Edge(Way.TO_PART, part, place, null, !taken, taken));
+    part.edges.add(new Edge(Way.TO_WHOLE, whole, place, null, taken, !taken));
+    return part;
+  }
+
+  private static void pass(Node to, Node from) {
+    join(Way.SAME, to, from, true);
+  }
+
+  private static void compare(Node one, Node other) {
+    join(Way.COMPARED, one, other, false);
+  }
+
+  private static void join(Way way, Node one, Node other, boolean takesOther) {
+    one.edges.add(new Edge(way, other, 0, null, takesOther, false));
+    other.edges.add(new Edge(way, one, 0, null, false, way == Way.SAME));
+  }
+
+  private int valueUnder(Term key) {
+    if (!(key instanceof Term.Constant(Object value))) {
+      return VALUE;
+    }
+    graph.namedKeys.putIfAbsent(TypeGraph.textOf(value), VALUE - 2 - graph.namedKeys.size());
+    return graph.placeUnder(value);
+  }
+
+  private static Type other(@Nullable Object value) {
+    return new Other(value instanceof Iterable || value instanceof Map ? null : value);
+  }
+}

@@ -1,0 +1,311 @@
+package dev.varve.query.typing;
+
+import dev.varve.model.Coercion;
+import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
+import dev.varve.query.ast.Context;
+import dev.varve.query.builtin.Conversion;
+import dev.varve.query.typing.TypeGraph.Met;
+import dev.varve.query.typing.TypeGraph.Node;
+import dev.varve.query.value.Inputs;
+import dev.varve.query.value.Nil;
+import dev.varve.query.value.Operand;
+import dev.varve.query.value.Ordering;
+import dev.varve.query.value.Type;
+import dev.varve.query.value.Type.AnyFact;
+import dev.varve.query.value.Type.AttributeName;
+import dev.varve.query.value.Type.Computed;
+import dev.varve.query.value.Type.Other;
+import dev.varve.query.value.Type.Picked;
+import dev.varve.query.value.Type.Stored;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds what an input means: its value in the nearest type that it meets and fits. So a name
+ * becomes its entity, and the text of a decimal that decimal. One that fits none of its types is an
+ * error.
+ */
+record Typing(TypeGraph graph, Node node, Origin origin, boolean mustFit) implements Conversion {
+  private static final List<List<Integer>> WHOLE = List.of(List.of());
+
+  enum Origin {
+    /** An argument or a constant, which {@code Checks} has held against today's names. */
+    DIRECT,
+    /** From a list of tuples, a call or a rule. */
+    PASSED,
+    /** A rule's constant, which takes the type of each use before any of another's. */
+    ANSWERED,
+    /** A number that a function has made. */
+    COMPUTED,
+    /** From a tuple that the query is known to pick from its list. */
+    PICKED
+  }
+
+  /** What a name means that has no entity at the basis. */
+  private enum Nothing {
+    NOTHING
+  }
+
+  /** A value in the nearest type that it fits, and why it did not fit one that it has to. */
+  private record Fit(@Nullable Object value, @Nullable VarveException misfit) {}
+
+  Typing(TypeGraph graph, Node node, Origin origin) {
+    this(graph, node, origin, true);
+  }
+
+  Typing lenient() {
+    return new Typing(graph, node, origin, false);
+  }
+
+  @Override
+  public Object apply(Context context, Object value) {
+    return Nil.wrap(meaning(context, Nil.unwrap(value), WHOLE));
+  }
+
+  boolean namesNothing(Context context, @Nullable Object raw) {
+    return raw != null
+        && Inputs.isName(raw)
+        && lenient().typed(context, raw, List.of()) instanceof Nothing;
+  }
+
+  /** Returns what an input means, unless a clause after some node would read it otherwise. */
+  Object unambiguous(Context context, Object raw, Object meant, Node from, List<Integer> path) {
+    for (Met met : graph.reached(from, path, context.budget())) {
+      Type type = met.type();
+      if (type.isInput()
+          || (origin == Origin.COMPUTED && type instanceof Computed)
+          || (met.distance() == 0 && !from.isVariable)
+          || (raw instanceof Number && met.compared() && !type.isTransaction())) {
+        continue;
+      }
+      Object other =
+          type instanceof AnyFact
+              ? null
+              : Inputs.ifItFits(ValueType.STRING, () -> reading(context, type, raw, false));
+      boolean differs =
+          type instanceof AnyFact
+              ? raw instanceof String || raw instanceof Number || Inputs.isName(raw)
+              : other != null && !(other instanceof Nothing) && !Ordering.same(other, meant);
+      if (differs) {
+        throw VarveException.invalid(
+            Coercion.describe(raw)
+                + " shares a variable with stored or computed values, and is then read in several"
+                + " types: use a variable for each type, or call keyword, bigdec, entid or t->tx");
+      }
+    }
+    if (path.size() < TypeGraph.DEEPEST_PATH
+        && raw instanceof List<?> items
+        && meant instanceof List<?> typed) {
+      for (int i = 0; i < items.size(); i++) {
+        unambiguous(
+            context, Nil.wrap(items.get(i)), Nil.wrap(typed.get(i)), from, graph.into(path, i));
+      }
+    } else if (path.size() < TypeGraph.DEEPEST_PATH && raw instanceof Map<?, ?> map) {
+      map.forEach((key, item) -> {
+        int place = graph.placeUnder(key);
+        Object value = Nil.wrap(lenient().meaning(context, item, into(WHOLE, place)));
+        unambiguous(context, Nil.wrap(item), value, from, graph.into(path, place));
+      });
+    }
+    return meant;
+  }
+
+  /** Takes the paths that lead to the value. The first on which it meets a type decides. */
+  private @Nullable Object meaning(
+      Context context, @Nullable Object raw, List<List<Integer>> paths) {
+    context.budget().tick();
+    if (raw == null) {
+      return null;
+    }
+    if (mustFit) {
+      // A plan may drop every row before the clause that would refuse this input.
+      for (List<Integer> path : paths) {
+        graph.refusing(node, path, context.budget()).forEach(later -> later.apply(context, raw));
+      }
+    }
+    for (List<Integer> path : paths) {
+      for (Met met : graph.met(node, path, context.budget())) {
+        if (!met.type().isInput()) {
+          Object value = typed(context, raw, path);
+          return value == null
+              ? parts(context, raw, paths)
+              : value instanceof Nothing ? raw : value;
+        }
+      }
+    }
+    return parts(context, raw, paths);
+  }
+
+  /** Returns null if all of the value takes no type, though its parts may. */
+  private @Nullable Object typed(Context context, Object raw, List<Integer> path) {
+    List<Met> met = graph.met(node, path, context.budget());
+    if (origin == Origin.DIRECT && onlySelectsAttribute(met)) {
+      return null;
+    }
+    // Numbers are compared by value, so one that is only compared keeps its type.
+    boolean onlyMatched = raw instanceof Number && path.isEmpty();
+    Fit fit = fit(context, raw, met, onlyMatched, false);
+    if (fit.value() == null && fit.misfit() != null && isMistake(raw, path, met)) {
+      // A name that was given after the basis counts only here, where it was an error till then.
+      fit = fit(context, raw, met, onlyMatched, true);
+      if (mustFit && fit.value() == null && fit.misfit() != null) {
+        throw fit.misfit();
+      }
+    }
+    if (mustFit
+        && path.isEmpty()
+        && node.edges.size() == 1
+        && met.size() == 1
+        && met.getFirst().direct()
+        && node.edges.getFirst().caller() == null
+        && met.getFirst().type() instanceof Computed only
+        && !only.listed()
+        && !node.edges.getFirst().downstream()) {
+      // It is there only to be compared with a function's result, and keeps its own spelling.
+      reading(context, only, raw, false);
+    }
+    return fit.value();
+  }
+
+  private static boolean onlySelectsAttribute(List<Met> met) {
+    for (Met one : met) {
+      if (!(one.type() instanceof AttributeName) || one.distance() > 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isMistake(Object raw, List<Integer> path, List<Met> met) {
+    return (!(raw instanceof Number) || (origin != Origin.DIRECT && path.isEmpty()))
+        && met.stream().noneMatch(one -> mayEqual(raw, one.type()))
+        && !graph.isNamedKey(raw, path);
+  }
+
+  private boolean mayEqual(Object raw, Type type) {
+    return switch (type) {
+      case AnyFact unused -> true;
+      case Computed unused -> true;
+      case Picked unused -> origin != Origin.PICKED;
+      case Other(Object constant) ->
+          constant == null || Operand.same(new Operand(raw, raw, false), constant, null);
+      case Stored unused -> false;
+      case AttributeName unused -> false;
+    };
+  }
+
+  private Fit fit(
+      Context context, Object raw, List<Met> met, boolean onlyMatched, boolean laterNames) {
+    Met nearest = null;
+    Object best = null;
+    VarveException misfit = null;
+    for (Met one : met) {
+      context.budget().tick();
+      if (nearest != null
+          && (one.distance() > nearest.distance()
+              || (origin == Origin.ANSWERED
+                  && node.types.contains(nearest.type())
+                  && !node.types.contains(one.type())))) {
+        break;
+      }
+      Type type = one.type();
+      boolean isDay =
+          raw instanceof LocalDate && !one.compared() && type.valueType() == ValueType.STRING;
+      if ((onlyMatched && one.compared())
+          || !(type instanceof Stored || type.isEntity() || isDay)) {
+        continue;
+      }
+      try {
+        // A transaction's number stays one, but where it is compared with a transaction.
+        Object value =
+            type.isTransaction() && raw instanceof Long
+                ? raw
+                : reading(context, type, raw, laterNames || wasChecked(one));
+        if (best == null || suits(value, raw) > suits(best, raw)) {
+          nearest = one;
+          best = value;
+        }
+      } catch (VarveException e) {
+        if (!Inputs.isMisfit(e, type.valueType())) {
+          throw e;
+        }
+        boolean counts = one.direct() && !(raw instanceof Number && one.compared());
+        misfit = misfit == null && counts ? e : misfit;
+      }
+    }
+    return new Fit(best, misfit);
+  }
+
+  private boolean wasChecked(Met met) {
+    return origin == Origin.DIRECT
+        && met.distance() == 0
+        && !(met.type() instanceof Stored stored && stored.role() == Type.Role.PULLED);
+  }
+
+  /** Among equally near types, the one that a value already has wins, and any beats nothing. */
+  private static int suits(Object value, Object raw) {
+    return value instanceof Nothing ? 0 : Inputs.typeOf(value) == Inputs.typeOf(raw) ? 2 : 1;
+  }
+
+  private static Object reading(Context context, Type type, Object raw, boolean laterNames) {
+    Object value = Conversion.read(context, type, raw, laterNames);
+    return type.isEntity() && !(value instanceof Long) ? Nothing.NOTHING : value;
+  }
+
+  private Object parts(Context context, Object raw, List<List<Integer>> paths) {
+    if (raw instanceof Map<?, ?> map) {
+      return entries(context, map, paths);
+    }
+    if (raw instanceof Set<?> items) {
+      Set<@Nullable Object> set = new TreeSet<>(Ordering::compare);
+      items.forEach(item -> set.add(meaning(context, item, into(paths, TypeGraph.ITEM))));
+      return Collections.<@Nullable Object>unmodifiableSet(set);
+    }
+    if (!(raw instanceof Collection<?> items)) {
+      return raw;
+    }
+    List<@Nullable Object> typed = new ArrayList<>(items.size());
+    for (Object item : items) {
+      List<List<Integer>> places = into(paths, typed.size());
+      if (typed.size() == items.size() - 1) {
+        places.addAll(into(paths, TypeGraph.LAST));
+      }
+      typed.add(meaning(context, item, places));
+    }
+    return Collections.<@Nullable Object>unmodifiableList(typed);
+  }
+
+  /** A map is also a collection of its keys, and binds as one of pairs. */
+  private Object entries(Context context, Map<?, ?> map, List<List<Integer>> paths) {
+    List<List<Integer>> items = into(paths, TypeGraph.ITEM);
+    List<List<Integer>> keys = into(paths, TypeGraph.KEY);
+    keys.addAll(into(items, 0));
+    keys.addAll(items);
+    Map<@Nullable Object, @Nullable Object> values = new TreeMap<>(Ordering::compare);
+    map.forEach((key, value) -> {
+      List<List<Integer>> places = into(paths, graph.placeUnder(key));
+      places.addAll(into(items, 1));
+      values.put(meaning(context, key, keys), meaning(context, value, places));
+    });
+    return Collections.<@Nullable Object, @Nullable Object>unmodifiableMap(values);
+  }
+
+  private List<List<Integer>> into(List<List<Integer>> paths, int place) {
+    List<List<Integer>> longer = new ArrayList<>(paths.size() + 1);
+    for (List<Integer> path : paths) {
+      if (path.size() < TypeGraph.DEEPEST_PATH) {
+        longer.add(graph.into(path, place));
+      }
+    }
+    return longer;
+  }
+}

@@ -1,0 +1,231 @@
+package dev.varve.query.value;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Instants;
+import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work behind the functions on text. Each call is bounded by a count, which is the same on
+ * every peer. A search also reports its work as it goes, so that the query's time limit can end it.
+ */
+public final class Texts {
+  private static final int MAX_LENGTH = 1 << 20;
+  private static final int MAX_PATTERN_LENGTH = 4096;
+  private static final int MAX_STEPS = 1 << 24;
+  private static final int CASE_CHUNK = 1024;
+  private static final int MAX_PROBES = 4 * MAX_STEPS;
+  private static final int MOST_COMPILED = 128;
+  private static final int STEPS_PER_REPORT = 1024;
+
+  /** So many characters or probes take about as long as a row does. */
+  private static final int STEPS_PER_ROW = 64;
+
+  private static final Cache<String, Pattern> COMPILED =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MOST_COMPILED).build();
+
+  /**
+   * A text that fails once a search has read too many of its characters, or made too many of the
+   * probes of a {@link Regex}.
+   */
+  private static final class Metered implements CharSequence {
+    private final String text;
+    private final LongConsumer work;
+    private int steps;
+    private int probes;
+
+    Metered(String text, LongConsumer work) {
+      this.text = text;
+      this.work = work;
+    }
+
+    @Override
+    public char charAt(int index) {
+      check(++steps, MAX_STEPS);
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      check(++probes, MAX_PROBES);
+      return text.length();
+    }
+
+    private void check(int count, int most) {
+      if (count > most) {
+        throw tooLong();
+      }
+      if (count % STEPS_PER_REPORT == 0) {
+        work.accept(STEPS_PER_REPORT / STEPS_PER_ROW);
+      }
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.substring(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
+
+  private Texts() {}
+
+  private static VarveException tooLong() {
+    return VarveException.invalid("the search takes more than " + MAX_STEPS + " steps");
+  }
+
+  public static String join(String separator, Collection<?> values) {
+    StringJoiner text = new StringJoiner(separator);
+    for (Object value : values) {
+      text.add(
+          switch (value) {
+            case null -> "";
+            case Instant instant -> Instants.format(instant);
+            case Collection<?> unused -> Edn.print(value);
+            case Map<?, ?> unused -> Edn.print(value);
+            default -> value.toString();
+          });
+      if (text.length() > MAX_LENGTH) {
+        throw VarveException.invalid("the text would be longer than " + MAX_LENGTH + " characters");
+      }
+    }
+    return text.toString();
+  }
+
+  /** Returns -1 if the part is not there. */
+  public static long indexOf(String text, String part, LongConsumer work) {
+    if ((long) text.length() * part.length() <= MAX_STEPS) {
+      return text.indexOf(part);
+    }
+    CharSequence metered = new Metered(text, work);
+    for (int start = 0; start + part.length() <= text.length(); start++) {
+      int matched = 0;
+      while (matched < part.length() && metered.charAt(start + matched) == part.charAt(matched)) {
+        matched++;
+      }
+      if (matched == part.length()) {
+        return start;
+      }
+    }
+    return -1;
+  }
+
+  /** Goes a few words at a time: for some letters the JDK's time is quadratic in the length. */
+  public static String changeCase(String text, BiFunction<String, Locale, String> change) {
+    StringBuilder changed = new StringBuilder(text.length());
+    for (int start = 0, end; start < text.length(); start = end) {
+      end = Math.min(text.length(), start + CASE_CHUNK);
+      if (end < text.length()) {
+        int word = text.substring(start, end).lastIndexOf(' ');
+        end = word > 0 ? start + word : Character.isLowSurrogate(text.charAt(end)) ? end + 1 : end;
+      }
+      changed.append(change.apply(text.substring(start, end), Locale.ROOT));
+    }
+    return changed.toString();
+  }
+
+  /** Returns null, the match, or the match and its groups if the pattern has any. */
+  public static @Nullable Object match(
+      String regex, String text, Predicate<Matcher> attempt, LongConsumer work) {
+    return Texts.<@Nullable Object>search(
+        regex,
+        text,
+        work,
+        found -> {
+          if (!attempt.test(found)) {
+            return null;
+          }
+          long copied =
+              IntStream.rangeClosed(1, found.groupCount())
+                  .mapToLong(i -> found.end(i) - found.start(i))
+                  .sum();
+          if (copied > MAX_STEPS) {
+            throw VarveException.invalid("the groups hold more than " + MAX_STEPS + " characters");
+          }
+          return found.groupCount() == 0
+              ? found.group()
+              : IntStream.rangeClosed(0, found.groupCount()).mapToObj(found::group).toList();
+        });
+  }
+
+  /** As {@link Pattern#split}, whose own matcher would not count the probes. */
+  public static List<String> split(String text, String regex, LongConsumer work) {
+    return search(
+        regex,
+        text,
+        work,
+        found -> {
+          List<String> parts = new ArrayList<>();
+          int start = 0;
+          while (found.find()) {
+            if (found.end() > 0) {
+              parts.add(text.substring(start, found.start()));
+              start = found.end();
+            }
+            if (parts.size() >= MAX_LENGTH) {
+              throw VarveException.invalid("the text has more than " + MAX_LENGTH + " parts");
+            }
+          }
+          parts.add(text.substring(start));
+          while (start > 0 && !parts.isEmpty() && parts.getLast().isEmpty()) {
+            parts.removeLast();
+          }
+          return List.copyOf(parts);
+        });
+  }
+
+  public static String replace(String text, String part, String replacement, LongConsumer work) {
+    if (part.isEmpty()) {
+      throw VarveException.invalid("the text to replace is empty");
+    }
+    return search(
+        Pattern.quote(part),
+        text,
+        work,
+        found -> join(replacement, List.of(found.pattern().split(new Metered(text, work), -1))));
+  }
+
+  private static <T extends @Nullable Object> T search(
+      String regex, String text, LongConsumer work, Function<Matcher, T> use) {
+    if (regex.length() > MAX_PATTERN_LENGTH) {
+      throw VarveException.invalid("a pattern has at most " + MAX_PATTERN_LENGTH + " characters");
+    }
+    try {
+      return use.apply(
+          COMPILED
+              .get(regex, Regex::compile)
+              .matcher(new Metered(text, work))
+              .useTransparentBounds(true));
+    } catch (StackOverflowError e) {
+      // Not INVALID: the depth depends on the thread, so no other clause may excuse this row.
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "the pattern "
+              + regex
+              + " repeats a group too often on a text of "
+              + text.length()
+              + " characters",
+          e);
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package dev.varve.query.value;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Random;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RegexTest {
+  private static final List<String> PIECES =
+      List.of(
+          ("a b 1 . ( ( ) ) ) (?: (?= (?! (?<= (?> (?i) (?x) (?x: (?-x) (?<n> \\k<n> | * + ? {2} {0,1}"
+                  + " [ [^ ] ] - ^ $ \\b \\1 \\d \\( \\Q \\E \\p{L} \\x{61} # \n \t")
+              .split(" ", -1));
+
+  static List<String> endless() {
+    return List.of(
+        "(?:(?:(?:(?:){9999}){9999}){9999}){9999}",
+        "(?:|)".repeat(60) + "\\A\\A(?!)",
+        "^?".repeat(60) + "(?!)",
+        "(?x)(?:(?:( ?: # )\n){9999}){9999}){9999}",
+        "()(?:\\1{999999999}){999999999}");
+  }
+
+  @ParameterizedTest
+  @MethodSource("endless")
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void workThatReadsNothingIsCountedToo(String regex) {
+    assertThatThrownBy(() -> Texts.split("claim", regex, _ -> {})).hasMessageContaining("steps");
+  }
+
+  @Test
+  void countingChangesNoMatch() {
+    Random random = new Random(1);
+    int compared = 0;
+    for (int i = 0; i < 100_000; i++) {
+      StringBuilder regex = new StringBuilder();
+      random.ints(random.nextInt(8), 0, PIECES.size()).forEach(at -> regex.append(PIECES.get(at)));
+      Pattern plain;
+      try {
+        plain = Pattern.compile(regex.toString());
+      } catch (PatternSyntaxException e) {
+        continue;
+      }
+      String text = List.of("aab1(", "A-]b\tb11", "", "a#\n^a$").get(i % 4);
+      assertThat(matches(Regex.compile(regex.toString()).matcher(text)))
+          .as("%s", regex)
+          .isEqualTo(matches(plain.matcher(text)));
+      assertThat(Texts.split(text, regex.toString(), _ -> {}))
+          .as("%s", regex)
+          .isEqualTo(List.of(plain.split(text, 0)));
+      compared++;
+    }
+    assertThat(compared).isGreaterThan(10_000);
+  }
+
+  private static List<String> matches(Matcher matcher) {
+    return matcher.results().map(RegexTest::describe).toList();
+  }
+
+  private static String describe(MatchResult match) {
+    return match.start() + "-" + match.end() + " " + match.group(match.groupCount());
+  }
+}

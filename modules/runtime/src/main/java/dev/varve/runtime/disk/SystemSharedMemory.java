@@ -1,0 +1,299 @@
+package dev.varve.runtime.disk;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import dev.varve.runtime.SharedMemory;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.VarHandle;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Shared memory as files on a tmpfs. A file's maker holds a lock on it, so a file that has a size
+ * and no lock was left by a process that died.
+ */
+public final class SystemSharedMemory implements SharedMemory {
+  private static final Logger LOG = LoggerFactory.getLogger(SystemSharedMemory.class);
+
+  /** A sweep touches only what is named exactly as this class names it. */
+  private static final String ANY_UUID =
+      "????????-????-????-????-????????????".replace("?", "[0-9a-f]");
+
+  private static final String FOLDERS = "varve-[0-9]*-" + ANY_UUID;
+  private static final String FILES = "*-" + ANY_UUID;
+  private static final int O_WRONLY = 1;
+  private static final int WRITABLE_BY_OTHERS = 0b000_010_010;
+  private static final int TYPE_BITS = 0xF000;
+  private static final int FOLDER = 0x4000;
+  private static final int FILE = 0x8000;
+
+  private static final MethodHandle GETEUID = Libc.link("geteuid", FunctionDescriptor.of(JAVA_INT));
+  private static final MethodHandle FALLOCATE =
+      Libc.link("posix_fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
+
+  /** A read of a tmpfs waits for no disk, so it may copy straight into the heap. */
+  private static final MethodHandle PREAD =
+      Libc.link(
+          "pread",
+          FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG),
+          Linker.Option.critical(true));
+
+  private final Path root;
+
+  /** Keeps its folders where Linux has shared memory. */
+  public SystemSharedMemory() {
+    this(Path.of("/dev/shm"));
+  }
+
+  /** Keeps its folders in one that lies on a tmpfs. */
+  public SystemSharedMemory(Path root) {
+    this.root = root;
+  }
+
+  @Override
+  public Writer create(int format, UUID database, String name, long bytes, @Nullable String group)
+      throws IOException {
+    sweep();
+    long room = Files.getFileStore(root).getUsableSpace();
+    if (room < bytes) {
+      throw new IOException(
+          "%s has room for %d MiB, not %d".formatted(root, room >> 20, bytes >> 20));
+    }
+    Path parent = root.resolve("varve-" + format + "-" + database);
+    try {
+      Files.createDirectory(
+          parent,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    } catch (FileAlreadyExistsException ignored) {
+      // Its owner is checked next.
+    }
+    requireOwned(parent, FOLDER, user());
+    Path path = parent.resolve(name + "-" + UUID.randomUUID());
+    Files.createFile(
+        path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    try {
+      if (group != null) {
+        grant(parent, group, "rwxr-x---");
+        grant(path, group, "rw-r-----");
+      }
+      return new Made(path, bytes);
+    } catch (IOException | RuntimeException e) {
+      remove(path);
+      throw e;
+    }
+  }
+
+  @Override
+  public Reader open(Handle handle) throws IOException {
+    Path path = Path.of(handle.path()).normalize();
+    if (!path.startsWith(root) || path.getNameCount() != root.getNameCount() + 2) {
+      throw new IOException(path + " is not in a folder of " + root);
+    }
+    requireOwned(folderOf(path), FOLDER, handle.owner());
+    requireOwned(path, FILE, handle.owner());
+    return new Opened(new Descriptor(path));
+  }
+
+  @Override
+  public void sweep() {
+    try (DirectoryStream<Path> folders = Files.newDirectoryStream(root, FOLDERS)) {
+      folders.forEach(SystemSharedMemory::sweep);
+    } catch (IOException e) {
+      LOG.debug("Cannot list {}", root, e);
+    }
+  }
+
+  private static void sweep(Path folder) {
+    try {
+      requireOwned(folder, FOLDER, user());
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, FILES)) {
+        for (Path file : files) {
+          NativeLock lock = Files.size(file) == 0 ? null : NativeLock.take(file, false);
+          if (lock != null) {
+            lock.release();
+            remove(file);
+            LOG.info("Removed {}, whose process had died", file);
+          }
+        }
+      }
+    } catch (IOException e) {
+      LOG.debug("Leaving {} alone: {}", folder, e.toString());
+    }
+  }
+
+  /** Empties a file too, since a paused reader would otherwise keep its memory. */
+  private static void remove(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE, NOFOLLOW_LINKS)) {
+      Files.delete(path);
+      channel.truncate(0);
+    }
+    try {
+      Files.deleteIfExists(folderOf(path));
+    } catch (DirectoryNotEmptyException ignored) {
+      // Another process has a file in it.
+    }
+  }
+
+  private static void grant(Path path, String group, String permissions) throws IOException {
+    PosixFileAttributeView view = Files.getFileAttributeView(path, PosixFileAttributeView.class);
+    try {
+      view.setGroup(
+          path.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByGroupName(group));
+    } catch (IOException e) {
+      throw new IOException("there is no group " + group + " that this user is in", e);
+    }
+    view.setPermissions(PosixFilePermissions.fromString(permissions));
+  }
+
+  private static void requireOwned(Path path, int type, int owner) throws IOException {
+    Map<String, Object> found = Files.readAttributes(path, "unix:uid,mode", NOFOLLOW_LINKS);
+    if (!(found.get("mode") instanceof Integer mode)
+        || (mode & (TYPE_BITS | WRITABLE_BY_OTHERS)) != type
+        || !Integer.valueOf(owner).equals(found.get("uid"))) {
+      throw new IOException(
+          "%s is not a %s that only user %d can change"
+              .formatted(path, type == FILE ? "file" : "folder", owner));
+    }
+  }
+
+  private static Path folderOf(Path file) {
+    return Objects.requireNonNull(file.getParent());
+  }
+
+  private static int user() {
+    try {
+      return (int) GETEUID.invokeExact();
+    } catch (Throwable e) {
+      throw Libc.unexpected(e);
+    }
+  }
+
+  private static final class Made implements Writer {
+    private final Path path;
+    private final NativeLock lock;
+    private final Arena arena = Arena.ofShared();
+    private final MemorySegment memory;
+    private final int descriptor;
+    private boolean closed;
+
+    Made(Path path, long bytes) throws IOException {
+      this.path = path;
+      NativeLock taken = NativeLock.take(path, true);
+      if (taken == null) {
+        throw new IOException(path + " is locked");
+      }
+      lock = taken;
+      try (FileChannel channel =
+          FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+        memory = channel.map(FileChannel.MapMode.READ_WRITE, 0, bytes, arena);
+        descriptor = Libc.open(path, O_WRONLY);
+      } catch (IOException e) {
+        arena.close();
+        lock.release();
+        throw e;
+      }
+    }
+
+    @Override
+    public Handle handle() {
+      return new Handle(path.toString(), user());
+    }
+
+    @Override
+    public MemorySegment memory() {
+      return memory;
+    }
+
+    @Override
+    public synchronized boolean reserve(long offset, long length) {
+      try {
+        return !closed && (int) FALLOCATE.invokeExact(descriptor, offset, length) == 0;
+      } catch (Throwable e) {
+        throw Libc.unexpected(e);
+      }
+    }
+
+    @Override
+    public boolean isTruncated() {
+      try {
+        return Files.size(path) < memory.byteSize();
+      } catch (IOException ignored) {
+        // A file that has lost only its name is still whole.
+        return false;
+      }
+    }
+
+    @Override
+    public synchronized void close() {
+      if (closed) {
+        return;
+      }
+      closed = true;
+      arena.close();
+      Libc.close(descriptor);
+      try {
+        try {
+          remove(path);
+        } finally {
+          lock.release();
+        }
+      } catch (IOException e) {
+        LOG.warn("Cannot remove {}: {}", path, e.toString());
+      }
+    }
+  }
+
+  /**
+   * Calls {@code pread} itself. An interrupt would close a channel for every thread, and a mapping
+   * would count towards each reader's resident memory.
+   */
+  private static final class Opened implements Reader {
+    private final Descriptor descriptor;
+
+    Opened(Descriptor descriptor) {
+      this.descriptor = descriptor;
+    }
+
+    @Override
+    public boolean read(long offset, byte[] into, int start, int length) {
+      MemorySegment target = MemorySegment.ofArray(into).asSlice(start, length);
+      long stamp = descriptor.hold();
+      try {
+        return descriptor.isOpen()
+            && (long) PREAD.invokeExact(descriptor.number, target, (long) length, offset) == length;
+      } catch (Throwable e) {
+        throw Libc.unexpected(e);
+      } finally {
+        // What is read next must be at least as new.
+        VarHandle.acquireFence();
+        descriptor.release(stamp);
+      }
+    }
+
+    @Override
+    public void close() {
+      descriptor.close();
+    }
+  }
+}

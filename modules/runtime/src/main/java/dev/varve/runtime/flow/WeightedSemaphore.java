@@ -1,0 +1,58 @@
+package dev.varve.runtime.flow;
+
+import dev.varve.runtime.Unit;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Lets work in by its size, in order of arrival, and keeps the rest waiting. Thread-safe. */
+public final class WeightedSemaphore {
+  private record Waiter(long size, CompletableFuture<Unit> turn) {}
+
+  private final long capacity;
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private long taken;
+
+  public WeightedSemaphore(long capacity) {
+    this.capacity = capacity;
+  }
+
+  /**
+   * Completes once there is room, or nobody else is inside. To give up, cancel the future. Whoever
+   * gets in must {@link #leave}.
+   */
+  public CompletableFuture<Unit> enter(long size) {
+    return enter(size, false);
+  }
+
+  /** As {@link #enter(long)}, and ahead of the others for work that holds memory while it waits. */
+  public CompletableFuture<Unit> enter(long size, boolean ahead) {
+    Waiter waiter = new Waiter(size, new CompletableFuture<>());
+    synchronized (this) {
+      if (ahead) {
+        waiters.addFirst(waiter);
+      } else {
+        waiters.addLast(waiter);
+      }
+    }
+    leave(0);
+    return waiter.turn();
+  }
+
+  public void leave(long size) {
+    for (Waiter next = admit(size); next != null; ) {
+      next = admit(next.turn().complete(Unit.UNIT) ? 0 : next.size());
+    }
+  }
+
+  private synchronized @Nullable Waiter admit(long freed) {
+    taken -= freed;
+    Waiter first = waiters.peek();
+    if (first == null || (taken > 0 && taken + first.size() > capacity)) {
+      return null;
+    }
+    taken += first.size();
+    return waiters.remove();
+  }
+}

@@ -1,0 +1,36 @@
+package dev.varve.runtime.net;
+
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.nio.NioIoHandler;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
+
+/**
+ * Netty's loops, made to outlast a full heap. Netty ends a loop for good at any {@link Error}, but
+ * the application around a peer may catch its own and go on.
+ */
+final class NetworkLoops extends MultiThreadIoEventLoopGroup {
+  NetworkLoops(int count, ThreadFactory threads) {
+    super(count, threads, NioIoHandler.newFactory());
+  }
+
+  @Override
+  protected IoEventLoop newChild(Executor executor, IoHandlerFactory io, Object... args) {
+    return new SingleThreadIoEventLoop(this, executor, io) {
+      @Override
+      protected void run() {
+        while (true) {
+          try {
+            super.run();
+            return;
+          } catch (OutOfMemoryError ignored) {
+            // Its channels, tasks and timers are still there. To log this would take memory.
+          }
+        }
+      }
+    };
+  }
+}

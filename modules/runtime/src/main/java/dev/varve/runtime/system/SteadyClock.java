@@ -1,0 +1,174 @@
+package dev.varve.runtime.system;
+
+import dev.varve.runtime.Disk;
+import dev.varve.runtime.Host;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A wall clock that follows a step forward only once it has lasted, since instants never go back.
+ * Meanwhile it runs on by the timer. The machine's sleep is no such step. Thread-safe.
+ */
+public final class SteadyClock implements InstantSource {
+  public static final InstantSource SYSTEM = system();
+
+  /** One line: the id of the machine's boot, and the fields of a {@link Trust}. */
+  private static final String FILE = "clock";
+
+  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+
+  private static final Duration SMALL_STEP = Duration.ofSeconds(1);
+  private static final Duration PROBATION = Duration.ofMinutes(1);
+
+  /**
+   * What the wall clock is trusted to have shown when the timer, and the uptime, were zero.
+   *
+   * @param doubtedAt the timer when the wall clock began to disagree, or null while it agrees
+   */
+  private record Trust(Instant timerZero, Instant boot, @Nullable Duration doubtedAt) {}
+
+  private final InstantSource wall;
+  private final Supplier<Duration> timer;
+  private final Supplier<Duration> uptime;
+  private volatile Trust trust;
+  private @Nullable Trust kept;
+
+  /** Takes a timer that stands still while the machine sleeps, and an uptime that does not. */
+  SteadyClock(InstantSource wall, Supplier<Duration> timer, Supplier<Duration> uptime) {
+    this.wall = wall;
+    this.timer = timer;
+    this.uptime = uptime;
+    Duration up = uptime.get();
+    Duration elapsed = timer.get();
+    Instant now = wall.instant();
+    this.trust = new Trust(now.minus(elapsed), now.minus(up), null);
+  }
+
+  private static SteadyClock system() {
+    return new SteadyClock(
+        InstantSource.system(),
+        () -> Duration.ofNanos(System.nanoTime()),
+        () -> uptime(Path.of("/proc/uptime")));
+  }
+
+  /**
+   * Returns a clock that goes on from the last one in a directory, unless the machine has
+   * restarted.
+   */
+  public static SteadyClock resumed(Path directory) {
+    SteadyClock clock = system();
+    try {
+      clock.resume(Files.readString(directory.resolve(FILE)), bootId());
+    } catch (IOException | DateTimeException e) {
+      LoggerFactory.getLogger(SteadyClock.class).debug("The clock is believed: {}", e.toString());
+    }
+    return clock;
+  }
+
+  /** A step that is shorter than the probation does less harm than waiting for it would. */
+  void resume(String line, String bootId) {
+    String[] fields = line.split(" ", -1);
+    if (fields.length != 4 || !fields[0].equals(bootId)) {
+      return;
+    }
+    Instant timerZero = Instant.parse(fields[1]);
+    Instant boot = Instant.parse(fields[2]);
+    Instant afterSleep = boot.plus(Duration.between(trust.boot, trust.timerZero));
+    timerZero = afterSleep.isAfter(timerZero) ? afterSleep : timerZero;
+    if (trust.timerZero.isAfter(timerZero.plus(PROBATION))) {
+      trust =
+          new Trust(timerZero, boot, fields[3].equals("null") ? null : Duration.parse(fields[3]));
+    }
+  }
+
+  String line(String bootId) {
+    Trust now = trust;
+    return bootId + " " + now.timerZero + " " + now.boot + " " + now.doubtedAt;
+  }
+
+  /** Keeps what it trusts on a host's disk, for {@link #resumed}, as long as the host runs. */
+  public void keepOn(Host host) {
+    keep(host.disk());
+    host.newLoop("clock").every(SMALL_STEP, () -> keep(host.disk()));
+  }
+
+  private void keep(Disk disk) {
+    Trust now = trust;
+    try {
+      if (!now.equals(kept)) {
+        disk.replace(FILE, line(bootId()).getBytes(StandardCharsets.UTF_8));
+        kept = now;
+      }
+    } catch (IOException e) {
+      LoggerFactory.getLogger(SteadyClock.class).debug("Cannot keep the clock: {}", e.toString());
+    }
+  }
+
+  private static String bootId() throws IOException {
+    return Files.readString(BOOT_ID).strip();
+  }
+
+  /** Blocks until a jump has ended, or has lasted long enough to be followed. */
+  public void awaitTrust(Host host) {
+    while (!isNear(wall.instant(), instant())) {
+      host.await(host.delay(SMALL_STEP));
+    }
+  }
+
+  @Override
+  public Instant instant() {
+    Trust last = trust;
+    // In this order, a pause between the two can only look like a step back.
+    Instant now = wall.instant();
+    Duration elapsed = timer.get();
+    Instant expected = last.timerZero.plus(elapsed);
+    if (isNear(now, expected)) {
+      if (last.doubtedAt != null) {
+        trust = new Trust(last.timerZero, last.boot, null);
+      }
+      return now;
+    }
+    Duration up = uptime.get();
+    Duration doubtedAt = last.doubtedAt == null ? elapsed : last.doubtedAt;
+    boolean ahead = now.isAfter(expected);
+    if ((ahead && isNear(now, last.boot.plus(up)))
+        || elapsed.minus(doubtedAt).compareTo(PROBATION) >= 0) {
+      trust = new Trust(now.minus(elapsed), now.minus(up), null);
+      return now;
+    }
+    if (last.doubtedAt == null) {
+      trust = new Trust(last.timerZero, last.boot, doubtedAt);
+      if (ahead) {
+        LoggerFactory.getLogger(SteadyClock.class)
+            .warn(
+                "The clock has jumped ahead to {}, and is followed if it stays there for {} s",
+                now,
+                PROBATION.toSeconds());
+      }
+    }
+    return ahead ? expected : now;
+  }
+
+  private static boolean isNear(Instant one, Instant other) {
+    return Duration.between(one, other).abs().compareTo(SMALL_STEP) <= 0;
+  }
+
+  /** Gives zero where the file is hidden or missing. A sleep is then a step like any other. */
+  static Duration uptime(Path file) {
+    try {
+      String seconds = Files.readString(file).split(" ", 2)[0];
+      return Duration.parse("PT" + seconds + "S");
+    } catch (IOException ignored) {
+      return Duration.ZERO;
+    }
+  }
+}

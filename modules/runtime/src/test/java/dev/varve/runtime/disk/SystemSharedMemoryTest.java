@@ -1,0 +1,127 @@
+package dev.varve.runtime.disk;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.runtime.SharedMemory;
+import dev.varve.runtime.SharedMemory.Handle;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SystemSharedMemoryTest {
+  private static final int BYTES = 8192;
+  private static final UUID DATABASE = UUID.randomUUID();
+
+  private final Path root;
+  private final Path folder;
+  private final SharedMemory memory;
+
+  SystemSharedMemoryTest(@TempDir Path root) {
+    this.root = root;
+    folder = root.resolve("varve-1-" + DATABASE);
+    memory = new SystemSharedMemory(root);
+  }
+
+  @Test
+  void aReaderSeesWhatIsWrittenUntilTheFileIsClosed() throws IOException {
+    byte[] bytes = new byte[3];
+    SharedMemory.Writer file = memory.create(1, DATABASE, "relay", BYTES, null);
+    try (SharedMemory.Reader reader = memory.open(file.handle())) {
+      assertThat(file.reserve(4096, 1)).isTrue();
+      file.memory().set(JAVA_BYTE, 4096, (byte) 7);
+
+      Thread.currentThread().interrupt();
+      assertThat(reader.read(4095, bytes, 1, 2)).isTrue();
+      assertThat(Thread.interrupted()).isTrue();
+      assertThat(bytes).containsExactly(0, 0, 7);
+
+      file.close();
+      assertThat(reader.read(4095, bytes, 1, 2)).isFalse();
+      assertThat(root).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void onlyItsUserMayReadAFileUnlessAGroupIsNamed() throws IOException {
+    try (SharedMemory.Writer file = memory.create(1, DATABASE, "relay", BYTES, null)) {
+      assertThat(mode(folder)).isEqualTo("rwx------");
+      assertThat(mode(Path.of(file.handle().path()))).isEqualTo("rw-------");
+    }
+    String group = Files.readAttributes(root, PosixFileAttributes.class).group().getName();
+    try (SharedMemory.Writer file = memory.create(1, DATABASE, "relay", BYTES, group)) {
+      assertThat(mode(folder)).isEqualTo("rwxr-x---");
+      assertThat(mode(Path.of(file.handle().path()))).isEqualTo("rw-r-----");
+    }
+    assertThatThrownBy(() -> memory.create(1, DATABASE, "relay", BYTES, "no-such-group"))
+        .hasMessageContaining("no-such-group");
+    assertThat(root).isEmptyDirectory();
+  }
+
+  @Test
+  void aFileThatAnotherUserCouldHaveWrittenIsNotOpened() throws IOException {
+    try (SharedMemory.Writer file = memory.create(1, DATABASE, "relay", BYTES, null)) {
+      Handle handle = file.handle();
+      Path path = Path.of(handle.path());
+      assertRefused(new Handle(handle.path(), handle.owner() + 1));
+
+      Path link = Files.createSymbolicLink(folder.resolve("link"), path);
+      assertRefused(new Handle(link.toString(), handle.owner()));
+
+      setMode(path, "rw-rw----");
+      assertRefused(handle);
+      setMode(path, "rw-------");
+
+      setMode(folder, "rwx---rwx");
+      assertRefused(handle);
+      assertThatThrownBy(() -> memory.create(1, DATABASE, "other", BYTES, null))
+          .hasMessageContaining("can change");
+
+      Path outside = Files.createFile(root.resolve("outside"));
+      assertThatThrownBy(() -> memory.open(new Handle(folder + "/../" + outside.getFileName(), 0)))
+          .hasMessageContaining("is not in a folder of");
+    }
+  }
+
+  @Test
+  void aFileThatCannotFitIsRefusedAtTheStart() {
+    assertThatThrownBy(() -> memory.create(1, DATABASE, "relay", 1L << 60, null))
+        .hasMessageContaining("has room for");
+    assertThat(root).isEmptyDirectory();
+  }
+
+  @Test
+  void aSweepRemovesOnlyTheFilesThatNoProcessHolds() throws IOException {
+    try (SharedMemory.Writer file = memory.create(1, DATABASE, "relay", BYTES, null)) {
+      Path left = Files.write(folder.resolve("relay-" + UUID.randomUUID()), new byte[1]);
+      Path other = Files.createDirectory(root.resolve("varve-backups"));
+      Path kept = Files.write(other.resolve("backup-" + DATABASE), new byte[1]);
+      Path notes = Files.write(folder.resolve("notes"), new byte[1]);
+
+      memory.sweep();
+
+      assertThat(left).doesNotExist();
+      assertThat(kept).exists();
+      assertThat(notes).exists();
+      assertThat(Path.of(file.handle().path())).hasSize(BYTES);
+    }
+  }
+
+  private void assertRefused(Handle handle) {
+    assertThatThrownBy(() -> memory.open(handle)).hasMessageContaining("can change");
+  }
+
+  private static String mode(Path path) throws IOException {
+    return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
+  }
+
+  private static void setMode(Path path, String mode) throws IOException {
+    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString(mode));
+  }
+}

@@ -1,0 +1,29 @@
+package dev.varve.runtime.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.runtime.Unit;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class WeightedSemaphoreTest {
+  @Test
+  void workGetsInByItsSizeAndInTurn() {
+    WeightedSemaphore room = new WeightedSemaphore(10);
+    assertThat(room.enter(25)).isDone();
+    CompletableFuture<Unit> givenUp = room.enter(6);
+    CompletableFuture<Unit> second = room.enter(4);
+    CompletableFuture<Unit> third = room.enter(4);
+    CompletableFuture<Unit> ahead = room.enter(3, true);
+    assertThat(ahead).isNotDone();
+    givenUp.cancel(false);
+
+    room.leave(25);
+    assertThat(ahead).isDone();
+    assertThat(second).isDone();
+    assertThat(third).isNotDone();
+
+    room.leave(3);
+    assertThat(third).isDone();
+  }
+}

@@ -1,0 +1,436 @@
+package dev.varve.server.api;
+
+import dev.varve.api.Basis;
+import dev.varve.api.Change;
+import dev.varve.api.Connection;
+import dev.varve.api.Database;
+import dev.varve.api.ExportRequest;
+import dev.varve.api.Fact;
+import dev.varve.api.HistoryRequest;
+import dev.varve.api.Sender;
+import dev.varve.api.Transaction;
+import dev.varve.model.Attribute;
+import dev.varve.model.Bytes;
+import dev.varve.model.Coercion;
+import dev.varve.model.ConflictException;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Index;
+import dev.varve.model.Keyword;
+import dev.varve.model.Symbol;
+import dev.varve.model.TxRequest;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Checkpoint;
+import dev.varve.peer.Peer;
+import dev.varve.runtime.NonBlockingAttempt;
+import dev.varve.server.auth.Access;
+import dev.varve.server.format.Longs;
+import dev.varve.server.format.Reply;
+import dev.varve.server.reply.Lines;
+import dev.varve.server.reply.LongReply;
+import dev.varve.server.route.Request;
+import dev.varve.server.route.Route;
+import dev.varve.tx.protocol.TxProtocol;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that a peer answers. */
+public final class Api {
+  private static final List<String> FRESHNESS = List.of("minT", "sync");
+  private static final int LOG_PAGE_TRANSACTIONS = 1000;
+  private static final long LOG_PAGE_BYTES = 4 << 20;
+  private static final long FACT_BYTES = 80;
+  private static final long TOKEN_PACE_MS = 100;
+
+  private final Supplier<Connection> peer;
+  private final ExportReplies exports = new ExportReplies();
+
+  /** The supplier throws not-ready while the peer is starting. */
+  public Api(Supplier<Connection> peer) {
+    this.peer = peer;
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        write("/v1/transact", this::transact, "data", "key", "attempt", "user", "reason"),
+        read("POST", "/v1/pull", this::pull, "entity", "pattern", "asOf", "with").inAHurry(),
+        read("POST", "/v1/query", this::query, QueryCall.FIELDS).inAHurry(),
+        read(
+            "POST",
+            "/v1/datoms",
+            this::datoms,
+            "index",
+            "components",
+            "start",
+            "end",
+            "limit",
+            "asOf",
+            "since",
+            "history"),
+        read(
+            "POST",
+            "/v1/history",
+            this::history,
+            "entity",
+            "attribute",
+            "components",
+            "from",
+            "limit",
+            "cursor",
+            "asOf"),
+        read("POST", "/v1/diff", this::diff, "entity", "from", "to"),
+        read("GET", "/v1/schema", this::schema, "asOf"),
+        read("GET", "/v1/checkpoint", this::checkpoint, "asOf"),
+        read(
+            "POST",
+            "/v1/export",
+            this::export,
+            "entity",
+            "transactions",
+            "since",
+            "sinceRoot",
+            "asOf"),
+        read("GET", "/v1/log", this::log, "from", "to", "limit"));
+  }
+
+  private Object transact(Request request) {
+    Connection connection = peer.get();
+    TxRequest transaction =
+        TxRequest.of(request.list("data"))
+            .withKey(request.text("key"))
+            .withUser(request.text("user"))
+            .withReason(request.text("reason"));
+    TxResult saved;
+    try {
+      saved = commit(connection, transaction, request);
+    } catch (CompletionException e) {
+      throw request.flag("longsAsStrings")
+              && VarveException.from(e) instanceof ConflictException conflict
+          ? Longs.inConflict(conflict)
+          : e;
+    }
+    return reply(saved.t())
+        .with("instant", saved.instant())
+        .with("tempids", saved.tempids())
+        .build();
+  }
+
+  /** An admin's token goes to the transactor only with a transaction that turns out to need it. */
+  private static TxResult commit(Connection connection, TxRequest transaction, Request request) {
+    String name = request.client().name();
+    String secret = request.client().adminSecret();
+    UUID database = request.database();
+    long attempt =
+        request.number("attempt", TxProtocol.Relayed.INQUIRY, TxProtocol.Relayed.HIGHEST, 0);
+    try {
+      Sender sender =
+          new Sender(name, null, database, Duration.ZERO, attempt, request.client().tokenHash());
+      return await(connection.transactFor(sender, transaction, request.timeout()), request);
+    } catch (CompletionException refusal) {
+      if (secret == null || VarveException.from(refusal).code() != ErrorCode.FORBIDDEN) {
+        throw refusal;
+      }
+      Sender admin =
+          new Sender(name, secret, database, Duration.ZERO, attempt, request.client().tokenHash());
+      return await(connection.transactFor(admin, transaction, request.timeLeft()), request);
+    }
+  }
+
+  /** A write that has failed is sent no more, so one whose token is revoked is made to fail. */
+  private static TxResult await(CompletableFuture<TxResult> write, Request request) {
+    while (!write.isDone()) {
+      try {
+        return write.get(TOKEN_PACE_MS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException | InterruptedException | ExecutionException _) {
+        try {
+          request.client().standing().run();
+        } catch (VarveException e) {
+          write.completeExceptionally(
+              new VarveException(
+                  ErrorCode.UNKNOWN_OUTCOME,
+                  "the transaction is sent no more, and may have been saved: " + e.getMessage()));
+        }
+      }
+    }
+    return write.join();
+  }
+
+  private Object pull(Request request) {
+    Object entity = request.required("entity");
+    Object pattern = request.required("pattern");
+    leaveIfSlow(request);
+    Database saved = db(request, request.moment("asOf"));
+    Database db = request.speculate(saved);
+    Object result = db.pull(pattern, entity);
+    return reply(saved.t())
+        .with("result", request.flag("longsAsStrings") ? Longs.inTree(db.schema(), result) : result)
+        .build();
+  }
+
+  private Object query(Request request) {
+    leaveIfSlow(request);
+    return new QueryCall(peer.get(), request).answer(this::reply);
+  }
+
+  private Object datoms(Request request) {
+    Database db = new QueryCall(peer.get(), request).view();
+    Stream<Fact> facts = StreamSupport.stream(scan(db, request).spliterator(), false);
+    return new Lines(
+        reply(db.t()),
+        facts
+            .limit(request.number("limit", 1, Long.MAX_VALUE, Long.MAX_VALUE))
+            .map(fact -> row(request, db, fact).build())
+            .iterator());
+  }
+
+  private static Iterable<Fact> scan(Database db, Request request) {
+    String name = Request.name(request.required("index"));
+    Index index =
+        Stream.of(Index.values())
+            .filter(one -> one.name().equalsIgnoreCase(name))
+            .findFirst()
+            .orElseThrow(() ->
+                VarveException.invalid(
+                    "index must be eavt, aevt, avet or vaet, not " + Coercion.describe(name)));
+    List<?> components =
+        request.optional("components") == null ? List.of() : request.list("components");
+    if (components.stream().anyMatch(Objects::isNull)) {
+      throw VarveException.invalid("components cannot hold null: end the list earlier");
+    }
+    Object start = request.optional("start");
+    Object end = request.optional("end");
+    if (start == null && end == null) {
+      return db.datoms(index, components.toArray());
+    }
+    if (index != Index.AVET || components.size() != 1) {
+      throw VarveException.invalid(
+          "start and end need the index avet, with an attribute as the only component");
+    }
+    return db.indexRange(Objects.requireNonNull(components.getFirst()), start, end);
+  }
+
+  /** Only a peer is known to wait through its host, and a function in "with" may do anything. */
+  private void leaveIfSlow(Request request) {
+    if (!(peer.get() instanceof Peer)
+        || request.flag("sync")
+        || request.flag("stream")
+        || request.optional("with") != null) {
+      NonBlockingAttempt.beforeSlowWork();
+    }
+  }
+
+  private Object history(Request request) {
+    Object entity = request.required("entity");
+    Object from = request.moment("from");
+    boolean components = request.flag("components");
+    int limit = (int) request.number("limit", 1, Integer.MAX_VALUE, Integer.MAX_VALUE);
+    String cursor = request.text("cursor");
+    Moments moments = new Moments(peer.get(), request);
+    Database db = moments.at(request.moment("asOf"));
+    if (from instanceof Instant) {
+      db = db.since(moments.firstT(from) - 1);
+    }
+    HistoryRequest.Page page =
+        db.history(
+            new HistoryRequest(
+                entity,
+                request.optional("attribute"),
+                components,
+                from instanceof Long t ? t : 0,
+                limit,
+                cursor));
+    return reply(page.t())
+        .with("result", changes(request, db, page.changes()))
+        .withOptional("next", page.next())
+        .build();
+  }
+
+  private Object diff(Request request) {
+    Object entity = request.required("entity");
+    request.required("from");
+    Object to = request.moment("to");
+    Moments moments = new Moments(peer.get(), request);
+    Database earlier = moments.at(request.moment("from"));
+    // Without an end, the start must have been reached before the newest basis is taken.
+    long fromT = earlier.t();
+    Database later = moments.at(to);
+    if (fromT > later.t()) {
+      throw VarveException.invalid(
+          "from (t = " + fromT + ") is later than to (t = " + later.t() + ")");
+    }
+    List<Change> changes = later.diff(entity, earlier);
+    return reply(later.t())
+        .with("from", fromT)
+        .with("result", changes(request, later, changes))
+        .build();
+  }
+
+  private Object schema(Request request) {
+    Database db = db(request, request.moment("asOf"));
+    return reply(db.t()).with("result", lazily(db.schema().attributes(), Api::describe)).build();
+  }
+
+  private static Object describe(Attribute attribute) {
+    return new Reply()
+        .with("id", (long) attribute.id())
+        .with("ident", attribute.ident())
+        .with("type", attribute.type().label())
+        .with("many", attribute.many())
+        .with("unique", attribute.isUnique())
+        .with("component", attribute.component())
+        .build();
+  }
+
+  private Object log(Request request) {
+    Object from = request.moment("from");
+    long limit = request.number("limit", 1, Long.MAX_VALUE, LOG_PAGE_TRANSACTIONS);
+    Moments moments = new Moments(peer.get(), request);
+    Database db = moments.at(request.moment("to"));
+    long next = Math.max(1, moments.firstT(from));
+    // The caller's numbers were checked as the value was taken, and its t is this database's own.
+    Iterator<Transaction> log = peer.get().log(peer.get().info().id(), next, db.t()).iterator();
+    List<Transaction> page = new ArrayList<>();
+    long bytes = 0;
+    while (next <= db.t() && page.size() < limit && bytes < LOG_PAGE_BYTES) {
+      Transaction transaction = next(log, request);
+      page.add(transaction);
+      bytes += transaction.facts().stream().mapToLong(Api::roughBytes).sum();
+      next = transaction.t() + 1;
+    }
+    Iterable<Object> result =
+        lazily(
+            page,
+            transaction ->
+                new Reply()
+                    .with("t", transaction.t())
+                    .with(transaction.provenance())
+                    .with(
+                        "facts",
+                        lazily(transaction.facts(), fact -> row(request, db, fact).build()))
+                    .build());
+    Object reply =
+        reply(db.t())
+            .with("result", result)
+            .withOptional("next", next <= db.t() ? next : null)
+            .build();
+    // A page ends with a whole transaction, which may have a million facts.
+    return bytes > 2 * LOG_PAGE_BYTES ? new LongReply(reply) : reply;
+  }
+
+  /** A step of the log has the usual limit, and the request may have more. */
+  private static Transaction next(Iterator<Transaction> log, Request request) {
+    while (true) {
+      try {
+        return log.next();
+      } catch (VarveException e) {
+        if (e.code() != ErrorCode.TIMEOUT
+            || request.timeLeft().isZero()
+            || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Object checkpoint(Request request) {
+    Checkpoint signed = peer.get().checkpoint(toSign(request));
+    return reply(signed.size()).with("checkpoint", signed.toString()).build();
+  }
+
+  private Object export(Request request) {
+    List<Long> transactions = new ArrayList<>();
+    if (request.optional("transactions") != null) {
+      for (Object t : request.list("transactions")) {
+        if (!(Request.whole(t) instanceof Long number)) {
+          throw VarveException.invalid("transactions must be numbers, not " + Coercion.describe(t));
+        }
+        transactions.add(number);
+      }
+    }
+    Object entity = request.optional("entity");
+    long since = request.number("since", 0, Long.MAX_VALUE, -1);
+    if (entity == null && transactions.isEmpty() && since < 0) {
+      throw VarveException.invalid("an export needs an entity, transactions or since");
+    }
+    ExportRequest wanted =
+        new ExportRequest(
+            entity, transactions, since < 0 ? null : since, request.hash("sinceRoot"));
+    return exports.reply(() -> peer.get().export(toSign(request), wanted));
+  }
+
+  /** The request's limit is for the wait for its basis. Signing has a second more, as reads do. */
+  private Basis toSign(Request request) {
+    Basis basis = request.basis(request.moment("asOf"));
+    peer.get().db(basis);
+    return basis.within(request.timeLeftWith(Duration.ofSeconds(1)));
+  }
+
+  private Database db(Request request, @Nullable Object moment) {
+    return new Moments(peer.get(), request).at(moment);
+  }
+
+  private Reply reply(long t) {
+    return new Reply().with("t", t).with("db", peer.get().info().id());
+  }
+
+  private static Iterable<Object> changes(Request request, Database db, List<Change> changes) {
+    return lazily(
+        changes, change -> row(request, db, change.fact()).with(change.provenance()).build());
+  }
+
+  private static Reply row(Request request, Database db, Fact fact) {
+    return Reply.of(
+        fact, request.flag("longsAsStrings") ? Longs.inFact(db.schema(), fact) : fact.v());
+  }
+
+  /** Builds each row only as it is written out. */
+  private static <T> Iterable<Object> lazily(List<T> items, Function<T, Object> row) {
+    return () -> items.stream().map(row).iterator();
+  }
+
+  private static long roughBytes(Fact fact) {
+    return FACT_BYTES + fact.a().text().length() + roughValueBytes(fact.v());
+  }
+
+  private static long roughValueBytes(@Nullable Object value) {
+    return switch (value) {
+      case String text -> text.length();
+      case Bytes bytes -> bytes.length();
+      case Keyword _, Symbol _, URI _, BigInteger _ -> String.valueOf(value).length();
+      case BigDecimal number -> number.precision() + Math.abs((long) number.scale());
+      case List<?> tuple -> tuple.stream().mapToLong(Api::roughValueBytes).sum();
+      case null, default -> 0;
+    };
+  }
+
+  private static Route write(String path, Function<Request, Object> handler, String... own) {
+    return new Route("POST", path, Route.Kind.WRITE, Access.WRITE, fields(own, List.of()), handler);
+  }
+
+  private static Route read(
+      String method, String path, Function<Request, Object> handler, String... own) {
+    return new Route(method, path, Route.Kind.READ, Access.READ, fields(own, FRESHNESS), handler);
+  }
+
+  private static List<String> fields(String[] own, List<String> shared) {
+    return Stream.of(List.of(own), shared, Request.COMMON).flatMap(List::stream).toList();
+  }
+}

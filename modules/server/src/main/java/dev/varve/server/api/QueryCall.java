@@ -1,0 +1,122 @@
+package dev.varve.server.api;
+
+import dev.varve.api.Connection;
+import dev.varve.api.Database;
+import dev.varve.api.Query;
+import dev.varve.api.QueryResult;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.NonBlockingAttempt;
+import dev.varve.server.format.Longs;
+import dev.varve.server.format.Reply;
+import dev.varve.server.reply.CsvReply;
+import dev.varve.server.reply.Lines;
+import dev.varve.server.route.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/** Answers {@code /v1/query}. */
+final class QueryCall {
+  static final String[] FIELDS = {
+    "query",
+    "args",
+    "limit",
+    "cursor",
+    "maxBytes",
+    "explain",
+    "asOf",
+    "since",
+    "history",
+    "with",
+    "stream",
+    "csv"
+  };
+
+  private final Connection connection;
+  private final Request request;
+  private final Moments moments;
+
+  QueryCall(Connection connection, Request request) {
+    this.connection = connection;
+    this.request = request;
+    this.moments = new Moments(connection, request);
+  }
+
+  Object answer(LongFunction<Reply> replyAt) {
+    Object text = request.required("query");
+    String cursor = request.text("cursor");
+    boolean csv = request.flag("csv");
+    if (csv) {
+      NonBlockingAttempt.beforeSlowWork();
+      if (request.flag("explain")) {
+        throw VarveException.invalid("CSV has no place for a plan: ask for explain without csv");
+      }
+    }
+    if (request.optional("with") != null && cursor != null) {
+      throw VarveException.invalid(
+          "a cursor cannot keep a basis that was never saved: page a query that has \"with\" by :offset and asOf");
+    }
+    Database saved = moments.at(request.moment("asOf"));
+    Database db = request.speculate(saved);
+    List<@Nullable Object> args = new ArrayList<>();
+    for (Object arg : request.optional("args") == null ? List.of() : request.list("args")) {
+      Request source = request.source(args.size());
+      args.add(source == null ? arg : source(db, source));
+    }
+    boolean stream = csv || request.flag("stream");
+    Query query =
+        new Query(
+            text,
+            args,
+            request.number("limit", 1, Long.MAX_VALUE, Long.MAX_VALUE),
+            cursor,
+            request.timeLeft(),
+            request.number("maxBytes", 1, Long.MAX_VALUE, Query.DEFAULT_MAX_BYTES));
+    QueryResult result = stream ? view(db, request).stream(query) : view(db, request).query(query);
+    if (csv) {
+      return new CsvReply(result, saved.t(), connection.info().id());
+    }
+
+    Function<@Nullable Object, @Nullable Object> written =
+        request.flag("longsAsStrings")
+            ? item -> Longs.inRow(db.schema(), result, item)
+            : item -> item;
+    Iterable<@Nullable Object> rows =
+        !request.flag("longsAsStrings")
+            ? result
+            : () ->
+                StreamSupport.stream(result.spliterator(), false)
+                    .<@Nullable Object>map(written)
+                    .iterator();
+    Reply reply = replyAt.apply(cursor == null ? saved.t() : result.t());
+    if (!stream) {
+      reply.with("result", result.isSingle() ? written.apply(result.value()) : rows);
+    }
+    reply
+        .withOptional("next", result.next())
+        .withOptional("plan", request.flag("explain") ? result.plan() : null);
+    return stream ? new Lines(reply, rows.iterator(), result::close) : reply.build();
+  }
+
+  /** Returns the database that {@code asOf}, {@code since} and {@code history} name. */
+  Database view() {
+    return view(moments.at(request.moment("asOf")), request);
+  }
+
+  private Database source(Database main, Request source) {
+    Object moment = source.moment("asOf");
+    return view(moment == null ? main : moments.at(moment), source);
+  }
+
+  private Database view(Database db, Request fields) {
+    Object since = fields.moment("since");
+    Database part =
+        since == null
+            ? db
+            : since instanceof Long t ? db.since(t) : db.since(moments.at(since).bookmark());
+    return fields.flag("history") ? part.history() : part;
+  }
+}

@@ -1,0 +1,85 @@
+package dev.varve.server.auth;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.storage.access.AccessList;
+import dev.varve.storage.access.AccessWatch;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The tokens that a node accepts: the cluster's, less any that its own files revoke. Its file of
+ * tokens counts only while the cluster has no list, as after an upgrade. Thread-safe.
+ */
+public final class AcceptedTokens implements TokenSource {
+  /** A node acts on a change to its files within this time. */
+  public static final Duration RELOAD = Duration.ofMillis(250);
+
+  /** A peer's lease, unless it is given another. */
+  public static final Duration LEASE = Duration.ofMinutes(5);
+
+  private static final Logger LOG = LoggerFactory.getLogger(AcceptedTokens.class);
+
+  private record Copy(
+      long readNs, @Nullable AccessList shared, AccessList heard, List<TokenFile.Token> tokens) {}
+
+  private final AccessWatch cluster;
+  private final Duration lease;
+  private final TokenFile initial;
+  private final TokenFile revoked;
+  private volatile Copy copy;
+
+  /** Accepts no token once the log group has been out of reach for the lease. */
+  public AcceptedTokens(AccessWatch cluster, Duration lease, TokenFile initial, TokenFile revoked) {
+    this.lease = lease;
+    this.cluster = cluster;
+    this.initial = initial;
+    this.revoked = revoked;
+    this.copy = new Copy(System.nanoTime(), null, cluster.revocations(), read(null));
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public List<TokenFile.Token> get() {
+    if (!cluster.answered().isDone()) {
+      throw new VarveException(
+          ErrorCode.NOT_READY,
+          "this node is starting, and has not yet read the tokens from storage");
+    }
+    if (cluster.age().compareTo(lease) > 0) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "this peer has not reached a majority of the log group for over %d s, so it cannot tell which tokens have been revoked"
+              .formatted(lease.toSeconds()));
+    }
+    Copy current = copy;
+    AccessList shared = cluster.list();
+    long nowNs = System.nanoTime();
+    AccessList heard = cluster.revocations();
+    if (shared != current.shared()
+        || heard != current.heard()
+        || nowNs - current.readNs() >= RELOAD.toNanos()) {
+      try {
+        current = new Copy(nowNs, shared, heard, read(shared));
+      } catch (RuntimeException e) {
+        // The unreadable version may be the one that revokes a token.
+        LOG.error("Refusing every token: {}", e.getMessage());
+        current = new Copy(nowNs, shared, heard, List.of());
+      }
+      copy = current;
+    }
+    return current.tokens();
+  }
+
+  private List<TokenFile.Token> read(@Nullable AccessList shared) {
+    AccessList own =
+        new AccessList(shared == null ? initial.read() : List.of(), revoked.read(), List.of());
+    return (shared == null ? AccessList.EMPTY : shared)
+        .merge(own).merge(cluster.revocations()).tokens().stream()
+            .map(TokenFile.Token::parse)
+            .toList();
+  }
+}

@@ -1,0 +1,86 @@
+package dev.varve.server.http;
+
+import dev.varve.server.route.Route;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Serves the console's files, from {@code src/main/console}. They hold no data, so they need no
+ * token: the page asks for one, and makes the same calls as any other client.
+ */
+public final class WebConsole {
+  /** Only these files run, they reach only this peer, and no string can become markup. */
+  static final Map<String, String> HEADERS =
+      Map.of(
+          "Content-Security-Policy",
+          "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
+              + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+              + " require-trusted-types-for 'script'; trusted-types 'none'",
+          "X-Content-Type-Options",
+          "nosniff",
+          "Referrer-Policy",
+          "no-referrer",
+          "Cache-Control",
+          "no-cache");
+
+  private static final String FOLDER = "/dev/varve/server/console/";
+  private static final List<String> FILES =
+      List.of(
+          "api.js",
+          "cluster.js",
+          "compare.js",
+          "console.css",
+          "csv.js",
+          "dom.js",
+          "edn.js",
+          "entity.js",
+          "find.js",
+          "holders.js",
+          "icon.svg",
+          "main.js",
+          "moments.js",
+          "place.js",
+          "plot.js",
+          "query.js",
+          "reads.js",
+          "record.js",
+          "rows.js",
+          "shape.js",
+          "timeline.js",
+          "token.js",
+          "values.js");
+  private static final Map<String, String> TYPES =
+      Map.of(
+          "html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
+
+  private WebConsole() {}
+
+  public static List<Route> routes() {
+    return Stream.concat(
+            Stream.of(route("/", "index.html")),
+            FILES.stream().map(file -> route("/" + FOLDER + file, file)))
+        .toList();
+  }
+
+  public static boolean isNotPart(String path) {
+    return !path.equals("/") && !path.startsWith("/" + FOLDER);
+  }
+
+  private static Route route(String path, String file) {
+    String type = TYPES.get(file.substring(file.lastIndexOf('.') + 1)) + "; charset=utf-8";
+    return Route.plain(path, null, () -> new Route.Document(type, read(file)));
+  }
+
+  private static byte[] read(String file) {
+    try (InputStream in = WebConsole.class.getResourceAsStream(FOLDER + file)) {
+      return Objects.requireNonNull(in, file).readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

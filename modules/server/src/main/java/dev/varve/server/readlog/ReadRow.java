@@ -1,0 +1,173 @@
+package dev.varve.server.readlog;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
+import dev.varve.server.format.Format;
+import dev.varve.server.format.Json;
+import dev.varve.server.format.Reply;
+import dev.varve.server.route.Request;
+import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Writes and reads the rows of the {@link ReadLog}, in bounded memory whatever a request holds. */
+final class ReadRow {
+  /** A longer row keeps only the start of its request. */
+  static final int MAX_BYTES = 4 << 20;
+
+  /** How such a row ends. */
+  static final String CUT = "\"cut\":true}";
+
+  private static final int USUAL_BYTES = 64 << 10;
+  private static final int KEPT_BYTES = 4 << 10;
+
+  private static final int HEAP_PER_VALUE = 64;
+  private static final int MAX_PARSED_HEAP_BYTES = 1 << 20;
+  private static final int MAX_QUERY_LENGTH = 65_536;
+  private static final String REQUEST = ",\"request\":";
+  private static final String SPELLED = ",\"spelled\":";
+
+  /** An escape, or a number with a suffix or an exponent. */
+  private static final Pattern DISGUISE = Pattern.compile("\\\\|\\d[NMeE]");
+
+  /** A short request can make a long row, so those are made one at a time. */
+  private static final Object LONG_ROWS = new Object();
+
+  private ReadRow() {}
+
+  /** Returns a line of JSON with a row's fields and a request. */
+  static byte[] encode(Reply row, Map<String, @Nullable Object> request) {
+    StringBuilder plain = new StringBuilder();
+    spell(request, false, plain);
+    row.withOptional("spelled", plain.isEmpty() ? null : plain.toString().strip());
+    Object whole = row.with("request", request).build();
+    byte[] line = new Bounded(USUAL_BYTES).fit(whole);
+    if (line == null) {
+      synchronized (LONG_ROWS) {
+        line = new Bounded(MAX_BYTES).fit(whole);
+      }
+    }
+    if (line != null) {
+      return line;
+    }
+    Bounded start = new Bounded(KEPT_BYTES);
+    var _ = start.fit(request);
+    Object text = Map.of("text", start.toString(StandardCharsets.UTF_8));
+    ByteArrayOutputStream cut = new ByteArrayOutputStream();
+    Format.JSON.write(row.without("spelled").with("request", text).with("cut", true).build(), cut);
+    return cut.toByteArray();
+  }
+
+  /** Returns where what a reader sent begins in a line, or -1 if the line reports a gap. */
+  static int sentAt(String line) {
+    int request = line.indexOf(REQUEST);
+    int spelled = line.lastIndexOf(SPELLED, request);
+    return spelled >= 0 ? spelled : request;
+  }
+
+  /** Reads a line. A request that is large, or that JSON cannot give back, comes as its text. */
+  static Map<?, ?> parse(String line) {
+    int request = line.indexOf(REQUEST);
+    if (request < 0) {
+      return fields(line);
+    }
+    try {
+      if (parsedBytes(line) <= MAX_PARSED_HEAP_BYTES) {
+        return fields(line);
+      }
+    } catch (VarveException _) {
+      // It has a key twice, or is nested too deeply for a reply.
+    }
+    Map<Object, Object> row = new HashMap<>(fields(line.substring(0, request) + "}"));
+    row.put(
+        "request", Map.of("text", line.substring(request + REQUEST.length(), line.length() - 1)));
+    return row;
+  }
+
+  /** Estimates the memory that {@link #parse} takes. */
+  static long heapBytes(String line) {
+    long parsed = parsedBytes(line);
+    return parsed <= MAX_PARSED_HEAP_BYTES ? parsed : line.length();
+  }
+
+  private static long parsedBytes(String line) {
+    return line.length()
+        + HEAP_PER_VALUE * line.chars().filter(c -> c == ',' || c == '[' || c == '{').count();
+  }
+
+  /** Parses a row as deep as it lies in a reply, which another peer must be able to read. */
+  private static Map<?, ?> fields(String line) {
+    List<?> reply = (List<?>) Json.parseAll("[[" + line + "]]", () -> {}).getFirst();
+    return (Map<?, ?>) ((List<?>) reply.getFirst()).getFirst();
+  }
+
+  /** Adds the plain form of values that a search would miss as they are spelled. */
+  private static void spell(@Nullable Object data, boolean every, StringBuilder plain) {
+    if (plain.length() > MAX_BYTES) {
+      return;
+    }
+    if (data instanceof String || data instanceof BigDecimal || data instanceof Double) {
+      String usual = Spellings.usual(data.toString());
+      if (!usual.equals(data.toString())) {
+        plain.append(usual).append(' ');
+      }
+    }
+    switch (data) {
+      case Map<?, ?> map -> map.values().forEach(value -> spell(value, every, plain));
+      case Collection<?> items -> items.forEach(item -> spell(item, every, plain));
+      case BigDecimal number when every || number.scale() < 0 ->
+          plain.append(Request.whole(number)).append(' ');
+      case String text when mayBeDisguisedQuery(text) -> {
+        try {
+          Edn.parseAll(text, () -> {}).forEach(form -> spell(form, true, plain));
+        } catch (VarveException _) {
+          // Then it is no query.
+        }
+        plain.append(every ? text + ' ' : "");
+      }
+      case String _, Number _ when every -> plain.append(data).append(' ');
+      case null, default -> {}
+    }
+  }
+
+  private static boolean mayBeDisguisedQuery(String text) {
+    return text.length() <= MAX_QUERY_LENGTH
+        && text.indexOf('[') >= 0
+        && DISGUISE.matcher(text).find();
+  }
+
+  private static final class Bounded extends ByteArrayOutputStream {
+    private final int maxBytes;
+
+    Bounded(int maxBytes) {
+      super(256);
+      this.maxBytes = maxBytes;
+    }
+
+    /** Returns some data as JSON, or else null, and then holds as much of it as fits. */
+    byte @Nullable [] fit(Object data) {
+      try {
+        Format.JSON.write(data, this);
+        return toByteArray();
+      } catch (RuntimeException tooLargeOrNotJson) {
+        return null;
+      }
+    }
+
+    @Override
+    public synchronized void write(byte[] bytes, int offset, int length) {
+      int room = maxBytes - count;
+      super.write(bytes, offset, Math.min(length, room));
+      if (length > room) {
+        throw new VarveException(ErrorCode.TOO_LARGE, "the row is too long");
+      }
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package dev.varve.server.readlog;
+
+import dev.varve.model.Instants;
+import dev.varve.model.VarveException;
+import java.math.BigDecimal;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** Gives one spelling to values that have several, so that a search of the read log finds all. */
+final class Spellings {
+  private static final int MAX_LENGTH = 64;
+  private static final Pattern DECIMAL = Pattern.compile("-?\\d+\\.\\d*0");
+  private static final Pattern INSTANT = Pattern.compile("\\d{4}-\\d\\d-\\d\\d[Tt ]\\d\\d:.*");
+  private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}-[\\p{XDigit}-]{27}");
+
+  private Spellings() {}
+
+  /** Returns any text but a decimal, an instant or a UUID as it is. */
+  static String usual(String text) {
+    if (text.length() > MAX_LENGTH
+        || text.isEmpty()
+        || (Character.digit(text.charAt(0), 16) < 0 && text.charAt(0) != '-')) {
+      return text;
+    }
+    if (DECIMAL.matcher(text).matches()) {
+      return new BigDecimal(text).stripTrailingZeros().toPlainString();
+    }
+    if (UUID.matcher(text).matches()) {
+      return text.toLowerCase(Locale.ROOT);
+    }
+    try {
+      return INSTANT.matcher(text).matches() ? Instants.format(Instants.parse(text)) : text;
+    } catch (VarveException _) {
+      return text;
+    }
+  }
+}

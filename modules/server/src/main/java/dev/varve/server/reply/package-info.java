@@ -1,0 +1,5 @@
+/** Replies, whole or streamed. */
+@NullMarked
+package dev.varve.server.reply;
+
+import org.jspecify.annotations.NullMarked;

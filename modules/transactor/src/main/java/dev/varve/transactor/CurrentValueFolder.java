@@ -1,0 +1,162 @@
+package dev.varve.transactor;
+
+import dev.varve.model.codec.ByteWriter;
+import dev.varve.runtime.Contents;
+import dev.varve.runtime.Disk;
+import dev.varve.tx.cache.CurrentValueFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Where a {@link CurrentValueFile} lies in a transactor's data directory. Its methods block. */
+final class CurrentValueFolder {
+  private static final String INDEX = "present";
+  private static final String DRAFT = INDEX + ".tmp";
+  private static final String CHUNKS = "families";
+
+  /** A sync of everything at once would hold up any log on the same disk. */
+  private static final int SYNC_BYTES = 8 << 20;
+
+  /** Throws if the work is no longer needed. */
+  interface Guard {
+    void check() throws IOException;
+  }
+
+  private final Disk disk;
+
+  CurrentValueFolder(Disk disk) {
+    this.disk = disk;
+  }
+
+  private static String chunkPath(String name) {
+    return CHUNKS + "/" + name;
+  }
+
+  /** Reads part of the index, or of the chunk with a name. */
+  byte[] read(@Nullable String chunk, long position, int length) throws IOException {
+    if (chunk != null && !chunk.matches("[0-9a-f]+")) {
+      throw new IOException("no chunk has that name");
+    }
+    try (Disk.OpenFile file = disk.open(chunk == null ? INDEX : chunkPath(chunk))) {
+      return file.read(position, length);
+    }
+  }
+
+  CurrentValueFile.Source source() {
+    return new CurrentValueFile.Source() {
+      @Override
+      public byte[] index(long position, int length) throws IOException {
+        return read(null, position, length);
+      }
+
+      @Override
+      public Contents chunk(String name, int bytes) throws IOException {
+        return disk.contents(chunkPath(name));
+      }
+
+      @Override
+      public boolean isOwn() {
+        return true;
+      }
+    };
+  }
+
+  Draft draft(Guard guard) throws IOException {
+    return new Draft(guard);
+  }
+
+  /** Deletes every chunk but those named. */
+  void keepOnly(List<String> chunks) throws IOException {
+    Set<String> kept = new HashSet<>(chunks);
+    for (String name : disk.list(CHUNKS)) {
+      if (!kept.contains(name)) {
+        disk.delete(chunkPath(name));
+      }
+    }
+  }
+
+  /** The files of one save. Unless it is published, closing it deletes its chunks. */
+  final class Draft implements CurrentValueFile.Sink, AutoCloseable {
+    private final Guard guard;
+    private final Set<String> earlier;
+    private final Appender index;
+    private final List<String> made = new ArrayList<>();
+    private @Nullable Appender chunk;
+
+    private Draft(Guard guard) throws IOException {
+      this.guard = guard;
+      this.earlier = new HashSet<>(disk.list(CHUNKS));
+      this.index = new Appender(disk.create(DRAFT));
+    }
+
+    @Override
+    public void index(ByteWriter bytes) throws IOException {
+      guard.check();
+      index.append(bytes);
+    }
+
+    @Override
+    public void chunk(String name, ByteWriter bytes) throws IOException {
+      guard.check();
+      if (chunk == null || !name.equals(made.getLast())) {
+        finishChunk();
+        made.add(name);
+        chunk = new Appender(disk.create(chunkPath(name)));
+      }
+      chunk.append(bytes);
+    }
+
+    @Override
+    public boolean has(String name) {
+      return earlier.contains(name);
+    }
+
+    /** Puts the new index in the place of the old. */
+    void publish() throws IOException {
+      finishChunk();
+      index.file.sync();
+      disk.rename(DRAFT, INDEX);
+      made.clear();
+    }
+
+    private void finishChunk() throws IOException {
+      if (chunk != null) {
+        chunk.file.sync();
+        chunk.file.close();
+        chunk = null;
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      index.file.close();
+      if (chunk != null) {
+        chunk.file.close();
+      }
+      for (String name : made) {
+        disk.delete(chunkPath(name));
+      }
+    }
+  }
+
+  private static final class Appender {
+    final Disk.OpenFile file;
+    private long size;
+
+    Appender(Disk.OpenFile file) {
+      this.file = file;
+    }
+
+    void append(ByteWriter bytes) throws IOException {
+      long before = size;
+      file.write(before, bytes.buffer(), 0, bytes.size());
+      size += bytes.size();
+      if (size / SYNC_BYTES > before / SYNC_BYTES) {
+        file.sync();
+      }
+    }
+  }
+}

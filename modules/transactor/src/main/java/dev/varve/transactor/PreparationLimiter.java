@@ -1,0 +1,122 @@
+package dev.varve.transactor;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets only so many preparations run at once, in order of arrival. Thread-safe.
+ *
+ * <p>A cold writer would otherwise share storage among every request that it holds, so that all of
+ * them outlast their senders' patience, and none commits.
+ *
+ * <p>A queue that is still growing after a second is overload. It is then kept short until it
+ * empties, so that what is let through is answered soon. One that shrinks is only a backlog, as
+ * after a failover, and refusing from it would just have the same requests sent again.
+ */
+final class PreparationLimiter {
+  private static final long BURST_NS = Duration.ofSeconds(1).toNanos();
+  static final long OVERLOAD_NS = Duration.ofMillis(200).toNanos();
+
+  /** By then a sender with the default timeout is about to give up. */
+  static final long ABANDONED_NS = Duration.ofSeconds(4).toNanos();
+
+  /** Work that does not block, and that holds its place until its future completes. */
+  interface Work {
+    /** Starts, and is told whether it has waited so long that it should be refused. */
+    CompletableFuture<?> start(boolean late);
+  }
+
+  private record Waiter(Work work, long sinceNs) {}
+
+  private final LongSupplier clockNs;
+  private final BooleanSupplier isPaused;
+  private final int places;
+  private final int placesWhilePaused;
+  private final Deque<Waiter> waiting = new ArrayDeque<>();
+  private int taken;
+  private long formedNs;
+
+  /** The greatest length of this queue, and when it got so long. */
+  private int longest;
+
+  private long grewNs;
+  private volatile boolean overloaded;
+
+  /** When it was last seen to be paused. Waits count from then. */
+  private long pausedNs;
+
+  /**
+   * Makes one that nobody has entered.
+   *
+   * @param isPaused whether the work will soon be cheap. A long queue is no overload meanwhile
+   */
+  PreparationLimiter(
+      int places, int placesWhilePaused, LongSupplier clockNs, BooleanSupplier isPaused) {
+    this.placesWhilePaused = placesWhilePaused;
+    this.places = places;
+    this.clockNs = clockNs;
+    this.isPaused = isPaused;
+    this.pausedNs = clockNs.getAsLong();
+  }
+
+  void enter(Work work) {
+    Waiter waiter = new Waiter(work, clockNs.getAsLong());
+    synchronized (this) {
+      if (waiting.isEmpty()) {
+        formedNs = waiter.sinceNs;
+        longest = 0;
+        overloaded = false;
+      }
+      waiting.add(waiter);
+      if (waiting.size() > longest) {
+        longest = waiting.size();
+        grewNs = waiter.sinceNs;
+      }
+      if (waiting.size() > 1) {
+        // Work that finishes moves the queue. The caller may be a thread that renews the lease.
+        return;
+      }
+    }
+    pass();
+  }
+
+  /** Loops over work that is done at once, which would otherwise recurse. */
+  private void pass() {
+    for (Waiter waiter = next(); waiter != null; waiter = next()) {
+      boolean late =
+          clockNs.getAsLong() - waiter.sinceNs > (overloaded ? OVERLOAD_NS : ABANDONED_NS);
+      CompletableFuture<?> done = waiter.work.start(late);
+      if (done.isDone()) {
+        leave();
+      } else {
+        done.whenComplete((_, _) -> {
+          leave();
+          pass();
+        });
+      }
+    }
+  }
+
+  private synchronized @Nullable Waiter next() {
+    boolean paused = isPaused.getAsBoolean();
+    if (paused) {
+      pausedNs = clockNs.getAsLong();
+    }
+    overloaded =
+        !paused && (overloaded || Math.min(grewNs - formedNs, grewNs - pausedNs) > BURST_NS);
+    if (waiting.isEmpty() || taken >= (paused ? placesWhilePaused : places)) {
+      return null;
+    }
+    taken++;
+    return waiting.remove();
+  }
+
+  private synchronized void leave() {
+    taken--;
+  }
+}

@@ -1,0 +1,550 @@
+package dev.varve.transactor;
+
+import dev.varve.db.LiveDb;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
+import dev.varve.model.Position;
+import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Metrics;
+import dev.varve.runtime.Unit;
+import dev.varve.tx.Author;
+import dev.varve.tx.Verdicts;
+import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.protocol.SavedKeys;
+import dev.varve.tx.protocol.TxProtocol;
+import dev.varve.tx.rules.TxRules;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One epoch's writing: the way into the pipeline, and everything that is still unanswered.
+ *
+ * <p>Attempts with the same key go one after another, each once the one before is answered. So no
+ * attempt is refused while another that may yet commit is in the pipeline, and what an attempt
+ * finds out about its key stays true until it is applied.
+ *
+ * <p>Other attempts may overtake one another, except that one which names an earlier arrival by a
+ * lookup ref on its key is applied after it, or is {@link Returns sent back} with it. That lets a
+ * loader keep many in flight, in order.
+ */
+@SuppressWarnings("UndefinedEquals") // Replies are told apart by identity.
+final class WriterTerm {
+  /** How many imports are followed at once. One that is pushed out starts again. */
+  private static final int MOST_LOADS = 64;
+
+  /** Enough to hide two round trips to storage at the highest rate. */
+  private static final int PREPARED_AT_ONCE = 128;
+
+  /** More would take the processors from the file that is about to make fetching needless. */
+  private static final int FETCHED_WHILE_WARMING = 4;
+
+  private static final List<Object> KEY_NAMES =
+      Arrays.asList("db/txKey", ":db/txKey", new Keyword("db/txKey"));
+
+  private final Host host;
+  private final long epoch;
+  private final LiveDb live;
+  private final Preparation preparation;
+  private final Retries retries;
+  private final SlowAnswers slow;
+  private final TransactorConfig config;
+  private final Committer committer;
+  private final Applier applier;
+  private final RefusalGuard guard;
+  private final Tickets tickets;
+  private final Admission admission;
+  private final Returns returns;
+  private final LongConsumer replyNs;
+  private final LongAdder notAdmitted;
+  private final PreparationLimiter planning;
+  private final PreparationLimiter fetching;
+  private final AtomicLong arrivals = new AtomicLong();
+
+  /** One serves all, since stack traces would be much of what a refusal costs. */
+  private final VarveException behind = Admission.writerIsBehind();
+
+  // Guarded by this.
+  private final Map<CompletableFuture<?>, Function<String, VarveException>> unanswered =
+      new LinkedHashMap<>();
+  private final Map<String, Attempt> lastByKey = new HashMap<>();
+  private final LinkedHashMap<String, ImportSession> loads = new LinkedHashMap<>();
+  private boolean open = true;
+
+  WriterTerm(
+      Host host,
+      long epoch,
+      LiveDb live,
+      TxRules rules,
+      Committer committer,
+      Applier applier,
+      Retries retries,
+      SlowAnswers slow,
+      BooleanSupplier isAlmostWarm,
+      TransactorConfig config) {
+    this.host = host;
+    this.epoch = epoch;
+    this.planning =
+        new PreparationLimiter(PREPARED_AT_ONCE, PREPARED_AT_ONCE, host::nowNs, isAlmostWarm);
+    this.fetching =
+        new PreparationLimiter(PREPARED_AT_ONCE, FETCHED_WHILE_WARMING, host::nowNs, isAlmostWarm);
+    this.live = live;
+    this.preparation = new Preparation(host, live, rules, applier);
+    this.retries = retries;
+    this.slow = slow;
+    this.config = config;
+    this.committer = committer;
+    this.applier = applier;
+    this.guard = applier.guard();
+    this.tickets = guard.tickets;
+    this.returns = new Returns(host::nowNs);
+    this.admission = new Admission(config, host.nowNs());
+    Metrics metrics = host.metrics();
+    this.replyNs = metrics.timer("transactor_reply", "From a request's arrival to its answer");
+    this.notAdmitted = metrics.counter("transactor_shed", "Requests that were not admitted");
+    metrics.gauge(
+        "transactor_queued_bytes", "Bytes of unanswered requests", admission::queuedBytes);
+  }
+
+  long epoch() {
+    return epoch;
+  }
+
+  /** Tells whether it has requests that it has not answered. */
+  boolean isBusy() {
+    return admission.queuedBytes() > 0;
+  }
+
+  /**
+   * Takes an offer.
+   *
+   * @param number its sender's count of attempts, or null if it began in its peer's own process
+   * @param cleared has to succeed before anything is done for it
+   */
+  CompletableFuture<TxProtocol.Answer> offer(
+      TxProtocol.Offer offer,
+      @Nullable Long number,
+      Author author,
+      @Nullable String tokenHash,
+      CompletableFuture<?> cleared) {
+    if (!tickets.isOwn(offer.ticket())) {
+      returns.note(offer.submit().encoded().key(), returns.now(true));
+      return CompletableFuture.completedFuture(new TxProtocol.Answer(tickets.issue(), null, null));
+    }
+    boolean isKeyless = offer.waitedNs() == TxProtocol.Offer.ONLY_CALL;
+    long least = isKeyless ? 0 : TxProtocol.Relayed.INQUIRY;
+    if (number != null && (number < least || number > TxProtocol.Relayed.HIGHEST)) {
+      throw VarveException.invalid(
+          "the attempt of a transaction %s must be from %d to %d"
+              .formatted(
+                  isKeyless ? "without a key" : "with a key", least, TxProtocol.Relayed.HIGHEST));
+    }
+    Origin origin =
+        number == null || isKeyless
+            ? tickets.origin(offer.ticket(), offer.waitedNs())
+            : new Origin.Numbered(number);
+    Attempt attempt = admit(offer.submit().encoded(), author, origin, tokenHash, cleared);
+    return attempt.released.handle((result, failure) ->
+        failure == null
+            ? new TxProtocol.Answer(tickets.issue(), result, null)
+            : answer(attempt, VarveException.from(failure)));
+  }
+
+  private TxProtocol.Answer answer(Attempt attempt, VarveException failure) {
+    if (attempt.fate == Attempt.Fate.HANDED_BACK) {
+      return new TxProtocol.Answer(tickets.issue(), null, null);
+    }
+    if (attempt.fate == Attempt.Fate.OVERTAKEN || Verdicts.isVerdict(failure)) {
+      return new TxProtocol.Answer(tickets.issue(), null, TxProtocol.Refusal.of(failure));
+    }
+    throw failure;
+  }
+
+  CompletableFuture<TxProtocol.Ticket> ticket() {
+    return sync().thenApply(_ -> tickets.issue());
+  }
+
+  private Attempt admit(
+      EncodedRequest request,
+      Author author,
+      Origin origin,
+      @Nullable String tokenHash,
+      CompletableFuture<?> cleared) {
+    long arrivedNs = host.nowNs();
+    String key = request.key();
+    Admission.Verdict verdict =
+        admission.admit(
+            request.body().length,
+            live.noveltyBytes(),
+            config.noveltyLimit(committer.committed()),
+            arrivedNs);
+    long number = arrivals.incrementAndGet();
+    if (!(verdict instanceof Admission.Admit)) {
+      notAdmitted.increment();
+    }
+    Attempt attempt =
+        switch (verdict) {
+          case Admission.Admit _ -> new Attempt(number, request, author, origin);
+          case Admission.Shed shed -> new Attempt(number, request, shed.refusal());
+          case Admission.Drop _ ->
+              throw Retries.unknown("the transactor is too busy to look for an earlier attempt");
+        };
+    attempt.tokenHash = tokenHash;
+    enter(attempt);
+    attempt.judged.thenAccept(refusal -> {
+      returns.note(key, refusal.map(e -> returnOf(attempt, e)).orElse(null));
+      attempt.noted.complete(Unit.UNIT);
+    });
+    Attempt earlier = attempt.earlier;
+    long delayNs = verdict instanceof Admission.Admit admit ? admit.delayNs() : 0;
+    if (earlier != null) {
+      earlier.reply.whenComplete((saved, _) -> {
+        attempt.earlier = null;
+        if (saved != null) {
+          // Or each of a queue of resends would wait for the log in turn.
+          retries.repeat(attempt, earlier, saved);
+        } else {
+          inheritOverrun(attempt, earlier);
+          startOnce(cleared, attempt, delayNs);
+        }
+      });
+    } else {
+      startOnce(cleared, attempt, delayNs);
+    }
+    attempt.released =
+        attempt.reply.whenComplete((_, failure) -> {
+          attempt.judged.complete(Optional.ofNullable(failure).map(VarveException::from));
+          leave(attempt, key);
+          admission.release(verdict);
+          replyNs.accept(host.nowNs() - arrivedNs);
+          slow.answered(attempt, arrivedNs);
+        });
+    return attempt;
+  }
+
+  /**
+   * An overrun can take longer than a peer waits for one attempt. If each resend ran the functions
+   * again, none would be answered in time.
+   */
+  private static void inheritOverrun(Attempt attempt, Attempt earlier) {
+    VarveException refusal = earlier.refusal;
+    if (attempt.refusal == null
+        && refusal != null
+        && TxRules.isOverrun(refusal)
+        && attempt.digest() == earlier.digest()) {
+      attempt.refusal = refusal;
+    }
+  }
+
+  /** Returns null for a refusal that a peer passes on to its caller. */
+  private Returns.@Nullable Return returnOf(Attempt attempt, VarveException refusal) {
+    if (attempt.follows != null) {
+      return attempt.follows;
+    }
+    boolean isResent =
+        attempt.fate != Attempt.Fate.OVERTAKEN
+            && (refusal.code() == ErrorCode.UNAVAILABLE
+                || refusal.code() == ErrorCode.UNKNOWN_OUTCOME);
+    return isResent ? returns.now(attempt.fate == Attempt.Fate.HANDED_BACK) : null;
+  }
+
+  CompletableFuture<TxProtocol.Loaded> load(TxProtocol.Load call, Author author) {
+    long bytes = 0;
+    for (EncodedRequest request : call.requests()) {
+      if (request.key() == null) {
+        throw VarveException.invalid("every transaction of an import needs a key");
+      }
+      bytes += request.body().length + Admission.OVERHEAD_BYTES / 4;
+    }
+    CompletableFuture<TxProtocol.Loaded> reply = expect(Retries::unknown);
+    try {
+      ImportSession load = session(call, author);
+      Admission.Admit admitted = admission.admitLoad(bytes);
+      reply.whenComplete((_, _) -> admission.release(admitted));
+      load.take(call, reply);
+    } catch (VarveException e) {
+      reply.completeExceptionally(e);
+    }
+    return reply;
+  }
+
+  CompletableFuture<SavedKeys.Digests> digests(SavedKeys keys) {
+    return host.spawn(() -> {
+      long[] found = host.await(keys.findIn(live.latest(), host));
+      host.await(settled());
+      return retries.digests(found);
+    });
+  }
+
+  private synchronized ImportSession session(TxProtocol.Load call, Author author) {
+    ImportSession load = loads.get(call.name());
+    if (load != null && load.session == call.session()) {
+      return load;
+    }
+    if (call.call() != 0) {
+      throw ImportSession.startAgain();
+    }
+    if (load != null) {
+      load.stop();
+    }
+    load =
+        new ImportSession(
+            host, call.session(), author, preparation, applier, retries, this::hasRoomToLoad);
+    loads.putLast(call.name(), load);
+    if (loads.size() > MOST_LOADS) {
+      loads.pollFirstEntry().getValue().stop();
+    }
+    return load;
+  }
+
+  /** An import stops short of slowing other writes. */
+  private boolean hasRoomToLoad() {
+    return live.noveltyBytes() < config.noveltyLimit(committer.committed()) / 2;
+  }
+
+  CompletableFuture<Position> sync() {
+    CompletableFuture<Position> reply = expect(WriterTerm::unavailable);
+    committer.confirm(reply::complete);
+    return reply;
+  }
+
+  /** Completes once all that the serial stage has begun to judge is committed or refused. */
+  CompletableFuture<Position> settled() {
+    CompletableFuture<Position> reply = expect(WriterTerm::unavailable);
+    applier.confirm(reply::complete);
+    return reply;
+  }
+
+  /** Waits for the indexer first, since a live database refuses writes with so much unindexed. */
+  CompletableFuture<Position> goLive() {
+    if (!committer.committed().live() && live.noveltyBytes() > config.noveltyBytes() / 2) {
+      throw new VarveException(
+          ErrorCode.OVERLOADED, live.noveltyDatoms() + " imported facts are not indexed yet");
+    }
+    CompletableFuture<Position> reply =
+        expect(cause -> new VarveException(ErrorCode.UNKNOWN_OUTCOME, cause + ": ask again"));
+    applier.goLive(reply::complete);
+    return reply;
+  }
+
+  /** Takes no more requests, and returns a future that completes when all are answered. */
+  synchronized CompletableFuture<Unit> drain() {
+    open = false;
+    return Unit.all(unanswered.keySet()).exceptionally(_ -> Unit.UNIT);
+  }
+
+  /** Takes no more requests, and returns the keys whose outcome is not known. */
+  synchronized Set<String> keysInDoubt() {
+    open = false;
+    return new HashSet<>(lastByKey.keySet());
+  }
+
+  /** Fails whatever is unanswered. */
+  void abandon(String cause) {
+    Map<CompletableFuture<?>, Function<String, VarveException>> left;
+    synchronized (this) {
+      open = false;
+      left = new LinkedHashMap<>(unanswered);
+      unanswered.clear();
+      loads.values().forEach(ImportSession::stop);
+    }
+    left.forEach(
+        (reply, error) -> reply.completeExceptionally(error.apply(stopped() + ": " + cause)));
+  }
+
+  private synchronized <T> CompletableFuture<T> expect(Function<String, VarveException> ifEnded) {
+    if (!open) {
+      throw unavailable(stopped());
+    }
+    CompletableFuture<T> reply = new CompletableFuture<>();
+    unanswered.put(reply, ifEnded);
+    reply.whenComplete((_, _) -> forget(reply));
+    return reply;
+  }
+
+  /** Puts an attempt behind the unanswered one that came last with the same key. */
+  private synchronized void enter(Attempt attempt) {
+    String key = attempt.request.key();
+    if (!open) {
+      throw key != null && lastByKey.containsKey(key)
+          ? Retries.unknown(stopped())
+          : unavailable(stopped());
+    }
+    unanswered.put(attempt.reply, Retries::unknown);
+    attempt.earlier = key == null ? null : lastByKey.put(key, attempt);
+  }
+
+  /** The key of an abandoned attempt stays, so that it is not called unsaved. */
+  private synchronized void leave(Attempt attempt, @Nullable String key) {
+    if (forget(attempt.reply) && key != null) {
+      lastByKey.remove(key, attempt);
+    }
+  }
+
+  private synchronized boolean forget(CompletableFuture<?> reply) {
+    return unanswered.remove(reply) != null;
+  }
+
+  /** Completes once the attempts with these keys are judged. Only earlier ones count: no cycles. */
+  private synchronized CompletableFuture<Unit> judged(List<String> keys, long before) {
+    List<CompletableFuture<Unit>> awaited = new ArrayList<>();
+    for (String key : keys) {
+      Attempt named = lastByKey.get(key);
+      while (named != null && named.number >= before) {
+        named = named.earlier;
+      }
+      if (named != null) {
+        awaited.add(named.noted);
+      }
+    }
+    return Unit.all(awaited);
+  }
+
+  private void startOnce(CompletableFuture<?> cleared, Attempt attempt, long delayNs) {
+    cleared.whenComplete((_, failure) -> {
+      if (failure == null) {
+        start(attempt, delayNs);
+      } else {
+        attempt.reply.completeExceptionally(failure);
+      }
+    });
+  }
+
+  private void start(Attempt attempt, long delayNs) {
+    if (delayNs > 0) {
+      host.schedule(Duration.ofNanos(delayNs), () -> start(attempt, 0));
+      return;
+    }
+    pass(planning, attempt, () -> plan(attempt));
+  }
+
+  /** A request that needs nothing from storage does not wait behind those that do. */
+  private void plan(Attempt attempt) {
+    attempt.startedNs = OptionalLong.of(host.nowNs());
+    List<String> named = new ArrayList<>(0);
+    Consumer<TxRequest> decoded = request -> findKeys(request.data(), named);
+    boolean isKnown = guard.isKnown(attempt);
+    if (isKnown && preparation.planIfKnown(attempt, decoded)) {
+      rehearse(attempt, named);
+    } else {
+      pass(
+          fetching,
+          attempt,
+          () -> {
+            if (!isKnown && attempt.refusal == null) {
+              lookUpRefusals(attempt);
+            }
+            preparation.fetch(List.of(attempt), decoded);
+            rehearse(attempt, named);
+          });
+    }
+  }
+
+  private void lookUpRefusals(Attempt attempt) {
+    try {
+      VarveException told =
+          guard.lookUp(attempt, Objects.requireNonNull(attempt.request.key())).told();
+      if (told != null && told.code() == ErrorCode.TOO_LARGE) {
+        // It would be told the same after its functions had run, and that may take too long.
+        attempt.refusal = told;
+      }
+    } catch (VarveException e) {
+      Preparation.failed(attempt, e);
+    }
+  }
+
+  private void rehearse(Attempt attempt, List<String> named) {
+    preparation.rehearseAlone(attempt);
+    attempt.preparedNs = OptionalLong.of(host.nowNs());
+    if (named.isEmpty()) {
+      applier.offer(attempt);
+    } else {
+      judged(named, attempt.number).thenRun(() -> offerAfter(attempt, named));
+    }
+  }
+
+  private void offerAfter(Attempt attempt, List<String> named) {
+    Returns.Return before = attempt.saved == Ids.NONE ? returns.among(named) : null;
+    if (before != null && attempt.refusal == null) {
+      attempt.follows = before;
+      attempt.fate = before.handedBack() ? Attempt.Fate.HANDED_BACK : Attempt.Fate.FOLLOWING;
+      attempt.refusal = unavailable("a transaction whose key it names is still to be sent again");
+    }
+    applier.offer(attempt);
+  }
+
+  /** Runs a step that may block, in its turn. An attempt that has waited too long is refused. */
+  private void pass(PreparationLimiter turnstile, Attempt attempt, Runnable step) {
+    turnstile.enter(late -> {
+      if (late && attempt.refusal == null) {
+        notAdmitted.increment();
+        attempt.refusal = behind;
+      }
+      if (attempt.reply.isDone()) {
+        return Unit.done();
+      }
+      VarveException refusal = attempt.refusal;
+      if (refusal != null && isBackPressure(refusal, attempt)) {
+        attempt.reply.completeExceptionally(refusal);
+        return Unit.done();
+      }
+      return preparation
+          .spawn(attempt.request.body().length, step)
+          .exceptionally(failure -> {
+            VarveException e = VarveException.from(failure);
+            applier.endIfBroken(e);
+            attempt.reply.completeExceptionally(
+                Retries.unknown("the transactor could not read from storage: " + e.getMessage()));
+            return Unit.UNIT;
+          });
+    });
+  }
+
+  /** Tells whether a refusal says nothing of the database, and so need not wait for storage. */
+  private boolean isBackPressure(VarveException refusal, Attempt attempt) {
+    return refusal.code() == ErrorCode.OVERLOADED && preparation.isCertainlyUnsaved(attempt);
+  }
+
+  /** Finds lookup refs on keys without the schema, which may itself be still in flight. */
+  private static void findKeys(@Nullable Object data, List<String> keys) {
+    if (data instanceof Map<?, ?> map) {
+      map.values().forEach(value -> findKeys(value, keys));
+    } else if (data instanceof List<?> list) {
+      if (list.size() == 2
+          && list.get(1) instanceof String key
+          && KEY_NAMES.contains(list.get(0))) {
+        keys.add(key);
+      } else {
+        list.forEach(item -> findKeys(item, keys));
+      }
+    }
+  }
+
+  private String stopped() {
+    return host.name() + " has stopped writing";
+  }
+
+  private static VarveException unavailable(String cause) {
+    return new VarveException(ErrorCode.UNAVAILABLE, cause);
+  }
+}

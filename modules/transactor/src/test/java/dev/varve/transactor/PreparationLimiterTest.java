@@ -1,0 +1,91 @@
+package dev.varve.transactor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.runtime.Unit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** One place, and work that takes 10 ms unless it is refused. */
+class PreparationLimiterTest {
+  private long nowMs;
+  private boolean paused;
+  private final PreparationLimiter turnstile =
+      new PreparationLimiter(1, 1, () -> nowMs * 1_000_000, () -> paused);
+  private final List<Long> waitsMs = new ArrayList<>();
+  private CompletableFuture<Unit> running = Unit.done();
+  private int refused;
+
+  @Test
+  void aBurstThatClearsWithinASecondIsNotRefused() {
+    step(90);
+    for (int i = 0; i < 90; i++) {
+      step(0);
+    }
+    assertThat(refused).isZero();
+    assertThat(waitsMs).hasSize(90).endsWith(890L);
+  }
+
+  @Test
+  void aBacklogThatShrinksIsNotRefused() {
+    step(150);
+    for (int i = 0; i < 300; i++) {
+      step(i % 2);
+    }
+    assertThat(refused).isZero();
+    assertThat(waitsMs).hasSize(300).contains(1490L);
+  }
+
+  @Test
+  void lastingOverloadKeepsTheFullRateAndAShortQueue() {
+    for (int i = 0; i < 500; i++) {
+      step(3);
+    }
+    assertThat(waitsMs).hasSize(501);
+    assertThat(waitsMs.subList(110, 501)).allMatch(ms -> ms <= 200);
+    assertThat(refused).isBetween(900, 1000);
+  }
+
+  @Test
+  void whileItIsPausedWorkWaitsAndIsNotRefused() {
+    paused = true;
+    for (int i = 0; i < 300; i++) {
+      step(i < 100 ? 4 : 0);
+    }
+    paused = false;
+    for (int i = 0; i < 100; i++) {
+      step(0);
+    }
+    assertThat(refused).isZero();
+    assertThat(waitsMs).hasSize(400);
+  }
+
+  @Test
+  void workThatItsSenderHasGivenUpOnIsRefusedEvenThen() {
+    paused = true;
+    for (int i = 0; i < 1000; i++) {
+      step(3);
+    }
+    assertThat(refused).isPositive();
+    assertThat(waitsMs).hasSize(1001).allMatch(ms -> ms <= 4000);
+  }
+
+  private void step(int arrivals) {
+    long arrivedMs = nowMs;
+    for (int i = 0; i < arrivals; i++) {
+      turnstile.enter(late -> {
+        if (late) {
+          refused++;
+          return Unit.done();
+        }
+        waitsMs.add(nowMs - arrivedMs);
+        running = new CompletableFuture<>();
+        return running;
+      });
+    }
+    nowMs += 10;
+    running.complete(Unit.UNIT);
+  }
+}

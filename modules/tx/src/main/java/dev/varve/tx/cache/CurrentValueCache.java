@@ -1,0 +1,561 @@
+package dev.varve.tx.cache;
+
+import com.carrotsearch.hppc.LongArrayList;
+import dev.varve.db.Db;
+import dev.varve.db.LiveDb;
+import dev.varve.db.history.ValueHash;
+import dev.varve.index.run.Runs;
+import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
+import dev.varve.model.Ids;
+import dev.varve.model.Index;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import dev.varve.model.Values;
+import dev.varve.model.VarveException;
+import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.codec.ValueCodec;
+import dev.varve.runtime.HeapBudget;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Metrics;
+import dev.varve.runtime.Unit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A growing database, with a summary of its newest state.
+ *
+ * <p>The summary has no versions. It changes just before the database does, so an answer holds at
+ * some moment after the reader took {@link #latest}. It is therefore the answer for that value too,
+ * unless its subject has changed since, which the reader must find out for itself. Its methods are
+ * thread-safe, and only {@link #load} blocks.
+ */
+public final class CurrentValueCache implements LiveDb {
+  /** Says that the database must be asked who holds a value. */
+  public static final long UNKNOWN = -2;
+
+  /** A family with more facts is not kept. */
+  private static final int MOST_FACTS = 1 << 17;
+
+  private static final int CHANGE_CELLS = 1 << 16;
+  private static final int HINTED_AT_ONCE = 1 << 10;
+
+  private final LiveDb live;
+  private final long limitBytes;
+  private final HeapBudget.Account heap;
+  private long heldBytes;
+  private final Executor background;
+  private final LongAdder loads;
+
+  /** A frame's unique values and their entities, gathered so that their cache misses overlap. */
+  private final LongArrayList hashes = new LongArrayList();
+
+  private final LongArrayList holders = new LongArrayList();
+
+  /** When each family last changed, at the latest. They share cells. */
+  private final long[] changedT = new long[CHANGE_CELLS];
+
+  /** The attributes worth keeping: unique ones, and those that have been read. */
+  private volatile BitSet wanted = new BitSet();
+
+  private volatile Runs runs;
+  private volatile BitSet beingIndexed = new BitSet();
+  private volatile Summary summary;
+  private volatile long startT;
+
+  /** About the newest t, for readers to mark what they use. */
+  private long usedT;
+
+  private @Nullable Frame lastFrame;
+  private @Nullable List<Frame> backlog;
+
+  /**
+   * All that is known since the start or the last jump.
+   *
+   * @param seenAfterT for each attribute, the t after which {@code seen} has all its values
+   */
+  private record Summary(Families families, HolderHints hints, SeenValues seen, long[] seenAfterT) {
+    boolean isUnique(int a) {
+      return seenAfterT(a) != Long.MAX_VALUE;
+    }
+
+    long seenAfterT(int a) {
+      return a < seenAfterT.length ? seenAfterT[a] : Long.MAX_VALUE;
+    }
+  }
+
+  /** Families that have every transaction up to t, and what it takes to make those after. */
+  record Cut(Families families, long t, long nextFamily, BitSet wanted) {}
+
+  /** The transactions that arrive while families from a file catch up. One is open at a time. */
+  public final class Backlog implements AutoCloseable {
+    private final long afterT = live.latest().t();
+
+    private Backlog() {}
+
+    public long afterT() {
+      return afterT;
+    }
+
+    /** Returns those that have arrived since the last call. */
+    public List<Frame> take() {
+      synchronized (CurrentValueCache.this) {
+        List<Frame> arrived = Objects.requireNonNull(backlog);
+        backlog = new ArrayList<>();
+        return arrived;
+      }
+    }
+
+    /** Gives a replay the rest, and keeps its families in the place of the present's own. */
+    public void install(Replay replay) {
+      synchronized (CurrentValueCache.this) {
+        take().forEach(replay::apply);
+        if (!replay.isLevel() || replay.t() != live.latest().t()) {
+          throw new VarveException(ErrorCode.UNAVAILABLE, "it jumped to a newer root meanwhile");
+        }
+        summary = new Summary(replay.families, summary.hints, summary.seen, summary.seenAfterT);
+      }
+    }
+
+    @Override
+    public void close() {
+      synchronized (CurrentValueCache.this) {
+        backlog = null;
+      }
+    }
+  }
+
+  /** Takes a database that stands at the end of these runs, and alone appends to it from now on. */
+  public CurrentValueCache(LiveDb live, Runs runs, long limitBytes, Host host) {
+    this.live = live;
+    this.limitBytes = limitBytes;
+    this.runs = runs;
+    this.background =
+        task ->
+            host.spawnHeavy(
+                "present-grow",
+                () -> {
+                  task.run();
+                  return Unit.UNIT;
+                });
+    this.heap = host.heap();
+    this.summary = start();
+    noteIndexes();
+    Metrics metrics = host.metrics();
+    loads = metrics.counter("present_loads", "Families whose current values had to be read");
+    metrics.gauge(
+        "present_bytes", "Heap taken by current values", () -> (double) summary.families.bytes());
+    metrics.gauge("present_families", "Families whose current values are kept", this::familyCount);
+  }
+
+  /**
+   * Returns an attribute's facts by value, with t = 0, or null if they are not known. {@link
+   * Scan#ANY} gives those of every attribute that is kept.
+   */
+  public @Nullable List<Datom> facts(long e, int a) {
+    Family family = summary.families.get(Ids.family(e));
+    return family == null ? null : family.facts(e, a);
+  }
+
+  /** Returns a family's next member, or a negative number if that is not known. */
+  public int nextMember(long id) {
+    Family family = summary.families.get(id);
+    return family == null ? Family.UNKNOWN : family.nextMember();
+  }
+
+  /**
+   * Tells whether an entity's attribute, or with {@link Scan#ANY} its family's next member, is
+   * known. If not, it is wanted from now on.
+   */
+  public boolean knows(long e, int a) {
+    Family family = summary.families.get(Ids.family(e));
+    if (family != null && (a == Scan.ANY ? family.nextMember() >= 0 : family.keeps(a))) {
+      return true;
+    }
+    if (a != Scan.ANY && isKeepable(e)) {
+      want(a);
+    }
+    return false;
+  }
+
+  /**
+   * Returns who holds a unique value, {@link Ids#NONE} or {@link #UNKNOWN}.
+   *
+   * @param expected whether somebody probably does
+   */
+  public long holder(int a, Object v, boolean expected) {
+    Summary now = summary;
+    long hash = ValueHash.of(a, v);
+    if (!expected && isAbsent(a, v, hash, now)) {
+      return Ids.NONE;
+    }
+    long guess = now.hints.guess(hash);
+    Family family = guess == Ids.NONE ? null : now.families.get(Ids.family(guess));
+    List<Datom> facts = family == null ? null : family.facts(guess, a);
+    if (family != null && facts != null) {
+      for (Datom fact : facts) {
+        if (Values.compare(fact.v(), v) == 0) {
+          family.usedT = usedT;
+          return guess;
+        }
+      }
+    }
+    return expected && isAbsent(a, v, hash, now) ? Ids.NONE : UNKNOWN;
+  }
+
+  /**
+   * Returns who holds a unique value, if that is a member of a family that is kept, or else {@link
+   * #UNKNOWN}. It walks the whole family, and needs no hint.
+   */
+  public long holderIn(long id, int a, Object v) {
+    Family family = summary.families.get(id);
+    if (family == null) {
+      return UNKNOWN;
+    }
+    ByteWriter value = new ByteWriter();
+    ValueCodec.write(value, v);
+    long holder = family.holder(a, value);
+    return holder == Ids.NONE ? UNKNOWN : holder;
+  }
+
+  /**
+   * Tells whether an attribute's index is still being built, so that looking up one value takes as
+   * long as reading them all.
+   */
+  public boolean isBeingIndexed(int a) {
+    return beingIndexed.get(a);
+  }
+
+  /** Returns the t at which the summary last started empty, which it does again at each jump. */
+  public long startT() {
+    return startT;
+  }
+
+  /** Tells whether a transaction has been appended since {@link #startT}. */
+  public boolean hasFollowed() {
+    return lastFrame() != null;
+  }
+
+  /** Returns the heap that the families take. */
+  public long bytes() {
+    return summary.families.bytes();
+  }
+
+  public long limitBytes() {
+    return limitBytes;
+  }
+
+  public int familyCount() {
+    return summary.families.size();
+  }
+
+  /** Starts keeping the transactions that arrive. */
+  public synchronized Backlog backlog() {
+    backlog = new ArrayList<>();
+    return new Backlog();
+  }
+
+  /**
+   * Hints the unique values of each family's first member. Those of other members are mostly found
+   * through it.
+   */
+  public void hintFirstMembers(Replay replay) {
+    Summary now = summary;
+    IntPredicate isUnique = now::isUnique;
+    List<Family> all = replay.families.list();
+    for (int at = 0; at < all.size(); at += HINTED_AT_ONCE) {
+      synchronized (this) {
+        for (Family family : all.subList(at, Math.min(all.size(), at + HINTED_AT_ONCE))) {
+          for (long name : family.names(isUnique)) {
+            now.hints.put(name, Ids.of(family.id, 0));
+          }
+        }
+      }
+    }
+  }
+
+  /** Tells whether families can be loaded on a guess, without pushing any out. */
+  public boolean hasRoom() {
+    return summary.families.hasRoom();
+  }
+
+  /** Returns about how many hints it can hold. */
+  public long hintCapacity() {
+    return summary.hints.capacity();
+  }
+
+  /** Returns an entity whose family is not kept and that may hold a value, or {@link Ids#NONE}. */
+  public long suspect(int a, Object v) {
+    Summary now = summary;
+    long guess = now.hints.guess(ValueHash.of(a, v));
+    return guess == Ids.NONE || now.families.get(Ids.family(guess)) != null ? Ids.NONE : guess;
+  }
+
+  /** Remembers what the database said of a value whose hint had been lost. */
+  public synchronized void hint(int a, Object v, long holder) {
+    if (isKeepable(holder)) {
+      summary.hints.put(ValueHash.of(a, v), holder);
+    }
+  }
+
+  /**
+   * Reads an entity's family from the database, unless that would add nothing about an attribute.
+   * If the family changes meanwhile, it is left for another time.
+   */
+  public void load(long e, int a) {
+    load(e, a, unused -> {});
+  }
+
+  /** As above, and tells of each entity in another family that the facts read refer to. */
+  public void load(long e, int a, LongConsumer referred) {
+    Family known = summary.families.get(Ids.family(e));
+    if (!isKeepable(e)
+        || (known != null && !known.isLost() && (a == Scan.ANY || known.wasOffered(a)))) {
+      return;
+    }
+    loads.increment();
+    Db db = live.latest();
+    Family family = new Family(Ids.family(e), wanted);
+    family.knownT = db.t();
+    List<Datom> uniques = new ArrayList<>();
+    fill(family, db, uniques, referred);
+    long[] hinted = uniques.stream().mapToLong(fact -> ValueHash.of(fact.a(), fact.v())).toArray();
+    synchronized (this) {
+      // A family that does not exist yet is made when it does.
+      if (changedT[cell(family.id)] <= db.t() && family.id < db.nextFamily()) {
+        summary.families.put(family);
+        summary.families.used(family, usedT);
+        for (int i = 0; i < hinted.length; i++) {
+          summary.hints.put(hinted[i], uniques.get(i).e());
+        }
+      }
+    }
+  }
+
+  private static void fill(Family family, Db db, List<Datom> uniques, LongConsumer referred) {
+    Family.Editor editor = new Family.Editor();
+    ByteWriter value = new ByteWriter();
+    Iterator<Datom> facts =
+        db.scan(Scan.all(Index.EAVT).entities(Ids.of(family.id, 0), Ids.of(family.id + 1, 0) - 1));
+    for (int count = 0; facts.hasNext(); count++) {
+      if (count == MOST_FACTS || family.nextMember() == Family.UNKNOWN) {
+        family.giveUp();
+        uniques.clear();
+        return;
+      }
+      Datom fact = facts.next();
+      Attribute attribute = db.schema().attributeOf(fact.a());
+      if (attribute.isRef() && Ids.family((Long) fact.v()) != family.id) {
+        referred.accept((Long) fact.v());
+      }
+      if (family.keeps(fact.a())) {
+        value.truncate(0);
+        ValueCodec.write(value, fact.v());
+        editor.change(family, fact.e(), fact.a(), true, value.buffer(), 0, value.size());
+        if (attribute.isUnique()) {
+          uniques.add(fact);
+        }
+      }
+    }
+    editor.finish(family);
+    family.reach(db.nextMember(family.id) - 1);
+  }
+
+  @Override
+  public synchronized void append(Frame frame) {
+    Db before = live.latest();
+    if (frame.t() == before.t() + 1) {
+      summarize(frame, before);
+    }
+    live.append(frame);
+    Schema schema = live.latest().schema();
+    if (schema.t() == frame.t()) {
+      summary = under(schema, before.schema(), summary, frame.t());
+      noteIndexes();
+    }
+    reportHeld(summary);
+  }
+
+  private void reportHeld(Summary now) {
+    long bytes = now.families.bytes() + now.hints.bytes() + now.seen.bytes();
+    if (Math.abs(bytes - heldBytes) > limitBytes / 64) {
+      heldBytes = bytes;
+      heap.hold("present", bytes);
+    }
+  }
+
+  private void summarize(Frame frame, Db before) {
+    Summary now = summary;
+    usedT = frame.t();
+    lastFrame = frame;
+    if (backlog != null) {
+      backlog.add(frame);
+    }
+    now.families.apply(frame, before.nextFamily(), wanted, at -> note(frame, at, now));
+    for (int i = 0; i < hashes.size(); i++) {
+      now.seen.add(hashes.get(i));
+    }
+    for (int i = 0; i < hashes.size(); i++) {
+      if (isKeepable(holders.get(i))) {
+        now.hints.put(hashes.get(i), holders.get(i));
+      }
+    }
+    hashes.elementsCount = 0;
+    holders.elementsCount = 0;
+  }
+
+  private void note(Frame frame, Frame.Cursor at, Summary now) {
+    changedT[cell(Ids.family(at.e()))] = frame.t();
+    int a = at.a();
+    if (at.added() && now.isUnique(a)) {
+      hashes.add(ValueHash.of(a, frame.bytes(), at.valueStart(), at.valueEnd()));
+      holders.add(at.e());
+    }
+  }
+
+  @Override
+  public synchronized void adopt(Runs newer) {
+    boolean jumps = newer.indexedT() > live.latest().t();
+    live.adopt(newer);
+    if (newer.indexedT() >= runs.indexedT()) {
+      runs = newer;
+    }
+    if (jumps) {
+      Arrays.fill(changedT, newer.indexedT());
+      summary = start();
+    }
+    noteIndexes();
+  }
+
+  /** A ref is found by its target meanwhile. */
+  private void noteIndexes() {
+    BitSet lacking = new BitSet();
+    for (Attribute attribute : live.latest().schema().attributes()) {
+      if (attribute.indexed() && !attribute.isRef() && runs.lacksIndex(attribute.id())) {
+        lacking.set(attribute.id());
+      }
+    }
+    beingIndexed = lacking;
+  }
+
+  @Override
+  public Db latest() {
+    return live.latest();
+  }
+
+  @Override
+  public long indexedT() {
+    return live.indexedT();
+  }
+
+  @Override
+  public long noveltyDatoms() {
+    return live.noveltyDatoms();
+  }
+
+  @Override
+  public long noveltyBytes() {
+    return live.noveltyBytes();
+  }
+
+  /** The runs' filters speak for the time before this summary's own began. */
+  private boolean isAbsent(int a, Object v, long hash, Summary now) {
+    long afterT = now.seenAfterT(a);
+    Runs indexed = runs;
+    return !now.seen.mayHold(hash)
+        && (afterT == 0
+            || (afterT <= indexed.indexedT() && !indexed.mayHoldValue(a, v, 0, afterT)));
+  }
+
+  private Summary start() {
+    Db db = live.latest();
+    Families families = newFamilies();
+    Summary empty =
+        new Summary(
+            families,
+            new HolderHints(limitBytes * 3 / 16, background, this::probablyKeeps),
+            new SeenValues(limitBytes * 3 / 16, background),
+            new long[0]);
+    usedT = db.t();
+    lastFrame = null;
+    startT = db.t();
+    return under(db.schema(), db.schema(), empty, db.t());
+  }
+
+  private boolean probablyKeeps(long family) {
+    return summary.families.probablyHas(family);
+  }
+
+  boolean isUnique(int a) {
+    return summary.isUnique(a);
+  }
+
+  Families newFamilies() {
+    return new Families(limitBytes * 5 / 8);
+  }
+
+  synchronized Cut cut() {
+    Db db = live.latest();
+    return new Cut(summary.families, db.t(), db.nextFamily(), wanted);
+  }
+
+  /** Returns the newest transaction, unless there has been none since {@link #startT}. */
+  synchronized @Nullable Frame lastFrame() {
+    return lastFrame;
+  }
+
+  /** Wants some more attributes, and returns all that are wanted. */
+  synchronized BitSet wantToo(BitSet attributes) {
+    BitSet all = (BitSet) wanted.clone();
+    all.or(attributes);
+    wanted = all;
+    return all;
+  }
+
+  /** Follows the schema at t. Idents are left out, since no frame or run has the built-in ones. */
+  private Summary under(Schema schema, Schema before, Summary now, long t) {
+    List<Attribute> attributes = schema.attributes();
+    long[] seenAfterT = new long[attributes.getLast().id() + 1];
+    Arrays.fill(seenAfterT, Long.MAX_VALUE);
+    for (Attribute attribute : attributes) {
+      int a = attribute.id();
+      if (attribute.isUnique() && a != BuiltIns.IDENT) {
+        seenAfterT[a] = before.attribute(a) == null ? 0 : Math.min(t, now.seenAfterT(a));
+        want(a);
+      }
+    }
+    return new Summary(now.families, now.hints, now.seen, seenAfterT);
+  }
+
+  /** Keeps an attribute in the families that are made from now on. */
+  private void want(int a) {
+    if (!wanted.get(a)) {
+      synchronized (this) {
+        BitSet more = (BitSet) wanted.clone();
+        more.set(a);
+        wanted = more;
+      }
+    }
+  }
+
+  /** Tells whether an entity is neither in the schema's family nor a transaction. */
+  public static boolean isKeepable(long e) {
+    return Ids.family(e) > Ids.SCHEMA_FAMILY && !Ids.isTransaction(e) && e > 0;
+  }
+
+  private static int cell(long family) {
+    return (int) family & (CHANGE_CELLS - 1);
+  }
+}

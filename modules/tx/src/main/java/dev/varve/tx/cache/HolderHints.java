@@ -1,0 +1,81 @@
+package dev.varve.tx.cache;
+
+import dev.varve.model.Ids;
+import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
+
+/**
+ * Guesses which entity holds a unique value. A guess may be missing, stale or wrong, and its user
+ * checks it against the entity's facts, so readers take no lock. One thread at a time writes.
+ *
+ * <p>A cell is an entity id under a fingerprint. When a bucket is full, a hint gives way if its
+ * family is no longer kept.
+ */
+final class HolderHints {
+  private static final long ID_MASK = Ids.FIRST_TRANSACTION - 1;
+  private static final int BUCKET = 8;
+
+  private final Tables tables;
+  private final LongPredicate isKept;
+
+  /** Takes a test of whether a family is probably kept. */
+  HolderHints(long bytes, Executor background, LongPredicate isKept) {
+    this.tables = new Tables(bytes, background);
+    this.isKept = isKept;
+  }
+
+  /** Returns about how many it can hold. */
+  long capacity() {
+    return tables.mostCells();
+  }
+
+  /** Returns {@link Ids#NONE} if there is no guess. */
+  long guess(long hash) {
+    for (Table table : tables.newestFirst()) {
+      int bucket = bucket(table, hash);
+      for (int i = bucket; i < bucket + BUCKET && table.get(i) != 0; i++) {
+        if (matches(table.get(i), hash)) {
+          return table.get(i) & ID_MASK;
+        }
+      }
+    }
+    return Ids.NONE;
+  }
+
+  void put(long hash, long e) {
+    Table table = tables.newestFirst()[0];
+    int cell = cellFor(table, hash);
+    int added = table.get(cell) == 0 ? 1 : 0;
+    table.set(cell, (hash & ~ID_MASK) | e);
+    tables.count(added, table.cells() / 2);
+  }
+
+  private int cellFor(Table table, long hash) {
+    int bucket = bucket(table, hash);
+    for (int i = bucket; i < bucket + BUCKET; i++) {
+      if (table.get(i) == 0 || matches(table.get(i), hash)) {
+        return i;
+      }
+    }
+    int cell = bucket;
+    for (int i = 0; i < BUCKET; i++) {
+      cell = bucket + ((int) (hash + i) & (BUCKET - 1));
+      if (!isKept.test(Ids.family(table.get(cell) & ID_MASK))) {
+        break;
+      }
+    }
+    return cell;
+  }
+
+  private static boolean matches(long cell, long hash) {
+    return ((cell ^ hash) & ~ID_MASK) == 0;
+  }
+
+  private static int bucket(Table table, long hash) {
+    return (int) Math.unsignedMultiplyHigh(hash << 12, table.cells() / BUCKET) * BUCKET;
+  }
+
+  long bytes() {
+    return tables.bytes();
+  }
+}

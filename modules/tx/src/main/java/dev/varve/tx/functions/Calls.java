@@ -1,0 +1,146 @@
+package dev.varve.tx.functions;
+
+import dev.varve.db.Db;
+import dev.varve.model.ConflictException;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.tx.Limits;
+import dev.varve.tx.Place;
+import dev.varve.tx.Verdicts;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.Iterator;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One transaction's calls of functions or predicates, which one thread makes and another may stop.
+ * Their code sees the database only through {@link #watched}.
+ */
+public final class Calls {
+  /** The function or predicate that was called last. */
+  record Current(String name, Place place) {}
+
+  private final Extensions extensions;
+  private final FunctionRunner minder;
+  private volatile @Nullable Current current;
+  private volatile boolean stopped;
+  private long returnedBytes;
+
+  /** What went wrong beneath a read, which says nothing of the transaction. */
+  private volatile @Nullable Throwable trouble;
+
+  Calls(Extensions extensions, FunctionRunner minder) {
+    this.extensions = extensions;
+    this.minder = minder;
+  }
+
+  public Extensions extensions() {
+    return extensions;
+  }
+
+  @Nullable Current current() {
+    return current;
+  }
+
+  /** Bounds what a plan holds, which is long before the size of its frame is known. */
+  void returned(int bytes) {
+    returnedBytes += bytes;
+    Limits.check(
+        "the size in bytes of what functions have returned", returnedBytes, Limits.RETURNED_BYTES);
+  }
+
+  /** Makes the next read or call throw. */
+  void stop() {
+    stopped = true;
+  }
+
+  /**
+   * Runs an extension's code, so that whatever it throws refuses only this transaction. If a read
+   * failed, that is the outcome, whatever the code made of it.
+   */
+  public <T> T guarded(String name, Place place, Supplier<T> code) {
+    // In this order, whoever stops a call either sees it or keeps it from beginning.
+    current = new Current(name, place);
+    requireRunning();
+    minder.admit(name);
+    T result;
+    try {
+      result = code.get();
+    } catch (Throwable e) {
+      requireNoTrouble();
+      throw refusal(name, place, e);
+    }
+    requireNoTrouble();
+    return result;
+  }
+
+  private static VarveException refusal(String name, Place place, Throwable thrown) {
+    return switch (thrown) {
+      case ConflictException e ->
+          place.conflict(
+              e.detail().reason(),
+              name + " refused: " + e.getMessage(),
+              e.detail().expected(),
+              e.detail().actual());
+      case VarveException e -> place.at(name).locate(e);
+      case Isolation.OutOfHeap e ->
+          new VarveException(ErrorCode.TOO_LARGE, place + ": " + name + " " + e.getMessage(), e);
+      case OutOfMemoryError e -> new VarveException(ErrorCode.OVERLOADED, name + " met " + e);
+      default ->
+          place.conflict(ConflictException.Reason.CHECK, name + " refused: " + thrown, null, null);
+    };
+  }
+
+  public Db watched(Db db) {
+    return watched(Db.class, db);
+  }
+
+  private <T> T watched(Class<T> type, Object target) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            Db.class.getClassLoader(),
+            new Class<?>[] {type},
+            (proxy, method, arguments) -> {
+              requireRunning();
+              if (type == Iterator.class && method.isDefault()) {
+                // It may call back into the extension, whose failures are not those of a read.
+                return InvocationHandler.invokeDefault(proxy, method, arguments);
+              }
+              try {
+                return switch (method.invoke(target, arguments)) {
+                  case Db other -> watched(other);
+                  case Iterator<?> facts -> watched(Iterator.class, facts);
+                  case Object plain -> plain;
+                  case null -> null;
+                };
+              } catch (InvocationTargetException e) {
+                Throwable thrown = e.getTargetException();
+                trouble = trouble == null && isTrouble(thrown) ? thrown : trouble;
+                throw thrown;
+              }
+            }));
+  }
+
+  private static boolean isTrouble(Throwable thrown) {
+    return thrown instanceof VarveException e
+        ? !Verdicts.isVerdict(e)
+        : thrown instanceof Error && !(thrown instanceof StackOverflowError);
+  }
+
+  private void requireNoTrouble() {
+    if (trouble instanceof Error error) {
+      throw error;
+    }
+    if (trouble instanceof VarveException failure) {
+      throw failure;
+    }
+  }
+
+  private void requireRunning() {
+    if (stopped) {
+      throw new VarveException(ErrorCode.TIMEOUT, "nobody waits for this call any more");
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package dev.varve.tx.functions;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.NonBlockingAttempt;
+import dev.varve.runtime.Unit;
+import dev.varve.tx.Limits;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs functions and predicates on threads that can be preempted and left behind, so that one which
+ * never returns costs only its own transaction. Thread-safe.
+ *
+ * <p>Code that is left behind ends at its next read. Nothing can end a loop that reads nothing, so
+ * each name may have only a few calls that are slow, and is refused meanwhile.
+ */
+public final class FunctionRunner {
+  private static final Duration SLOW = Duration.ofSeconds(1);
+
+  private final Extensions extensions;
+  private final @Nullable Host host;
+  private final int mostSlow;
+  private final Map<String, Integer> slow = new ConcurrentHashMap<>();
+
+  /** Without a host, the code runs on the caller's thread for as long as it takes. */
+  public FunctionRunner(Extensions extensions, @Nullable Host host) {
+    this.extensions = extensions;
+    this.host = host;
+    this.mostSlow = host == null ? 1 : Math.max(2, host.cores());
+  }
+
+  public <T> T run(Function<Calls, T> work) {
+    return run(work, true);
+  }
+
+  /**
+   * Unless it is patient, work that is slow goes on alone, and this throws {@link StillRunning}.
+   */
+  public <T> T run(Function<Calls, T> work, boolean patient) {
+    Calls calls = new Calls(extensions, this);
+    if (host == null) {
+      return work.apply(calls);
+    }
+    NonBlockingAttempt.beforeSlowWork();
+    CompletableFuture<T> done = host.spawnHeavy("function", () -> work.apply(calls));
+    try {
+      host.awaitAtMost(SLOW, done);
+    } catch (RuntimeException | Error e) {
+      calls.stop();
+      // Or callers that leave early could start any number of loops.
+      Calls.Current left = calls.current();
+      if (left != null) {
+        countAsSlow(left, done);
+      }
+      throw e;
+    }
+    if (!patient && !done.isDone()) {
+      Host waiter = host;
+      throw new StillRunning(host.spawn(() -> finish(waiter, calls, done)));
+    }
+    return finish(host, calls, done);
+  }
+
+  private <T> T finish(Host waiter, Calls calls, CompletableFuture<T> done) {
+    try {
+      if (!done.isDone()) {
+        awaitSlow(waiter, calls, done);
+      }
+      return waiter.await(done);
+    } finally {
+      calls.stop();
+    }
+  }
+
+  /** Runs a long scan of the rules' own on such a thread too, for as long as it takes. */
+  public void aside(Runnable scan) {
+    if (host == null) {
+      scan.run();
+      return;
+    }
+    NonBlockingAttempt.beforeSlowWork();
+    host.await(
+        host.spawnHeavy(
+            "scan",
+            () -> {
+              scan.run();
+              return Unit.UNIT;
+            }));
+  }
+
+  private void awaitSlow(Host waiter, Calls calls, CompletableFuture<?> done) {
+    Calls.Current first = calls.current();
+    if (first != null && countAsSlow(first, done) > mostSlow) {
+      throw overloaded(first.name());
+    }
+    waiter.awaitAtMost(Limits.CALL_TIME.minus(SLOW), done);
+    if (!done.isDone()) {
+      if (extensions.wereDisturbed()) {
+        throw new VarveException(
+            ErrorCode.OVERLOADED,
+            "its functions or predicates ran out of time while their process was paused or replaced");
+      }
+      Calls.Current last = calls.current();
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "%sthe functions or predicates of a transaction may take %s s"
+              .formatted(
+                  last == null ? "" : last.place() + ": " + last.name() + " has not returned, and ",
+                  Limits.CALL_TIME.toSeconds()),
+          new TimeoutException());
+    }
+  }
+
+  /** Counts a call until its work is done. Returns how many its name now has. */
+  private int countAsSlow(Calls.Current call, CompletableFuture<?> done) {
+    int count = slow.merge(call.name(), 1, Integer::sum);
+    done.whenComplete((unused, unused2) ->
+        slow.compute(call.name(), (unused3, n) -> n == null || n == 1 ? null : n - 1));
+    return count;
+  }
+
+  /** Throws if a name has too many slow calls for another to begin. */
+  void admit(String name) {
+    if (slow.getOrDefault(name, 0) > mostSlow) {
+      throw overloaded(name);
+    }
+  }
+
+  private VarveException overloaded(String name) {
+    return new VarveException(
+        ErrorCode.OVERLOADED,
+        "over %s calls of %s have run for more than a second, or outlasted their callers"
+            .formatted(mostSlow, name));
+  }
+}

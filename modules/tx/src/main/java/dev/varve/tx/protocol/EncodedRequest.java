@@ -1,0 +1,138 @@
+package dev.varve.tx.protocol;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.varve.model.Coercion;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Keyword;
+import dev.varve.model.TxRequest;
+import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
+import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.codec.Codec;
+import dev.varve.model.codec.ValueCodec;
+import dev.varve.tx.Limits;
+import dev.varve.tx.Place;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request in its one canonical encoding: map entries and the members of sets are sorted. So its
+ * digest, and the ids that it allocates, do not depend on who sent it or in what order a map or a
+ * set happened to iterate. It travels as bytes, so that network threads need not decode it.
+ *
+ * @param body the request without its key
+ */
+public record EncodedRequest(@Nullable String key, byte[] body) {
+  private static final Codec<TxRequest> CODEC = Codec.of(TxRequest.class);
+  private static final Comparator<Object> KEY_ORDER =
+      Comparator.comparing(EncodedRequest::spelling).thenComparing(key -> key.getClass().getName());
+
+  /** Encodes a request, or throws the invalid or too-large error that says why it cannot be. */
+  public static EncodedRequest of(TxRequest request) {
+    checkText("the key", request.key(), Limits.NAME_LENGTH);
+    checkText("the user", request.user(), Limits.NAME_LENGTH);
+    checkText("the reason", request.reason(), Limits.REASON_LENGTH);
+    List<Object> data = new ArrayList<>(request.data().size());
+    int[] collections = {0};
+    for (Object operation : request.data()) {
+      try {
+        data.add(canonical(operation, 0, collections));
+      } catch (VarveException e) {
+        throw Place.DATA.at(data.size()).locate(e);
+      }
+    }
+    byte[] body = CODEC.encode(new TxRequest(data, null, request.user(), request.reason()));
+    Limits.check("the size of the request in bytes", body.length, Limits.TRANSACTION_BYTES);
+    return new EncodedRequest(request.key(), body);
+  }
+
+  public TxRequest decode() {
+    try {
+      return CODEC.decode(body).withKey(key);
+    } catch (VarveException e) {
+      throw new VarveException(
+          ErrorCode.INVALID, "the request does not parse: " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Returns the digest of the data, user and reason, which the frame keeps to recognise a retry.
+   */
+  public long digest() {
+    return Hashing.xxh3_64().hashBytesToLong(body);
+  }
+
+  private static void checkText(String what, @Nullable String text, int limit) {
+    if (text != null) {
+      Limits.check("the length of " + what, text.length(), limit);
+      encode(text); // Refuses what UTF-8 would change.
+    }
+  }
+
+  /** Returns a piece of a request in the form in which it is encoded. */
+  public static Object canonical(Object given) {
+    return canonical(given, 0, new int[1]);
+  }
+
+  @SuppressWarnings("JavaUtilDate") // Programs written for Datomic pass dates.
+  private static Object canonical(Object given, int depth, int[] collections) {
+    Limits.check("the depth of nesting", depth, ValueCodec.MAX_DEPTH);
+    return switch (given) {
+      case String unused -> given;
+      case Long unused -> given;
+      case Keyword unused -> given;
+      case Map<?, ?> map -> {
+        Limits.check("the number of lists and maps", ++collections[0], Limits.COLLECTIONS);
+        Map<Object, @Nullable Object> sorted = new TreeMap<>(KEY_ORDER);
+        for (Map.Entry<?, ?> entry : map.entrySet()) {
+          Object key = entry.getKey();
+          Object value = entry.getValue();
+          if (!(key instanceof String || key instanceof Keyword || key instanceof Number)) {
+            throw VarveException.invalid("the keys of a map must be attributes");
+          }
+          sorted.put(key, value == null ? null : canonical(value, depth + 1, collections));
+        }
+        yield sorted;
+      }
+      case Collection<?> items -> {
+        Limits.check("the number of lists and maps", ++collections[0], Limits.COLLECTIONS);
+        List<@Nullable Object> list = new ArrayList<>(items.size());
+        for (Object item : items) {
+          list.add(item == null ? null : canonical(item, depth + 1, collections));
+        }
+        if (items instanceof Set) {
+          list.sort((a, b) -> Arrays.compare(encode(a), encode(b)));
+        }
+        yield list;
+      }
+      case Short unused -> ((Number) given).longValue();
+      case Byte unused -> ((Number) given).longValue();
+      case Instant unused -> Coercion.to(ValueType.INSTANT, given);
+      case Date unused -> Coercion.to(ValueType.INSTANT, given);
+      case OffsetDateTime unused -> Coercion.to(ValueType.INSTANT, given);
+      case ZonedDateTime unused -> Coercion.to(ValueType.INSTANT, given);
+      default -> given;
+    };
+  }
+
+  private static String spelling(Object key) {
+    return key instanceof Keyword keyword ? keyword.text() : key.toString();
+  }
+
+  private static byte[] encode(@Nullable Object value) {
+    ByteWriter out = new ByteWriter(32);
+    ValueCodec.write(out, value);
+    return out.toArray();
+  }
+}

@@ -1,0 +1,43 @@
+package dev.varve.tx.protocol;
+
+import dev.varve.db.Db;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Ids;
+import dev.varve.model.Scan;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Rpc;
+import dev.varve.tx.Slices;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** An import's question to the writer: which transactions have these keys? */
+public record SavedKeys(List<String> keys) {
+  /** Returns the transaction that has each key, or 0, to a peer of the release before. */
+  public static final Rpc<SavedKeys, long[]> FIND =
+      Rpc.restricted("tx.savedKeys", SavedKeys.class, long[].class, Role.PEER);
+
+  /** A committed transaction, and the digest of its request. Both are 0 if no such one exists. */
+  public record Saved(long t, long digest) {}
+
+  /** Has one for each key, but ends early if reading them all would take long. */
+  public record Digests(List<Saved> saved) {}
+
+  public static final Rpc<SavedKeys, Digests> DIGESTS =
+      Rpc.restricted("tx.savedDigests", SavedKeys.class, Digests.class, Role.PEER);
+
+  public CompletableFuture<long[]> findIn(Db db, Host host) {
+    return host.spawnHeavy(
+        "keys",
+        () -> {
+          for (List<Scan> slice :
+              Slices.of(keys.stream().map(key -> Scan.value(BuiltIns.TX_KEY, key)).toList())) {
+            host.await(db.prefetch(slice));
+          }
+          return keys.stream()
+              .mapToLong(key -> db.lookup(BuiltIns.TX_KEY, key))
+              .map(e -> e == Ids.NONE ? 0 : Ids.t(e))
+              .toArray();
+        });
+  }
+}

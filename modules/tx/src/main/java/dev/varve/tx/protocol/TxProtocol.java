@@ -1,0 +1,201 @@
+package dev.varve.tx.protocol;
+
+import dev.varve.model.ConflictException;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
+import dev.varve.model.TxRequest;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What peers ask of the active transactor.
+ *
+ * <p>{@code UNAVAILABLE} and {@code OVERLOADED} promise that this attempt saved nothing. A standby
+ * answers {@code UNAVAILABLE} at once.
+ */
+public final class TxProtocol {
+  /**
+   * A transaction. Its request has a key.
+   *
+   * @param onBehalfOf the client that the calling peer authenticated, if it serves HTTP
+   */
+  public record Submit(EncodedRequest encoded, @Nullable String onBehalfOf) {
+    /** Encodes a request, or throws the invalid or too-large error that says why it cannot be. */
+    public Submit(TxRequest request, @Nullable String onBehalfOf) {
+      this(EncodedRequest.of(request), onBehalfOf);
+    }
+
+    public TxRequest request() {
+      return encoded.decode();
+    }
+  }
+
+  /** Proof that its holder heard from the writer of an epoch at some moment of that writer's. */
+  public record Ticket(long epoch, long moment) {
+    /** What a peer shows before it has heard from any writer. */
+    public static final Ticket NONE = new Ticket(-1, 0);
+  }
+
+  /**
+   * One attempt to commit a transaction.
+   *
+   * @param ticket the last that its sender got
+   * @param waitedNs how long ago its call may have begun, or {@link #ONLY_CALL}
+   */
+  public record Offer(Submit submit, Ticket ticket, long waitedNs) {
+    /** Says that the peer made the key up, so that no other call has it yet. */
+    public static final long ONLY_CALL = -1;
+  }
+
+  /**
+   * An offer whose request came by a way that may deliver it late or twice, as HTTP may.
+   *
+   * @param attempt its sender's count. Once its key has been refused, only a higher one commits
+   * @param adminToken as in {@link AdminProtocol.Offer}
+   */
+  public record Relayed(Offer offer, long attempt, @Nullable String adminToken) {
+    /** The attempt that never commits, and whose conflict gives the highest that was refused. */
+    public static final long INQUIRY = -1;
+
+    /** One more than this is still exact in JSON. */
+    public static final long HIGHEST = (1L << 53) - 2;
+
+    @Override
+    public String toString() {
+      return offer + " as attempt " + attempt;
+    }
+  }
+
+  /**
+   * A relayed offer, with what else the writer must know to judge it.
+   *
+   * @param openNs is not read. It keeps its place for peers that have not been upgraded
+   * @param tokenHash that of the token which its client showed, in hex. If that has been revoked
+   *     and the key is not saved, the offer is {@code UNAUTHORIZED}
+   */
+  public record Forwarded(Relayed relayed, long openNs, @Nullable String tokenHash) {}
+
+  /**
+   * The reply to an {@link Offer}. With neither a result nor a refusal, the offer's ticket was too
+   * old: nothing was done, and it may be made again with this one.
+   *
+   * @param refusal unless it is {@code UNAVAILABLE}, no earlier offer of the key will commit either
+   */
+  public record Answer(Ticket ticket, @Nullable TxResult result, @Nullable Refusal refusal) {}
+
+  /**
+   * One call of an import. Its transactions are applied in order, after those of the call before,
+   * and none after one that is refused. One whose key is saved with the same request is passed
+   * over.
+   *
+   * @param name a new session ends the one before of the same import
+   * @param call counts from 0 in each session. A call out of turn is refused. Call 0 starts the
+   *     session however late it arrives, so it should carry no transactions
+   */
+  public record Load(String name, long session, long call, List<EncodedRequest> requests) {}
+
+  /**
+   * The reply to a {@link Load}.
+   *
+   * @param saved how many of its transactions, from the first, are saved
+   * @param repeated how many of those were saved before
+   * @param facts how many facts the others have
+   * @param t the highest number among those that are saved
+   * @param refusal why the next is not, which ends the session
+   */
+  public record Loaded(int saved, int repeated, long facts, long t, @Nullable Refusal refusal) {}
+
+  /** An error as part of a reply. */
+  public record Refusal(
+      ErrorCode code, String message, ConflictException.@Nullable Detail conflict) {
+    public static Refusal of(VarveException e) {
+      return new Refusal(
+          e.code(), e.getMessage(), e instanceof ConflictException c ? c.detail() : null);
+    }
+
+    public VarveException toException(String prefix) {
+      return conflict == null
+          ? new VarveException(code, prefix + message)
+          : new ConflictException(prefix + message, conflict);
+    }
+  }
+
+  /**
+   * A test of the way to a transactor.
+   *
+   * @param unreachable the other transactors that the caller has lately failed to reach
+   */
+  public record Hail(List<String> unreachable) {}
+
+  /**
+   * What a transactor says of itself.
+   *
+   * @param writing whether it holds an epoch, as far as it knows
+   * @param warm whether it has the current values of what is being written
+   * @param importing whether the database is, in which case no transactor warms up
+   * @param busy whether it has requests that it has not answered
+   * @param extensions the functions and predicates on its class path
+   */
+  public record Standing(
+      long wallMicros,
+      boolean writing,
+      boolean warm,
+      boolean importing,
+      boolean busy,
+      List<String> extensions) {
+    /** Lists the functions and predicates that another has and this one lacks. */
+    public List<String> lacksOf(Standing other) {
+      return other.extensions.stream().filter(name -> !extensions.contains(name)).toList();
+    }
+  }
+
+  /** How long writers know what they told a request that they refused. */
+  public static final Duration REFUSALS_KEPT = Duration.ofMinutes(10);
+
+  /** Is answered at once, by a writer or a standby. */
+  public static final Rpc<Unit, Standing> STANDING =
+      Rpc.restricted("tx.standing", Unit.class, Standing.class, Role.TRANSACTOR);
+
+  /** Returns at once where the runs that a transactor has opened end. */
+  public static final Rpc<Unit, Long> INDEXED =
+      Rpc.restricted("tx.indexed", Unit.class, Long.class, Role.TRANSACTOR);
+
+  /** Returns a transactor's wall clock at once, whether it writes or stands by. */
+  public static final Rpc<Hail, Long> HAIL =
+      Rpc.restricted("tx.hail", Hail.class, Long.class, Role.PEER, Role.TRANSACTOR);
+
+  /** Commits many transactions in order. */
+  public static final Rpc<Load, Loaded> LOAD =
+      Rpc.restricted("tx.load", Load.class, Loaded.class, Role.PEER);
+
+  /** Commits a transaction, or returns the first reply to its key. */
+  public static final Rpc<Offer, Answer> OFFER =
+      Rpc.restricted("tx.offer", Offer.class, Answer.class, Role.PEER);
+
+  /** As {@link #OFFER}. */
+  public static final Rpc<Forwarded, Answer> FORWARDED =
+      Rpc.restricted("tx.forwardedOffer", Forwarded.class, Answer.class, Role.PEER);
+
+  /** Returns a ticket, once the transactor has made sure that it still writes. */
+  public static final Rpc<Unit, Ticket> TICKET =
+      Rpc.restricted("tx.ticket", Unit.class, Ticket.class, Role.PEER);
+
+  /** Returns a committed position that covers everything acknowledged before the call. */
+  public static final Rpc<Unit, Position> SYNC = Rpc.open("tx.sync", Unit.class, Position.class);
+
+  /** Ends importing for good, and returns the first live position. */
+  public static final Rpc<Unit, Position> GO_LIVE =
+      Rpc.restricted("tx.goLive", Unit.class, Position.class);
+
+  /** Asks a standby to take over now, and returns its epoch once it writes. */
+  public static final Rpc<Unit, Long> TAKE_OVER =
+      Rpc.restricted("tx.takeOver", Unit.class, Long.class);
+
+  private TxProtocol() {}
+}

@@ -1,0 +1,5 @@
+/** The calls by which peers send transactions to the writer. */
+@NullMarked
+package dev.varve.tx.protocol;
+
+import org.jspecify.annotations.NullMarked;

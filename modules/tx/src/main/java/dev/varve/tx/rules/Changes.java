@@ -1,0 +1,406 @@
+package dev.varve.tx.rules;
+
+import dev.varve.db.Db;
+import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Coercion;
+import dev.varve.model.ConflictException;
+import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
+import dev.varve.model.Scan;
+import dev.varve.model.Values;
+import dev.varve.model.VarveException;
+import dev.varve.tx.Limits;
+import dev.varve.tx.UniqueValue;
+import dev.varve.tx.functions.FunctionRunner;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Works out the net facts of a plan: it checks swaps, expands retractions, refuses contradictions,
+ * drops what is redundant, retracts replaced values, derives composites and checks uniqueness.
+ */
+final class Changes {
+  private static final Comparator<Change> VALUE_ORDER = (x, y) -> Values.compare(x.v(), y.v());
+
+  private final Db db;
+  private final Reads reads;
+  private final Plan plan;
+  private final Resolver resolver;
+  private final Allocator allocator;
+  private final List<Change> asked;
+  private final List<Change> net;
+  private final Limits.Tally tally = new Limits.Tally();
+  private int counted;
+
+  /** The identity values of tempids, by root, once a check has needed them. */
+  private final Map<Integer, List<Scan>> identities = new HashMap<>();
+
+  private final Map<Integer, Long> lastComponentT = new HashMap<>();
+
+  private Changes(Reads reads, Plan plan, Resolver resolver) {
+    this.db = reads.db;
+    this.reads = reads;
+    this.plan = plan;
+    this.resolver = resolver;
+    this.allocator = new Allocator(reads, plan, resolver);
+    this.asked = new ArrayList<>(plan.size());
+    this.net = new ArrayList<>(plan.size() + 8);
+  }
+
+  /** Allocates the new entities, and returns the changes by entity. */
+  static List<Change> of(
+      Reads reads, Plan plan, Resolver resolver, Composites composites, FunctionRunner minder) {
+    Changes changes = new Changes(reads, plan, resolver);
+    plan.expects.forEach(changes::compare);
+    changes.checkUnchanged();
+    changes.expand(minder);
+    changes.reduce(composites);
+    changes.checkUniqueness();
+    return changes.net;
+  }
+
+  private boolean existed(Ref entity) {
+    return resolver.id(entity) != Ids.NONE
+        && !(entity instanceof Ref.Tx)
+        && !allocator.isNew(entity);
+  }
+
+  private List<Datom> held(Ref entity, Attribute attribute) {
+    return existed(entity) ? reads.facts(resolver.id(entity), attribute.id()) : List.of();
+  }
+
+  private void compare(Plan.Expect swap) {
+    List<Datom> held = held(swap.entity(), swap.attribute());
+    Object actual = held.isEmpty() ? null : held.getFirst().v();
+    Object expected = swap.value() == null ? null : resolver.value(swap.value());
+    if (Values.compare(expected, actual) != 0) {
+      throw swap.place()
+          .conflict(
+              ConflictException.Reason.CAS,
+              "%s of entity %s is %s, not %s"
+                  .formatted(
+                      swap.attribute().ident(),
+                      resolver.id(swap.entity()),
+                      actual == null ? "absent" : Coercion.describe(actual),
+                      expected == null ? "absent" : Coercion.describe(expected)),
+              expected,
+              actual);
+    }
+  }
+
+  /** Takes the earliest t first, so that no entity need be looked at twice. */
+  private void checkUnchanged() {
+    List<Plan.UnchangedSince> checks = new ArrayList<>(plan.unchanged);
+    checks.sort(Comparator.comparingLong(Plan.UnchangedSince::t));
+    Set<Long> seen = new HashSet<>();
+    checks.forEach(check -> checkUnchanged(check, seen));
+  }
+
+  private void checkUnchanged(Plan.UnchangedSince check, Set<Long> seen) {
+    if (check.t() > db.t()) {
+      throw check.place().invalid("there is no transaction " + check.t() + " yet");
+    }
+    List<Scan> watched =
+        existed(check.entity())
+            ? withComponents(resolver.id(check.entity()), check.t(), seen).stream()
+                .map(e -> Scan.entity(e, Scan.ANY))
+                .toList()
+            : identities(check);
+    Datom last = null;
+    for (Scan scan : watched) {
+      for (Iterator<Datom> since = db.history(scan, check.t()); since.hasNext(); ) {
+        Datom datom = since.next();
+        last = last == null || datom.t() > last.t() ? datom : last;
+      }
+    }
+    if (last != null) {
+      throw check
+          .place()
+          .conflict(
+              ConflictException.Reason.CHANGED,
+              "transaction %s changed %s of entity %s after t = %s"
+                  .formatted(
+                      last.t(), db.schema().attributeOf(last.a()).ident(), last.e(), check.t()),
+              check.t(),
+              last.t());
+    }
+  }
+
+  /**
+   * Returns the values by which an upsert found nothing. Its entity may have been deleted or
+   * renumbered since the check's t.
+   */
+  private List<Scan> identities(Plan.UnchangedSince check) {
+    if (identities.isEmpty()) {
+      for (Plan.Assert unique : plan.uniques) {
+        if (unique.upserts()) {
+          identities
+              .computeIfAbsent(resolver.root(unique.slot()), unused -> new ArrayList<>())
+              .add(Scan.value(unique.attribute().id(), resolver.value(unique.value())));
+        }
+      }
+    }
+    List<Scan> values = identities.get(resolver.root(check.entity().slot()));
+    if (values == null) {
+      throw check
+          .place()
+          .invalid(
+              "db/unchangedSince is asked of an entity that this transaction creates. An id is"
+                  + " written as a number");
+    }
+    return values;
+  }
+
+  /** Returns an entity and its components at any depth, leaving out those already seen. */
+  private List<Long> withComponents(long top, long sinceT, Set<Long> seen) {
+    List<Long> entities = new ArrayList<>();
+    if (seen.add(top)) {
+      entities.add(top);
+    }
+    for (int i = 0; i < entities.size(); i++) {
+      for (Datom fact : db.facts(entities.get(i))) {
+        if (holdsComponents(fact.a(), sinceT) && seen.add((Long) fact.v())) {
+          entities.add((Long) fact.v());
+        }
+      }
+      Limits.check("the number of components", entities.size(), Limits.FACTS);
+    }
+    return entities;
+  }
+
+  /** A sender may have read a part under an attribute that has since ceased to be a component's. */
+  private boolean holdsComponents(int a, long sinceT) {
+    Attribute attribute = db.schema().attributeOf(a);
+    return attribute.component()
+        || (attribute.isRef() && lastComponentT.computeIfAbsent(a, this::lastComponentT) > sinceT);
+  }
+
+  /** Returns the last transaction that made an attribute cease to be a component's, or 0. */
+  private long lastComponentT(int a) {
+    long last = 0;
+    Iterator<Datom> flags = db.history(Scan.entity(a, BuiltIns.IS_COMPONENT), 0);
+    while (flags.hasNext()) {
+      Datom flag = flags.next();
+      last = flag.v().equals(true) ? Math.max(last, flag.t()) : last;
+    }
+    return last;
+  }
+
+  private void expand(FunctionRunner minder) {
+    long own = Ids.transaction(db.t() + 1);
+    for (Plan.Assert add : plan.asserts) {
+      int root = resolver.root(add.slot());
+      long e = resolver.idOfRoot(root);
+      Object v = add.plain() ? add.value() : resolver.value(add.value());
+      boolean isNew = allocator.isNewRoot(root) || e == own;
+      boolean newValue = add.value() instanceof Ref.Temp temp && allocator.isNew(temp);
+      asked.add(
+          new Change(e, add.attribute(), v, true, isNew, newValue, add.upserts(), add.place()));
+    }
+    Retractions retractions = new Retractions(reads, asked);
+    for (Plan.Retract retract : plan.retracts) {
+      long e = resolver.id(retract.entity());
+      Attribute attribute = retract.attribute();
+      if (!attribute.tupleAttributes().isEmpty()) {
+        throw retract.place().invalid(attribute.ident() + " is derived: retract its sources");
+      } else if (retract.value() == null) {
+        if (existed(retract.entity())) {
+          retractions.field(e, attribute, retract.place());
+        }
+      } else if (e != Ids.NONE) {
+        Object v = resolver.value(retract.value());
+        asked.add(
+            new Change(
+                e, attribute, v, false, !existed(retract.entity()), false, false, retract.place()));
+      }
+    }
+    for (Plan.RetractEntity retract : plan.retractEntities) {
+      if (!existed(retract.entity())) {
+        throw retract
+            .place()
+            .invalid(
+                retract.entity() instanceof Ref.Tx
+                    ? "a transaction cannot be retracted"
+                    : "db/retractEntity is asked of an entity that this transaction creates. An id is written as a number");
+      }
+    }
+    if (!plan.retractEntities.isEmpty()) {
+      retractions.entities(plan, resolver, minder);
+    }
+  }
+
+  private void reduce(Composites composites) {
+    asked.sort(Change.FIELD_ORDER);
+    for (int start = 0, end = 0; start < asked.size(); start = end) {
+      int netStart = net.size();
+      long e = asked.get(start).e();
+      while (end < asked.size() && asked.get(end).e() == e) {
+        Change first = asked.get(end);
+        int from = end++;
+        while (end < asked.size() && Change.FIELD_ORDER.compare(first, asked.get(end)) == 0) {
+          end++;
+        }
+        if (!first.attribute().tupleAttributes().isEmpty()) {
+          continue;
+        }
+        if (end - from == 1 && first.newEntity() && first.added()) {
+          net.add(first);
+        } else {
+          reduceField(asked.subList(from, end));
+          count();
+        }
+      }
+      if (!composites.isEmpty()) {
+        net.addAll(
+            composites.derive(reads, asked.subList(start, end), net.subList(netStart, net.size())));
+      }
+      count();
+    }
+  }
+
+  /** Counts the net changes that are new since the last call. */
+  private void count() {
+    while (counted < net.size()) {
+      Change change = net.get(counted++);
+      tally.add(change.v());
+      if (!change.added()) {
+        reads.retracting(change.v());
+      }
+    }
+  }
+
+  /** Reduces what is asked of one attribute of one entity. */
+  private void reduceField(List<Change> field) {
+    field.sort(VALUE_ORDER);
+    Change first = field.getFirst();
+    boolean single = !first.attribute().many();
+    boolean onlyAddsNew = !single;
+    for (Change change : field) {
+      onlyAddsNew &= change.newValue();
+    }
+    List<Datom> held = first.newEntity() || onlyAddsNew ? List.of() : held(field);
+    Change previous = null;
+    Change asserted = null;
+    boolean retracted = false;
+    for (Change change : field) {
+      if (previous != null && VALUE_ORDER.compare(previous, change) == 0) {
+        if (previous.added() != change.added()) {
+          throw previous.contradiction(change, " is both asserted and retracted");
+        }
+        continue;
+      }
+      previous = change;
+      Datom probe = new Datom(change.e(), change.a(), change.v(), 0, true);
+      int found = Collections.binarySearch(held, probe, (x, y) -> Values.compare(x.v(), y.v()));
+      if (change.added()) {
+        if (single && asserted != null) {
+          throw asserted.contradiction(change, " is a second value for a single-valued attribute");
+        }
+        asserted = change;
+        if (found < 0) {
+          net.add(change);
+        }
+      } else if (found >= 0) {
+        retracted = true;
+        net.add(
+            Change.retraction(change.e(), change.attribute(), held.get(found).v(), change.place()));
+      }
+    }
+    if (single) {
+      checkOneReader(field);
+    }
+    if (single && asserted != null && !retracted && !held.isEmpty()) {
+      Object old = held.getFirst().v();
+      if (Values.compare(old, asserted.v()) != 0) {
+        net.add(Change.retraction(first.e(), first.attribute(), old, asserted.place()));
+      }
+    }
+  }
+
+  /** Returns what a field holds, or if no read can take that, which of the asked values it does. */
+  private List<Datom> held(List<Change> field) {
+    Change first = field.getFirst();
+    try {
+      return reads.facts(first.e(), first.a());
+    } catch (VarveException e) {
+      if (e.code() != ErrorCode.TOO_LARGE || !first.attribute().many()) {
+        throw e;
+      }
+      return reads.among(first.e(), first.a(), field.stream().map(Change::v).toList());
+    }
+  }
+
+  /** An upsert's identity only names its entity. */
+  private static void checkOneReader(List<Change> field) {
+    List<Change> firstOfCauses = new ArrayList<>(0);
+    for (Change change : field) {
+      if (change.place().isRead() && !change.unheld()) {
+        boolean isFirst = true;
+        for (Change first : firstOfCauses) {
+          first.checkSameReader(change);
+          isFirst &= first.cause() != change.cause();
+        }
+        if (isFirst) {
+          firstOfCauses.add(change);
+        }
+      }
+    }
+  }
+
+  /** Judges the state after, so a value may move from one entity to another. */
+  private void checkUniqueness() {
+    List<Change> taken = new ArrayList<>();
+    Set<UniqueValue> released = new HashSet<>();
+    boolean allUnheld = true;
+    for (Change change : net) {
+      if (change.attribute().isUnique()) {
+        if (change.added()) {
+          taken.add(change);
+          allUnheld &= change.unheld();
+        } else {
+          released.add(new UniqueValue(change.a(), change.v()));
+        }
+      }
+    }
+    if (allUnheld) {
+      return; // Upsert has merged the tempids that share a value, and looked each value up.
+    }
+    taken.stream()
+        .filter(change -> !change.unheld())
+        .forEach(change -> reads.expect(change.a(), change.v()));
+    reads.sweep();
+    Map<UniqueValue, Long> takers = HashMap.newHashMap(taken.size());
+    for (Change change : taken) {
+      UniqueValue value = new UniqueValue(change.a(), change.v());
+      Long rival = takers.put(value, change.e());
+      long holder =
+          rival != null
+              ? rival
+              : change.unheld() || released.contains(value)
+                  ? Ids.NONE
+                  : reads.holder(value, change.v());
+      if (holder != Ids.NONE) {
+        throw change
+            .place()
+            .conflict(
+                ConflictException.Reason.UNIQUE,
+                change.describe()
+                    + " is unique, and "
+                    + (rival == null
+                        ? "entity " + holder + " has it"
+                        : "this transaction gives it to two entities"),
+                change.v(),
+                holder);
+      }
+    }
+  }
+}

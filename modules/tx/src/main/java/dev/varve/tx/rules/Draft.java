@@ -1,0 +1,93 @@
+package dev.varve.tx.rules;
+
+import dev.varve.db.Db;
+import dev.varve.model.Attribute;
+import dev.varve.model.Frame;
+import dev.varve.model.FrameTemplate;
+import dev.varve.model.Ids;
+import dev.varve.model.ValueType;
+import dev.varve.tx.Limits;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a rehearsal made of a plan, encoded. It becomes the transaction if nothing that it read has
+ * changed, and the serial stage then adds only the number, the instant and the author. It is a few
+ * objects where a plan is hundreds, so thousands can wait their turn without burdening the
+ * collector.
+ */
+public final class Draft {
+  /** The transaction that it was rehearsed after. */
+  private final long basisT;
+
+  /** The last transaction that may have changed the rules. */
+  private final long rulesBasisT;
+
+  /** The {@link RecentChanges} hashes of what it depends on. */
+  private final int[] read;
+
+  private final int[] written;
+  private final FrameTemplate frame;
+  private final Plan.@Nullable ExplicitInstant instant;
+
+  /** How many families it starts, whose ids depend on every transaction before it. */
+  private final long newFamilies;
+
+  Draft(Db db, Plan plan, List<Change> changes, FrameTemplate frame) {
+    this.basisT = db.t();
+    long lastFamily = changes.isEmpty() ? 0 : Ids.family(changes.getLast().e());
+    this.newFamilies = Math.max(0, lastFamily + 1 - db.nextFamily());
+    this.rulesBasisT = plan.basisT;
+    this.read = plan.notes.hashes();
+    this.written = RecentChanges.hashes(changes, plan.key, db.nextFamily());
+    this.frame = frame;
+    this.instant = plan.instant;
+  }
+
+  /** Takes the last transaction that changed the rules. */
+  public boolean stands(long rulesT, RecentChanges recent) {
+    return rulesBasisT >= rulesT && recent.lastT(read) <= basisT;
+  }
+
+  /** Makes it the next transaction, which it can be only while it {@link #stands}. */
+  public TxRules.Outcome apply(Db db, Stamp stamp, RecentChanges recent) {
+    long t = db.t() + 1;
+    Allocator.checkFamilies(db.nextFamily() + newFamilies);
+    Frame next =
+        frame.frame(
+            t, stamp.instantMicros(instant), stamp.checkedAuthor(), db.nextFamily(), db.schema());
+    Limits.check(next);
+    recent.changed(written, t);
+    for (long family = db.nextFamily(); family < db.nextFamily() + newFamilies; family++) {
+      recent.changed(RecentChanges.hashOfFamily(family), t);
+    }
+    return new TxRules.Outcome(next, false, true);
+  }
+
+  /**
+   * Tells whether some changes depend only on a plan's notes. New ids can be moved later, but not
+   * inside tuples or unique values.
+   */
+  static boolean isPossible(Db db, Plan plan, List<Change> changes) {
+    if (!plan.retractEntities.isEmpty()
+        || !plan.unchanged.isEmpty()
+        || !plan.ensures.isEmpty()
+        || !Checks.predicates(db, changes).isEmpty()) {
+      return false;
+    }
+    long firstNew = Ids.of(db.nextFamily(), 0);
+    for (Change change : changes) {
+      Attribute attribute = change.attribute();
+      if (Ids.isTransaction(change.e())
+          || (attribute.isRef() && attribute.isUnique() && (Long) change.v() >= firstNew)
+          || (attribute.type() == ValueType.TUPLE && mayHoldNewId(change.v(), firstNew))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean mayHoldNewId(Object tuple, long firstNew) {
+    return ((List<?>) tuple).stream().anyMatch(slot -> slot instanceof Long id && id >= firstNew);
+  }
+}

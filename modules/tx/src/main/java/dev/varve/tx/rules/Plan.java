@@ -1,0 +1,141 @@
+package dev.varve.tx.rules;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.TxRequest;
+import dev.varve.tx.Place;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request read against a schema: flat operations with typed values, whose entities are not
+ * resolved yet. It can be applied to a later database than it was made for. One thread at a time
+ * may use it.
+ */
+public final class Plan {
+  /**
+   * An assertion, with what the serial stage asks of each one kept at hand.
+   *
+   * @param plain whether the value holds no {@link Ref}
+   * @param upserts whether it gives a tempid an identity value
+   */
+  record Assert(
+      int slot,
+      Ref entity,
+      Attribute attribute,
+      Object value,
+      boolean plain,
+      boolean upserts,
+      Place place) {
+    /** New entities take ids in the order of their slots, so this is nearly a frame's order. */
+    static final Comparator<Assert> ORDER =
+        (x, y) ->
+            x.slot != y.slot
+                ? Integer.compare(x.slot, y.slot)
+                : Integer.compare(x.attribute.id(), y.attribute.id());
+
+    Assert(Ref entity, Attribute attribute, Object value, Place place) {
+      this(
+          entity.slot(),
+          entity,
+          attribute,
+          value,
+          Ref.within(value).isEmpty(),
+          entity instanceof Ref.Temp && attribute.uniqueness() == Attribute.Uniqueness.IDENTITY,
+          place);
+    }
+  }
+
+  /** Without a value, it retracts every value. */
+  record Retract(Ref entity, Attribute attribute, @Nullable Object value, Place place) {}
+
+  record RetractEntity(Ref entity, Place place) {}
+
+  /** The comparing half of a swap. */
+  record Expect(Ref entity, Attribute attribute, @Nullable Object value, Place place) {}
+
+  record UnchangedSince(Ref entity, long t, Place place) {}
+
+  record Ensure(Ref entity, Ref spec, Place place) {}
+
+  record ExplicitInstant(long micros, Place place) {}
+
+  final long basisT;
+  final long digest;
+  final @Nullable String key;
+  final @Nullable String user;
+  final @Nullable String reason;
+
+  final List<Ref> refs = new ArrayList<>();
+  final Map<String, Ref> tempids = new HashMap<>();
+  final List<Assert> asserts = new ArrayList<>();
+  final List<Retract> retracts = new ArrayList<>();
+  final List<RetractEntity> retractEntities = new ArrayList<>();
+  final List<Expect> expects = new ArrayList<>();
+  final List<UnchangedSince> unchanged = new ArrayList<>();
+  final List<Ensure> ensures = new ArrayList<>();
+
+  /** The assertions of unique attributes. */
+  final List<Assert> uniques = new ArrayList<>();
+
+  /** The assertions that may have a tempid in their value. */
+  final List<Assert> links = new ArrayList<>();
+
+  /** The slots of the entities that something is asserted of. */
+  final BitSet subjects = new BitSet();
+
+  /** Those of them that have a fact besides what a reverse key gives them. */
+  final BitSet described = new BitSet();
+
+  /** The slots of the entities that are named anywhere but as the id of a map. */
+  final BitSet needed = new BitSet();
+
+  final Reads.Notes notes;
+
+  @Nullable Draft draft;
+  public Surveys surveys = new Surveys();
+
+  @Nullable ExplicitInstant instant;
+  boolean calledFunctions;
+
+  Plan(long basisT, TxRequest request, long digest) {
+    this.basisT = basisT;
+    this.notes = new Reads.Notes(basisT);
+    this.digest = digest;
+    this.key = request.key();
+    this.user = request.user();
+    this.reason = request.reason();
+  }
+
+  /**
+   * Tells whether this plan still says what its request means.
+   *
+   * @param t the transaction that it would follow
+   * @param rulesT the last transaction that {@link TxRules.Outcome#changedRules changed the rules}
+   */
+  public boolean holdsAt(long t, long rulesT) {
+    return basisT >= (calledFunctions ? t : rulesT);
+  }
+
+  /** Returns what its last rehearsal left, if that can go on without this plan. */
+  public @Nullable Draft draft() {
+    return calledFunctions ? null : draft;
+  }
+
+  /** Tells whether the schema that this plan was read against still holds. */
+  public boolean hasRulesOf(long rulesT) {
+    return basisT >= rulesT;
+  }
+
+  int size() {
+    return asserts.size()
+        + retracts.size()
+        + retractEntities.size()
+        + unchanged.size()
+        + ensures.size();
+  }
+}

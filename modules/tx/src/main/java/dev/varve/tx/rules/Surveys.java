@@ -1,0 +1,28 @@
+package dev.varve.tx.rules;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What was found by reading whole attributes for a request. That can take long, so a rehearsal does
+ * it, and the serial stage looks only at what has happened since. It rests on facts alone, and so
+ * outlasts its plan. One thread at a time may use it.
+ */
+public final class Surveys {
+  /** Where, at t, a tuple referred to any of some entities. */
+  record Holders(long t, Set<Long> targets, Set<Reads.Field> fields) {}
+
+  /**
+   * How the data stood against a constraint at t.
+   *
+   * @param clash two facts that break it, if any do
+   */
+  public record Finding(long t, Constraint.@Nullable Clash clash) {}
+
+  record Subject(int a, Constraint.Kind kind) {}
+
+  public final Map<Subject, Finding> findings = new HashMap<>();
+  @Nullable Holders holders;
+}

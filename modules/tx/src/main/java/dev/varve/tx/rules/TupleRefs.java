@@ -1,0 +1,81 @@
+package dev.varve.tx.rules;
+
+import dev.varve.db.Db;
+import dev.varve.model.Attribute;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.model.Scan;
+import dev.varve.model.ValueType;
+import dev.varve.tx.Limits;
+import dev.varve.tx.functions.FunctionRunner;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * Finds the tuples that refer to some entities. No index has them, so it reads each attribute whose
+ * tuples have a slot for a ref. Composites follow their sources, and are left out.
+ */
+final class TupleRefs {
+  private final Db db;
+  private final Set<Long> targets;
+  private final Set<Reads.Field> fields = new LinkedHashSet<>();
+
+  TupleRefs(Db db, Set<Long> targets, Surveys surveys, FunctionRunner minder) {
+    this.db = db;
+    this.targets = targets;
+    List<Attribute> attributes =
+        db.schema().attributes().stream()
+            .filter(
+                one -> one.tupleAttributes().isEmpty() && one.tupleTypes().contains(ValueType.REF))
+            .toList();
+    if (attributes.isEmpty()) {
+      return;
+    }
+    Surveys.Holders earlier = surveys.holders;
+    if (earlier != null && earlier.targets().containsAll(targets)) {
+      fields.addAll(earlier.fields());
+      attributes.forEach(one -> search(db.history(Scan.attribute(one.id()), earlier.t())));
+    } else {
+      minder.aside(() -> attributes.forEach(one -> search(db.scan(Scan.attribute(one.id())))));
+    }
+    surveys.holders = new Surveys.Holders(db.t(), targets, fields);
+  }
+
+  /** Shows each such fact, with an entity that it refers to. */
+  void forEach(ObjLongConsumer<Datom> action) {
+    for (Reads.Field field : fields) {
+      for (Datom fact : db.facts(field.e(), field.a())) {
+        long target = target(fact);
+        if (target != Ids.NONE) {
+          action.accept(fact, target);
+        }
+      }
+    }
+  }
+
+  private void search(Iterator<Datom> facts) {
+    while (facts.hasNext()) {
+      Datom fact = facts.next();
+      if (fact.added() && target(fact) != Ids.NONE) {
+        fields.add(new Reads.Field(fact.e(), fact.a()));
+        Limits.check("the number of facts to change", fields.size(), Limits.FACTS);
+      }
+    }
+  }
+
+  private long target(Datom fact) {
+    List<ValueType> types = db.schema().attributeOf(fact.a()).tupleTypes();
+    List<?> slots = (List<?>) fact.v();
+    for (int slot = 0; slot < slots.size(); slot++) {
+      if (types.get(types.size() == 1 ? 0 : slot) == ValueType.REF
+          && slots.get(slot) instanceof Long e
+          && targets.contains(e)) {
+        return e;
+      }
+    }
+    return Ids.NONE;
+  }
+}

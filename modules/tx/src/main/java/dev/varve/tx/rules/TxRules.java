@@ -1,0 +1,434 @@
+package dev.varve.tx.rules;
+
+import dev.varve.db.Db;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
+import dev.varve.model.FrameTemplate;
+import dev.varve.model.IdRanges;
+import dev.varve.model.Ids;
+import dev.varve.model.Index;
+import dev.varve.model.Instants;
+import dev.varve.model.Position;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import dev.varve.model.TxRequest;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import dev.varve.tx.Limits;
+import dev.varve.tx.Slices;
+import dev.varve.tx.Verdicts;
+import dev.varve.tx.cache.CurrentValueCache;
+import dev.varve.tx.functions.Extensions;
+import dev.varve.tx.functions.FunctionRunner;
+import dev.varve.tx.functions.Isolation;
+import dev.varve.tx.protocol.EncodedRequest;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a request into the frame of the next transaction, or throws the error that refuses it.
+ * Thread-safe. Methods block while the database fetches what is not cached.
+ *
+ * <p>{@link #speculate} does it all at once. A writer makes a {@link #plan} on any thread against a
+ * recent database, fetches its {@link #firstReads} and {@link #secondReads}, may {@link #rehearse}
+ * it against a later one, and then calls {@link #apply} against the newest. Answering a retry is
+ * the writer's business.
+ */
+public final class TxRules {
+  /**
+   * A transaction that passed the rules.
+   *
+   * @param changedRules whether plans that were made before it must be made again
+   * @param asRehearsed whether its draft stood, so that the rules did not run again
+   */
+  public record Outcome(Frame frame, boolean changedRules, boolean asRehearsed) {
+    public TxResult result() {
+      return TxResult.of(frame);
+    }
+  }
+
+  private final Extensions extensions;
+  private final @Nullable CurrentValueCache present;
+  private final IdRanges ranges;
+  private final FunctionRunner minder;
+  private final @Nullable Host host;
+  private volatile Composites recentComposites = new Composites(Schema.BUILT_IN);
+
+  /** Finds the transaction functions and predicates on the class path. */
+  public TxRules() {
+    this(null);
+  }
+
+  /** Makes a writer's rules, which are given only values of this database. */
+  public TxRules(@Nullable CurrentValueCache present) {
+    this(present, IdRanges.ALL, null, unused -> {});
+  }
+
+  /**
+   * As {@link #TxRules(Present)}, for a database whose next family lies in these ranges.
+   *
+   * @param host runs functions and predicates, within their time limit
+   * @param missing hears the name of one that is needed and is not on the class path. It may throw
+   */
+  public TxRules(
+      @Nullable CurrentValueCache present,
+      IdRanges ranges,
+      @Nullable Host host,
+      Consumer<String> missing) {
+    this.extensions = new Extensions(missing);
+    this.minder = new FunctionRunner(extensions, host);
+    this.host = host;
+    this.ranges = ranges;
+    this.present = present;
+  }
+
+  /**
+   * Tells whether a verdict is that functions took too long or too much, which is not worth a
+   * second try.
+   */
+  public static boolean isOverrun(VarveException e) {
+    return e.code() == ErrorCode.TOO_LARGE
+        && (e.getCause() instanceof TimeoutException
+            || e.getCause() instanceof Isolation.OutOfHeap);
+  }
+
+  /** Lists the transaction functions and predicates on the class path. */
+  public List<String> extensions() {
+    return extensions.names();
+  }
+
+  /**
+   * Returns the frame that a request would become after a database, for {@link Db#with}. Its
+   * instant is the one given, or the first that is free.
+   *
+   * @param live false while the database is importing, when a request may give its own instant
+   * @throws KeyIsSaved before any other refusal
+   */
+  public Frame speculate(
+      Db db, TxRequest request, String author, long instantMicros, boolean live) {
+    EncodedRequest encoded = EncodedRequest.of(request);
+    long saved = encoded.key() == null ? Ids.NONE : db.lookup(BuiltIns.TX_KEY, encoded.key());
+    if (saved != Ids.NONE) {
+      throw new KeyIsSaved(Ids.t(saved));
+    }
+    Plan plan = plan(db, encoded);
+    List<Datom> last =
+        db.t() == 0 ? List.of() : db.facts(Ids.transaction(db.t()), BuiltIns.TX_INSTANT);
+    long settled =
+        last.isEmpty() ? Position.NEVER : Instants.toMicros((Instant) last.getFirst().v());
+    Position after = new Position(db.t(), settled, live || plan.instant == null);
+    return apply(db, plan, new Stamp(author, after, instantMicros), new RecentChanges(0)).frame();
+  }
+
+  /** Decodes a request, reads it against the schema and calls its functions. */
+  public Plan plan(Db db, EncodedRequest encoded) {
+    return plan(db, encoded.decode(), encoded.digest());
+  }
+
+  /** Plans a request again on a later database, keeping what an earlier plan of it surveyed. */
+  public Plan plan(Db db, EncodedRequest encoded, @Nullable Plan earlier) {
+    Plan plan = plan(db, encoded);
+    if (earlier != null) {
+      plan.surveys = earlier.surveys;
+    }
+    return plan;
+  }
+
+  /** Plans a request that {@link EncodedRequest#decode} returned. */
+  public Plan plan(Db db, TxRequest request, long digest) {
+    Plan plan = new Plan(db.t(), request, digest);
+    if (Parser.callsFunctions(request.data())) {
+      minder.run(calls -> {
+        new Parser(db, calls, plan).request(request);
+        return Unit.UNIT;
+      });
+    } else {
+      new Parser(db, null, plan).request(request);
+    }
+    plan.asserts.sort(Plan.Assert.ORDER);
+    return plan;
+  }
+
+  /** Returns the entity of the transaction that has a key at the newest t, or {@link Ids#NONE}. */
+  public long savedAs(Db newest, String key) {
+    long saved =
+        present == null ? CurrentValueCache.UNKNOWN : present.holder(BuiltIns.TX_KEY, key, false);
+    return saved == CurrentValueCache.UNKNOWN ? newest.lookup(BuiltIns.TX_KEY, key) : saved;
+  }
+
+  /** Tells, from memory, that no transaction up to the newest has a key. */
+  public boolean isCertainlyUnsaved(String key) {
+    return present != null && present.holder(BuiltIns.TX_KEY, key, false) == Ids.NONE;
+  }
+
+  /** Returns the entity of the transaction that has a plan's key, or {@link Ids#NONE}. */
+  public long savedAs(Db db, Plan plan) {
+    return plan.key == null
+        ? Ids.NONE
+        : new Reads(db, plan, present, ranges).holder(BuiltIns.TX_KEY, plan.key);
+  }
+
+  /**
+   * Returns what a plan is known to read before any entity is resolved, its key included, to be
+   * fetched together. Call it with the database that the plan was made for.
+   */
+  public List<Scan> firstReads(Db db, Plan plan) {
+    return new Needs(db, plan, present).first();
+  }
+
+  /** Returns the entities that a plan reads. Call it once its {@link #firstReads} are cached. */
+  public List<Scan> secondReads(Db db, Plan plan) {
+    return new Needs(db, plan, present).second();
+  }
+
+  /** Fetches some short scans a slice at a time, and {@link #keep keeps} what they bring. */
+  public void fetch(Host host, Db db, List<Scan> scans) {
+    for (List<Scan> slice : Slices.of(scans)) {
+      host.await(db.prefetch(slice));
+      keep(slice);
+    }
+  }
+
+  /** Keeps the current values of the entities that some scans have just fetched. */
+  public void keep(List<Scan> fetched) {
+    for (Scan scan : fetched) {
+      if (present != null && scan.index() == Index.EAVT) {
+        present.load(scan.firstE(), scan.a());
+      }
+    }
+  }
+
+  /**
+   * Runs the rules ahead of a plan's turn, so that applying it need hardly read, and often need not
+   * run them again.
+   *
+   * @param db the plan's database or a later one, with the same rules
+   * @throws VarveException a refusal, which a later database may not repeat, or a failure to read
+   */
+  public void rehearse(Db db, Plan plan, RecentChanges recent) {
+    rehearse(db, plan, recent, false);
+  }
+
+  /**
+   * As {@link #rehearse(Db, Plan, RecentChanges)}.
+   *
+   * @param mayBeNext whether it could follow this very database. Only then are its predicates
+   *     tried, which must see no state that could never be
+   */
+  public void rehearse(Db db, Plan plan, RecentChanges recent, boolean mayBeNext) {
+    plan.notes.advance(db.t(), recent);
+    if (savedAs(db, plan) != Ids.NONE) {
+      return;
+    }
+    Reads reads = new Reads(db, plan, present, ranges).rehearsing();
+    Resolver resolver = new Resolver(reads, plan);
+    List<Change> changes;
+    try {
+      changes = Changes.of(reads, plan, resolver, composites(db.schema()), minder);
+    } catch (Reads.TooHeavy ignored) {
+      return;
+    }
+    List<Change> toSchema = changes.stream().filter(SchemaRules::covers).toList();
+    if (mayBeNext) {
+      tryPredicates(db, plan, resolver, changes, toSchema.isEmpty());
+    }
+    if (!toSchema.isEmpty()) {
+      SchemaRules rules = new SchemaRules(db, extensions);
+      rules.check(toSchema);
+      for (Constraint constraint : rules.newConstraints()) {
+        constraint.survey(reads, plan.surveys);
+      }
+    } else if (Draft.isPossible(db, plan, changes)) {
+      FrameTemplate frame =
+          new FrameTemplate(
+              db.t() + 1,
+              db.nextFamily(),
+              body(changes),
+              namesNewIds(db, changes),
+              described(plan, db.t() + 1),
+              tempids(plan, resolver),
+              plan.digest);
+      plan.draft = new Draft(db, plan, changes, frame);
+    }
+  }
+
+  /**
+   * Finds a predicate that runs too long here, where nobody waits behind it. What they say counts
+   * only in the serial stage, which may still use the rest of this rehearsal.
+   *
+   * @param keepsSchema if not, there is no database after it until the schema's rules have passed
+   */
+  private void tryPredicates(
+      Db db, Plan plan, Resolver resolver, List<Change> changes, boolean keepsSchema) {
+    try {
+      Checks.values(minder, db, changes, true);
+      if (keepsSchema && !plan.ensures.isEmpty()) {
+        long now = host == null ? 0 : host.wallMicros();
+        long instant = plan.instant == null ? now : plan.instant.micros();
+        ensure(db, frame(plan, changes, db.t() + 1, instant, "", Map.of()), plan, resolver, true);
+      }
+    } catch (VarveException e) {
+      if (!Verdicts.isVerdict(e) || isOverrun(e)) {
+        throw e;
+      }
+    }
+  }
+
+  /**
+   * Applies a plan that {@link Plan#holdsAt holds} for this database.
+   *
+   * @throws KeyIsSaved before any other refusal
+   */
+  public Outcome apply(Db db, Plan plan, Stamp stamp, RecentChanges recent) {
+    return apply(db, plan, stamp, recent, true);
+  }
+
+  /**
+   * As {@link #apply(Db, Plan, Stamp, RecentChanges)}.
+   *
+   * @param patient whether to wait for slow predicates
+   * @throws StillRunning if not. They go on with this plan, so make another
+   */
+  public Outcome apply(Db db, Plan plan, Stamp stamp, RecentChanges recent, boolean patient) {
+    Draft draft = plan.draft;
+    if (draft != null && draft.stands(plan.basisT, recent)) {
+      return draft.apply(db, stamp, recent);
+    }
+    plan.notes.advance(db.t(), recent);
+    return judge(db, plan, stamp, recent, patient);
+  }
+
+  private Outcome judge(Db db, Plan plan, Stamp stamp, RecentChanges recent, boolean patient) {
+    long saved = savedAs(db, plan);
+    if (saved != Ids.NONE) {
+      throw new KeyIsSaved(Ids.t(saved));
+    }
+    long t = db.t() + 1;
+    long instant = stamp.instantMicros(plan.instant);
+    Reads reads = new Reads(db, plan, present, ranges);
+    Resolver resolver = new Resolver(reads, plan);
+    List<Change> changes = Changes.of(reads, plan, resolver, composites(db.schema()), minder);
+    List<Change> toSchema = new ArrayList<>();
+    for (Change change : changes) {
+      if (SchemaRules.covers(change)) {
+        toSchema.add(change);
+      }
+    }
+    Checks.values(minder, db, changes, patient);
+    Frame frame = frame(plan, changes, t, instant, stamp.checkedAuthor(), tempids(plan, resolver));
+    if (!toSchema.isEmpty()) {
+      SchemaRules rules = new SchemaRules(db, extensions);
+      SchemaRights.check(db, toSchema, stamp.author());
+      rules.check(toSchema);
+      // Every node will fold these facts into its schema. If that can fail, it must fail here.
+      Schema schema = db.schema().with(datoms(changes, t));
+      Limits.check(db.schema().size(), schema.size());
+      SchemaRights.checkShare(db.schema(), schema, toSchema, stamp.author());
+      for (Constraint constraint : rules.newConstraints()) {
+        constraint.check(reads, db.with(frame), plan.surveys);
+      }
+    }
+    if (!plan.ensures.isEmpty()) {
+      ensure(db, frame, plan, resolver, patient);
+    }
+    recent.changed(RecentChanges.hashes(changes, plan.key, Long.MAX_VALUE), t);
+    return new Outcome(frame, !toSchema.isEmpty(), false);
+  }
+
+  private void ensure(Db db, Frame frame, Plan plan, Resolver resolver, boolean patient) {
+    minder.run(
+        calls -> {
+          Checks.entities(calls, db.with(frame), plan.ensures, resolver);
+          return Unit.UNIT;
+        },
+        patient);
+  }
+
+  private static boolean namesNewIds(Db db, List<Change> changes) {
+    long firstNew = Ids.of(db.nextFamily(), 0);
+    for (Change change : changes) {
+      if (change.e() >= firstNew || (change.attribute().isRef() && (Long) change.v() >= firstNew)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<Datom> datoms(List<Change> changes, long t) {
+    List<Datom> datoms = new ArrayList<>(changes.size() + 5);
+    for (Change change : changes) {
+      datoms.add(new Datom(change.e(), change.a(), change.v(), t, change.added()));
+    }
+    return datoms;
+  }
+
+  private static Frame.Body body(List<Change> changes) {
+    return new Frame.Body(datoms(changes, 0));
+  }
+
+  /** Adds the built-in facts to those about the transaction itself, and completes its frame. */
+  private static Frame frame(
+      Plan plan,
+      List<Change> changes,
+      long t,
+      long instant,
+      String author,
+      Map<String, Long> tempids) {
+    // Data may describe its own transaction, and those facts sort among the built-in ones.
+    int about = changes.size();
+    while (about > 0 && changes.get(about - 1).e() == Ids.transaction(t)) {
+      about--;
+    }
+    List<Datom> own = datoms(changes.subList(about, changes.size()), t);
+    describe(own, t, BuiltIns.TX_INSTANT, Instants.ofMicros(instant));
+    describe(own, t, BuiltIns.TX_AUTHOR, author);
+    own.addAll(described(plan, t));
+    own.sort(Index.EAVT.historyOrder());
+    Frame frame = body(changes.subList(0, about)).frame(t, instant, own, tempids, plan.digest);
+    Limits.check(frame);
+    return frame;
+  }
+
+  private static List<Datom> described(Plan plan, long t) {
+    List<Datom> described = new ArrayList<>(3);
+    describe(described, t, BuiltIns.TX_KEY, plan.key);
+    describe(described, t, BuiltIns.TX_USER, plan.user);
+    describe(described, t, BuiltIns.TX_REASON, plan.reason);
+    return described;
+  }
+
+  private static void describe(List<Datom> datoms, long t, int a, @Nullable Object v) {
+    if (v != null) {
+      datoms.add(new Datom(Ids.transaction(t), a, v, t, true));
+    }
+  }
+
+  private static Map<String, Long> tempids(Plan plan, Resolver resolver) {
+    Map<String, Long> tempids = new TreeMap<>();
+    plan.tempids.forEach((name, ref) -> {
+      if (resolver.id(ref) != Ids.NONE) {
+        tempids.put(name, resolver.id(ref));
+      }
+    });
+    return tempids;
+  }
+
+  private Composites composites(Schema schema) {
+    Composites composites = recentComposites;
+    if (!composites.isFor(schema)) {
+      composites = new Composites(schema);
+      recentComposites = composites;
+    }
+    return composites;
+  }
+}
