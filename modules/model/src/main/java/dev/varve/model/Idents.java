@@ -2,8 +2,10 @@ package dev.varve.model;
 
 import dev.varve.model.IdentPage.Naming;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -80,12 +82,28 @@ final class Idents {
 
   /** Returns the name that an entity had at t, or null. */
   @Nullable Keyword ident(long e, long t) {
+    Naming last = last(e, t);
+    return last == null ? null : last.name();
+  }
+
+  /** Returns every name that an entity had been given by t. */
+  Set<Keyword> names(long e, long t) {
+    Set<Keyword> names = new LinkedHashSet<>();
+    for (Naming fact = last(e, t); fact != null; fact = last(e, fact.t() - 1)) {
+      if (fact.name() != null) {
+        names.add(fact.name());
+      }
+    }
+    return names;
+  }
+
+  private @Nullable Naming last(long e, long t) {
     Naming last = null;
     for (IdentPage page : pages) {
       Naming fact = page.last(e, t);
       last = fact != null && (last == null || Naming.ORDER.compare(fact, last) > 0) ? fact : last;
     }
-    return last == null ? null : last.name();
+    return last;
   }
 
   boolean wasEverNamed(long e, long t) {

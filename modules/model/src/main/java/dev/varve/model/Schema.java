@@ -2,6 +2,7 @@ package dev.varve.model;
 
 import dev.varve.model.Definitions.Definition;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -178,6 +179,11 @@ public class Schema {
   public @Nullable Keyword ident(long e) {
     Attribute attribute = attribute(e);
     return attribute != null ? attribute.ident() : idents.ident(e, t);
+  }
+
+  /** Returns every ident for which {@link #entity} gives an entity. */
+  public Set<Keyword> names(long e) {
+    return idents.names(e, t);
   }
 
   /** Tells whether an entity has an ident, or had one that was retracted. */

@@ -50,7 +50,7 @@ class AnyRouteTest {
       List.of("status", "label", "days", "reserve", "score", "stage");
 
   /** Marks a status that was found by a variable attribute. */
-  private static final String NO_NAME = "any";
+  private static final String ANY_STATUS = "any";
 
   private static final Candidate COMPUTED_NAME = new Candidate("computed", "\":stage/new\"");
 
@@ -75,10 +75,11 @@ class AnyRouteTest {
       if (isWritten()) {
         return readings(value).get(other);
       }
-      if (other.equals("stage") && (isComputed() || attribute.equals("status"))) {
+      if (other.equals("stage")
+          && (isComputed() || List.of("status", ANY_STATUS).contains(attribute))) {
         return value.replace("\"", "");
       }
-      String own = isComputed() ? "label" : attribute.equals(NO_NAME) ? "status" : attribute;
+      String own = isComputed() ? "label" : attribute.equals(ANY_STATUS) ? "status" : attribute;
       return other.equals(own) ? value : null;
     }
   }
@@ -97,7 +98,7 @@ class AnyRouteTest {
   private record Part(String text, Meaning meaning) {}
 
   @ParameterizedTest
-  @CsvSource({"1, 112", "2, 107", "3, 121"})
+  @CsvSource({"1, 112", "2, 108", "3, 121"})
   void noAnswerDependsOnARouteOrAPlan(long seed, int ofTwoTypes) {
     Random random = new Random(seed);
     List<Map<String, String>> claims = Stream.generate(() -> claim(random)).limit(CLAIMS).toList();
@@ -319,7 +320,7 @@ class AnyRouteTest {
             }
             return switch (k.attribute()) {
               case "status" -> atMost(Truth.HOLDS, match.of(claim, k));
-              case NO_NAME -> match.of(claim, new Candidate("status", k.value()));
+              case ANY_STATUS -> match.of(claim, new Candidate("status", k.value()));
               default -> match.of(claim, k);
             };
           });
@@ -388,7 +389,7 @@ class AnyRouteTest {
                 Stream.of(
                     new Candidate("", written),
                     COMPUTED_NAME,
-                    new Candidate(NO_NAME, readings(written).getOrDefault("status", ":hail"))),
+                    new Candidate(ANY_STATUS, readings(written).getOrDefault("status", ":hail"))),
                 readings(written).entrySet().stream()
                     .map(stored -> new Candidate(stored.getKey(), stored.getValue()))));
   }

@@ -47,10 +47,13 @@ public final class Builtins {
 
   private static final Map<String, Computed> RESULTS = new HashMap<>();
 
+  private static final Set<String> ARITHMETIC;
+
   static {
     results();
-    comparisons();
     arithmetic();
+    ARITHMETIC = Set.copyOf(ALL.keySet());
+    comparisons();
     dates();
     text();
     collections();
@@ -76,6 +79,10 @@ public final class Builtins {
               + arguments);
     }
     return function;
+  }
+
+  public static boolean calculates(Builtin function) {
+    return ARITHMETIC.contains(function.name()) || function.name().equals("range");
   }
 
   public static boolean isTrue(@Nullable Object result) {

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites one body. Where a clause needs a variable in another type than it {@link Holding holds},
@@ -50,6 +51,11 @@ final class BodyChecker {
   private final List<TypedList> lists = new ArrayList<>();
   private final Map<Copied, Term.Variable> copies = new HashMap<>();
   private final Map<Term, Cell> cells = new HashMap<>();
+
+  /** For each value of any attribute, the variables of the attributes that have it. */
+  private final Map<Term, List<Term>> attributes = new HashMap<>();
+
+  private final List<Runnable> links = new ArrayList<>();
   private Set<Term> arguments = Set.of();
   private boolean varies;
 
@@ -103,6 +109,8 @@ final class BodyChecker {
     for (int i = 0; i < parameters.size(); i++) {
       if (parameters.get(i).comesFromCaller()) {
         holdings.put(body.head().get(i), parameters.get(i));
+      } else if (parameters.get(i) instanceof Holding.Entity(Type type)) {
+        holdings.callersEntities.put(body.head().get(i), type);
       }
     }
     addClauses();
@@ -114,6 +122,8 @@ final class BodyChecker {
         head.add(equalTo(variable.name().text(), variable, second));
       } else if (wanted instanceof Holding.Written || wanted == Holding.Plain.ANSWER_AS_WRITTEN) {
         head.add((Term.Variable) held(variable));
+      } else if (wanted instanceof Holding.Entity(Type type) && !isWritten(variable)) {
+        head.add((Term.Variable) entity(variable, type));
       } else {
         head.add((Term.Variable) settled(variable, node(variable), List.of()));
       }
@@ -149,6 +159,7 @@ final class BodyChecker {
   }
 
   private Body finished(List<Term.Variable> head) {
+    links.forEach(Runnable::run);
     for (TypedList list : lists) {
       List<Term> terms = list.columns().stream().map(TypedList.Column::term).toList();
       add(new Clause.Pattern(list.written().text(), list.written().source(), terms));
@@ -224,6 +235,14 @@ final class BodyChecker {
                 : Clause.Reading.IF_IT_FITS;
       }
     }
+    if (holdings.of(pattern.at(Probe.V)) == Holding.Plain.ANY_FACT) {
+      if (terms.get(Probe.A) instanceof Term.Blank) {
+        terms.set(Probe.A, fresh(new Symbol("?attribute"), false));
+      }
+      attributes
+          .computeIfAbsent(pattern.at(Probe.V), _ -> new ArrayList<>())
+          .add(terms.get(Probe.A));
+    }
     return new Clause.Pattern(pattern.text(), pattern.source(), List.copyOf(terms), reading);
   }
 
@@ -232,8 +251,22 @@ final class BodyChecker {
     List<Term> args = new ArrayList<>();
     for (Term arg : use.args()) {
       Holding holding = holdings.of(arg);
+      // A rule that has inputs of its own for a parameter has to read them in its usual way.
+      boolean hasInputs = mayBeInput(arg, null) && mayBeInput(arg, use);
+      holding = hasInputs && holding == Holding.Plain.ANY_FACT ? Holding.Plain.VALUE : holding;
+      Type entity = hasInputs ? null : passedEntity(use, arg);
+      if (entity != null) {
+        args.add(entity(arg, entity));
+        parameters.add(new Holding.Entity(entity));
+        continue;
+      }
       boolean written = holding instanceof Holding.Written;
       args.add(written ? written(arg) : meant(arg));
+      if (holding instanceof Holding.Written input
+          && TypeGraph.isAnyEntity(node(arg))
+          && graph.meetsAny(input.origin(), Type::isTransaction, budget)) {
+        holding = new Holding.Written(input.origin(), input.direct(), true);
+      }
       if (holdings.isGivenBy(use, arg)) {
         holding = written ? Holding.Plain.ANSWER_AS_WRITTEN : Holding.Plain.VALUE;
       } else if (holding == Holding.Plain.ARGUMENT && !graph.mayBeDecimal(node(arg), budget)) {
@@ -252,16 +285,57 @@ final class BodyChecker {
         use.text(), checker.rule(use.rule(), parameters), List.copyOf(args), use.negated());
   }
 
+  private boolean mayBeInput(Term term, @Nullable Clause from) {
+    return graph.sources(node(term), from, budget).stream().anyMatch(Type::isInput);
+  }
+
+  /** Returns the type in which a rule gets an argument that it might take for a name, or null. */
+  private @Nullable Type passedEntity(Clause.Use use, Term arg) {
+    if (holdings.of(arg) == Holding.Plain.ANY_FACT && TypeGraph.takesEntity(use, node(arg))) {
+      return graph.met(node(arg), List.of(), budget).stream()
+          .map(TypeGraph.Met::type)
+          .filter(Type::isAnyEntity)
+          .findFirst()
+          .orElse(null);
+    }
+    Type entity = holdings.of(arg) == Holding.Plain.VALUE ? holdings.entityType(arg) : null;
+    return entity != null
+            && graph.sources(node(arg), use, budget).stream()
+                .anyMatch(type -> type instanceof Type.AnyFact || type.isName())
+        ? entity
+        : null;
+  }
+
+  /** Returns a variable for the entity that the value of any attribute is, or names. */
+  private Term named(Term.Variable value, Type type) {
+    return copies.computeIfAbsent(
+        new Copied(value, type),
+        _ -> {
+          Term.Variable entity = fresh(value.name(), true);
+          String text = "%s in %s".formatted(value.name(), rewriting);
+          links.add(() ->
+              clauses.addAll(
+                  StoredNames.link(
+                      text, type, value, attributes.getOrDefault(value, List.of()), entity)));
+          return entity;
+        });
+  }
+
   /** Returns a term for the place of an entity, an attribute or a transaction. */
   Term entity(Term term, Type place) {
     Holding holding = holdings.of(term);
+    if (holding == Holding.Plain.ANY_FACT && !place.isTransaction()) {
+      return named((Term.Variable) term, place);
+    }
+    boolean isId = holding instanceof Holding.Written input && input.isEntity();
     boolean isTransaction =
         holding instanceof Holding.Name name
             ? name.isNumber()
             : node(term).types.stream().anyMatch(Type::isTransaction);
     Type type =
-        isTransaction && place instanceof Type.Stored stored
-            ? new Type.Stored(ValueType.REF, stored.source(), Type.Role.TRANSACTION)
+        (isTransaction || isId) && place instanceof Type.Stored stored
+            ? new Type.Stored(
+                ValueType.REF, stored.source(), isId ? Type.Role.VALUE : Type.Role.TRANSACTION)
             : place;
     Conversion strict = Conversion.to(type, true);
     Conversion lenient = Conversion.to(type, false);
@@ -287,7 +361,7 @@ final class BodyChecker {
       return held(term);
     }
     if (isDirect(term)) {
-      return copy(term, type, strict, true);
+      return copy(term, type, type.isTransaction() ? triedFirst(term, strict) : strict, true);
     }
     // A name that has been passed on is one entity in every source.
     Conversion meaning = meaning(term);

@@ -20,6 +20,7 @@ import dev.varve.query.value.Term;
 import dev.varve.query.value.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -46,7 +47,7 @@ final class CallChecker {
    *
    * @param raw for an input, the place of the argument that has it as it was written. Else -1
    * @param byValue whether it is a computed number, which equals one of any type
-   * @param asTransaction whether a number in it is a transaction's
+   * @param asTransaction whether a number in it is a transaction's, beside one
    */
   private record Side(int raw, boolean lookedUp, boolean byValue, boolean asTransaction) {
     static final Side PLAIN = new Side(-1, false, false, false);
@@ -77,6 +78,12 @@ final class CallChecker {
     }
     if (COMPARING.contains(name)) {
       typeComparison();
+    } else if (Builtins.calculates(function) && !transactions(call.args()).isEmpty()) {
+      boolean meetsNumber =
+          graph.reached(graph.result(call), List.of(), budget).stream()
+              .anyMatch(met ->
+                  !met.compared() && met.type().isNumber() && !met.type().mayBeTransaction());
+      function = TxArithmetic.checked(function, transactions(call.args()), meetsNumber);
     }
     if (call.function().equals(Builtins.find(new Symbol("identity"), 1))) {
       dropNamesOfNothing(call.args().getFirst());
@@ -197,6 +204,9 @@ final class CallChecker {
             instanceof Type.Computed type) {
       // Both sides take one type, so that a list of tuples can be joined by hash.
       Conversion conversion = Conversion.to(type, false);
+      if (type.mayBeTransaction()) {
+        conversion = TxArithmetic.ENTITY.then(conversion);
+      }
       Term.Variable result = body.fresh(variable.name(), true);
       body.convert(result, conversion, body.copy(term, type, conversion, true));
       return result;
@@ -218,7 +228,7 @@ final class CallChecker {
     boolean looksUp = name.equals("contains?") || name.equals("get");
     List<Term> compared = call.args().subList(0, looksUp ? 2 : count);
     List<Set<Type>> types = compared.stream().map(this::types).toList();
-    boolean ofTransactions = types.stream().anyMatch(CallChecker::areTransactions);
+    BitSet transactions = transactions(compared);
     if (name.equals("=") || name.equals("!=")) {
       for (int i = 1; i < count; i++) {
         refuseUnlessTheyMeet(types.get(i - 1), types.get(i));
@@ -251,22 +261,33 @@ final class CallChecker {
               raw,
               lookedUp,
               equalsByValue(types.get(i)),
-              ofTransactions
-                  && types.get(i).stream()
-                      .noneMatch(type -> type.isEntity() || type instanceof Type.AnyFact)));
+              transactions.cardinality() > (transactions.get(i) ? 1 : 0) && mayBeT(types.get(i))));
     }
     if (!sides.stream().allMatch(Side.PLAIN::equals)) {
-      function = comparing(function, sides, looksUp);
+      function = comparing(function, sides, transactions.stream().toArray(), looksUp);
+    }
+    for (int slot = 0; slot < graph.places && !looksUp; slot++) {
+      Set<Type> met = new HashSet<>();
+      graph
+          .met(body.node(compared.getFirst()), List.of(slot), budget)
+          .forEach(one -> met.add(one.type()));
+      if (met.stream().anyMatch(Type::mayBeTransaction) && transactions.isEmpty()) {
+        function = TxArithmetic.inTuples(function, slot);
+      }
     }
   }
 
   /** A stored or computed name that is compared with an entity stands for its own. */
   private void lookUp(int i, Set<Type> own, Set<Type> others) {
-    if (!others.isEmpty()
-        && own.stream().anyMatch(Type::isName)
-        && others.stream().allMatch(Type::isEntity)) {
-      Type entity = others.iterator().next();
-      args.set(i, body.copy(call.args().get(i), entity, Conversion.to(entity, false), true));
+    if (others.isEmpty() || !others.stream().allMatch(Type::isEntity)) {
+      return;
+    }
+    Type entity = others.iterator().next();
+    Term term = call.args().get(i);
+    if (body.holdings.of(term) == Holding.Plain.ANY_FACT) {
+      args.set(i, body.entity(term, entity));
+    } else if (own.stream().anyMatch(Type::isName)) {
+      args.set(i, body.copy(term, entity, Conversion.to(entity, false), true));
     }
   }
 
@@ -301,9 +322,19 @@ final class CallChecker {
     return numbers;
   }
 
-  private static boolean areTransactions(Set<Type> types) {
-    return types.stream().anyMatch(Type::isTransaction)
-        && types.stream().noneMatch(type -> type.isNumber() || type.isName());
+  /** Returns the places of the terms that may be transactions. */
+  private BitSet transactions(List<Term> terms) {
+    BitSet places = new BitSet();
+    for (int i = 0; i < terms.size(); i++) {
+      places.set(i, graph.mayBeTransaction(body.node(terms.get(i)), budget));
+    }
+    return places;
+  }
+
+  /** The id of an entity that is no transaction is not the number of one. */
+  private static boolean mayBeT(Set<Type> types) {
+    return types.stream().noneMatch(type -> type.isAnyEntity() || type instanceof Type.AnyFact)
+        && (types.isEmpty() || !types.stream().allMatch(Type::isEntity));
   }
 
   private static void refuseUnlessTheyMeet(Set<Type> some, Set<Type> others) {
@@ -334,16 +365,24 @@ final class CallChecker {
         || graph.isInput(body.node(term), path, budget);
   }
 
-  private static Builtin comparing(Builtin function, List<Side> sides, boolean looksUp) {
+  private static Builtin comparing(
+      Builtin function, List<Side> sides, int[] transactions, boolean looksUp) {
     boolean ofTransactions = sides.stream().anyMatch(Side::asTransaction);
     Builtin.Implementation implementation =
         args -> {
+          boolean besideOne = false;
+          for (int place : transactions) {
+            Object value = args.value(place);
+            besideOne |=
+                TxArithmetic.isTransaction(
+                    value instanceof List<?> range && !range.isEmpty() ? range.getFirst() : value);
+          }
           @Nullable Object[] held = new Object[sides.size()];
           for (int i = 0; i < held.length; i++) {
             Side side = sides.get(i);
             Object value = args.held().get(i);
             Object raw = side.raw() < 0 ? value : args.held().get(side.raw());
-            if (side.asTransaction()) {
+            if (side.asTransaction() && besideOne) {
               value = transactions(Nil.wrap(value), looksUp && i == 0);
               raw = transactions(Nil.wrap(raw), looksUp && i == 0);
             }
@@ -366,11 +405,11 @@ final class CallChecker {
   private static Object transactions(Object value, boolean isCollection) {
     if (isCollection && value instanceof Map<?, ?> map) {
       Map<@Nullable Object, @Nullable Object> keyed = new TreeMap<>(Ordering::compare);
-      map.forEach((key, item) -> keyed.put(key == null ? null : Conversion.transaction(key), item));
+      map.forEach((key, item) -> keyed.put(key == null ? null : TxArithmetic.entity(key), item));
       return keyed;
     }
     return isCollection && value instanceof Collection<?> items
-        ? items.stream().filter(Objects::nonNull).map(Conversion::transaction).toList()
-        : Conversion.transaction(value);
+        ? items.stream().filter(Objects::nonNull).map(TxArithmetic::entity).toList()
+        : TxArithmetic.entity(value);
   }
 }

@@ -26,6 +26,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what each variable of one body holds, and which clause gives it that. Refuses a variable
@@ -41,6 +42,9 @@ final class Holdings {
 
   /** The variables that may hold several names of one entity. */
   final Set<Term> aliased = new HashSet<>();
+
+  /** The parameters in which the caller has an entity. */
+  final Map<Term, Type> callersEntities = new HashMap<>();
 
   /** Data patterns, then calls, then rules: the order in which they are asked to give a value. */
   private final List<Clause> clauses;
@@ -256,10 +260,39 @@ final class Holdings {
     if (matched.stream().anyMatch(Type::isEntity)) {
       findName(variable, giving, matched);
     }
+    if (!held.containsKey(variable)
+        && graph.meetsAny(node, Type::isAnyEntity, budget)
+        && graph.sources(node, null, budget).contains(new Type.AnyFact())) {
+      findAnyFact(variable, giving);
+    }
+  }
+
+  /** Returns the type of a variable that has to be an entity, or null. */
+  @Nullable Type entityType(Term variable) {
+    return graph.node(body, variable).types.stream()
+        .filter(Type::isAnyEntity)
+        .findFirst()
+        .orElse(callersEntities.get(variable));
+  }
+
+  /** A rule is asked for the entity itself, where nothing else will do. */
+  private void findAnyFact(Term variable, Map<Set<Type>, Clause> giving) {
+    giving.forEach((types, clause) -> {
+      if (types.contains(new Type.AnyFact())
+          && !(clause instanceof Clause.Use
+              && entityType(variable) != null
+              && types.stream().noneMatch(Type::isInput))) {
+        held.put(variable, Holding.Plain.ANY_FACT);
+        givers.putIfAbsent(variable, clause);
+        aliased.add(variable);
+      }
+    });
   }
 
   private void findName(Term variable, Map<Set<Type>, Clause> giving, List<Type> matched) {
-    boolean meetsTransaction = matched.stream().anyMatch(Type::isTransaction);
+    boolean meetsTransaction =
+        matched.stream().anyMatch(Type::isTransaction)
+            && !TypeGraph.isAnyEntity(graph.node(body, variable));
     Predicate<Type> isNumber =
         type ->
             (meetsTransaction && type.isNumber())

@@ -101,7 +101,8 @@ public final class TypeChecker {
           Rule rule = new Rule(written.name, obstacles);
           rule.required.or(written.required);
           for (int i = 0; i < parameters.size(); i++) {
-            if (parameters.get(i).comesFromCaller()) {
+            if (parameters.get(i).comesFromCaller()
+                && parameters.get(i) != Holding.Plain.ANY_FACT) {
               rule.required.set(i);
             }
           }

@@ -270,6 +270,42 @@ final class TypeGraph {
     return false;
   }
 
+  boolean mayBeTransaction(Node node, Budget budget) {
+    return Stream.concat(node.types.stream(), sources(node, null, budget).stream())
+        .anyMatch(Type::mayBeTransaction);
+  }
+
+  /** Tells whether a value has to be an entity, and yet need not be a transaction. */
+  static boolean isAnyEntity(Node node) {
+    return node.types.stream().anyMatch(Type::isAnyEntity)
+        && !mustBe(node, null, Type::isTransaction, new HashMap<>());
+  }
+
+  /** Tells whether a rule can hold for an argument only if that is an entity. */
+  static boolean takesEntity(Clause.Use use, Node argument) {
+    return mustBe(argument, use, Type::isAnyEntity, new HashMap<>());
+  }
+
+  /** Takes the one use of a rule to ask, or null for all the clauses that have to hold. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean mustBe(
+      Node node, Clause.@Nullable Use only, Predicate<Type> test, Map<Node, Boolean> known) {
+    // A recursive use adds no way for its rule to hold.
+    Boolean must = known.putIfAbsent(node, true);
+    if (must != null || (only == null && node.types.stream().anyMatch(test))) {
+      return must == null || must;
+    }
+    Map<Caller, Boolean> inEveryBody = new HashMap<>();
+    for (Edge edge : node.edges) {
+      Caller caller = edge.way() == Way.INTO_RULE ? edge.caller() : null;
+      if (caller != null && (only == null ? !caller.use.negated() : caller.use == only)) {
+        inEveryBody.merge(caller, mustBe(edge.to(), null, test, known), Boolean::logicalAnd);
+      }
+    }
+    known.put(node, inEveryBody.containsValue(true));
+    return inEveryBody.containsValue(true);
+  }
+
   boolean mayBeDecimal(Node variable, Budget budget) {
     Predicate<Type> allows =
         type -> type.valueType() == null || type.valueType() == ValueType.BIGDEC;
@@ -393,7 +429,10 @@ final class TypeGraph {
       for (Type type : at.types) {
         if (appliesAt(type, visit.path())) {
           // What min or max returns is a computed number.
-          own.add(visit.compared() && type.isNumber() ? Computed.NUMBER : type);
+          own.add(
+              visit.compared() && type.isNumber() && !type.mayBeTransaction()
+                  ? Computed.NUMBER
+                  : type);
         }
       }
       if (at.tuple != null && visit.path().isEmpty()) {

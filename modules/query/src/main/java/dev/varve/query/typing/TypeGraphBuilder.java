@@ -7,7 +7,7 @@ import static dev.varve.query.typing.TypeGraph.STEP_BYTES;
 import static dev.varve.query.typing.TypeGraph.VALUE;
 
 import dev.varve.model.Attribute;
-import dev.varve.model.Keyword;
+import dev.varve.model.BuiltIns;
 import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
@@ -34,6 +34,7 @@ import dev.varve.query.value.Type.Other;
 import dev.varve.query.value.Type.Picked;
 import dev.varve.query.value.Type.Stored;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,7 +42,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Draws a query's {@link TypeGraph} from its clauses and the schema. For one thread. */
 final class TypeGraphBuilder {
-  private static final Keyword TX_INSTANT = Keyword.of("db/txInstant");
 
   final TypeGraph graph = new TypeGraph();
   final Assumptions assumptions;
@@ -50,6 +50,9 @@ final class TypeGraphBuilder {
 
   /** The results of the calls that find an instant's day. */
   private final List<Node> days = new ArrayList<>();
+
+  /** The result of each piece of arithmetic, with its operands. */
+  private final Map<Node, List<Node>> sums = new LinkedHashMap<>();
 
   private final Map<Term, List<Object>> arguments;
 
@@ -74,6 +77,23 @@ final class TypeGraphBuilder {
       }
     }
     typeDays();
+    followTransactions();
+  }
+
+  private void followTransactions() {
+    while (sums.entrySet().removeIf(sum -> shifts(sum.getKey(), sum.getValue()))) {
+      graph.forget();
+    }
+  }
+
+  private boolean shifts(Node result, List<Node> operands) {
+    if (result.types.getFirst() instanceof Computed made
+        && made.isNumber()
+        && operands.stream().anyMatch(one -> graph.mayBeTransaction(one, context.budget()))) {
+      result.types.set(0, new Computed(made.type(), made.listed(), Type.Role.SHIFTED));
+      return true;
+    }
+    return false;
   }
 
   /** Makes a date of each instant's day that meets one, which others may then meet. */
@@ -123,7 +143,9 @@ final class TypeGraphBuilder {
     Type transaction = new Stored(ValueType.REF, source, Type.Role.TRANSACTION);
     return switch (place) {
       case Probe.E ->
-          attribute != null && attribute.ident().equals(TX_INSTANT)
+          attribute != null
+                  && attribute.id() >= BuiltIns.TX_INSTANT
+                  && attribute.id() <= BuiltIns.TX_REASON
               ? transaction
               : new Stored(ValueType.REF, source);
       case Probe.A -> new AttributeName(source);
@@ -207,7 +229,10 @@ final class TypeGraphBuilder {
     }
     Symbol db = context.sourceOf(call);
     if (call.function().readsDatabase()) {
-      args.get(1).types.add(new Stored(ValueType.REF, db));
+      Type.Role role = call.function().name().equals("entid") ? Type.Role.NAMED : Type.Role.VALUE;
+      args.get(1).types.add(new Stored(ValueType.REF, db, role));
+    } else if (Builtins.calculates(call.function())) {
+      sums.put(result, args);
     }
     switch (call.function().name()) {
       case "=", "!=", "==", "<", "<=", ">", ">=", "compare" ->

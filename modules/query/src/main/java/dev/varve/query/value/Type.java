@@ -10,6 +10,10 @@ public sealed interface Type {
   enum Role {
     VALUE,
     TRANSACTION,
+    /** The result of arithmetic on a transaction, which may be another. */
+    SHIFTED,
+    /** The argument of {@code entid}, which may hold a name as well as an entity. */
+    NAMED,
     /** Only the answer's pull asks for an entity, which {@code Checks} does not see. */
     PULLED
   }
@@ -68,6 +72,16 @@ public sealed interface Type {
 
   default boolean isTransaction() {
     return this instanceof Stored stored && stored.role() == Role.TRANSACTION;
+  }
+
+  default boolean mayBeTransaction() {
+    return isTransaction() || (this instanceof Computed made && made.role() == Role.SHIFTED);
+  }
+
+  /** Tells whether it is the place of an entity that need not be a transaction. */
+  default boolean isAnyEntity() {
+    return this instanceof AttributeName
+        || (this instanceof Stored stored && isEntity() && stored.role() == Role.VALUE);
   }
 
   default boolean isNumber() {

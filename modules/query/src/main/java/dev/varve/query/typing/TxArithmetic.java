@@ -1,0 +1,97 @@
+package dev.varve.query.typing;
+
+import dev.varve.model.Coercion;
+import dev.varve.model.Ids;
+import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
+import dev.varve.query.ast.Builtin;
+import dev.varve.query.builtin.Conversion;
+import dev.varve.query.value.Inputs;
+import dev.varve.query.value.Numbers;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calculates with transactions. The types tell which values may be one, and only the row whether
+ * one is: a transaction less a number is another, but less a transaction it is a count.
+ */
+final class TxArithmetic {
+  /** More transactions than any database has. Arithmetic may also lead to one before the first. */
+  private static final double REACH = 0x1p44;
+
+  static final Conversion ENTITY = (_, value) -> entity(value);
+
+  private TxArithmetic() {}
+
+  static boolean isTransaction(@Nullable Object value) {
+    return value instanceof Number id && Math.abs(id.doubleValue() - Ids.FIRST_TRANSACTION) < REACH;
+  }
+
+  /** Reads a number as a transaction's, even one that lies between two or before the first. */
+  static Object entity(Object value) {
+    Object number =
+        value instanceof String
+            ? Inputs.ifItFits(ValueType.BIGDEC, () -> Coercion.to(ValueType.BIGDEC, value))
+            : value;
+    return number instanceof Number t
+            && t.doubleValue() < Ids.FIRST_TRANSACTION
+            && !isTransaction(t)
+        ? Numbers.ADD.apply(
+            Numbers.exactly(ValueType.LONG, t) instanceof Long whole ? whole : Numbers.decimal(t),
+            Ids.FIRST_TRANSACTION)
+        : value;
+  }
+
+  /**
+   * Returns a function of numbers that refuses to guess whether a transaction's entity or its
+   * number is meant, where that changes the result.
+   *
+   * @param places the arguments that may be transactions
+   * @param meetsNumber whether the result has to equal a number that is no transaction
+   */
+  static Builtin checked(Builtin function, BitSet places, boolean meetsNumber) {
+    boolean tests = function.name().endsWith("?");
+    return function.with(args -> {
+      Object result = function.implementation().apply(args);
+      if (places.stream().noneMatch(i -> isTransaction(args.value(i)))) {
+        return result;
+      }
+      List<@Nullable Object> numbers = args.values();
+      numbers.replaceAll(TxArithmetic::number);
+      Object ofNumbers = function.implementation().apply(args.with(numbers));
+      if ((meetsNumber ? result : number(result)) instanceof Number own
+          && Numbers.compare(own, Numbers.of(ofNumbers)) != 0) {
+        throw VarveException.invalid(
+            "a transaction is an entity, not a number: find its number with tx->t first");
+      }
+      return tests ? ofNumbers : result;
+    });
+  }
+
+  /** Returns a comparison of tuples that may have a transaction in one slot. */
+  static Builtin inTuples(Builtin comparison, int slot) {
+    Function<@Nullable Object, @Nullable Object> item =
+        side -> side instanceof List<?> tuple && tuple.size() > slot ? tuple.get(slot) : null;
+    return comparison.with(args -> {
+      List<@Nullable Object> sides = new ArrayList<>(args.held());
+      boolean besideOne = sides.stream().anyMatch(side -> isTransaction(item.apply(side)));
+      for (int i = 0; besideOne && i < sides.size(); i++) {
+        if (item.apply(sides.get(i)) instanceof Number t) {
+          List<@Nullable Object> tuple = new ArrayList<>(args.items(i));
+          tuple.set(slot, entity(t));
+          sides.set(i, tuple);
+        }
+      }
+      return comparison.implementation().apply(args.with(sides));
+    });
+  }
+
+  private static @Nullable Object number(@Nullable Object value) {
+    return isTransaction(value)
+        ? Numbers.SUBTRACT.apply(Numbers.of(value), Ids.FIRST_TRANSACTION)
+        : value;
+  }
+}
