@@ -6,8 +6,9 @@ import dev.varve.index.log.SealedReader;
 import dev.varve.index.log.Stretch;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.run.DatomDigest;
-import dev.varve.index.run.KeyedDigest;
 import dev.varve.index.run.RunRef;
+import dev.varve.index.run.verify.KeyedDigest;
+import dev.varve.index.run.verify.RunVerifier;
 import dev.varve.model.Position;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
@@ -99,7 +100,7 @@ final class ContentCheck {
           once(
               run.job(),
               name(run),
-              () -> keyedDigests.put(run.job(), source.runs.verify(run, key)));
+              () -> keyedDigests.put(run.job(), RunVerifier.verify(source.runs, run, key)));
           runsDone.accept(run.datoms());
         });
     runs.forEach(run -> compare(run, catalog.log()));

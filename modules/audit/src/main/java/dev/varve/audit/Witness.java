@@ -2,7 +2,7 @@ package dev.varve.audit;
 
 import dev.varve.db.Db;
 import dev.varve.db.memory.Allowance;
-import dev.varve.index.run.KeyedDigest;
+import dev.varve.index.run.verify.KeyedDigest;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;

@@ -6,6 +6,7 @@ import dev.varve.db.history.Datoms;
 import dev.varve.db.history.Key;
 import dev.varve.index.run.Holding;
 import dev.varve.index.run.Runs;
+import dev.varve.index.run.read.LatestSearch;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
@@ -69,6 +70,11 @@ public final class FakeStorage {
     Root(long indexedT, int version) {
       this.indexedT = indexedT;
       this.version = version;
+    }
+
+    @Override
+    public CompletableFuture<List<Datom>> latest(List<Seek> seeks, long upToT) {
+      return LatestSearch.of(this, seeks, upToT);
     }
 
     @Override

@@ -2,8 +2,8 @@ package dev.varve.relay;
 
 import dev.varve.db.history.History;
 import dev.varve.db.history.Layer;
-import dev.varve.index.run.PackedDatoms;
 import dev.varve.index.run.Runs;
+import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.db.history.History;
 import dev.varve.db.history.Layer;
-import dev.varve.index.run.PackedDatoms;
+import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;

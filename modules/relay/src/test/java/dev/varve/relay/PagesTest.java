@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.db.history.Key;
 import dev.varve.db.history.Layer;
 import dev.varve.feed.CacheFile;
-import dev.varve.index.run.PackedDatoms;
+import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;

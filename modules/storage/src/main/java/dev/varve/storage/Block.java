@@ -25,4 +25,9 @@ public record Block(int number, byte[] firstKey, byte[] lastKey, byte[] payload)
       previousKey = block.lastKey;
     }
   }
+
+  /** Returns the size of its keys and payload. */
+  public int bytes() {
+    return firstKey.length + lastKey.length + payload.length;
+  }
 }

@@ -3,6 +3,7 @@ package dev.varve.system;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -99,6 +100,18 @@ class ArchitectureTest {
                   .or(DescribedPredicate.not(resideInAPackage("dev.varve.."))))
           .check(ALL);
     }
+  }
+
+  @Test
+  void noPackagesDependOnEachOther() {
+    // The one exception: frames use the codecs, which use the values beside the frames.
+    slices()
+        .matching("dev.varve.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(
+            resideInAPackage("dev.varve.model"), resideInAPackage("dev.varve.model.codec"))
+        .check(ALL);
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.Runs;
 import dev.varve.index.run.read.RunOpener;
+import dev.varve.index.run.verify.RunVerifier;
 import dev.varve.index.run.write.RunWriter;
 import dev.varve.memstore.MemorySegments;
 import dev.varve.model.Frame;
@@ -138,7 +139,7 @@ class ThreadedListsTest {
         reader.get();
       }
     }
-    runs.forEach(opener::verify);
+    runs.forEach(run -> RunVerifier.verify(opener, run));
     assertThat(sieved).hasValueGreaterThan(100);
   }
 

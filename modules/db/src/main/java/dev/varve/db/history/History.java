@@ -1,6 +1,6 @@
 package dev.varve.db.history;
 
-import dev.varve.index.run.PackedDatoms;
+import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;

@@ -2,7 +2,7 @@ package dev.varve.db.history;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
-import dev.varve.index.run.PackedDatoms;
+import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.Datom;
 import dev.varve.model.Search;
 import dev.varve.model.codec.ByteReader;

@@ -76,4 +76,9 @@ public final class NoRuns implements Runs {
   public long estimate(Read read) {
     return 0;
   }
+
+  @Override
+  public CompletableFuture<List<Datom>> latest(List<Seek> seeks, long upToT) {
+    return CompletableFuture.completedFuture(List.of());
+  }
 }

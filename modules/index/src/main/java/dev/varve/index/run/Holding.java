@@ -1,8 +1,6 @@
 package dev.varve.index.run;
 
-import dev.varve.index.run.read.Cursor;
 import dev.varve.model.Ids;
-import java.util.ArrayList;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -80,23 +78,5 @@ public record Holding(
   /** Joins neighbours, given oldest first. */
   public static Holding joined(List<Holding> holdings) {
     return holdings.stream().reduce(Holding::then).orElseThrow();
-  }
-
-  /**
-   * Cuts a stretch into at most so many of equal length, and fills them from the rows of one value
-   * of one attribute, by entity and time.
-   */
-  public static List<Holding> of(long afterT, long lastT, int count, Cursor rows) {
-    long length = Math.ceilDiv(lastT - afterT, count);
-    List<Holding> holdings = new ArrayList<>();
-    for (long t = afterT; t < lastT; t += length) {
-      holdings.add(empty(t, Math.min(lastT, t + length)));
-    }
-    while (rows.next()) {
-      holdings
-          .get((int) ((rows.rows.t(rows.at) - afterT - 1) / length))
-          .see(rows.rows.e[rows.at], rows.rows.added(rows.at));
-    }
-    return holdings;
   }
 }

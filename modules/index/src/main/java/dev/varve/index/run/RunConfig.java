@@ -1,6 +1,5 @@
 package dev.varve.index.run;
 
-import dev.varve.index.run.write.RunOutput;
 import dev.varve.model.Ids;
 import dev.varve.model.VarveException;
 
@@ -28,6 +27,9 @@ public record RunConfig(
     long filterCacheBytes,
     boolean preloadFilters,
     long filterFileBytes) {
+  /** The shard of an extent that may lie anywhere. */
+  public static final long ANYWHERE = -1;
+
   private static final int MOST_BLOCK_BYTES = 128 << 10;
 
   public RunConfig {
@@ -136,6 +138,6 @@ public record RunConfig(
 
   /** Returns the shard on which an entity's EAVT belongs. */
   public long shard(long e) {
-    return Ids.isTransaction(e) ? RunOutput.ANYWHERE : Ids.family(e) / familiesPerShard;
+    return Ids.isTransaction(e) ? ANYWHERE : Ids.family(e) / familiesPerShard;
   }
 }

@@ -1,6 +1,5 @@
 package dev.varve.index.run;
 
-import dev.varve.index.run.read.LatestSearch;
 import dev.varve.model.Datom;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
@@ -109,9 +108,7 @@ public interface Runs {
    * @return the datoms in the order of the seeks, without those that found none. It fails as too
    *     large once they pass {@link #BATCH_BYTES}
    */
-  default CompletableFuture<List<Datom>> latest(List<Seek> seeks, long upToT) {
-    return LatestSearch.of(this, seeks, upToT);
-  }
+  CompletableFuture<List<Datom>> latest(List<Seek> seeks, long upToT);
 
   /** Fetches the last indexed transaction at or before an instant, or 0 if there is none. */
   CompletableFuture<Long> tAt(long instantMicros);

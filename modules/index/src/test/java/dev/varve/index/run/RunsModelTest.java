@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.index.run.format.CommonValue;
 import dev.varve.index.run.read.RunOpener;
+import dev.varve.index.run.verify.RunVerifier;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
@@ -54,7 +55,7 @@ final class RunsModelTest {
             shelf.merge(
                 from, random.nextInt(from, shelf.runs.size()) + 1, history.schema.asOf(upToT));
       }
-      opener.verify(run);
+      RunVerifier.verify(opener, run);
       List<Datom> inRun =
           history.answer(
               new Runs.Read(Scan.all(Index.EAVT), run.afterT(), run.lastT(), false),

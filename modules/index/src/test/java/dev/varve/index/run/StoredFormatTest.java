@@ -3,6 +3,7 @@ package dev.varve.index.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.index.run.read.RunOpener;
+import dev.varve.index.run.verify.RunVerifier;
 import dev.varve.memstore.MemorySegments;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
@@ -33,7 +34,7 @@ final class StoredFormatTest {
     store.put(fixture.segment(), fixture.blocks());
     Host host = new SimWorld(1).host("peer", Role.PEER);
     RunOpener opener = new RunOpener(host, store, RunConfig.defaults());
-    opener.verify(fixture.run());
+    RunVerifier.verify(opener, fixture.run());
     Runs runs = host.await(opener.open(List.of(fixture.run())));
 
     for (Index index : List.of(Index.EAVT, Index.AEVT)) {

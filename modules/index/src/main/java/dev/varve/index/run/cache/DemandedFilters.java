@@ -1,6 +1,5 @@
 package dev.varve.index.run.cache;
 
-import dev.varve.index.run.read.OpenRun;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import java.util.List;
@@ -44,12 +43,12 @@ final class DemandedFilters implements FilterCache {
   }
 
   @Override
-  public CompletableFuture<Unit> follow(List<OpenRun> runs) {
+  public CompletableFuture<Unit> follow(List<? extends FilteredRun> runs) {
     return Unit.done();
   }
 
   @Override
-  public void release(OpenRun run) {
+  public void release(FilteredRun run) {
     residents.release(run);
   }
 }

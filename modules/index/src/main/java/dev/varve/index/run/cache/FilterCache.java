@@ -1,7 +1,6 @@
 package dev.varve.index.run.cache;
 
 import dev.varve.index.run.RunConfig;
-import dev.varve.index.run.read.OpenRun;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import java.util.List;
@@ -26,8 +25,8 @@ public sealed interface FilterCache permits DemandedFilters, WriterFilters {
   boolean mayHold(FilterSlot slot, long hash, long nowNs);
 
   /** Moves to the runs of a root. The future is done once reads may go on in them. */
-  CompletableFuture<Unit> follow(List<OpenRun> runs);
+  CompletableFuture<Unit> follow(List<? extends FilteredRun> runs);
 
   /** Frees the filters of a run that has been replaced. */
-  void release(OpenRun run);
+  void release(FilteredRun run);
 }

@@ -3,7 +3,6 @@ package dev.varve.index.run.cache;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.format.AttributeStats;
 import dev.varve.index.run.format.ValueFilter;
-import dev.varve.index.run.read.OpenRun;
 import dev.varve.runtime.Contents;
 import dev.varve.runtime.Disk;
 import java.io.IOException;
@@ -42,8 +41,8 @@ final class FilterFile {
   }
 
   /** Copies a filter from storage. Blocks. */
-  static void write(OpenRun run, AttributeStats stats, Disk.OpenFile file) throws IOException {
-    long seed = seed(run.ref, stats);
+  static void write(FilteredRun run, AttributeStats stats, Disk.OpenFile file) throws IOException {
+    long seed = seed(run.ref(), stats);
     ValueFilter.Pages pages = new ValueFilter.Pages(run, stats);
     for (long group = 0, count = 1; pages.hasNext(); count++) {
       LongBuffer page = pages.next();

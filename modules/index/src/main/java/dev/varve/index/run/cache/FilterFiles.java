@@ -1,6 +1,5 @@
 package dev.varve.index.run.cache;
 
-import dev.varve.index.run.read.OpenRun;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Disk;
@@ -92,7 +91,7 @@ final class FilterFiles {
   }
 
   /** Deletes the files of a run that has been replaced. */
-  synchronized void release(OpenRun run) {
+  synchronized void release(FilteredRun run) {
     List<FilterSlot> gone = kept.keySet().stream().filter(slot -> slot.run.equals(run)).toList();
     if (!gone.isEmpty()) {
       gone.forEach(kept::remove);
@@ -178,7 +177,7 @@ final class FilterFiles {
 
   /** Returns false if the filter is no longer wanted. */
   private boolean install(FilterSlot slot) throws IOException {
-    FilterFile file = new FilterFile(slot.run.ref, slot.stats, host.disk().contents(path(slot)));
+    FilterFile file = new FilterFile(slot.run.ref(), slot.stats, host.disk().contents(path(slot)));
     synchronized (this) {
       slot.file = isKept(slot) ? file : null;
       return isKept(slot);
@@ -223,6 +222,6 @@ final class FilterFiles {
   }
 
   private static String path(FilterSlot slot) {
-    return DIRECTORY + "/" + FilterFile.name(slot.run.ref, slot.stats);
+    return DIRECTORY + "/" + FilterFile.name(slot.run.ref(), slot.stats);
   }
 }

@@ -2,7 +2,6 @@ package dev.varve.index.run.cache;
 
 import dev.varve.index.run.format.AttributeStats;
 import dev.varve.index.run.format.ValueFilter;
-import dev.varve.index.run.read.OpenRun;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,7 +18,7 @@ public final class FilterSlot extends Residents.Slot<ValueFilter> {
   /** Whether its file could not be written or read, so that it has to be kept in the heap. */
   volatile boolean diskFailed;
 
-  public FilterSlot(OpenRun run, AttributeStats stats) {
+  public FilterSlot(FilteredRun run, AttributeStats stats) {
     super(run, (long) stats.filterWords() * Long.BYTES);
     this.stats = stats;
   }
@@ -50,12 +49,12 @@ public final class FilterSlot extends Residents.Slot<ValueFilter> {
   }
 
   @Override
-  ValueFilter read() {
+  protected ValueFilter read() {
     return ValueFilter.read(run, stats);
   }
 
   @Override
-  long bytes(ValueFilter filter) {
+  protected long bytes(ValueFilter filter) {
     return filter.bytes();
   }
 

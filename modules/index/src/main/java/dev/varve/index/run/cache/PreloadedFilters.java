@@ -1,7 +1,6 @@
 package dev.varve.index.run.cache;
 
 import dev.varve.index.run.format.ValueFilter;
-import dev.varve.index.run.read.OpenRun;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
@@ -115,7 +114,7 @@ final class PreloadedFilters {
   }
 
   /** Frees the filters of a run that has been replaced. */
-  synchronized void release(OpenRun run) {
+  synchronized void release(FilteredRun run) {
     kept.values().stream().filter(one -> one.slot.run.equals(run)).toList().forEach(this::drop);
   }
 

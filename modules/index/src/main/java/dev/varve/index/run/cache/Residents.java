@@ -1,6 +1,5 @@
 package dev.varve.index.run.cache;
 
-import dev.varve.index.run.read.OpenRun;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import java.time.Duration;
@@ -29,25 +28,25 @@ public final class Residents {
   private static final long STAMP_NS = Duration.ofSeconds(1).toNanos();
 
   /** The place of one part, loaded or not. */
-  abstract static class Slot<T> {
-    final OpenRun run;
+  public abstract static class Slot<T> {
+    public final FilteredRun run;
     private final AtomicLong misses = new AtomicLong();
     private volatile @Nullable T loaded;
     private volatile long usedNs;
     private volatile long bytes;
 
     /** Takes a guess at the part's size, which counts until it has been loaded. */
-    Slot(OpenRun run, long likelyBytes) {
+    public Slot(FilteredRun run, long likelyBytes) {
       this.run = run;
       this.bytes = likelyBytes;
     }
 
     /** Blocks. */
-    abstract T read();
+    protected abstract T read();
 
-    abstract long bytes(T part);
+    protected abstract long bytes(T part);
 
-    final @Nullable T use(long nowNs) {
+    public final @Nullable T use(long nowNs) {
       T part = loaded;
       if (part != null && nowNs - usedNs > STAMP_NS) {
         usedNs = nowNs;
@@ -90,7 +89,7 @@ public final class Residents {
   }
 
   /** Notes that a read went to storage for want of a part. */
-  void missed(Slot<?> slot) {
+  public void missed(Slot<?> slot) {
     if (slot.misses.incrementAndGet() * bytesPerMiss >= slot.bytes) {
       slot.misses.set(0);
       load(slot);
@@ -112,7 +111,7 @@ public final class Residents {
   }
 
   /** Frees the parts of a run that has been replaced. */
-  public synchronized void release(OpenRun run) {
+  public synchronized void release(FilteredRun run) {
     resident.stream().filter(slot -> slot.run.equals(run)).toList().forEach(this::drop);
   }
 

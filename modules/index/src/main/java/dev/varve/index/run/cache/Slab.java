@@ -1,6 +1,5 @@
 package dev.varve.index.run.cache;
 
-import dev.varve.index.run.write.RunOutput;
 import dev.varve.model.Search;
 import dev.varve.storage.Block;
 import java.util.Arrays;
@@ -22,10 +21,10 @@ public final class Slab {
 
   private final byte[] bytes;
 
-  Slab(List<Block> blocks) {
+  public Slab(List<Block> blocks) {
     firstNumber = blocks.getFirst().number();
     starts = new int[PARTS * blocks.size() + 1];
-    bytes = new byte[blocks.stream().mapToInt(RunOutput::bytes).sum()];
+    bytes = new byte[blocks.stream().mapToInt(Block::bytes).sum()];
     int part = 0;
     for (Block block : blocks) {
       for (byte[] next : List.of(block.firstKey(), block.lastKey(), block.payload())) {
@@ -40,7 +39,7 @@ public final class Slab {
     return firstNumber + starts.length / PARTS;
   }
 
-  int heapBytes() {
+  public int heapBytes() {
     return OVERHEAD_BYTES + Integer.BYTES * starts.length + bytes.length;
   }
 

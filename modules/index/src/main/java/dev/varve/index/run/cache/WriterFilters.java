@@ -2,7 +2,6 @@ package dev.varve.index.run.cache;
 
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.format.AttributeStats;
-import dev.varve.index.run.read.OpenRun;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import java.util.ArrayList;
@@ -43,10 +42,10 @@ final class WriterFilters implements FilterCache {
   }
 
   @Override
-  public CompletableFuture<Unit> follow(List<OpenRun> runs) {
+  public CompletableFuture<Unit> follow(List<? extends FilteredRun> runs) {
     List<FilterSlot> inFiles = new ArrayList<>();
     List<FilterSlot> inHeap = new ArrayList<>();
-    for (OpenRun run : runs) {
+    for (FilteredRun run : runs) {
       for (AttributeStats stats : run.attributes()) {
         FilterSlot slot = run.filter(stats.a());
         if (slot != null) {
@@ -59,7 +58,7 @@ final class WriterFilters implements FilterCache {
   }
 
   @Override
-  public void release(OpenRun run) {
+  public void release(FilteredRun run) {
     preloaded.release(run);
     if (files != null) {
       files.release(run);

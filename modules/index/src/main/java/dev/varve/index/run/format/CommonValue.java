@@ -2,12 +2,6 @@ package dev.varve.index.run.format;
 
 import dev.varve.index.run.Holding;
 import dev.varve.index.run.Runs;
-import dev.varve.index.run.read.BlockStream;
-import dev.varve.index.run.read.Cursor;
-import dev.varve.index.run.read.OpenRun;
-import dev.varve.index.run.write.ExtentWriter;
-import dev.varve.index.run.write.RunInput;
-import dev.varve.index.run.write.RunOutput;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
@@ -20,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -38,14 +33,12 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public record CommonValue(int a, Object value, int number, int wholeBytes, int eraBytes) {
   private static final int PAGE_BYTES = 64 << 10;
-  private static final int MOST_ERAS = 64;
 
   public static CommonValue write(
-      int a, Object value, int number, List<Holding> eras, RunOutput output) {
+      int a, Object value, int number, List<Holding> eras, PageSink extents) {
     byte[] whole = encode(List.of(Holding.joined(eras)));
     byte[] byEra = eras.size() > 1 ? encode(eras) : new byte[0];
     CommonValue common = new CommonValue(a, value, number, whole.length, byEra.length);
-    ExtentWriter extents = new ExtentWriter(output);
     common.writePages(false, whole, extents);
     common.writePages(true, byEra, extents);
     extents.finish();
@@ -53,13 +46,13 @@ public record CommonValue(int a, Object value, int number, int wholeBytes, int e
   }
 
   /** Starts to fetch the holdings. The supplier blocks. */
-  public Supplier<List<Holding>> read(OpenRun run, boolean wantEras) {
+  public Supplier<List<Holding>> read(PageSource run, boolean wantEras) {
     boolean byEra = wantEras && eraBytes > 0;
-    BlockStream pages = run.blocks(Key.FILTERS, prefix(byEra).start(), prefix(byEra).end()).bulk();
+    Supplier<@Nullable Block> pages = run.pages(prefix(byEra));
     return () -> {
       ByteBuffer in = ByteBuffer.allocate(byEra ? eraBytes : wholeBytes);
       while (in.hasRemaining()) {
-        Block page = pages.next();
+        Block page = pages.get();
         if (page != null && Key.compare(page.firstKey(), pageKey(byEra, 0)) < 0) {
           // A page's last key is the next one's first, so the one before these reaches them.
           continue;
@@ -81,32 +74,6 @@ public record CommonValue(int a, Object value, int number, int wholeBytes, int e
     return new Runs.Read(scan, 0, Long.MAX_VALUE, false);
   }
 
-  /** Builds a value's eras from the datoms in some sources. Blocks. */
-  public static List<Holding> gather(
-      Runs.Read history, List<? extends RunInput> sources, long afterT, long lastT) {
-    Order order = Order.of(history.scan().index());
-    KeyRange keys = KeyRange.of(history);
-    List<Cursor> cursors = new ArrayList<>();
-    sources.forEach(source -> cursors.addAll(source.cursors(order, keys.from(), keys.to())));
-    return eras(afterT, lastT, Cursor.merge(order, cursors));
-  }
-
-  /** Cuts a value's history into eras that each gain about half as many holders as there are. */
-  public static List<Holding> eras(long afterT, long lastT, Cursor rows) {
-    List<Holding> shortest = Holding.of(afterT, lastT, MOST_ERAS, rows);
-    Holding whole = Holding.joined(shortest);
-    long holders =
-        Math.max(whole.held().getLongCardinality(), whole.released().getLongCardinality());
-    long gained = whole.asserted().getLongCardinality();
-    long count = gained < 2 * holders ? 1 : Math.clamp(2 * gained / (holders + 1), 1, MOST_ERAS);
-    int together = (int) Math.ceilDiv(shortest.size(), count);
-    List<Holding> eras = new ArrayList<>();
-    for (int i = 0; i < shortest.size(); i += together) {
-      eras.add(Holding.joined(shortest.subList(i, Math.min(shortest.size(), i + together))));
-    }
-    return eras;
-  }
-
   private static byte[] encode(List<Holding> holdings) {
     ByteWriter out = new ByteWriter();
     for (Holding holding : holdings) {
@@ -121,10 +88,10 @@ public record CommonValue(int a, Object value, int number, int wholeBytes, int e
     return out.toArray();
   }
 
-  private static List<Holding> decode(ByteBuffer in, OpenRun run) {
+  private static List<Holding> decode(ByteBuffer in, PageSource run) {
     List<Holding> holdings = new ArrayList<>();
     try {
-      for (long t = run.ref.afterT(); t < run.ref.lastT(); t = holdings.getLast().lastT()) {
+      for (long t = run.ref().afterT(); t < run.ref().lastT(); t = holdings.getLast().lastT()) {
         holdings.add(Holding.empty(t, in.getLong()));
         for (RoaringBitmap bitmap : holdings.getLast().bitmaps()) {
           bitmap.deserialize(in);
@@ -137,7 +104,7 @@ public record CommonValue(int a, Object value, int number, int wholeBytes, int e
     return holdings;
   }
 
-  private void writePages(boolean byEra, byte[] bytes, ExtentWriter extents) {
+  private void writePages(boolean byEra, byte[] bytes, PageSink extents) {
     for (int at = 0; at < bytes.length; at += PAGE_BYTES) {
       byte[] key = pageKey(byEra, at);
       extents.add(

@@ -114,7 +114,7 @@ public final class DatomRows {
   }
 
   /** Tells whether two rows differ in nothing but their values. */
-  boolean ties(int i, DatomRows other, int j) {
+  public boolean ties(int i, DatomRows other, int j) {
     return e[i] == other.e[j] && a[i] == other.a[j] && time[i] == other.time[j];
   }
 

@@ -1,18 +1,6 @@
 package dev.varve.index.run.format;
 
-import dev.varve.index.run.read.BlockStream;
-import dev.varve.index.run.read.Cursor;
-import dev.varve.index.run.read.LargeBlocks;
-import dev.varve.index.run.read.OpenRun;
-import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteWriter;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.Deque;
-import java.util.List;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +12,6 @@ public final class LongValues {
   private static final int MAX_INLINE_BYTES = 36;
 
   private static final int POINTER_TAG = 0xFF;
-  private static final int FIRST_BATCH_ROWS = 32;
-  private static final int LARGEST_BATCH_ROWS = 1024;
 
   private LongValues() {}
 
@@ -43,7 +29,7 @@ public final class LongValues {
     private int last;
     private int place;
 
-    int of(DatomRows rows, int i) {
+    public int of(DatomRows rows, int i) {
       place = lastRows != null && rows.ties(i, lastRows, last) ? place + 1 : 0;
       lastRows = rows;
       last = i;
@@ -53,133 +39,5 @@ public final class LongValues {
     public void writePointer(ByteWriter out, DatomRows rows, int i) {
       out.writeByte(POINTER_TAG).writeVarLong(of(rows, i));
     }
-  }
-
-  /** Replaces long values with pointers. */
-  public static Cursor replaced(Cursor all) {
-    return new Cursor() {
-      private final Places places = new Places();
-      private DatomRows pointers = new DatomRows();
-
-      @Override
-      public boolean next() {
-        if (!all.next()) {
-          return false;
-        }
-        follow(all);
-        if (isLong(rows, at)) {
-          pointers = pointers.size < LARGEST_BATCH_ROWS ? pointers : new DatomRows();
-          int start = pointers.values.size();
-          places.writePointer(pointers.values, rows, at);
-          pointers.add(
-              rows.e[at], rows.a[at], rows.time[at], start, pointers.values.size() - start);
-          rows = pointers;
-          at = pointers.size - 1;
-        }
-        return true;
-      }
-    };
-  }
-
-  /**
-   * Replaces pointers with their values, at one round trip for each batch of rows. Large values are
-   * fetched a few at a time as they are reached, and none is copied.
-   */
-  public static Cursor resolved(Cursor all, List<OpenRun> runs, LongConsumer room) {
-    return new Cursor() {
-      private final Deque<Stretch> unstarted = new ArrayDeque<>();
-      private int batchRows = FIRST_BATCH_ROWS;
-      private DatomRows batch = new DatomRows(0, 0);
-      private @Nullable Stretch[] stretchOf = {};
-      private int next;
-
-      @Override
-      public boolean next() {
-        if (next == batch.size && !fill()) {
-          return false;
-        }
-        int i = next++;
-        Stretch stretch = stretchOf[i];
-        stretchOf[i] = null;
-        if (stretch == null) {
-          rows = batch;
-          at = i;
-          return true;
-        }
-        if (!unstarted.isEmpty() && unstarted.getFirst().pointers.getFirst() == i) {
-          startSome(unstarted, room);
-        }
-        return follow(stretch.resolve(batch, i));
-      }
-
-      private boolean fill() {
-        batch = new DatomRows();
-        next = 0;
-        while (batch.size < batchRows && all.next()) {
-          batch.add(all.rows, all.at);
-        }
-        batchRows = Math.min(batchRows * 2, LARGEST_BATCH_ROWS);
-        stretchOf = new Stretch[batch.size];
-        runs.stream()
-            .flatMap(run -> stretches(run, batch).stream())
-            .sorted(Comparator.comparing(stretch -> stretch.pointers.getFirst()))
-            .forEach(stretch -> {
-              unstarted.add(stretch);
-              stretch.pointers.forEach(i -> stretchOf[i] = stretch);
-            });
-        return batch.size > 0;
-      }
-    };
-  }
-
-  /** Pointers whose values lie close enough in one run's EAVT to be read together. */
-  private record Stretch(
-      OpenRun run, List<Integer> pointers, BlockStream blocks, Cursor values, Places places) {
-    static Stretch of(OpenRun run, DatomRows batch, List<Integer> pointers) {
-      byte[] from = Order.EAVT.key(batch, pointers.getFirst());
-      byte[] last = Order.EAVT.key(batch, pointers.getLast());
-      BlockStream blocks =
-          run.blocks(Order.EAVT.live(), from, Arrays.copyOf(last, last.length + 1));
-      return new Stretch(
-          run, pointers, blocks, blocks.rows(Order.EAVT).where(LongValues::isLong), new Places());
-    }
-
-    /** Returns a cursor that stands on the value of its next pointer. */
-    Cursor resolve(DatomRows batch, int i) {
-      int wanted = batch.body(i).readVarInt();
-      do {
-        if (!values.next()) {
-          throw VarveException.corrupt(run + " lacks a long value of entity " + batch.e[i]);
-        }
-      } while (places.of(values.rows, values.at) != wanted
-          || !batch.ties(i, values.rows, values.at));
-      return values;
-    }
-  }
-
-  private static void startSome(Deque<Stretch> unstarted, LongConsumer room) {
-    LargeBlocks.Tally tally = new LargeBlocks.Tally();
-    List<BlockStream> streams = new ArrayList<>();
-    while (!unstarted.isEmpty() && !tally.isFull()) {
-      streams.add(unstarted.remove().blocks());
-      tally.add(streams.getLast());
-    }
-    tally.report(room);
-    BlockStream.start(streams, tally.share(BlockStream.FIRST_READ_BYTES));
-  }
-
-  private static List<Stretch> stretches(OpenRun run, DatomRows batch) {
-    List<List<Integer>> groups = new ArrayList<>();
-    int last = -1;
-    for (int i = 0; i < batch.size; i++) {
-      if (isPointer(batch, i) && run.overlaps(batch.t(i) - 1, batch.t(i))) {
-        if (last < 0 || batch.a[i] != batch.a[last] || !run.near(batch.e[last], batch.e[i])) {
-          groups.add(new ArrayList<>());
-        }
-        groups.getLast().add(i);
-        last = i;
-      }
-    }
-    return groups.stream().map(pointers -> Stretch.of(run, batch, pointers)).toList();
   }
 }

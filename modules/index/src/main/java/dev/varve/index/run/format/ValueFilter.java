@@ -1,9 +1,5 @@
 package dev.varve.index.run.format;
 
-import dev.varve.index.run.read.BlockStream;
-import dev.varve.index.run.read.OpenRun;
-import dev.varve.index.run.write.ExtentWriter;
-import dev.varve.index.run.write.RunOutput;
 import dev.varve.model.VarveException;
 import dev.varve.storage.Block;
 import java.lang.invoke.MethodHandles;
@@ -11,6 +7,8 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells which values a unique attribute cannot have in a run. It is a split-block Bloom filter: a
@@ -97,13 +95,12 @@ public record ValueFilter(long[] words, int width) {
     return (hash * 0x9E3779B97F4A7C15L) >>> 16;
   }
 
-  public void write(int a, RunOutput output) {
-    write(a, 0, output);
+  public void write(int a, PageSink extents) {
+    write(a, 0, extents);
   }
 
   /** Writes these words as those of a longer filter from the start of some page on. */
-  public void write(int a, int firstWord, RunOutput output) {
-    ExtentWriter extents = new ExtentWriter(output);
+  public void write(int a, int firstWord, PageSink extents) {
     for (int at = 0; at < words.length; at += PAGE_WORDS) {
       int count = Math.min(PAGE_WORDS, words.length - at);
       ByteBuffer page = ByteBuffer.allocate(count * Long.BYTES);
@@ -115,12 +112,12 @@ public record ValueFilter(long[] words, int width) {
   }
 
   /** Blocks. */
-  public static ValueFilter read(OpenRun run, AttributeStats stats) {
+  public static ValueFilter read(PageSource run, AttributeStats stats) {
     return read(run, stats, GROUP_WORDS);
   }
 
   /** Reads all of a filter, and keeps so many words of each group. Blocks. */
-  public static ValueFilter read(OpenRun run, AttributeStats stats, int width) {
+  public static ValueFilter read(PageSource run, AttributeStats stats, int width) {
     Pages pages = new Pages(run, stats);
     long[] words = new long[stats.filterWords() / GROUP_WORDS * width];
     for (int at = 0; pages.hasNext(); at += PAGE_WORDS) {
@@ -134,16 +131,16 @@ public record ValueFilter(long[] words, int width) {
 
   /** The words of a stored filter, in pages of whole groups. Taking one blocks. */
   public static final class Pages {
-    private final OpenRun run;
+    private final PageSource run;
     private final AttributeStats stats;
-    private final BlockStream blocks;
+    private final Supplier<@Nullable Block> blocks;
     private int at;
 
-    public Pages(OpenRun run, AttributeStats stats) {
+    public Pages(PageSource run, AttributeStats stats) {
       Key prefix = new Key().number(stats.a());
       this.run = run;
       this.stats = stats;
-      this.blocks = run.blocks(Key.FILTERS, prefix.start(), prefix.end()).bulk();
+      this.blocks = run.pages(prefix);
     }
 
     public boolean hasNext() {
@@ -152,7 +149,7 @@ public record ValueFilter(long[] words, int width) {
 
     public LongBuffer next() {
       int count = Math.min(PAGE_WORDS, stats.filterWords() - at);
-      Block page = blocks.next();
+      Block page = blocks.get();
       if (page == null
           || !Arrays.equals(page.firstKey(), pageKey(stats.a(), at))
           || count % GROUP_WORDS != 0

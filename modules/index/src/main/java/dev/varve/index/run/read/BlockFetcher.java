@@ -2,7 +2,6 @@ package dev.varve.index.run.read;
 
 import dev.varve.index.run.cache.BlockCache;
 import dev.varve.index.run.cache.Residents;
-import dev.varve.index.run.cache.WholeExtents;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.flow.WeightedSemaphore;
 import dev.varve.storage.Block;

@@ -1,7 +1,7 @@
 package dev.varve.index.run.read;
 
-import dev.varve.index.run.PackedDatoms;
 import dev.varve.index.run.Runs;
+import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;

@@ -3,7 +3,7 @@ package dev.varve.index.run.read;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.cache.FilterSlot;
-import dev.varve.index.run.cache.WholeExtents;
+import dev.varve.index.run.cache.FilteredRun;
 import dev.varve.index.run.format.AttributeStats;
 import dev.varve.index.run.format.CommonValue;
 import dev.varve.index.run.format.Extent;
@@ -13,22 +13,23 @@ import dev.varve.index.run.format.Manifest;
 import dev.varve.index.run.format.Order;
 import dev.varve.index.run.format.SchemaDatoms;
 import dev.varve.index.run.format.Zone;
-import dev.varve.index.run.write.RunInput;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.Search;
 import dev.varve.model.Values;
+import dev.varve.storage.Block;
 import java.nio.ByteBuffer;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
 
 /** One run, with its manifest in memory. Thread-safe. */
-public final class OpenRun implements RunInput {
+public final class OpenRun implements RunInput, FilteredRun {
   public final RunRef ref;
   public final long firstInstantMicros;
   public final long lastInstantMicros;
@@ -76,6 +77,7 @@ public final class OpenRun implements RunInput {
         .thenApply(manifest -> new OpenRun(fetcher, ref, manifest));
   }
 
+  @Override
   public List<AttributeStats> attributes() {
     return attributes;
   }
@@ -85,6 +87,7 @@ public final class OpenRun implements RunInput {
     return attributesById.get(a);
   }
 
+  @Override
   public @Nullable FilterSlot filter(int a) {
     return filters.get(a);
   }
@@ -210,5 +213,15 @@ public final class OpenRun implements RunInput {
   @Override
   public String toString() {
     return "the run (" + ref.afterT() + ", " + ref.lastT() + "] of " + ref.job();
+  }
+
+  @Override
+  public RunRef ref() {
+    return ref;
+  }
+
+  @Override
+  public Supplier<@Nullable Block> pages(Key prefix) {
+    return blocks(Key.FILTERS, prefix.start(), prefix.end()).bulk()::next;
   }
 }

@@ -6,7 +6,6 @@ import dev.varve.index.run.cache.FilterSlot;
 import dev.varve.index.run.format.AttributeStats;
 import dev.varve.index.run.format.Key;
 import dev.varve.index.run.format.KeyRange;
-import dev.varve.index.run.format.LongValues;
 import dev.varve.index.run.format.Order;
 import dev.varve.model.Attribute;
 import dev.varve.model.Index;
@@ -136,7 +135,7 @@ public final class ReadPlan {
     }
     fetchesLater |= !pointing.isEmpty();
     Cursor stored = stored(read, wanted);
-    return pointing.isEmpty() ? stored : LongValues.resolved(stored, pointing, room);
+    return pointing.isEmpty() ? stored : LongValueCursors.resolved(stored, pointing, room);
   }
 
   /** The schema, not the runs, says what AVET holds, so that merges change no answer. */

@@ -1,6 +1,5 @@
 package dev.varve.index.run.read;
 
-import dev.varve.index.run.KeyedDigest;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.Runs;
@@ -9,7 +8,6 @@ import dev.varve.index.run.format.AttributeStats;
 import dev.varve.index.run.format.Compression;
 import dev.varve.index.run.format.Manifest;
 import dev.varve.index.run.format.SchemaDatoms;
-import dev.varve.index.run.verify.RunVerifier;
 import dev.varve.model.Attribute;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
@@ -119,26 +117,6 @@ public final class RunOpener {
   }
 
   /**
-   * Reads every order of a run back, and checks it against the others, the manifest, the filters
-   * and the reference's count and digest. Blocks.
-   *
-   * @throws VarveException corrupt, naming what differs
-   */
-  public void verify(RunRef run) {
-    RunVerifier.verify(host, host.await(OpenRun.open(fetcher, run)), null);
-  }
-
-  /**
-   * As {@link #verify(RunRef)}, for a run that may be forged. Its orders must agree under a key
-   * too.
-   *
-   * @return the digest of its datoms under that key, to hold against the log's
-   */
-  public long verify(RunRef run, KeyedDigest key) {
-    return RunVerifier.verify(host, host.await(OpenRun.open(fetcher, run)), key);
-  }
-
-  /**
    * Checks that a run's VAET is for exactly the attributes that are refs, which the run alone
    * cannot show. Blocks.
    */
@@ -185,5 +163,14 @@ public final class RunOpener {
     long t = runs.isEmpty() ? 0 : runs.getLast().lastT();
     schemaKnownT = Math.max(schemaKnownT, t);
     return newestSchema.asOf(t);
+  }
+
+  /** Opens a run by itself, with its manifest read anew. Blocks. */
+  public OpenRun openOne(RunRef run) {
+    return host.await(OpenRun.open(fetcher, run));
+  }
+
+  public Host host() {
+    return host;
   }
 }

@@ -1,7 +1,6 @@
 package dev.varve.index.run.read;
 
 import dev.varve.index.run.Holding;
-import dev.varve.index.run.PackedDatoms;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.Runs;
 import dev.varve.index.run.cache.FilterCache;
@@ -10,6 +9,7 @@ import dev.varve.index.run.format.BlockDecoder;
 import dev.varve.index.run.format.CommonValue;
 import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.Key;
+import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
@@ -170,7 +170,9 @@ final class TiledRuns implements Runs {
         long lastT = Math.min(read.upToT(), run.ref.lastT());
         Cursor rows = plan.add(new Read(read.scan(), afterT, lastT, false));
         parts.add(() ->
-            byEra ? CommonValue.eras(afterT, lastT, rows) : Holding.of(afterT, lastT, 1, rows));
+            byEra
+                ? HoldingBuilder.eras(afterT, lastT, rows)
+                : HoldingBuilder.equalEras(afterT, lastT, 1, rows));
       }
     }
     plan.start(BlockStream.FIRST_READ_BYTES);
@@ -409,5 +411,10 @@ final class TiledRuns implements Runs {
   private static boolean isQuick(List<BlockStream> streams) {
     return streams.stream().mapToLong(BlockStream::readyBytes).sum() <= QUICK_BYTES
         && streams.stream().allMatch(BlockStream::isFetched);
+  }
+
+  @Override
+  public CompletableFuture<List<Datom>> latest(List<Seek> seeks, long upToT) {
+    return LatestSearch.of(this, seeks, upToT);
   }
 }

@@ -1,8 +1,8 @@
 package dev.varve.index.run.verify;
 
 import dev.varve.index.run.Holding;
-import dev.varve.index.run.KeyedDigest;
 import dev.varve.index.run.ParallelTasks;
+import dev.varve.index.run.RunRef;
 import dev.varve.index.run.Runs;
 import dev.varve.index.run.format.AttributeStats;
 import dev.varve.index.run.format.CommonValue;
@@ -14,8 +14,11 @@ import dev.varve.index.run.format.LongValues;
 import dev.varve.index.run.format.Order;
 import dev.varve.index.run.format.ValueFilter;
 import dev.varve.index.run.read.Cursor;
+import dev.varve.index.run.read.HoldingBuilder;
 import dev.varve.index.run.read.OpenRun;
+import dev.varve.index.run.read.RunOpener;
 import dev.varve.index.run.write.Census;
+import dev.varve.index.run.write.OrderCheck;
 import dev.varve.index.run.write.RunBuilder;
 import dev.varve.model.BuiltIns;
 import dev.varve.runtime.Host;
@@ -36,19 +39,38 @@ public final class RunVerifier {
   private final OpenRun run;
   private final Layout layout;
   private final Census census = new Census();
-  private final Audit audit;
-  private final @Nullable Audit keyed;
+  private final OrderCheck audit;
+  private final @Nullable OrderCheck keyed;
   private final Map<Integer, ValueFilter> filters = new HashMap<>();
 
   private RunVerifier(OpenRun run, @Nullable KeyedDigest key) {
     this.run = run;
     this.layout = Layout.of(run.attributes());
-    this.audit = new Audit(layout);
-    this.keyed = key == null ? null : new Audit(layout, key.ofRows());
+    this.audit = new OrderCheck(layout);
+    this.keyed = key == null ? null : new OrderCheck(layout, key.ofRows());
   }
 
-  /** Returns the digest of the run's datoms under the key or, without one, the stored digest. */
-  public static long verify(Host host, OpenRun run, @Nullable KeyedDigest key) {
+  /**
+   * Reads every order of a run back, and checks it against the others, the manifest, the filters
+   * and the reference's count and digest. Blocks.
+   *
+   * @throws VarveException corrupt, naming what differs
+   */
+  public static void verify(RunOpener opener, RunRef run) {
+    verify(opener.host(), opener.openOne(run), null);
+  }
+
+  /**
+   * As {@link #verify(RunOpener, RunRef)}, for a run that may be forged. Its orders must agree
+   * under a key too.
+   *
+   * @return the digest of its datoms under that key, to hold against the log's
+   */
+  public static long verify(RunOpener opener, RunRef run, KeyedDigest key) {
+    return verify(opener.host(), opener.openOne(run), key);
+  }
+
+  private static long verify(Host host, OpenRun run, @Nullable KeyedDigest key) {
     CheckedSection.checkDirectory(run);
     List<Supplier<RunVerifier>> tasks = new ArrayList<>();
     for (Order order : Order.values()) {
@@ -64,7 +86,7 @@ public final class RunVerifier {
     }
     all.audit.check(run.ref.job(), run.ref.datoms(), run.ref.digest());
     all.checkManifest();
-    Audit strongest = all.keyed == null ? all.audit : all.keyed;
+    OrderCheck strongest = all.keyed == null ? all.audit : all.keyed;
     strongest.check(run.ref.job(), run.ref.datoms(), strongest.digestOfEavt());
     return strongest.digestOfEavt();
   }
@@ -156,7 +178,7 @@ public final class RunVerifier {
               && KeyRange.of(history).from().length < Key.MAX_BYTES,
           "the keys of a common value");
       List<Holding> eras =
-          CommonValue.gather(history, List.of(run), run.ref.afterT(), run.ref.lastT());
+          HoldingBuilder.gather(history, List.of(run), run.ref.afterT(), run.ref.lastT());
       check(
           eras.equals(common.read(run, true).get())
               && List.of(Holding.joined(eras)).equals(common.read(run, false).get()),

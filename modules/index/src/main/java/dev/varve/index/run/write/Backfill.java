@@ -7,6 +7,7 @@ import dev.varve.index.run.format.Order;
 import dev.varve.index.run.read.Cursor;
 import dev.varve.index.run.read.OpenRun;
 import dev.varve.index.run.read.ReadPlan;
+import dev.varve.index.run.read.RunInput;
 import dev.varve.model.Attribute;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;

@@ -9,6 +9,8 @@ import dev.varve.index.run.format.KeyRange;
 import dev.varve.index.run.format.Layout;
 import dev.varve.index.run.format.LongValues;
 import dev.varve.index.run.format.Order;
+import dev.varve.index.run.read.HoldingBuilder;
+import dev.varve.index.run.read.RunInput;
 import dev.varve.model.Ids;
 import dev.varve.model.Values;
 import java.util.ArrayList;
@@ -67,8 +69,8 @@ final class CommonValues {
       if (rows >= leastRows && sources.stream().allMatch(source -> source.canCut(order, start))) {
         int number = tasks.size();
         tasks.add(() -> {
-          List<Holding> eras = CommonValue.gather(history, sources, span.afterT(), span.lastT());
-          return CommonValue.write(next.a(), next.value(), number, eras, output);
+          List<Holding> eras = HoldingBuilder.gather(history, sources, span.afterT(), span.lastT());
+          return CommonValue.write(next.a(), next.value(), number, eras, new ExtentWriter(output));
         });
       }
     });

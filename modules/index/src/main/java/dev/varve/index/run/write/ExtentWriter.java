@@ -1,5 +1,7 @@
 package dev.varve.index.run.write;
 
+import dev.varve.index.run.RunConfig;
+import dev.varve.index.run.format.PageSink;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.Block;
 import java.util.ArrayList;
@@ -7,13 +9,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Gathers one section's blocks into extents, with one being stored while the next fills. */
-public final class ExtentWriter {
+public final class ExtentWriter implements PageSink {
   private final RunOutput output;
   private List<Block> blocks = new ArrayList<>();
   private long bytes;
   private long rows;
   private int sequence;
-  private long shard = RunOutput.ANYWHERE;
+  private long shard = RunConfig.ANYWHERE;
   private long shardBytes;
   private CompletableFuture<Unit> storing = Unit.done();
 
@@ -38,6 +40,7 @@ public final class ExtentWriter {
     return Math.max(bytes, shardBytes) >= output.leastShardBytes;
   }
 
+  @Override
   public void add(byte[] firstKey, byte[] lastKey, byte[] payload, int rowCount) {
     if (bytes >= output.config.segmentBytes()) {
       cut();
@@ -47,7 +50,7 @@ public final class ExtentWriter {
       blocks.add(new Block(before.number(), before.firstKey(), firstKey, before.payload()));
     }
     blocks.add(new Block(blocks.size(), firstKey, lastKey, payload));
-    int size = RunOutput.bytes(blocks.getLast());
+    int size = blocks.getLast().bytes();
     bytes += size;
     shardBytes += size;
     rows += rowCount;
@@ -55,6 +58,7 @@ public final class ExtentWriter {
   }
 
   /** Returns once everything is stored. */
+  @Override
   public void finish() {
     cut();
     output.host.await(storing);
@@ -63,7 +67,7 @@ public final class ExtentWriter {
   private void cut() {
     if (!blocks.isEmpty()) {
       output.host.await(storing);
-      long home = shardBytes * 2 >= bytes ? shard : RunOutput.ANYWHERE;
+      long home = shardBytes * 2 >= bytes ? shard : RunConfig.ANYWHERE;
       storing = output.store(new RunOutput.Piece(blocks, rows, home, sequence++));
       blocks = new ArrayList<>();
       bytes = 0;

@@ -5,6 +5,7 @@ import dev.varve.index.run.format.Key;
 import dev.varve.index.run.format.Order;
 import dev.varve.index.run.format.ValueFilter;
 import dev.varve.index.run.read.Cursor;
+import dev.varve.index.run.read.RunInput;
 import dev.varve.model.Schema;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,12 +62,12 @@ final class FilterWriter {
   /** Stores every filter, once all of AVET has been seen. Blocks. */
   void write(List<? extends RunInput> sources, RunOutput output) {
     List<Integer> others = words.keySet().stream().filter(a -> !filling.containsKey(a)).toList();
-    filling.forEach((a, filter) -> filter.write(a, output));
+    filling.forEach((a, filter) -> filter.write(a, new ExtentWriter(output)));
     filling.clear();
     for (int a : others) {
       int all = words.getOrDefault(a, 0);
       for (long first = 0; first < all; first += mostWords) {
-        part(a, (int) first, all, sources, output).write(a, (int) first, output);
+        part(a, (int) first, all, sources, output).write(a, (int) first, new ExtentWriter(output));
       }
     }
   }

@@ -11,7 +11,8 @@ import dev.varve.index.run.format.LongValues;
 import dev.varve.index.run.format.Manifest;
 import dev.varve.index.run.format.Order;
 import dev.varve.index.run.read.Cursor;
-import dev.varve.index.run.verify.Audit;
+import dev.varve.index.run.read.LongValueCursors;
+import dev.varve.index.run.read.RunInput;
 import dev.varve.model.Ids;
 import dev.varve.model.Schema;
 import dev.varve.runtime.Unit;
@@ -34,7 +35,7 @@ public final class RunBuilder {
   private final Layout layout;
   private final List<? extends RunInput> sources;
   private final FilterWriter filters;
-  private final Audit audit;
+  private final OrderCheck audit;
   private final CommonValues commonValues;
   private final Census census = new Census();
 
@@ -47,7 +48,7 @@ public final class RunBuilder {
       long firstInstantMicros,
       long lastInstantMicros) {}
 
-  private record Part(Audit audit, Census census) {}
+  private record Part(OrderCheck audit, Census census) {}
 
   /** Takes the number of datoms that each attribute has in the sources. */
   RunBuilder(
@@ -58,7 +59,7 @@ public final class RunBuilder {
     this.output = output;
     this.layout = Layout.of(schema);
     this.sources = sources;
-    this.audit = new Audit(layout);
+    this.audit = new OrderCheck(layout);
     this.commonValues = new CommonValues(layout);
     this.filters =
         new FilterWriter(schema, counts, (long) FILTER_SORTS * output.config.sortBytes());
@@ -136,7 +137,7 @@ public final class RunBuilder {
     List<Cursor> cursors = new ArrayList<>();
     sources.forEach(source -> cursors.addAll(source.cursors(order, from, to)));
     Cursor all = Cursor.merge(order, cursors);
-    Part part = new Part(new Audit(layout), new Census());
+    Part part = new Part(new OrderCheck(layout), new Census());
     try (BlockEncoder encoder = new BlockEncoder()) {
       SectionWriter live = section(order, order.live(), encoder, part);
       SectionWriter retired = section(order, order.retired(), encoder, part);
@@ -146,7 +147,7 @@ public final class RunBuilder {
             live.add(all.rows, all.at);
           }
         }
-        case AEVT -> divide(order, LongValues.replaced(all), live, retired);
+        case AEVT -> divide(order, LongValueCursors.replaced(all), live, retired);
         case AVET, VAET ->
             divide(order, all.where((rows, i) -> layout.holds(order, rows.a[i])), live, retired);
       }

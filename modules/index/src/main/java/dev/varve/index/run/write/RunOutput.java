@@ -26,8 +26,6 @@ import java.util.concurrent.atomic.AtomicLong;
  * little more. That segment is stored last: a run that can be opened is whole.
  */
 public final class RunOutput {
-  /** The shard of an extent that may lie anywhere. */
-  public static final long ANYWHERE = -1;
 
   /** The extents of one writer may share a key, so its own count settles their order. */
   record Piece(List<Block> blocks, long rows, long shard, int sequence) {}
@@ -79,10 +77,6 @@ public final class RunOutput {
     this.leastShardBytes = Math.ceilDiv(config.smallSegmentBytes(), large ? 16 : 1);
   }
 
-  public static int bytes(Block block) {
-    return block.firstKey().length + block.lastKey().length + block.payload().length;
-  }
-
   /** May block. */
   void pace(int bytes) {
     throttle.pass(bytes);
@@ -92,18 +86,21 @@ public final class RunOutput {
   CompletableFuture<Unit> store(Piece piece) {
     List<Block> blocks = piece.blocks();
     long shard = piece.shard();
-    long bytes = blocks.stream().mapToLong(RunOutput::bytes).sum();
+    long bytes = blocks.stream().mapToLong(Block::bytes).sum();
     readBack.expect(blocks);
     SegmentId id;
     synchronized (this) {
-      if ((small || (shard == ANYWHERE && bytes < config.smallSegmentBytes()))
+      if ((small || (shard == RunConfig.ANYWHERE && bytes < config.smallSegmentBytes()))
           && heldBytes + bytes <= config.segmentBytes()) {
         held.put(new Place(piece), piece);
         heldBytes += bytes;
         return Unit.done();
       }
       parts++;
-      id = shard == ANYWHERE ? Manifest.scattered(job, parts) : new SegmentId(job, parts, shard);
+      id =
+          shard == RunConfig.ANYWHERE
+              ? Manifest.scattered(job, parts)
+              : new SegmentId(job, parts, shard);
       extents.put(new Place(piece), extent(id, 0, piece));
     }
     storedBytes.addAndGet(bytes);
@@ -125,7 +122,7 @@ public final class RunOutput {
   public RunRef finish(Manifest manifest) {
     shared.addAll(manifest.toBlocks(shared.size()));
     host.await(store.put(Manifest.scattered(job, 0), shared));
-    long bytes = storedBytes.get() + shared.stream().mapToLong(RunOutput::bytes).sum();
+    long bytes = storedBytes.get() + shared.stream().mapToLong(Block::bytes).sum();
     RunRef run =
         new RunRef(
             job, manifest.afterT(), manifest.lastT(), manifest.datoms(), manifest.digest(), bytes);

@@ -7,6 +7,7 @@ import dev.varve.index.run.RunRef;
 import dev.varve.index.run.format.Layout;
 import dev.varve.index.run.read.BlockFetcher;
 import dev.varve.index.run.read.OpenRun;
+import dev.varve.index.run.read.RunInput;
 import dev.varve.model.Frame;
 import dev.varve.model.Schema;
 import dev.varve.runtime.Host;

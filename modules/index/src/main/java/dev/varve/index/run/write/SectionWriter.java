@@ -41,7 +41,7 @@ public final class SectionWriter {
   private int weight;
   private long lastE = Ids.NONE;
   private boolean startsFamily;
-  private long shard = RunOutput.ANYWHERE;
+  private long shard = RunConfig.ANYWHERE;
 
   public SectionWriter(
       Order order,

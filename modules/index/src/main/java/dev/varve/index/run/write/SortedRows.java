@@ -6,6 +6,7 @@ import dev.varve.index.run.format.Key;
 import dev.varve.index.run.format.Layout;
 import dev.varve.index.run.format.Order;
 import dev.varve.index.run.read.Cursor;
+import dev.varve.index.run.read.RunInput;
 import dev.varve.model.Frame;
 import java.util.ArrayList;
 import java.util.Arrays;

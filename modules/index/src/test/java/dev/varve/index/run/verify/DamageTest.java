@@ -106,7 +106,7 @@ final class DamageTest {
       rows.time[rows.size / 2] ^= 1;
       try (BlockEncoder encoder = new BlockEncoder()) {
         RunOpener opener = openerWith(victim, encoder.encode(rows));
-        assertFails(ErrorCode.CORRUPT, () -> opener.verify(run));
+        assertFails(ErrorCode.CORRUPT, () -> RunVerifier.verify(opener, run));
       }
     }
   }
@@ -114,7 +114,8 @@ final class DamageTest {
   @Test
   void theVerifierFindsAFilterThatHidesValues() {
     Block victim = blocksOf(section -> section == Key.FILTERS).getFirst();
-    assertThatThrownBy(() -> openerWith(victim, new byte[victim.payload().length]).verify(run))
+    assertThatThrownBy(
+            () -> RunVerifier.verify(openerWith(victim, new byte[victim.payload().length]), run))
         .hasMessageEndingWith("disagree with a filter");
   }
 

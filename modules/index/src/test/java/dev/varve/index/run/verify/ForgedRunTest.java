@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.index.run.History;
-import dev.varve.index.run.KeyedDigest;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.Runs;
@@ -65,7 +64,7 @@ final class ForgedRunTest {
   }
 
   private void verify(RunOpener opener) {
-    opener.verify(run, new KeyedDigest(shelf.host));
+    RunVerifier.verify(opener, run, new KeyedDigest(shelf.host));
     opener.verifyLayout(run, history.schema);
   }
 

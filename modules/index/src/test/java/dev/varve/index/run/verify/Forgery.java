@@ -19,6 +19,7 @@ import dev.varve.index.run.read.Cursor;
 import dev.varve.index.run.read.OpenRun;
 import dev.varve.index.run.read.RunOpener;
 import dev.varve.index.run.write.Census;
+import dev.varve.index.run.write.ExtentWriter;
 import dev.varve.index.run.write.RunOutput;
 import dev.varve.index.run.write.RunWriter;
 import dev.varve.index.run.write.SectionWriter;
@@ -88,12 +89,13 @@ final class Forgery {
   /** Stores a claim that nobody has held a value. */
   void denyHolders(int a, Object value) {
     List<Holding> nobody = List.of(Holding.empty(ref.afterT(), ref.lastT()));
-    extras.add(() -> commonValues.add(CommonValue.write(a, value, 0, nobody, output)));
+    extras.add(
+        () -> commonValues.add(CommonValue.write(a, value, 0, nobody, new ExtentWriter(output))));
   }
 
   /** Gives an attribute a filter that lets no value through. */
   void addEmptyFilter(int a) {
-    extras.add(() -> ValueFilter.sizedFor(1).write(a, output));
+    extras.add(() -> ValueFilter.sizedFor(1).write(a, new ExtentWriter(output)));
   }
 
   /** Stores the run, and returns an opener that finds it in the place of the true one. */
@@ -119,7 +121,7 @@ final class Forgery {
     for (AttributeStats own : run.attributes()) {
       if (own.filterWords() > 0) {
         filters.put(own.a(), own.filterWords());
-        ValueFilter.read(run, own).write(own.a(), output);
+        ValueFilter.read(run, own).write(own.a(), new ExtentWriter(output));
       }
     }
     extras.forEach(Runnable::run);

@@ -11,6 +11,7 @@ import dev.varve.index.run.format.Key;
 import dev.varve.index.run.format.Order;
 import dev.varve.index.run.read.BlockFetcher;
 import dev.varve.index.run.read.OpenRun;
+import dev.varve.index.run.verify.RunVerifier;
 import dev.varve.model.Ids;
 import dev.varve.model.ValueType;
 import java.util.List;
@@ -45,7 +46,7 @@ final class PlacementTest {
     }
     history.commit();
     RunRef run = shelf.flush(history);
-    shelf.opener(CONFIG).verify(run);
+    RunVerifier.verify(shelf.opener(CONFIG), run);
     return shelf.host.await(OpenRun.open(new BlockFetcher(shelf.host, shelf.store, 0), run));
   }
 

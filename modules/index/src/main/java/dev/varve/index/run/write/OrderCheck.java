@@ -1,4 +1,4 @@
-package dev.varve.index.run.verify;
+package dev.varve.index.run.write;
 
 import dev.varve.index.run.DatomDigest;
 import dev.varve.index.run.format.DatomRows;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Holds the orders of a run against each other: EAVT says, by count and digest, what each of the
  * others must hold. An instance is for one thread, and instances add up.
  */
-public final class Audit {
+public final class OrderCheck {
   /** Hashes rows, to be summed. */
   public interface Digest {
     long of(DatomRows rows, int i);
@@ -46,11 +46,11 @@ public final class Audit {
   private final long[] digests = new long[ORDERS];
   private final @Nullable DatomRows[] lastBlocks = new DatomRows[2 * ORDERS];
 
-  public Audit(Layout layout) {
+  public OrderCheck(Layout layout) {
     this(layout, STORED);
   }
 
-  Audit(Layout layout, Digest hash) {
+  public OrderCheck(Layout layout, Digest hash) {
     this.layout = layout;
     this.hash = hash;
   }
@@ -81,7 +81,7 @@ public final class Audit {
     }
   }
 
-  public void add(Audit other) {
+  public void add(OrderCheck other) {
     for (int i = 0; i < ORDERS; i++) {
       expectedCounts[i] += other.expectedCounts[i];
       expectedDigests[i] += other.expectedDigests[i];
@@ -90,7 +90,7 @@ public final class Audit {
     }
   }
 
-  long digestOfEavt() {
+  public long digestOfEavt() {
     return digests[Order.EAVT.code];
   }
 

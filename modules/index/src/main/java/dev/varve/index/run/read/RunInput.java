@@ -1,7 +1,6 @@
-package dev.varve.index.run.write;
+package dev.varve.index.run.read;
 
 import dev.varve.index.run.format.Order;
-import dev.varve.index.run.read.Cursor;
 import java.util.List;
 
 /** Sorted datoms that go into a run: another run, or rows in memory. Thread-safe. */

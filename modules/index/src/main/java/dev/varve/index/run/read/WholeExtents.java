@@ -1,11 +1,10 @@
-package dev.varve.index.run.cache;
+package dev.varve.index.run.read;
 
+import dev.varve.index.run.cache.Residents;
+import dev.varve.index.run.cache.Slab;
 import dev.varve.index.run.format.AttributeStats;
 import dev.varve.index.run.format.Extent;
 import dev.varve.index.run.format.Key;
-import dev.varve.index.run.read.BlockFetcher;
-import dev.varve.index.run.read.BlockStream;
-import dev.varve.index.run.read.OpenRun;
 import dev.varve.model.Scan;
 import dev.varve.storage.Block;
 import java.util.ArrayList;
@@ -41,7 +40,7 @@ public final class WholeExtents {
     }
 
     @Override
-    Slab read() {
+    protected Slab read() {
       byte[] from = extent.firstKey();
       byte[] to = extent.lastKey();
       if (a != Scan.ANY) {
@@ -50,7 +49,7 @@ public final class WholeExtents {
         to = Key.min(to, Key.stored(extent.section(), prefix.end()));
       }
       BlockStream stream =
-          new BlockStream(fetcher, run.ref.job(), List.of(extent), from, to).bulk();
+          new BlockStream(fetcher, run.ref().job(), List.of(extent), from, to).bulk();
       List<Block> blocks = new ArrayList<>();
       for (Block block = stream.next(); block != null; block = stream.next()) {
         blocks.add(block);
@@ -59,7 +58,7 @@ public final class WholeExtents {
     }
 
     @Override
-    long bytes(Slab slab) {
+    protected long bytes(Slab slab) {
       return slab.heapBytes();
     }
 

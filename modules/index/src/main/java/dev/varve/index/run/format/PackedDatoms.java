@@ -1,7 +1,5 @@
-package dev.varve.index.run;
+package dev.varve.index.run.format;
 
-import dev.varve.index.run.format.DatomRows;
-import dev.varve.index.run.format.Order;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;

@@ -1,8 +1,8 @@
-package dev.varve.index.run;
+package dev.varve.index.run.verify;
 
 import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.LongValues;
-import dev.varve.index.run.verify.Audit;
+import dev.varve.index.run.write.OrderCheck;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.codec.ByteWriter;
@@ -41,7 +41,7 @@ public final class KeyedDigest {
   }
 
   /** Returns the same digest for a run's rows, on one thread. */
-  public Audit.Digest ofRows() {
+  public OrderCheck.Digest ofRows() {
     return new Hasher();
   }
 
@@ -55,7 +55,7 @@ public final class KeyedDigest {
     };
   }
 
-  private final class Hasher implements Audit.Digest {
+  private final class Hasher implements OrderCheck.Digest {
     private final MessageDigest sha256 = Hash.sha256();
     private final ByteWriter input = new ByteWriter().writeRaw(key);
     private final LongValues.Places places = new LongValues.Places();
