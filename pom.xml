@@ -15,6 +15,7 @@
   <modules>
     <module>modules/model</module>
     <module>modules/runtime</module>
+    <module>modules/linux</module>
     <module>testing/simhost</module>
     <module>modules/storage</module>
     <module>testing/memstore</module>
@@ -44,6 +45,9 @@
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+    <!-- The oldest Java that an application may embed a peer in. The peer's modules compile for it. -->
+    <peer.release>21</peer.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <test.jvm.options />
@@ -75,6 +79,11 @@
       <dependency>
         <groupId>dev.varve</groupId>
         <artifactId>varve-runtime</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.varve</groupId>
+        <artifactId>varve-linux</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

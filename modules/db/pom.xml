@@ -9,6 +9,9 @@
   </parent>
   <artifactId>varve-db</artifactId>
   <description>The database value: runs plus novelty, cut at t.</description>
+  <properties>
+    <maven.compiler.release>${peer.release}</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>

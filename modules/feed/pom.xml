@@ -9,6 +9,9 @@
   </parent>
   <artifactId>varve-feed</artifactId>
   <description>The stream of committed transactions, its relays and its followers.</description>
+  <properties>
+    <maven.compiler.release>${peer.release}</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>

@@ -9,6 +9,9 @@
   </parent>
   <artifactId>varve-index</artifactId>
   <description>Runs, roots and the sealed log.</description>
+  <properties>
+    <maven.compiler.release>${peer.release}</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>

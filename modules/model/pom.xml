@@ -9,6 +9,9 @@
   </parent>
   <artifactId>varve-model</artifactId>
   <description>Facts, values, schema and the log's record format.</description>
+  <properties>
+    <maven.compiler.release>${peer.release}</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.pcollections</groupId>

@@ -9,6 +9,9 @@
   </parent>
   <artifactId>varve-peer-core</artifactId>
   <description>The peer. Applications get it as varve-peer, with its libraries relocated.</description>
+  <properties>
+    <maven.compiler.release>${peer.release}</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>

@@ -9,6 +9,9 @@
   </parent>
   <artifactId>varve-query</artifactId>
   <description>Datalog.</description>
+  <properties>
+    <maven.compiler.release>${peer.release}</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>

@@ -9,6 +9,9 @@
   </parent>
   <artifactId>varve-runtime</artifactId>
   <description>Clock, threads, network and disk, behind interfaces that a simulation can replace.</description>
+  <properties>
+    <maven.compiler.release>${peer.release}</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>

@@ -9,6 +9,9 @@
   </parent>
   <artifactId>varve-storage</artifactId>
   <description>The log, refs and segments interfaces, and the clients that read them.</description>
+  <properties>
+    <maven.compiler.release>${peer.release}</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>

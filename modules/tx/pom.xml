@@ -9,6 +9,9 @@
   </parent>
   <artifactId>varve-tx</artifactId>
   <description>The rules that turn a transaction request into facts.</description>
+  <properties>
+    <maven.compiler.release>${peer.release}</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>
-      <artifactId>varve-runtime</artifactId>
+      <artifactId>varve-linux</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -6,6 +6,7 @@ import dev.varve.audit.Backup;
 import dev.varve.audit.BackupSource;
 import dev.varve.audit.Notary;
 import dev.varve.audit.Restore;
+import dev.varve.linux.DirectoryDisk;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Instants;
@@ -18,7 +19,6 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
-import dev.varve.runtime.disk.DirectoryDisk;
 import dev.varve.runtime.system.LocalNetwork;
 import dev.varve.runtime.system.SteadyClock;
 import java.io.IOException;
@@ -244,7 +244,12 @@ public final class Embedded {
   }
 
   private Host host(Cluster.Node node, @Nullable Path directory) {
-    Host host = network.host(node.name(), node.role(), node.address(), directory);
+    Host host =
+        network.host(
+            node.name(),
+            node.role(),
+            node.address(),
+            directory == null ? null : DirectoryDisk.forWriting(directory));
     closers.push(host::close);
     return host;
   }

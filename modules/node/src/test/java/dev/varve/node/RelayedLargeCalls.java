@@ -1,6 +1,7 @@
 package dev.varve.node;
 
 import dev.varve.api.Connection;
+import dev.varve.linux.DirectoryDisk;
 import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
 import dev.varve.runtime.Address;
@@ -34,7 +35,9 @@ final class RelayedLargeCalls {
     nodes.add(new Cluster.Node("relay", Role.RELAY, relayed, relayed, false, false));
     Cluster cluster = new Cluster(embedded.database(), nodes);
     LocalNetwork network = new LocalNetwork();
-    try (Host storage = network.host(keeper.name(), Role.STORAGE, keeper.address(), folder);
+    try (Host storage =
+            network.host(
+                keeper.name(), Role.STORAGE, keeper.address(), DirectoryDisk.forWriting(folder));
         Nodes.Running _ = Nodes.start(storage, cluster, Role.STORAGE, config);
         Host relay = network.host("relay", Role.RELAY, relayed, null);
         Nodes.Running _ = Nodes.start(relay, cluster, Role.RELAY, config);

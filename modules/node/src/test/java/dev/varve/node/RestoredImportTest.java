@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
+import dev.varve.linux.DirectoryDisk;
 import dev.varve.model.TxResult;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
@@ -45,7 +46,9 @@ class RestoredImportTest {
     Cluster cluster = ClusterFile.read(file);
     Cluster.Node node = cluster.nodes(Role.STORAGE).getFirst();
     LocalNetwork network = new LocalNetwork();
-    try (Host storage = network.host(node.name(), node.role(), node.address(), database);
+    try (Host storage =
+            network.host(
+                node.name(), node.role(), node.address(), DirectoryDisk.forWriting(database));
         Host admin = network.host("admin", Role.ADMIN, new Address("admin", 0), null);
         var _ = Nodes.start(storage, cluster, Role.STORAGE, NodeConfig.embedded())) {
       Nodes.create(admin, cluster, true);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.varve.linux.DirectoryDisk;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.AccessVersion;
@@ -344,19 +345,22 @@ class TlsNetworkTest {
   @Test
   void oneHostAtATimeUsesADirectory(@TempDir Path directory) throws IOException {
     LocalNetwork network = new LocalNetwork();
-    try (Host first = network.host("a", Role.STORAGE, address, directory)) {
+    try (Host first =
+        network.host("a", Role.STORAGE, address, DirectoryDisk.forWriting(directory))) {
       first.disk().replace("log/meta", new byte[] {7});
       assertThat(
               PosixFilePermissions.toString(
                   Files.getPosixFilePermissions(directory.resolve("log"))))
           .isEqualTo("rwx------");
       assertFails(
-          () -> network.host("b", Role.STORAGE, address, directory),
+          () -> network.host("b", Role.STORAGE, address, DirectoryDisk.forWriting(directory)),
           ErrorCode.INVALID,
           "already open");
     }
     assertThat(
-            track(network.host("b", Role.STORAGE, address, directory)).disk().readAll("log/meta"))
+            track(network.host("b", Role.STORAGE, address, DirectoryDisk.forWriting(directory)))
+                .disk()
+                .readAll("log/meta"))
         .containsExactly(7);
   }
 

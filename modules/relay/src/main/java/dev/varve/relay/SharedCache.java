@@ -4,11 +4,11 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import dev.varve.feed.CacheFile;
 import dev.varve.feed.Cell;
+import dev.varve.linux.MappedFile;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
-import dev.varve.runtime.SharedMemory;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
@@ -28,11 +28,11 @@ final class SharedCache implements AutoCloseable {
   final CacheFile layout;
   final SharedTable table;
   final SharedNews news;
-  private final SharedMemory.Writer file;
+  private final MappedFile file;
   private final LongAdder refusals;
   private volatile boolean damaged;
 
-  SharedCache(SharedMemory.Writer file, LongSupplier accessVersion, Metrics metrics) {
+  SharedCache(MappedFile file, LongSupplier accessVersion, Metrics metrics) {
     this.file = file;
     refusals =
         metrics.counter("relay_shared_refusals", "Times that the cache's folder had no more room");
@@ -58,8 +58,8 @@ final class SharedCache implements AutoCloseable {
   private static @Nullable SharedCache tryCreate(
       Host host, DatabaseInfo database, RelayConfig config) {
     try {
-      SharedMemory.Writer file =
-          host.sharedMemory()
+      MappedFile file =
+          MappedFile.Factory.of(host)
               .create(
                   CacheFile.FORMAT,
                   database.id(),

@@ -7,6 +7,7 @@ import dev.varve.db.history.Key;
 import dev.varve.db.history.Layer;
 import dev.varve.feed.CacheFile;
 import dev.varve.index.run.format.PackedDatoms;
+import dev.varve.linux.MappedFile;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 class PagesTest {
   /** A file whose folder has room for only so many bytes. */
-  private static final class Cramped implements SharedMemory.Writer {
+  private static final class Cramped implements MappedFile {
     private final MemorySegment memory = MemorySegment.ofArray(new byte[8 << 20]);
     private long room;
 

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
  * @param late makes the failure, which no layer may try again
  */
 public record Deadline(long startNs, long limitNs, Supplier<VarveException> late) {
-  static final ScopedValue<Deadline> CURRENT = ScopedValue.newInstance();
+  static final ThreadScoped<Deadline> CURRENT = new ThreadScoped<>();
 
   public long leftNs(long nowNs) {
     return limitNs - (nowNs - startNs);

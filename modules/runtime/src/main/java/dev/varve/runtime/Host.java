@@ -98,12 +98,12 @@ public interface Host extends AutoCloseable {
 
   /** Returns the deadline of the call that this thread is making. A spawned task inherits none. */
   default @Nullable Deadline deadline() {
-    return Deadline.CURRENT.isBound() ? Deadline.CURRENT.get() : null;
+    return Deadline.CURRENT.get();
   }
 
   /** Does work on this thread, with this as its {@link #deadline}. */
   default <T extends @Nullable Object> T until(Deadline deadline, Supplier<T> work) {
-    return ScopedValue.where(Deadline.CURRENT, deadline).call(work::get);
+    return Deadline.CURRENT.call(deadline, work::get);
   }
 
   /** Does work whose waits fail once it has taken so long, or at an earlier {@link #deadline}. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * work must be safe to start again. Fetches that it began go on, and the second try finds them.
  */
 public final class NonBlockingAttempt {
-  private static final ScopedValue<Unit> HURRIED = ScopedValue.newInstance();
+  private static final ThreadScoped<Unit> HURRIED = new ThreadScoped<>();
 
   /** Unwinds an attempt, past the handlers that would report a failure or retry. */
   private static final class GivenUp extends Error {
@@ -23,7 +23,7 @@ public final class NonBlockingAttempt {
   /** Returns what the work does, or null if it came to {@link #beforeSlowWork}. */
   public static <T> @Nullable T attempt(Supplier<T> work) {
     try {
-      return ScopedValue.where(HURRIED, Unit.UNIT).call(work::get);
+      return HURRIED.call(Unit.UNIT, work::get);
     } catch (GivenUp ignored) {
       return null;
     }

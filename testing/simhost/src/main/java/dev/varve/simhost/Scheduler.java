@@ -1,6 +1,7 @@
 package dev.varve.simhost;
 
 import dev.varve.runtime.Deadline;
+import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.runtime.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -137,7 +138,7 @@ final class Scheduler {
     }
   }
 
-  /** Fibers share one thread, so a scoped value would pass from one to the next. */
+  /** Fibers share one thread, so a thread-local value would pass from one to the next. */
   @Nullable Deadline deadline() {
     return running != null ? running.deadline : stepping ? null : testDeadline;
   }
@@ -154,6 +155,8 @@ final class Scheduler {
   void sleep(long delayNs) {
     if (stepping) {
       Fiber fiber = requireFiber();
+      // An attempt that was suspended would pass to the next fiber.
+      NonBlockingAttempt.beforeSlowWork();
       after(delayNs, fiber.host, () -> resume(fiber));
       suspend();
     }

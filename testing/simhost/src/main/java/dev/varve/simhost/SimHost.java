@@ -1,5 +1,6 @@
 package dev.varve.simhost;
 
+import dev.varve.linux.MappedFile;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Deadline;
@@ -107,13 +108,14 @@ public final class SimHost implements Host {
       Scheduler scheduler,
       SimNetwork network,
       SimDisk disk,
-      SharedMemory sharedMemory,
+      SimSharedMemory sharedMemory,
       Network.Caller identity,
       @Nullable Address address) {
     this.scheduler = scheduler;
     this.identity = identity;
     this.disk = disk;
     this.sharedMemory = sharedMemory;
+    shared.put(MappedFile.Factory.class, sharedMemory);
     random = scheduler.random.split();
     originNs = random.nextLong(-1L << 50, 1L << 50);
     endpoint = network.attach(this, address);

@@ -2,6 +2,7 @@ package dev.varve.simhost;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import dev.varve.linux.MappedFile;
 import dev.varve.runtime.SharedMemory;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The shared files of a {@link SimWorld}. A file outlives a maker that is killed. No read is ever
  * torn, since only one fiber runs at a time.
  */
-final class SimSharedMemory implements SharedMemory {
+final class SimSharedMemory implements SharedMemory, MappedFile.Factory {
   /** Many worlds run at once, and a file's memory is all taken at the start. */
   private static final long MOST_BYTES = 16 << 20;
 
@@ -23,7 +24,8 @@ final class SimSharedMemory implements SharedMemory {
   private int made;
 
   @Override
-  public Writer create(int format, UUID database, String name, long bytes, @Nullable String group)
+  public MappedFile create(
+      int format, UUID database, String name, long bytes, @Nullable String group)
       throws IOException {
     if (bytes > MOST_BYTES) {
       throw new IOException("there is no room for " + bytes + " bytes");
@@ -33,7 +35,7 @@ final class SimSharedMemory implements SharedMemory {
     Handle handle = new Handle(prefix + made++, 0);
     MemorySegment memory = MemorySegment.ofArray(new byte[(int) bytes]);
     files.put(handle, memory);
-    return new Writer() {
+    return new MappedFile() {
       @Override
       public Handle handle() {
         return handle;

@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
+import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class SimWorldTest {
@@ -53,6 +57,28 @@ class SimWorldTest {
         });
     assertThat(reply).isEqualTo("client:a");
     assertThat(world.elapsed().toSeconds()).isEqualTo(300);
+  }
+
+  @Test
+  void oneFibersAttemptDoesNotPassToAnother() {
+    Supplier<String> useDisk =
+        () -> {
+          try {
+            server.disk().create("file").sync();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          return "done";
+        };
+    server.spawn(() -> String.valueOf(NonBlockingAttempt.attempt(useDisk)));
+    Supplier<String> keepWaiting =
+        () -> {
+          for (int i = 0; i < 1000; i++) {
+            client.await(client.delay(Duration.ofNanos(10_000)));
+          }
+          return "waited";
+        };
+    assertThat(world.await(client.spawn(keepWaiting::get))).isEqualTo("waited");
   }
 
   @Test

@@ -5,12 +5,12 @@ import dev.varve.db.TieredDb;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.feed.CacheFile;
+import dev.varve.linux.MappedFile;
 import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Role;
-import dev.varve.runtime.SharedMemory;
 import dev.varve.runtime.disk.SystemSharedMemory;
 import dev.varve.simhost.SimWorld;
 import java.io.IOException;
@@ -35,8 +35,8 @@ final class ScriptWriter {
 
   /** Takes the folder for shared memory, and prints the file's path and owner. */
   static void main(String[] args) throws IOException {
-    SharedMemory.Writer memory =
-        new SystemSharedMemory(Path.of(args[0]))
+    MappedFile memory =
+        MappedFile.Factory.in(new SystemSharedMemory(Path.of(args[0])))
             .create(0, UUID.randomUUID(), "relay", CacheFile.LEAST_BYTES, null);
     SharedCache file = new SharedCache(memory, () -> 0, new Metrics());
     Host host = new SimWorld(1).host("relay", Role.RELAY);

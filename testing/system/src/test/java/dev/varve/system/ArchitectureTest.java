@@ -36,6 +36,7 @@ class ArchitectureTest {
       Map.ofEntries(
           Map.entry("model", List.of()),
           Map.entry("runtime", List.of("model")),
+          Map.entry("linux", List.of("runtime")),
           Map.entry("storage", List.of("runtime")),
           Map.entry("quorum", List.of("storage")),
           Map.entry("segments", List.of("storage")),
@@ -45,7 +46,7 @@ class ArchitectureTest {
           Map.entry("tx", List.of("db")),
           Map.entry("query", List.of("db")),
           Map.entry("feed", List.of("db")),
-          Map.entry("relay", List.of("feed")),
+          Map.entry("relay", List.of("feed", "linux")),
           Map.entry("transactor", List.of("tx", "feed")),
           Map.entry("api", List.of("model")),
           Map.entry("peer", List.of("api", "tx", "query", "feed")),
@@ -53,7 +54,7 @@ class ArchitectureTest {
           Map.entry("audit", List.of("peer", "quorum", "segments")),
           Map.entry("node", List.of("audit", "indexer", "transactor", "relay")),
           Map.entry("cli", List.of("server", "node")),
-          Map.entry("simhost", List.of("runtime")),
+          Map.entry("simhost", List.of("linux")),
           Map.entry("memstore", List.of("storage")),
           Map.entry("oracle", List.of()),
           Map.entry("bench", List.of("cli", "oracle")));
@@ -119,6 +120,7 @@ class ArchitectureTest {
     assertThat(artifactsOf("peer"))
         .contains("peer", "feed", "model")
         .doesNotContain(
+            "linux",
             "quorum",
             "segments",
             "relay",

@@ -1,5 +1,6 @@
 package dev.varve.system;
 
+import dev.varve.linux.DirectoryDisk;
 import dev.varve.node.CertificateAuthority;
 import dev.varve.node.NodeConfig;
 import dev.varve.node.Nodes;
@@ -100,7 +101,13 @@ final class TlsCluster implements AutoCloseable {
   private Host host(String name, Role role, @Nullable Address listen, @Nullable Path data) {
     Credentials credentials = authority.issue(name, role, List.of());
     issued.put(name, credentials);
-    return SystemHost.start(name, cluster, listen, data, credentials, revoked);
+    return SystemHost.start(
+        name,
+        cluster,
+        listen,
+        data == null ? null : DirectoryDisk.forWriting(data),
+        credentials,
+        revoked);
   }
 
   private static Cluster.Node node(String name, Role role) {

@@ -9,6 +9,7 @@ import dev.varve.cli.directory.Copies;
 import dev.varve.cli.directory.PidFile;
 import dev.varve.cli.directory.RevocationList;
 import dev.varve.cli.output.Logging;
+import dev.varve.linux.DirectoryDisk;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.node.KeyFiles;
@@ -294,7 +295,16 @@ public class RunNode implements Callable<Integer> {
     TokenFile tokenFile = tokens != null ? new TokenFile(tokens) : beside.tokens();
 
     Revocations revoked = Revocations.awaitingCluster(file);
-    Host host = keep(SystemHost.start(self, cluster, listen, dataDir, credentials, revoked, era));
+    Host host =
+        keep(
+            SystemHost.start(
+                self,
+                cluster,
+                listen,
+                dataDir == null ? null : DirectoryDisk.forWriting(dataDir),
+                credentials,
+                revoked,
+                era));
     host.metrics()
         .gauge(
             "keeper_list_format",

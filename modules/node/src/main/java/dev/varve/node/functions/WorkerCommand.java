@@ -1,6 +1,6 @@
 package dev.varve.node.functions;
 
-import dev.varve.runtime.disk.HeldPath;
+import dev.varve.linux.HeldPath;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

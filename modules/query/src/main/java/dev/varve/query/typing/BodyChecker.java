@@ -240,7 +240,7 @@ final class BodyChecker {
         terms.set(Probe.A, fresh(new Symbol("?attribute"), false));
       }
       attributes
-          .computeIfAbsent(pattern.at(Probe.V), _ -> new ArrayList<>())
+          .computeIfAbsent(pattern.at(Probe.V), unused -> new ArrayList<>())
           .add(terms.get(Probe.A));
     }
     return new Clause.Pattern(pattern.text(), pattern.source(), List.copyOf(terms), reading);
@@ -310,7 +310,7 @@ final class BodyChecker {
   private Term named(Term.Variable value, Type type) {
     return copies.computeIfAbsent(
         new Copied(value, type),
-        _ -> {
+        unused -> {
           Term.Variable entity = fresh(value.name(), true);
           String text = "%s in %s".formatted(value.name(), rewriting);
           links.add(() ->

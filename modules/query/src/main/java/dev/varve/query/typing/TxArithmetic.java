@@ -22,7 +22,7 @@ final class TxArithmetic {
   /** More transactions than any database has. Arithmetic may also lead to one before the first. */
   private static final double REACH = 0x1p44;
 
-  static final Conversion ENTITY = (_, value) -> entity(value);
+  static final Conversion ENTITY = (unused, value) -> entity(value);
 
   private TxArithmetic() {}
 

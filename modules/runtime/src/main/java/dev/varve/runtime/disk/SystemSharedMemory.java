@@ -1,18 +1,10 @@
 package dev.varve.runtime.disk;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.varve.runtime.SharedMemory;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.VarHandle;
+import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
@@ -42,22 +34,10 @@ public final class SystemSharedMemory implements SharedMemory {
 
   private static final String FOLDERS = "varve-[0-9]*-" + ANY_UUID;
   private static final String FILES = "*-" + ANY_UUID;
-  private static final int O_WRONLY = 1;
   private static final int WRITABLE_BY_OTHERS = 0b000_010_010;
   private static final int TYPE_BITS = 0xF000;
   private static final int FOLDER = 0x4000;
   private static final int FILE = 0x8000;
-
-  private static final MethodHandle GETEUID = Libc.link("geteuid", FunctionDescriptor.of(JAVA_INT));
-  private static final MethodHandle FALLOCATE =
-      Libc.link("posix_fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
-
-  /** A read of a tmpfs waits for no disk, so it may copy straight into the heap. */
-  private static final MethodHandle PREAD =
-      Libc.link(
-          "pread",
-          FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG),
-          Linker.Option.critical(true));
 
   private final Path root;
 
@@ -71,8 +51,9 @@ public final class SystemSharedMemory implements SharedMemory {
     this.root = root;
   }
 
-  @Override
-  public Writer create(int format, UUID database, String name, long bytes, @Nullable String group)
+  /** Makes an empty file where there is room for so many bytes. Lock it before giving it a size. */
+  public Handle createEmpty(
+      int format, UUID database, String name, long bytes, @Nullable String group)
       throws IOException {
     sweep();
     long room = Files.getFileStore(root).getUsableSpace();
@@ -97,7 +78,7 @@ public final class SystemSharedMemory implements SharedMemory {
         grant(parent, group, "rwxr-x---");
         grant(path, group, "rw-r-----");
       }
-      return new Made(path, bytes);
+      return new Handle(path.toString(), user());
     } catch (IOException | RuntimeException e) {
       remove(path);
       throw e;
@@ -110,9 +91,11 @@ public final class SystemSharedMemory implements SharedMemory {
     if (!path.startsWith(root) || path.getNameCount() != root.getNameCount() + 2) {
       throw new IOException(path + " is not in a folder of " + root);
     }
-    requireOwned(folderOf(path), FOLDER, handle.owner());
-    requireOwned(path, FILE, handle.owner());
-    return new Opened(new Descriptor(path));
+    return new SharedFileReader(() -> {
+      requireOwned(folderOf(path), FOLDER, handle.owner());
+      requireOwned(path, FILE, handle.owner());
+      return new RandomAccessFile(path.toFile(), "r");
+    });
   }
 
   @Override
@@ -129,9 +112,7 @@ public final class SystemSharedMemory implements SharedMemory {
       requireOwned(folder, FOLDER, user());
       try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, FILES)) {
         for (Path file : files) {
-          NativeLock lock = Files.size(file) == 0 ? null : NativeLock.take(file, false);
-          if (lock != null) {
-            lock.release();
+          if (Files.size(file) > 0 && !isLocked(file)) {
             remove(file);
             LOG.info("Removed {}, whose process had died", file);
           }
@@ -142,8 +123,15 @@ public final class SystemSharedMemory implements SharedMemory {
     }
   }
 
+  /** Synchronized since the JDK lets one thread of a process at a time try a file's lock. */
+  private static synchronized boolean isLocked(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ)) {
+      return channel.tryLock(0, Long.MAX_VALUE, true) == null;
+    }
+  }
+
   /** Empties a file too, since a paused reader would otherwise keep its memory. */
-  private static void remove(Path path) throws IOException {
+  public static void remove(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE, NOFOLLOW_LINKS)) {
       Files.delete(path);
       channel.truncate(0);
@@ -181,119 +169,7 @@ public final class SystemSharedMemory implements SharedMemory {
     return Objects.requireNonNull(file.getParent());
   }
 
-  private static int user() {
-    try {
-      return (int) GETEUID.invokeExact();
-    } catch (Throwable e) {
-      throw Libc.unexpected(e);
-    }
-  }
-
-  private static final class Made implements Writer {
-    private final Path path;
-    private final NativeLock lock;
-    private final Arena arena = Arena.ofShared();
-    private final MemorySegment memory;
-    private final int descriptor;
-    private boolean closed;
-
-    Made(Path path, long bytes) throws IOException {
-      this.path = path;
-      NativeLock taken = NativeLock.take(path, true);
-      if (taken == null) {
-        throw new IOException(path + " is locked");
-      }
-      lock = taken;
-      try (FileChannel channel =
-          FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-        memory = channel.map(FileChannel.MapMode.READ_WRITE, 0, bytes, arena);
-        descriptor = Libc.open(path, O_WRONLY);
-      } catch (IOException e) {
-        arena.close();
-        lock.release();
-        throw e;
-      }
-    }
-
-    @Override
-    public Handle handle() {
-      return new Handle(path.toString(), user());
-    }
-
-    @Override
-    public MemorySegment memory() {
-      return memory;
-    }
-
-    @Override
-    public synchronized boolean reserve(long offset, long length) {
-      try {
-        return !closed && (int) FALLOCATE.invokeExact(descriptor, offset, length) == 0;
-      } catch (Throwable e) {
-        throw Libc.unexpected(e);
-      }
-    }
-
-    @Override
-    public boolean isTruncated() {
-      try {
-        return Files.size(path) < memory.byteSize();
-      } catch (IOException ignored) {
-        // A file that has lost only its name is still whole.
-        return false;
-      }
-    }
-
-    @Override
-    public synchronized void close() {
-      if (closed) {
-        return;
-      }
-      closed = true;
-      arena.close();
-      Libc.close(descriptor);
-      try {
-        try {
-          remove(path);
-        } finally {
-          lock.release();
-        }
-      } catch (IOException e) {
-        LOG.warn("Cannot remove {}: {}", path, e.toString());
-      }
-    }
-  }
-
-  /**
-   * Calls {@code pread} itself. An interrupt would close a channel for every thread, and a mapping
-   * would count towards each reader's resident memory.
-   */
-  private static final class Opened implements Reader {
-    private final Descriptor descriptor;
-
-    Opened(Descriptor descriptor) {
-      this.descriptor = descriptor;
-    }
-
-    @Override
-    public boolean read(long offset, byte[] into, int start, int length) {
-      MemorySegment target = MemorySegment.ofArray(into).asSlice(start, length);
-      long stamp = descriptor.hold();
-      try {
-        return descriptor.isOpen()
-            && (long) PREAD.invokeExact(descriptor.number, target, (long) length, offset) == length;
-      } catch (Throwable e) {
-        throw Libc.unexpected(e);
-      } finally {
-        // What is read next must be at least as new.
-        VarHandle.acquireFence();
-        descriptor.release(stamp);
-      }
-    }
-
-    @Override
-    public void close() {
-      descriptor.close();
-    }
+  private static int user() throws IOException {
+    return (Integer) Files.getAttribute(Path.of("/proc/self"), "unix:uid");
   }
 }

@@ -5,6 +5,7 @@ import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Address;
+import dev.varve.runtime.DataDirectory;
 import dev.varve.runtime.Dispatcher;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Network;
@@ -13,7 +14,6 @@ import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Timer;
 import dev.varve.runtime.net.Transport;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
@@ -37,7 +37,7 @@ public final class LocalNetwork {
   }
 
   /** Starts a host at an address of this network, replacing any that was there. */
-  public SystemHost host(String name, Role role, Address address, @Nullable Path dataDir) {
+  public SystemHost host(String name, Role role, Address address, @Nullable DataDirectory dataDir) {
     return new SystemHost(
         name,
         dataDir,

@@ -6,6 +6,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
+import dev.varve.runtime.DataDirectory;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Era;
 import dev.varve.runtime.HeapBudget;
@@ -17,15 +18,14 @@ import dev.varve.runtime.Pauses;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.SharedMemory;
+import dev.varve.runtime.ThreadScoped;
 import dev.varve.runtime.Timer;
 import dev.varve.runtime.Unit;
-import dev.varve.runtime.disk.DirectoryDisk;
 import dev.varve.runtime.disk.SystemSharedMemory;
 import dev.varve.runtime.net.Greeting;
 import dev.varve.runtime.net.TlsNetwork;
 import dev.varve.runtime.net.Transport;
 import dev.varve.runtime.net.TransportHost;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
@@ -58,7 +58,7 @@ import org.slf4j.LoggerFactory;
 /** A host on the real clock, threads and disk. */
 public final class SystemHost implements TransportHost {
   private static final Logger LOG = LoggerFactory.getLogger(SystemHost.class);
-  private static final ScopedValue<SystemHost> OWNER = ScopedValue.newInstance();
+  private static final ThreadScoped<SystemHost> OWNER = new ThreadScoped<>();
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(5);
 
   /** Unwinds a task of a closed host, past the handlers that would retry. */
@@ -97,7 +97,7 @@ public final class SystemHost implements TransportHost {
   private final Metrics metrics = new Metrics();
   private final Map<Class<?>, Object> shared = new ConcurrentHashMap<>();
   private final HeapBudget.Account heap;
-  private final @Nullable DirectoryDisk disk;
+  private final @Nullable DataDirectory disk;
   private final Transport network;
   private final ScheduledThreadPoolExecutor timers;
   private final ExecutorService cheapThreads;
@@ -109,12 +109,12 @@ public final class SystemHost implements TransportHost {
 
   public SystemHost(
       String name,
-      @Nullable Path dataDir,
+      @Nullable DataDirectory dataDir,
       InstantSource clock,
       Function<SystemHost, Transport> connect) {
     this.name = name;
     this.clock = clock;
-    this.disk = dataDir == null ? null : DirectoryDisk.forWriting(dataDir);
+    this.disk = dataDir;
     this.heap = HeapBudget.PROCESS.open();
     heap.export(metrics);
     this.timers = scheduler("timer");
@@ -135,13 +135,13 @@ public final class SystemHost implements TransportHost {
    * Starts a host that talks to other processes over mutual TLS.
    *
    * @param listen where to take calls, or null for a node that only makes them
-   * @param dataDir the directory that {@link #disk} stands for, which is locked while the host runs
+   * @param dataDir the directory that {@link #disk} stands for, which the host closes
    */
   public static SystemHost start(
       String name,
       Cluster cluster,
       @Nullable Address listen,
-      @Nullable Path dataDir,
+      @Nullable DataDirectory dataDir,
       Credentials credentials,
       Revocations revoked) {
     return start(name, cluster, listen, dataDir, credentials, revoked, Era.ANY);
@@ -152,11 +152,14 @@ public final class SystemHost implements TransportHost {
       String name,
       Cluster cluster,
       @Nullable Address listen,
-      @Nullable Path dataDir,
+      @Nullable DataDirectory dataDir,
       Credentials credentials,
       Revocations revoked,
       Era era) {
     if (revoked.contains(credentials.certificate().getSerialNumber())) {
+      if (dataDir != null) {
+        dataDir.close();
+      }
       throw new VarveException(
           ErrorCode.UNAUTHORIZED,
           "these credentials of " + credentials.holder().name() + " have been revoked");
@@ -165,7 +168,7 @@ public final class SystemHost implements TransportHost {
     // early.
     SteadyClock judge =
         dataDir != null && credentials.holder().role() == Role.STORAGE
-            ? SteadyClock.resumed(dataDir)
+            ? SteadyClock.resumed(dataDir.path())
             : null;
     SystemHost started =
         new SystemHost(
@@ -187,7 +190,7 @@ public final class SystemHost implements TransportHost {
       String name,
       Cluster cluster,
       @Nullable Address listen,
-      @Nullable Path dataDir,
+      @Nullable DataDirectory dataDir,
       Credentials credentials) {
     return start(name, cluster, listen, dataDir, credentials, Revocations.NONE);
   }
@@ -477,7 +480,7 @@ public final class SystemHost implements TransportHost {
   private boolean runLogged(Runnable task) {
     try {
       if (!closed) {
-        ScopedValue.where(OWNER, this).run(task);
+        OWNER.run(this, task);
       }
       return true;
     } catch (RuntimeException | Error e) {
@@ -497,7 +500,7 @@ public final class SystemHost implements TransportHost {
     try {
       executor.execute(() -> {
         try {
-          result.complete(ScopedValue.where(OWNER, this).call(task::call));
+          result.complete(OWNER.call(this, task::call));
         } catch (Stopped e) {
           result.completeExceptionally(closedError());
         } catch (Exception | Error e) {

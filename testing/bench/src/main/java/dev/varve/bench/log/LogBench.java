@@ -2,6 +2,7 @@ package dev.varve.bench.log;
 
 import dev.varve.bench.replay.Recording;
 import dev.varve.bench.replay.Shape;
+import dev.varve.linux.DirectoryDisk;
 import dev.varve.model.Batch;
 import dev.varve.model.Frame;
 import dev.varve.model.Position;
@@ -158,7 +159,8 @@ public final class LogBench {
 
   private static Host host(Path dir, Cluster cluster, String name, @Nullable Address listen) {
     Credentials credentials = Credentials.load(dir.resolve(name + ".pem"));
-    return SystemHost.start(name, cluster, listen, dir.resolve(name), credentials);
+    return SystemHost.start(
+        name, cluster, listen, DirectoryDisk.forWriting(dir.resolve(name)), credentials);
   }
 
   private LogWriter acquire(String name) {

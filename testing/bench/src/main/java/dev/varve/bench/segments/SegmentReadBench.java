@@ -1,5 +1,6 @@
 package dev.varve.bench.segments;
 
+import dev.varve.linux.DirectoryDisk;
 import dev.varve.node.CertificateAuthority;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
@@ -95,7 +96,9 @@ public final class SegmentReadBench {
     authority.issue("driver", Role.INDEXER, dir.resolve("driver.pem"));
     Files.writeString(dir.resolve("pid"), Long.toString(ProcessHandle.current().pid()));
     Credentials credentials = authority.issue("s", Role.STORAGE, List.of());
-    Host host = SystemHost.start("s", cluster, address, dir.resolve("s"), credentials);
+    Host host =
+        SystemHost.start(
+            "s", cluster, address, DirectoryDisk.forWriting(dir.resolve("s")), credentials);
     SegmentNode.start(host, cluster, new NoRefs(), SegmentConfig.defaults());
     host.await(new CompletableFuture<Unit>());
   }

@@ -1,4 +1,4 @@
-package dev.varve.runtime.disk;
+package dev.varve.linux;
 
 import java.io.IOException;
 import java.nio.file.Path;

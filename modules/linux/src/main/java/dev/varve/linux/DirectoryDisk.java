@@ -1,4 +1,4 @@
-package dev.varve.runtime.disk;
+package dev.varve.linux;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -8,7 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Contents;
-import dev.varve.runtime.Disk;
+import dev.varve.runtime.DataDirectory;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -30,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A real directory, which one holder at a time may write, or any number may read. */
-public final class DirectoryDisk implements Disk, AutoCloseable {
+public final class DirectoryDisk implements DataDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryDisk.class);
   private static final String LOCK = "lock";
 
@@ -145,7 +145,11 @@ public final class DirectoryDisk implements Disk, AutoCloseable {
     sync(resolve(directory));
   }
 
-  /** Closes every file and gives up the lock. Later calls fail. */
+  @Override
+  public Path path() {
+    return root;
+  }
+
   @Override
   public void close() {
     if (closed.compareAndSet(false, true)) {

@@ -1,9 +1,9 @@
-package dev.varve.runtime;
+package dev.varve.linux;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.varve.runtime.disk.DirectoryDisk;
+import dev.varve.runtime.Disk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

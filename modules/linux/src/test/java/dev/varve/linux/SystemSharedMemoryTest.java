@@ -1,4 +1,4 @@
-package dev.varve.runtime.disk;
+package dev.varve.linux;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.runtime.SharedMemory;
 import dev.varve.runtime.SharedMemory.Handle;
+import dev.varve.runtime.disk.SystemSharedMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.UUID;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,7 +24,7 @@ class SystemSharedMemoryTest {
 
   private final Path root;
   private final Path folder;
-  private final SharedMemory memory;
+  private final SystemSharedMemory memory;
 
   SystemSharedMemoryTest(@TempDir Path root) {
     this.root = root;
@@ -32,7 +35,7 @@ class SystemSharedMemoryTest {
   @Test
   void aReaderSeesWhatIsWrittenUntilTheFileIsClosed() throws IOException {
     byte[] bytes = new byte[3];
-    SharedMemory.Writer file = memory.create(1, DATABASE, "relay", BYTES, null);
+    MappedFile file = MappedFile.Factory.in(memory).create(1, DATABASE, "relay", BYTES, null);
     try (SharedMemory.Reader reader = memory.open(file.handle())) {
       assertThat(file.reserve(4096, 1)).isTrue();
       file.memory().set(JAVA_BYTE, 4096, (byte) 7);
@@ -49,24 +52,43 @@ class SystemSharedMemoryTest {
   }
 
   @Test
+  void threadsThatReadAtOnceEachGetTheirOwnPart() throws IOException {
+    try (MappedFile file = MappedFile.Factory.in(memory).create(1, DATABASE, "relay", BYTES, null);
+        SharedMemory.Reader reader = memory.open(file.handle())) {
+      assertThat(file.reserve(0, 256)).isTrue();
+      IntStream.range(0, 256).forEach(at -> file.memory().set(JAVA_BYTE, at, (byte) at));
+      IntPredicate isRight =
+          i -> {
+            byte[] one = new byte[1];
+            return reader.read(i % 256, one, 0, 1) && one[0] == (byte) i;
+          };
+      assertThat(IntStream.range(0, 200_000).parallel().allMatch(isRight)).isTrue();
+    }
+  }
+
+  @Test
   void onlyItsUserMayReadAFileUnlessAGroupIsNamed() throws IOException {
-    try (SharedMemory.Writer file = memory.create(1, DATABASE, "relay", BYTES, null)) {
+    try (MappedFile file =
+        MappedFile.Factory.in(memory).create(1, DATABASE, "relay", BYTES, null)) {
       assertThat(mode(folder)).isEqualTo("rwx------");
       assertThat(mode(Path.of(file.handle().path()))).isEqualTo("rw-------");
     }
     String group = Files.readAttributes(root, PosixFileAttributes.class).group().getName();
-    try (SharedMemory.Writer file = memory.create(1, DATABASE, "relay", BYTES, group)) {
+    try (MappedFile file =
+        MappedFile.Factory.in(memory).create(1, DATABASE, "relay", BYTES, group)) {
       assertThat(mode(folder)).isEqualTo("rwxr-x---");
       assertThat(mode(Path.of(file.handle().path()))).isEqualTo("rw-r-----");
     }
-    assertThatThrownBy(() -> memory.create(1, DATABASE, "relay", BYTES, "no-such-group"))
+    assertThatThrownBy(() ->
+            MappedFile.Factory.in(memory).create(1, DATABASE, "relay", BYTES, "no-such-group"))
         .hasMessageContaining("no-such-group");
     assertThat(root).isEmptyDirectory();
   }
 
   @Test
   void aFileThatAnotherUserCouldHaveWrittenIsNotOpened() throws IOException {
-    try (SharedMemory.Writer file = memory.create(1, DATABASE, "relay", BYTES, null)) {
+    try (MappedFile file =
+        MappedFile.Factory.in(memory).create(1, DATABASE, "relay", BYTES, null)) {
       Handle handle = file.handle();
       Path path = Path.of(handle.path());
       assertRefused(new Handle(handle.path(), handle.owner() + 1));
@@ -80,7 +102,8 @@ class SystemSharedMemoryTest {
 
       setMode(folder, "rwx---rwx");
       assertRefused(handle);
-      assertThatThrownBy(() -> memory.create(1, DATABASE, "other", BYTES, null))
+      assertThatThrownBy(
+              () -> MappedFile.Factory.in(memory).create(1, DATABASE, "other", BYTES, null))
           .hasMessageContaining("can change");
 
       Path outside = Files.createFile(root.resolve("outside"));
@@ -91,14 +114,16 @@ class SystemSharedMemoryTest {
 
   @Test
   void aFileThatCannotFitIsRefusedAtTheStart() {
-    assertThatThrownBy(() -> memory.create(1, DATABASE, "relay", 1L << 60, null))
+    assertThatThrownBy(
+            () -> MappedFile.Factory.in(memory).create(1, DATABASE, "relay", 1L << 60, null))
         .hasMessageContaining("has room for");
     assertThat(root).isEmptyDirectory();
   }
 
   @Test
   void aSweepRemovesOnlyTheFilesThatNoProcessHolds() throws IOException {
-    try (SharedMemory.Writer file = memory.create(1, DATABASE, "relay", BYTES, null)) {
+    try (MappedFile file =
+        MappedFile.Factory.in(memory).create(1, DATABASE, "relay", BYTES, null)) {
       Path left = Files.write(folder.resolve("relay-" + UUID.randomUUID()), new byte[1]);
       Path other = Files.createDirectory(root.resolve("varve-backups"));
       Path kept = Files.write(other.resolve("backup-" + DATABASE), new byte[1]);

@@ -1,4 +1,4 @@
-package dev.varve.runtime.disk;
+package dev.varve.linux;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
