@@ -28,7 +28,7 @@ public final class WebConsole {
           "Cache-Control",
           "no-cache");
 
-  private static final String FOLDER = "/dev/varve/server/console/";
+  private static final String FOLDER = "console/";
   private static final List<String> FILES =
       List.of(
           "api.js",
@@ -77,7 +77,8 @@ public final class WebConsole {
   }
 
   private static byte[] read(String file) {
-    try (InputStream in = WebConsole.class.getResourceAsStream(FOLDER + file)) {
+    try (InputStream in =
+        WebConsole.class.getResourceAsStream("/dev/varve/server/" + FOLDER + file)) {
       return Objects.requireNonNull(in, file).readAllBytes();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
