@@ -237,13 +237,13 @@ public final class RelayProtocol {
         in.readByte() != 0);
   }
 
-  private static void writePosition(ByteWriter out, Position position) {
+  static void writePosition(ByteWriter out, Position position) {
     out.writeVarLong(position.t())
         .writeLong(position.settledMicros())
         .writeByte(position.live() ? 1 : 0);
   }
 
-  private static Position readPosition(ByteReader in) {
+  static Position readPosition(ByteReader in) {
     return new Position(in.readVarLong(), in.readLong(), in.readByte() != 0);
   }
 

@@ -8,22 +8,47 @@ import dev.varve.feed.RelayProtocol.Values;
 import dev.varve.feed.RelayProtocol.Verdicts;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Scan;
+import dev.varve.model.VarveException;
+import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
+import dev.varve.storage.Backoff;
+import java.util.List;
 
 /**
- * A request of {@link RelayProtocol}, with the moment at which its caller gives up.
+ * A request of {@link RelayProtocol}, with what a relay needs to shed load.
  *
- * @param deadlineNs is on the relay's own {@link #CLOCK}, so it also counts the time that the
- *     request spends in a queue, and no two clocks need agree. It is {@link #NEVER} if the caller
- *     has yet to read that clock
+ * @param sentNs is on the relay's own {@link RelayLoad#clockNs clock}, so the relay can tell how
+ *     long the request has queued, wherever that was. It is {@link #UNKNOWN} if the caller has yet
+ *     to read that clock
  */
-public record Timed<Q>(long deadlineNs, Q request) {
-  public static final long NEVER = Long.MAX_VALUE;
+public record Timed<Q>(long sentNs, Priority priority, Q request) {
+  public static final long UNKNOWN = Long.MAX_VALUE;
 
-  /** Reads the relay's monotonic clock. */
-  public static final Rpc<Unit, Long> CLOCK = Rpc.open("relay.clock", Unit.class, Long.class);
+  /** The kinds of call. The last is shed first. */
+  public enum Priority {
+    CLAIM,
+    LIST,
+    SCAN;
+
+    private static final List<Priority> ALL = List.of(values());
+    private static final int MOST_KEYS_OF_CLAIM = 8;
+    private static final int MOST_KEYS_OF_LIST = 200;
+
+    /** Returns the kind of a call for so many histories. */
+    public static Priority ofKeys(int keys) {
+      return keys <= MOST_KEYS_OF_CLAIM ? CLAIM : keys <= MOST_KEYS_OF_LIST ? LIST : SCAN;
+    }
+
+    private static Priority read(ByteReader in) {
+      int number = in.readByte();
+      if (number < 0 || number >= ALL.size()) {
+        throw VarveException.corrupt("a call has the unknown priority " + number);
+      }
+      return ALL.get(number);
+    }
+  }
 
   public static final Rpc<Timed<Unit>, DatabaseInfo> OPEN = of(RelayProtocol.OPEN);
   public static final Rpc<Timed<Read>, Reply> READ = of(RelayProtocol.READ);
@@ -31,19 +56,28 @@ public record Timed<Q>(long deadlineNs, Q request) {
   public static final Rpc<Timed<Holders>, Verdicts> HOLDERS = of(RelayProtocol.HOLDERS);
   public static final Rpc<Timed<Scan>, Long> ESTIMATE = of(RelayProtocol.ESTIMATE);
 
-  /** Returns the form of a call that carries a deadline. */
+  /** Returns the form of a call that can be shed. */
   public static <Q, R> Rpc<Timed<Q>, R> of(Rpc<Q, R> rpc) {
     Codec<Q> request = rpc.request();
     return new Rpc<>(
-        rpc.name() + "By",
+        rpc.name() + "At",
         rpc.callers(),
         Codec.of(
-            (out, timed) -> request.write(out.writeLong(timed.deadlineNs), timed.request),
-            in -> new Timed<>(in.readLong(), request.read(in))),
+            (out, timed) ->
+                request.write(
+                    out.writeLong(timed.sentNs).writeByte(Priority.ALL.indexOf(timed.priority)),
+                    timed.request),
+            in -> new Timed<>(in.readLong(), Priority.read(in), request.read(in))),
         rpc.reply());
   }
 
+  /** Returns how long ago it was sent, or zero if that is not known. */
+  public long waitedNs(long nowNs) {
+    return sentNs == UNKNOWN ? 0 : Math.max(0, nowNs - sentNs);
+  }
+
+  /** Tells whether even the most patient caller has given up. */
   public boolean hasExpired(long nowNs) {
-    return deadlineNs != NEVER && nowNs - deadlineNs > 0;
+    return waitedNs(nowNs) > Backoff.READ_TIMEOUT.toNanos();
   }
 }

@@ -3,6 +3,7 @@ package dev.varve.relay;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.feed.Follower;
+import dev.varve.feed.RelayLoad;
 import dev.varve.feed.Timed;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
@@ -17,9 +18,9 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 
 /**
- * What a peer's call must pass before a relay works on it: its caller is still waiting, the relay
- * has its transaction, and there is room for its kind of work. Each kind has room of its own, so
- * lists and guesses never keep a claim out. Thread-safe.
+ * What a peer's call must pass before a relay works on it: it has not queued for too long, the
+ * relay has its transaction, and there is room for its kind of work. Each kind has room of its own,
+ * so lists and guesses never keep a claim out. Thread-safe.
  */
 final class Gate {
   /** What a task is taken to hold, besides what it fetches. */
@@ -30,6 +31,9 @@ final class Gate {
 
   /** How long a relay that is a little behind its peer may take to catch up. */
   private static final Duration CATCH_UP = Duration.ofMillis(400);
+
+  /** How long one that is asked for its load may take. */
+  private static final Duration BRIEF_CATCH_UP = Duration.ofMillis(100);
 
   private static final int ROOM_BYTES = 64 << 20;
   private static final int GUESS_SHARE = 8;
@@ -50,6 +54,8 @@ final class Gate {
   private final Host host;
   private final RelayDb db;
   private final Follower follower;
+  private final QueueDelay queue;
+  private final LongAdder refusals;
 
   /** Of the histories fetched lately. An update that is lost in a race does no harm. */
   private volatile long meanHistoryBytes;
@@ -58,7 +64,8 @@ final class Gate {
     this.host = host;
     this.db = db;
     this.follower = follower;
-    LongAdder refusals = host.metrics().counter("relay_refusals", "Requests refused as overload");
+    queue = new QueueDelay(host.nowNs());
+    refusals = host.metrics().counter("relay_refusals", "Requests refused as overload");
     LongAdder skipped =
         host.metrics().counter("relay_guesses_skipped", "Fetches ahead of need that found no room");
     claims = new Admission(host, "reads of storage", ROOM_BYTES, refusals);
@@ -66,16 +73,42 @@ final class Gate {
     guesses = new Admission(host, "guesses", ROOM_BYTES / GUESS_SHARE, skipped);
   }
 
-  /** Starts answering a call, with a deadline and without. */
+  /** Starts answering a call, in the form that can be shed and the one that cannot. */
   <Q, R> void serve(Rpc<Q, R> rpc, Function<Timed<Q>, CompletableFuture<R>> handler) {
-    host.network().serve(rpc, (_, request) -> handler.apply(new Timed<>(Timed.NEVER, request)));
+    host.network()
+        .serve(
+            rpc,
+            (_, request) ->
+                handler.apply(new Timed<>(Timed.UNKNOWN, Timed.Priority.CLAIM, request)));
     host.network()
         .serve(
             Timed.of(rpc),
             (_, call) -> {
               Admission.requireAwaited(host, call);
+              shedIfLate(call);
               return handler.apply(call);
             });
+  }
+
+  private void shedIfLate(Timed<?> call) {
+    long nowNs = host.nowNs();
+    if (call.sentNs() != Timed.UNKNOWN
+        && !queue.admits(call.priority(), call.waitedNs(nowNs), nowNs)) {
+      refusals.increment();
+      throw new VarveException(
+          ErrorCode.OVERLOADED, host.name() + " is asked for more reads than it can serve");
+    }
+  }
+
+  /** Reports the relay's load, once it has reached a position or has had a moment to. */
+  CompletableFuture<RelayLoad> report(Position goal, boolean warm) {
+    return follower
+        .within(goal, BRIEF_CATCH_UP, false)
+        .thenApply(_ -> {
+          long nowNs = host.nowNs();
+          return new RelayLoad(
+              nowNs, !goal.isAfter(follower.position()), warm, queue.lastingNs(nowNs));
+        });
   }
 
   /** Completes with the newest view once that has reached t, or fails as not ready. */

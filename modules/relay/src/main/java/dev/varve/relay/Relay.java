@@ -6,8 +6,8 @@ import dev.varve.feed.FeedConfig;
 import dev.varve.feed.FeedServer;
 import dev.varve.feed.FeedWriter;
 import dev.varve.feed.Follower;
+import dev.varve.feed.RelayLoad;
 import dev.varve.feed.RelayProtocol;
-import dev.varve.feed.Timed;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.Batch;
 import dev.varve.model.DatabaseInfo;
@@ -166,7 +166,7 @@ public final class Relay implements AutoCloseable {
         call -> CompletableFuture.completedFuture(db.latest().estimate(call.request())));
     CacheFile.Offer offer = file == null ? new CacheFile.Offer(null, 0) : file.offer();
     network.serve(CacheFile.OFFER, (_, _) -> CompletableFuture.completedFuture(offer));
-    network.serve(Timed.CLOCK, (_, _) -> CompletableFuture.completedFuture(host.nowNs()));
+    network.serve(RelayLoad.ASK, (_, goal) -> gate.report(goal, loader.isWarm()));
     gate.serve(RelayProtocol.OPEN, _ -> CompletableFuture.completedFuture(database));
   }
 

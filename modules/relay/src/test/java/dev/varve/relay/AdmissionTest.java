@@ -9,6 +9,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimWorld;
+import dev.varve.storage.Backoff;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionTest {
-  private static final Timed<Unit> PATIENT = new Timed<>(Timed.NEVER, Unit.UNIT);
+  private static final Timed<Unit> PATIENT =
+      new Timed<>(Timed.UNKNOWN, Timed.Priority.CLAIM, Unit.UNIT);
 
   private final Host host = new SimWorld(1).host("relay", Role.RELAY);
   private final Admission room = new Admission(host, "reads", 1000, new LongAdder());
@@ -36,7 +38,9 @@ class AdmissionTest {
 
   @Test
   void expiredWorkIsNotStarted() {
-    Timed<Unit> late = new Timed<>(host.nowNs() - 1, Unit.UNIT);
+    Timed<Unit> late =
+        new Timed<>(
+            host.nowNs() - Backoff.READ_TIMEOUT.toNanos() - 1, Timed.Priority.CLAIM, Unit.UNIT);
     assertThat(failure(room.admit(late, 1, Unit::done))).isEqualTo(ErrorCode.TIMEOUT);
   }
 

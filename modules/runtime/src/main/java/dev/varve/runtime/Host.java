@@ -110,7 +110,9 @@ public interface Host extends AutoCloseable {
   default <T extends @Nullable Object> T limited(
       Duration limit, Supplier<VarveException> late, Supplier<T> work) {
     long limitNs = Math.min(TimeUnit.NANOSECONDS.convert(limit), timeLeftNs());
-    return until(new Deadline(nowNs(), limitNs, late), work);
+    Deadline outer = deadline();
+    Deadline.Call call = outer == null ? new Deadline.Call() : outer.call();
+    return until(new Deadline(nowNs(), limitNs, late, call), work);
   }
 
   /** Returns the time until the {@link #deadline}, or the largest long if there is none. */
@@ -177,7 +179,7 @@ public interface Host extends AutoCloseable {
     CompletableFuture<R> call = network().call(to, rpc, request, Duration.ofNanos(leftNs));
     while (!call.isDone()) {
       // It asks less and less often, or a backlog of callers would keep a slow machine busy.
-      awaitAtMost(Duration.ofMillis(25).plusNanos((nowNs() - startNs) / 4), call);
+      awaitAtMost(Duration.ofMillis(25).plusNanos((nowNs() - startNs) / 16), call);
       if (!call.isDone() && !stillWanted.getAsBoolean()) {
         throw Dispatcher.noReply(to, rpc, "the caller has given up on it");
       }

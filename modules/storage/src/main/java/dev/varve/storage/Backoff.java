@@ -9,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * The pauses between the tries of one read that a relay or storage refuses as overload. They
- * double, so a refused read soon costs its server almost nothing.
+ * The pauses between the tries of one read of a relay or of storage. They double, so a refused read
+ * soon costs its server almost nothing.
  */
 public final class Backoff {
   /** Longer than a relay waits for storage, so that its own account of a failure comes first. */
@@ -33,28 +33,28 @@ public final class Backoff {
     return (requests, priority) -> new Backoff(host).retry(() -> storage.read(requests, priority));
   }
 
-  public long deadlineNs() {
-    return deadlineNs;
-  }
-
   /** Returns how much of the read's time is left. */
   public Duration left() {
     return Duration.ofNanos(deadlineNs - host.nowNs());
   }
 
-  /** Completes when the next try is due, or fails with this failure if there is to be none. */
+  /** Completes when the next try is due, or fails with this failure if no time is left. */
   public CompletableFuture<Unit> after(VarveException failure) {
     Duration pause = Duration.ofNanos(pauseNs + host.random().nextLong(pauseNs));
     pauseNs = Math.min(2 * pauseNs, LONGEST_PAUSE.toNanos());
     // The last try needs time for its reply too.
-    return failure.code() == ErrorCode.OVERLOADED && pause.plus(LONGEST_PAUSE).compareTo(left()) < 0
+    return pause.plus(LONGEST_PAUSE).compareTo(left()) < 0
         ? host.delay(pause)
         : CompletableFuture.failedFuture(failure);
   }
 
   private <R> CompletableFuture<R> retry(Supplier<CompletableFuture<R>> read) {
     return read.get()
-        .exceptionallyCompose(
-            failure -> after(VarveException.from(failure)).thenCompose(unused -> retry(read)));
+        .exceptionallyCompose(thrown -> {
+          VarveException failure = VarveException.from(thrown);
+          return failure.code() == ErrorCode.OVERLOADED
+              ? after(failure).thenCompose(unused -> retry(read))
+              : CompletableFuture.failedFuture(failure);
+        });
   }
 }

@@ -2,7 +2,6 @@ package dev.varve.sim;
 
 import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
@@ -178,8 +177,9 @@ class DeadlineTest {
           Database db = stage.restart("p1").peer().db().within(Duration.ofSeconds(1));
           long old = Ids.transaction(stage.indexedT() / 2);
           try (var _ = stage.network.hold(Stage.from("r1", "segments.read"))) {
-            assertThat(catchThrowableOfType(VarveException.class, () -> db.pull("[*]", old)))
-                .isNotNull();
+            for (long t = 2; t < 5; t++) {
+              assertThat(db.pull("[*]", Ids.transaction(t))).isNotNull();
+            }
             stage.until(() -> stage.rig.figure("p1", "peer_relays_passed") > 0);
             assertThat(db.pull("[*]", old)).isNotNull();
           }
@@ -212,11 +212,17 @@ class DeadlineTest {
         1,
         stage -> {
           stage.restart("p1");
-          for (int claim = 0; claim < 4; claim++) {
+          for (int round = 0; round < 4; round++) {
+            for (int claim = 0; claim < 3; claim++) {
+              stage.trial.write("p1", Claims.setReserve(claim, 900 + round));
+            }
             try (var _ =
                 stage.network.drop(
                     Stage.from("p1", Timed.READ.name()).and(m -> m.to().equals("r1")))) {
-              assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(claim))).isTrue();
+              for (int claim = 0; claim < 3; claim++) {
+                assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(claim))).isTrue();
+              }
+              stage.world.runFor(SLACK);
             }
             assertThat(stage.rig.figure("p1", "peer_relays_passed")).isEqualTo(1);
             stage.world.runFor(Duration.ofSeconds(10));

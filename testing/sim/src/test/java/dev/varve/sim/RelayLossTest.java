@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A peer leaves a relay that has stopped, and stays with one that is slow. Peer p1 is beside r1.
@@ -139,9 +138,6 @@ class RelayLossTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C161: a peer that has seen a delay gives each relay 4 s to move on",
-      withExceptions = AssertionError.class)
   void aPeerThatWasLateReadsItsOwnWriteWhileItsRelaysAreBehind() {
     Stage.play(stage -> {
       settle(stage).close();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Database;
+import dev.varve.feed.RelayLoad;
 import dev.varve.feed.RelayProtocol.Heard;
 import dev.varve.feed.RelayProtocol.Read;
 import dev.varve.feed.Timed;
@@ -131,7 +132,7 @@ class RelayOverloadTest {
           (message, request, _) -> {
             if (message.from().equals("p1")
                 && !message.reply()
-                && request instanceof Timed<?>(long _, Read read)) {
+                && request instanceof Timed<?>(long _, _, Read read)) {
               asked.add(read.heard());
             }
           });
@@ -207,7 +208,7 @@ class RelayOverloadTest {
 
     private static boolean isElsewhere(SimNetwork.Message message) {
       return message.rpc().equals("segments.read")
-          || (message.to().equals("r2") && !message.rpc().equals(Timed.CLOCK.name()));
+          || (message.to().equals("r2") && !message.rpc().equals(RelayLoad.ASK.name()));
     }
 
     double figure(String name) {

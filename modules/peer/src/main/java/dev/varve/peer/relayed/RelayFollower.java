@@ -40,9 +40,6 @@ public final class RelayFollower implements Following {
    */
   private static final int RELAYED_SHARE = 3;
 
-  /** How long the position may stand still before the log is asked whether it has moved on. */
-  private static final long SUSPICION_NS = Duration.ofMillis(600).toNanos();
-
   /**
    * A view that is asked for is first brought up to date from the file, if it is older than this.
    */
@@ -61,41 +58,31 @@ public final class RelayFollower implements Following {
   private static final long POLL_WITH_FILE_NS = Duration.ofSeconds(1).toNanos();
 
   private final Host host;
-  private final StoredDatabase stored;
   private final FeedConfig config;
   private final long cacheBytes;
   private final Relays relays;
+  private final LagDetector lag;
   private final Direct direct;
   private final RelayedDb db;
   private final Loop loop;
   private volatile boolean closed;
   private volatile long glancedNs;
   private volatile long heardFromFileNs;
-  private volatile @Nullable Position logged;
-
-  /** What the log had when a relay was last left for standing still. A fit relay has it too. */
-  private volatile Position missed = Position.start(false);
-
-  // These belong to the loop.
-  private Position lastSeen = Position.start(false);
-  private int lastPlace;
-  private long quietSinceNs;
 
   private RelayFollower(
       Host host, Cluster cluster, StoredDatabase stored, DbConfig dbConfig, FeedConfig config) {
     this.host = host;
-    this.stored = stored;
     this.config = config;
     cacheBytes = dbConfig.cacheBytes();
     DbConfig directConfig = dbConfig.withCacheBytes(cacheBytes - cacheBytes / RELAYED_SHARE);
     ReadMemory memory = new ReadMemory(dbConfig.readBytes(), host);
-    relays = new Relays(host, cluster, this::probe);
+    relays = new Relays(host, cluster, this::goal);
+    lag = new LagDetector(host, stored, relays);
     direct = new Direct(host, cluster, stored, directConfig, config, memory);
     db = new RelayedDb(host, relays, direct, cacheBytes, memory);
     loop = host.newLoop("follower");
-    quietSinceNs = host.nowNs();
-    glancedNs = quietSinceNs;
-    heardFromFileNs = quietSinceNs - IDLE_GLANCE_NS;
+    glancedNs = host.nowNs();
+    heardFromFileNs = glancedNs - IDLE_GLANCE_NS;
   }
 
   /** Starts following. Its view is at t = 0 until {@link #open} has returned. */
@@ -199,10 +186,9 @@ public final class RelayFollower implements Following {
     db.file.close();
   }
 
-  private Read probe() {
-    Position goal = db.state().view().position().max(missed);
-    Read poll = db.poll(new Wait(goal, (int) config.hold().toMillis(), false));
-    return new Read(poll.heard().withoutNews(), poll.until(), poll.wants(), null);
+  /** Returns what a relay must have reached to be worth turning to. */
+  private Position goal() {
+    return db.state().view().position().max(lag.missed());
   }
 
   private void step() {
@@ -254,7 +240,7 @@ public final class RelayFollower implements Following {
         }
       }
     }
-    checkProgress(place);
+    lag.check(place, position());
     direct.closeIfIdle();
   }
 
@@ -288,33 +274,6 @@ public final class RelayFollower implements Following {
     Read poll = db.poll(new Wait(goal, (int) config.pace().toMillis(), urgent));
     if (!db.hear(poll, relays.poll(place, poll, limit))) {
       host.awaitAtMost(config.hold(), db.access.whenHeld());
-    }
-  }
-
-  /**
-   * Leaves a relay that answers but is cut off from the writer and the log. The position then
-   * stands still for two periods of suspicion, although the log had moved on after the first.
-   */
-  private void checkProgress(int place) {
-    Position now = position();
-    Watchdog watchdog = relays.watchdog();
-    Duration period =
-        place + 1 < relays.size() ? watchdog.patience() : watchdog.grace().dividedBy(2);
-    if (now.isAfter(lastSeen) || place != lastPlace) {
-      lastPlace = place;
-      lastSeen = now;
-      logged = null;
-      quietSinceNs = host.nowNs();
-    } else if (host.nowNs() - quietSinceNs > Math.max(SUSPICION_NS, period.toNanos())) {
-      quietSinceNs = host.nowNs();
-      Position end = logged;
-      logged = null;
-      if (end != null && end.isAfter(now)) {
-        missed = end;
-        relays.leave(place, "it stays at " + now.t() + " while the log has moved on");
-      } else {
-        stored.log(now.t(), 1).thenAccept(batch -> logged = batch.end());
-      }
     }
   }
 

@@ -458,7 +458,7 @@ final class RelayedDb implements Backend {
     Read request = new Read(asks ? heard : heard.withoutNews(), until, wants, date);
     Reply reply;
     try {
-      reply = relay.call(Timed.READ, request);
+      reply = relay.call(Timed.Priority.ofKeys(wants.size()), Timed.READ, request);
       if (asks) {
         hear(request, reply);
       }

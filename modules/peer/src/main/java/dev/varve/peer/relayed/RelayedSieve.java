@@ -43,7 +43,7 @@ final class RelayedSieve implements Sieve {
     }
     Arrays.sort(asked);
     try {
-      verdicts = relays.callIfPrompt(place, Timed.HOLDERS, new Holders(value, t, asked));
+      verdicts = relays.callIfPrompt(Timed.HOLDERS, new Holders(value, t, asked));
       entities = asked;
     } catch (VarveException e) {
       if (e.code() == ErrorCode.OVERLOADED || e.code() == ErrorCode.TIMEOUT) {

@@ -3,7 +3,6 @@ package dev.varve.peer.relayed;
 import dev.varve.runtime.Host;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +21,8 @@ final class Watchdog {
   private static final double HALF_LIFE_NS = (double) Duration.ofSeconds(10).toNanos();
   private static final Duration LEAST_GRACE = Duration.ofSeconds(2);
   private static final Duration TICK = Duration.ofMillis(20);
+
+  private static final int TICKS_BETWEEN_ASKING = 10;
 
   /** A timer needs the processor once, and a call needs it several times. */
   private static final int PATIENCE_PER_LATENESS = 8;
@@ -69,10 +70,7 @@ final class Watchdog {
     return Duration.ofNanos(Math.max(LEAST_PATIENCE_NS, (long) decayed));
   }
 
-  /**
-   * Returns how long a relay is waited for when no other is known to do better. It is from 2.1 to 4
-   * s, so a basis is still reached within its default time.
-   */
+  /** Returns how long a poll is waited for, which is longer than any silence is borne. */
   Duration grace() {
     return LEAST_GRACE.plus(patience());
   }
@@ -118,43 +116,41 @@ final class Watchdog {
     final int place;
     final long sinceNs;
     private int ticks;
-    private int witness;
     private int askedTick;
     private int answeredTicks;
-    private CompletableFuture<Boolean> fit = CompletableFuture.completedFuture(false);
+    private CompletableFuture<Integer> witness;
 
     Suspicion(int place, long sinceNs) {
       this.place = place;
       this.sinceNs = sinceNs;
-      witness = place;
-      relays
-          .isFit(place)
-          .thenRun(() -> {
-            raisePatience(PATIENCE_PER_SILENCE * (host.nowNs() - sinceNs));
-            relays.excuse(place);
-          });
+      witness = askAll();
     }
 
     void tick() {
       ticks++;
-      if (fit.state() == Future.State.SUCCESS && fit.resultNow()) {
+      int other = witness.getNow(relays.size());
+      if (other < relays.size()) {
         // The suspect gets as long again as the witness took.
-        if (2 * answeredTicks++ >= ticks - askedTick) {
-          relays.turn(place, witness, "it is silent while another answers");
+        if (2 * ++answeredTicks >= ticks - askedTick) {
+          relays.turn(place, other, "it is silent while another answers");
         }
-      } else if (TICK.multipliedBy(ticks).compareTo(grace()) > 0) {
-        relays.leave(place, "it has been silent for " + grace().toMillis() + " ms");
-      } else if (relays.size() > 1 && mayAskAnother()) {
-        do {
-          witness = (witness + 1) % relays.size();
-        } while (witness == place);
+      } else if (TICK.multipliedBy(ticks).compareTo(LEAST_GRACE) > 0) {
+        relays.move(
+            place, relays.size(), "no relay has answered for " + LEAST_GRACE.toSeconds() + " s");
+      } else if (witness.isDone() && ticks - askedTick >= TICKS_BETWEEN_ASKING) {
         askedTick = ticks;
-        fit = relays.isFit(witness);
+        witness = askAll();
       }
     }
 
-    private boolean mayAskAnother() {
-      return askedTick == 0 || TICK.multipliedBy(ticks - askedTick).compareTo(patience()) >= 0;
+    private CompletableFuture<Integer> askAll() {
+      relays
+          .ask(place)
+          .thenRun(() -> {
+            raisePatience(PATIENCE_PER_SILENCE * (host.nowNs() - sinceNs));
+            relays.excuse(place);
+          });
+      return relays.successor(place, false);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.varve.peer.relayed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.feed.RelayLoad;
 import dev.varve.feed.RelayProtocol;
 import dev.varve.feed.RelayProtocol.Heard;
 import dev.varve.feed.RelayProtocol.News;
@@ -57,6 +58,14 @@ class RelaysTest {
         relay
             .network()
             .serve(RelayProtocol.READ, (_, _) -> CompletableFuture.completedFuture(REPLY)));
+    relays.forEach(relay ->
+        relay
+            .network()
+            .serve(
+                RelayLoad.ASK,
+                (_, _) ->
+                    CompletableFuture.completedFuture(
+                        new RelayLoad(relay.nowNs(), true, true, 0))));
     Cluster cluster = new Cluster(new UUID(0, 0), nodes);
     List<Relays> peers = new ArrayList<>();
     for (int i = 0; i < PEERS; i++) {
@@ -83,7 +92,7 @@ class RelaysTest {
   }
 
   private static Relays start(SimHost host, Cluster cluster) {
-    Relays relays = new Relays(host, cluster, () -> POLL);
+    Relays relays = new Relays(host, cluster, () -> NOW);
     relays.watchdog().start();
     host.<Unit>spawn(() -> {
       while (true) {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The calling end of a connection on which the calling thread itself sends a request and waits for
  * the reply. It speaks the protocol of {@link Wire}, one call at a time. For one thread at a time,
- * but for {@link #abortIfUnwanted}.
+ * but for {@link #abortUnlessAwaited}.
  *
  * <p>A call is one write and, usually, one read that blocks. All buffers are direct, so TLS and the
  * socket use them in place.
@@ -83,13 +83,15 @@ final class BlockingConnection implements AutoCloseable {
   }
 
   /**
-   * Ends a wait that is no longer wanted, by closing the socket under it. Any thread may call this.
+   * Ends a wait that is no longer wanted, by closing the socket under it, and tells whether one
+   * goes on. Any thread may call this.
    */
-  void abortIfUnwanted() {
+  boolean abortUnlessAwaited() {
     BooleanSupplier stillWanted = wanted;
     if (stillWanted != null && !stillWanted.getAsBoolean()) {
       abort();
     }
+    return stillWanted != null && !aborted;
   }
 
   /** Closes the socket, which ends any wait. Any thread may call this. */

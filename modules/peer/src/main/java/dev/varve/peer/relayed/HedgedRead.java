@@ -1,0 +1,397 @@
+package dev.varve.peer.relayed;
+
+import dev.varve.api.Basis;
+import dev.varve.feed.RelayLoad;
+import dev.varve.feed.Timed;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Refusal;
+import dev.varve.runtime.RetryBudget;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.Backoff;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One fetch through the relays, from its first call to its answer. Every call after the first is
+ * paid for from the {@link RetryBudget}.
+ *
+ * <ul>
+ *   <li>A call that is late has its relay pinged. If that is silent too, the call is hedged: sent
+ *       to the second relay as well.
+ *   <li>If the relay answers the ping, the call itself is slow, and would most likely be so
+ *       anywhere. It is hedged only after seconds. Last of all it is tried in storage, unless the
+ *       relay is busy.
+ *   <li>A call that fails is sent to the next relay, and one that is refused to a relay with room,
+ *       after a {@link Backoff}.
+ * </ul>
+ */
+final class HedgedRead<T> implements Relays.Via {
+  private static final long LATE_NS = Duration.ofMillis(15).toNanos();
+
+  /** These leave a read of the default limit the time to be made again elsewhere. */
+  private static final long HEDGE_AFTER_NS = Duration.ofSeconds(2).toNanos();
+
+  private static final long STORAGE_AFTER_NS = Duration.ofSeconds(3).toNanos();
+
+  /** A read that has less than the default limit left asks storage sooner, but not before this. */
+  private static final long SOONEST_STORAGE_NS = Duration.ofSeconds(1).toNanos();
+
+  /** Takes the place of those waits while the last one proved to be in vain. */
+  private static final long WARY_NS = Duration.ofMillis(50).toNanos();
+
+  private static final Duration PAUSE_WATCH = Duration.ofMillis(100);
+
+  /** If two running relays fail a read, a third would most likely fail it too. */
+  private static final int MOST_FAILURES = 2;
+
+  private static final Set<ErrorCode> ANOTHER_MAY_ANSWER =
+      EnumSet.of(
+          ErrorCode.OVERLOADED,
+          ErrorCode.UNAVAILABLE,
+          ErrorCode.UNKNOWN_OUTCOME,
+          ErrorCode.NOT_READY,
+          ErrorCode.TIMEOUT,
+          ErrorCode.INTERNAL,
+          ErrorCode.UNAUTHORIZED);
+
+  /** What a peer's reads have in common. */
+  static final class Shared {
+    final LongAdder calls;
+    private final Host host;
+    private final Relays relays;
+    private final RetryBudget budget;
+    private final ReadLimiter limiter;
+    private final OutlierDetector outliers;
+    private final LongAdder refusals;
+    private final LongAdder hedges;
+
+    Shared(Host host, Relays relays) {
+      this.host = host;
+      this.relays = relays;
+      budget = RetryBudget.of(host);
+      limiter = new ReadLimiter(host);
+      outliers = new OutlierDetector(host, relays);
+      calls = host.metrics().counter("peer_relay_calls", "Calls that reads made to relays");
+      refusals =
+          host.metrics().counter("peer_relay_refusals", "Of those, the ones refused as overload");
+      hedges = host.metrics().counter("peer_relay_hedges", "Late calls sent to a second relay too");
+    }
+  }
+
+  /** Unwinds the relayed way of making a read, so that the direct way can answer. */
+  private static final class NoRelay extends RuntimeException {
+    NoRelay() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final Shared shared;
+  private final Host host;
+  private final Relays relays;
+  private final @Nullable Supplier<T> direct;
+  private volatile @Nullable CompletableFuture<T> fromStorage;
+
+  /** Takes the way to read without a relay, or null if the caller can do without an answer. */
+  HedgedRead(Shared shared, @Nullable Supplier<T> direct) {
+    this.shared = shared;
+    this.host = shared.host;
+    this.relays = shared.relays;
+    this.direct = direct;
+  }
+
+  T make(Function<Relays.Via, T> relayed) {
+    while (true) {
+      try {
+        return relayed.apply(this);
+      } catch (NoRelay e) {
+        CompletableFuture<T> begun = fromStorage;
+        if (direct == null) {
+          throw new VarveException(ErrorCode.UNAVAILABLE, "no relay answered promptly", e);
+        } else if (begun != null) {
+          return host.await(begun);
+        }
+        boolean noneInUse = relays.inUse() == null;
+        try (ReadLimiter.Turn turn = shared.limiter.enterStorage()) {
+          // A relay may have come back during the wait for a turn.
+          if (!noneInUse || relays.inUse() == null) {
+            T answer = direct.get();
+            turn.answeredByStorage();
+            shared.budget.earn();
+            return answer;
+          }
+        }
+      }
+    }
+  }
+
+  @Override
+  public <Q, R> R call(Timed.Priority priority, Rpc<Timed<Q>, R> rpc, Q request) {
+    if (relays.inUse() == null) {
+      throw new NoRelay();
+    }
+    try (ReadLimiter.Turn turn = shared.limiter.enter(priority)) {
+      return new Call<>(priority, rpc, request, turn).make();
+    }
+  }
+
+  private static boolean succeeded(@Nullable CompletableFuture<?> future) {
+    return future != null && future.state() == Future.State.SUCCESS;
+  }
+
+  /** A copy of a call, and whether it was sent because the first relay was silent. */
+  private record Hedge<R>(RelayLink to, boolean forSilence, CompletableFuture<R> reply) {}
+
+  private final class Call<Q, R> {
+    private final Timed.Priority priority;
+    private final Rpc<Timed<Q>, R> rpc;
+    private final Q request;
+    private final ReadLimiter.Turn turn;
+    private final long startNs = host.nowNs();
+    private final long limitNs = Math.min(host.timeLeftNs(), Basis.DEFAULT_TIMEOUT.toNanos());
+    private final List<RelayLink> failed = new ArrayList<>();
+    private int failures;
+    private int breaks;
+    private boolean retried;
+    private volatile Backoff backoff = new Backoff(host);
+    private volatile boolean behind;
+    private volatile @Nullable Hedge<R> hedge;
+
+    Call(Timed.Priority priority, Rpc<Timed<Q>, R> rpc, Q request, ReadLimiter.Turn turn) {
+      this.priority = priority;
+      this.rpc = rpc;
+      this.request = request;
+      this.turn = turn;
+    }
+
+    R make() {
+      for (RelayLink to = first(); ; ) {
+        try {
+          return answered(to, send(to));
+        } catch (VarveException e) {
+          Hedge<R> copy = hedge;
+          if (copy != null && succeeded(copy.reply)) {
+            if (!copy.forSilence) {
+              failed.add(to);
+            }
+            return answered(copy.to, copy.reply.resultNow());
+          }
+          to = after(to, e);
+        }
+      }
+    }
+
+    /** Goes round a relay that has just fallen silent, which makes no extra call. */
+    private RelayLink first() {
+      RelayLink used = relays.inUse();
+      if (used == null) {
+        throw new NoRelay();
+      }
+      RelayLink second = used.isSilent() ? relays.second(used) : null;
+      return second != null && used.isSilentBeside(second) ? second : used;
+    }
+
+    private R send(RelayLink to) {
+      long sentNs = host.nowNs();
+      int place = relays.current();
+      shared.calls.increment();
+      R reply =
+          host.exchange(
+              to.address,
+              rpc,
+              to.stamp(priority, request),
+              backoff.left(),
+              () -> isWorthWaiting(to, place));
+      relays.heard(to);
+      turn.answered(sentNs, to.roundTripNs());
+      return reply;
+    }
+
+    private R answered(RelayLink by, R reply) {
+      shared.budget.earn();
+      if (retried) {
+        shared.budget.refund();
+      }
+      if (!failed.isEmpty() && failed.getFirst() != by) {
+        shared.outliers.lost(failed.getFirst(), by);
+      }
+      return reply;
+    }
+
+    /** Returns where to try next, once that is due, or throws if there is to be no next try. */
+    private RelayLink after(RelayLink to, VarveException failure) {
+      host.checkDeadline();
+      if (!ANOTHER_MAY_ANSWER.contains(failure.code()) || Thread.currentThread().isInterrupted()) {
+        throw failure;
+      }
+      boolean refused = failure.code() == ErrorCode.OVERLOADED;
+      if (succeeded(fromStorage) || (direct == null && (!refused || isStorageDue()))) {
+        throw new NoRelay();
+      }
+      if (refused) {
+        shared.refusals.increment();
+        relays.heard(to);
+        if (!turn.refusedMayRetry()) {
+          throw failure;
+        }
+      } else if (!backoff.left().isPositive()) {
+        return afterTimeOut(to, failure);
+      } else if (relays.hasLeft(to)) {
+        failed.add(to);
+      } else {
+        blame(to, failure);
+      }
+      // A call that reached no process made no work, so the next one costs nothing.
+      if (!Refusal.caused(failure)) {
+        next(to, refused);
+        pause(to, failure);
+      }
+      return next(to, refused);
+    }
+
+    /** Only a read with a long limit gets here. Slow relays do not send it to storage. */
+    private RelayLink afterTimeOut(RelayLink to, VarveException failure) {
+      backoff = new Backoff(host);
+      failed.add(to);
+      if (++failures >= Math.min(MOST_FAILURES, relays.size()) && relays.inUse() != null) {
+        throw new VarveException(
+            ErrorCode.TIMEOUT, "no relay answered in time: " + failure.getMessage(), failure);
+      }
+      return next(to, false);
+    }
+
+    private void blame(RelayLink to, VarveException failure) {
+      if (failure.code() == ErrorCode.NOT_READY) {
+        behind = true;
+      } else if (failure.code() == ErrorCode.TIMEOUT && breaks++ == 0) {
+        to.forgetClock();
+      } else if (failure.code() == ErrorCode.TIMEOUT) {
+        throw failure;
+      } else if (failure.code() != ErrorCode.UNKNOWN_OUTCOME || breaks++ > 0) {
+        failed.add(to);
+        failures += Refusal.caused(failure) ? 0 : 1;
+      }
+    }
+
+    private RelayLink next(RelayLink last, boolean refused) {
+      RelayLink used = first();
+      RelayLink second = relays.second(used);
+      if (last == used
+          && second != null
+          && !failed.contains(second)
+          && (refused ? hasMoreRoom(second, used) : behind)) {
+        return second;
+      } else if (!failed.contains(used)) {
+        return used;
+      }
+      for (RelayLink other : relays.inOrder()) {
+        if (failures < MOST_FAILURES
+            && !failed.contains(other)
+            && (other.answers() || !relays.hasLeft(other))) {
+          return other;
+        }
+      }
+      throw new NoRelay();
+    }
+
+    private boolean hasMoreRoom(RelayLink second, RelayLink used) {
+      return (used.isBusy() || used.isCold()) && !second.isBusy() && !second.isCold();
+    }
+
+    /** Blocks until the next try is due, and paid for. */
+    private void pause(RelayLink to, VarveException failure) {
+      do {
+        CompletableFuture<Unit> over = backoff.after(failure);
+        while (!over.isDone()) {
+          if (!isWorthWaiting(to, relays.current()) && succeeded(fromStorage)) {
+            throw new NoRelay();
+          }
+          host.awaitAtMost(PAUSE_WATCH, over);
+        }
+        host.await(over);
+      } while (!shared.budget.trySpend());
+      retried = true;
+    }
+
+    /** Looks after the call while no answer comes. Any thread may ask. */
+    private boolean isWorthWaiting(RelayLink to, int placeWhenSent) {
+      long nowNs = host.nowNs();
+      if (nowNs - startNs < LATE_NS) {
+        return true;
+      }
+      Hedge<R> copy = hedge;
+      if ((copy != null && succeeded(copy.reply))
+          || succeeded(fromStorage)
+          || (relays.current() != placeWhenSent && relays.hasLeft(to))) {
+        return false;
+      }
+      CompletableFuture<RelayLoad> ping = turn.isHeld() || to.isQuiet() ? to.ping() : null;
+      if (ping != null) {
+        ping.thenRun(() -> shared.limiter.overtake(nowNs));
+      }
+      if (direct == null) {
+        RelayLink second = relays.second(to);
+        return !isStorageDue() && (second == null || !to.isSilentBeside(second));
+      }
+      hedgeIfDue(to, nowNs - startNs);
+      if (isStorageDue() && (behind || to.isIdle())) {
+        askStorage(direct);
+      }
+      return true;
+    }
+
+    private synchronized void hedgeIfDue(RelayLink from, long waitedNs) {
+      long dueNs = shared.outliers.hasLost(from) ? WARY_NS : Math.min(HEDGE_AFTER_NS, limitNs / 2);
+      boolean silent = from.isSilent();
+      RelayLink to = hedge == null && (silent || waitedNs >= dueNs) ? relays.second(from) : null;
+      if (to != null && (!to.isBusy() || waitedNs >= dueNs) && shared.budget.trySpend()) {
+        shared.calls.increment();
+        shared.hedges.increment();
+        long sentNs = host.nowNs();
+        CompletableFuture<R> reply =
+            host.network().call(to.address, rpc, to.stamp(priority, request), backoff.left());
+        reply.thenRun(() -> {
+          to.heard();
+          shared.limiter.overtake(sentNs);
+        });
+        hedge = new Hedge<>(to, silent, reply);
+      }
+    }
+
+    private boolean isStorageDue() {
+      long spentNs = Basis.DEFAULT_TIMEOUT.toNanos() - limitNs;
+      long dueNs =
+          shared.outliers.haveAllLost()
+              ? WARY_NS
+              : Math.max(SOONEST_STORAGE_NS, STORAGE_AFTER_NS - spentNs);
+      return host.nowNs() - startNs >= dueNs;
+    }
+
+    private synchronized void askStorage(Supplier<T> read) {
+      if (fromStorage == null && shared.limiter.hasRoomInStorage() && shared.budget.trySpend()) {
+        fromStorage =
+            host.spawn(() -> {
+              try (ReadLimiter.Turn own = shared.limiter.enterStorage()) {
+                T answer = read.get();
+                own.answeredByStorage();
+                if (!turn.isClosed()) {
+                  shared.outliers.allLost();
+                }
+                return answer;
+              }
+            });
+      }
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package dev.varve.peer.relayed;
+
+import dev.varve.index.root.StoredDatabase;
+import dev.varve.model.Position;
+import dev.varve.runtime.Host;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Leaves a relay that answers but is cut off from the writer and the log. The position then stands
+ * still although the log has moved on. The relay's own word that it lacks what the log had is the
+ * proof, so a peer that is itself slow needs no more patience than any other.
+ */
+final class LagDetector {
+  /** How long the position may stand still before the log is asked, and then the relays. */
+  private static final long PERIOD_NS = Duration.ofMillis(600).toNanos();
+
+  /** So many checks in a row must find it behind, if no other relay does better. */
+  private static final int CHECKS_BEFORE_STORAGE = 3;
+
+  private final Host host;
+  private final StoredDatabase stored;
+  private final Relays relays;
+  private volatile @Nullable Position logged;
+  private volatile Position missed = Position.start(false);
+  private Position lastSeen = Position.start(false);
+  private int lastPlace;
+  private long checkedNs;
+  private AtomicInteger checksFailed = new AtomicInteger();
+
+  LagDetector(Host host, StoredDatabase stored, Relays relays) {
+    this.host = host;
+    this.stored = stored;
+    this.relays = relays;
+    checkedNs = host.nowNs();
+  }
+
+  /** Returns what the log had when a relay last stood still. A fit relay has it too. */
+  Position missed() {
+    return missed;
+  }
+
+  /** Takes the peer's position, after news from the relay at a place. For one thread. */
+  void check(int place, Position now) {
+    long nowNs = host.nowNs();
+    if (now.isAfter(lastSeen) || place != lastPlace) {
+      lastPlace = place;
+      lastSeen = now;
+      logged = null;
+      checksFailed = new AtomicInteger();
+      checkedNs = nowNs;
+    } else if (nowNs - checkedNs > PERIOD_NS) {
+      checkedNs = nowNs;
+      Position end = logged;
+      if (end != null) {
+        missed = missed.max(end);
+        leaveIfBehind(place, checksFailed);
+      }
+      if (end == null || !end.isAfter(now)) {
+        stored.log(now.t(), 1).thenAccept(batch -> logged = batch.end());
+      }
+    }
+  }
+
+  private void leaveIfBehind(int place, AtomicInteger failed) {
+    relays
+        .ask(place)
+        .thenAccept(load -> {
+          if (load.upToDate()) {
+            failed.set(0);
+          } else {
+            leave(place, failed.incrementAndGet() >= CHECKS_BEFORE_STORAGE);
+          }
+        });
+  }
+
+  private void leave(int place, boolean evenForStorage) {
+    relays
+        .successor(place, false)
+        .thenAccept(next -> {
+          if (next < relays.size() || evenForStorage) {
+            relays.move(place, next, "it has fallen behind the log");
+          }
+        });
+  }
+}

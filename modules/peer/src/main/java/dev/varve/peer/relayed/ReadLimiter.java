@@ -1,0 +1,238 @@
+package dev.varve.peer.relayed;
+
+import dev.varve.feed.Timed.Priority;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Deadline;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.NonBlockingAttempt;
+import dev.varve.runtime.Unit;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Bounds the fetches that a peer has in flight. Thread-safe.
+ *
+ * <p>Claims, lists, scans and the peer's own reads of storage each have a lane, so that none waits
+ * behind another kind. A fetch that finds its lane full waits here, where it costs nobody else
+ * anything. One that a later call has overtaken is in no queue, but waits for something of its own,
+ * so it gives its turn back.
+ *
+ * <p>Only a read's first fetch is ever refused, so no work is thrown away, and what the peer has
+ * cached is always answered. {@link Congestion} says when.
+ */
+final class ReadLimiter {
+  /** Calls that were sent closer together than this may be answered in any order. */
+  private static final long OVERTAKEN_NS = Duration.ofMillis(15).toNanos();
+
+  private static final class Lane {
+    final int width;
+    final Deque<Turn> held = new ArrayDeque<>();
+    final SequencedSet<Turn> waiting = new LinkedHashSet<>();
+
+    Lane(int width) {
+      this.width = width;
+    }
+  }
+
+  private final Host host;
+  private final Lane claims = new Lane(48);
+  private final Lane lists = new Lane(16);
+  private final Lane scans = new Lane(8);
+  private final Lane storage = new Lane(32);
+  private final List<Lane> lanes = List.of(claims, lists, scans, storage);
+  private final Congestion congestion;
+  private final LongAdder refusals;
+  private int held;
+  private int waiting;
+
+  ReadLimiter(Host host) {
+    this.host = host;
+    congestion = new Congestion(host.nowNs());
+    refusals = host.metrics().counter("peer_reads_shed", "Reads refused at once as overload");
+    host.metrics().gauge("peer_reads_queued", "Reads that wait for a turn to fetch", this::waiting);
+  }
+
+  /** Blocks until it is a call's turn, or fails as overloaded. */
+  Turn enter(Priority priority) {
+    return enter(
+        switch (priority) {
+          case CLAIM -> claims;
+          case LIST -> lists;
+          case SCAN -> scans;
+        });
+  }
+
+  private Turn enter(Lane lane) {
+    NonBlockingAttempt.beforeSlowWork();
+    Deadline deadline = host.deadline();
+    boolean isNew = deadline != null && !deadline.call().hasFetched;
+    Turn turn = new Turn(lane);
+    if (!join(turn, isNew, host.timeLeftNs())) {
+      refusals.increment();
+      throw new VarveException(
+          ErrorCode.OVERLOADED, "this peer is asked for more reads than it can make: try again");
+    }
+    if (deadline != null) {
+      deadline.call().hasFetched = true;
+    }
+    if (!turn.granted.isDone()) {
+      try {
+        host.await(turn.granted);
+      } catch (RuntimeException | Error e) {
+        turn.close();
+        throw e;
+      }
+    }
+    return turn;
+  }
+
+  /** As {@link #enter(Priority)}, for a read that goes through no relay. */
+  Turn enterStorage() {
+    return enter(storage);
+  }
+
+  synchronized boolean hasRoomInStorage() {
+    return storage.held.size() < storage.width / 4 && !congestion.isShedding();
+  }
+
+  /** Notes that a relay has answered a call that was sent at some moment. */
+  void overtake(long sentNs) {
+    List<Turn> next = new ArrayList<>();
+    synchronized (this) {
+      releaseOvertaken(sentNs, next);
+    }
+    wake(next);
+  }
+
+  private void releaseOvertaken(long sentNs, List<Turn> next) {
+    for (Lane lane : lanes) {
+      while (!lane.held.isEmpty() && sentNs - lane.held.getFirst().sinceNs > OVERTAKEN_NS) {
+        release(lane.held.getFirst(), next);
+      }
+    }
+  }
+
+  private synchronized boolean join(Turn turn, boolean isNew, long leftNs) {
+    Lane lane = turn.lane;
+    congestion.advance(turn.sinceNs, waiting);
+    boolean hopeless =
+        !lane.waiting.isEmpty() && turn.sinceNs - lane.waiting.getFirst().sinceNs > leftNs;
+    if (isNew && (!congestion.admits(held + lane.waiting.size()) || hopeless)) {
+      return false;
+    }
+    if (lane.held.size() < lane.width) {
+      hold(turn);
+      turn.granted.complete(Unit.UNIT);
+    } else {
+      lane.waiting.add(turn);
+      waiting++;
+    }
+    return true;
+  }
+
+  private void hold(Turn turn) {
+    turn.lane.held.add(turn);
+    turn.holds = true;
+    held++;
+  }
+
+  private void release(Turn turn, List<Turn> next) {
+    Lane lane = turn.lane;
+    if (!turn.holds) {
+      waiting -= lane.waiting.remove(turn) ? 1 : 0;
+      return;
+    }
+    turn.holds = false;
+    lane.held.remove(turn);
+    held--;
+    if (!lane.waiting.isEmpty()) {
+      Turn first = lane.waiting.removeFirst();
+      waiting--;
+      first.sinceNs = host.nowNs();
+      hold(first);
+      next.add(first);
+    }
+  }
+
+  private static void wake(List<Turn> next) {
+    for (Turn turn : next) {
+      turn.granted.complete(Unit.UNIT);
+    }
+  }
+
+  private synchronized int waiting() {
+    return waiting;
+  }
+
+  /** One fetch's place in its lane. */
+  final class Turn implements AutoCloseable {
+    private final Lane lane;
+    private final CompletableFuture<Unit> granted = new CompletableFuture<>();
+    private long sinceNs = host.nowNs();
+    private volatile boolean holds;
+    private volatile boolean closed;
+    private boolean answered;
+    private boolean byRelay;
+    private long sentNs;
+    private long delayNs;
+
+    private Turn(Lane lane) {
+      this.lane = lane;
+    }
+
+    boolean isHeld() {
+      return holds;
+    }
+
+    boolean isClosed() {
+      return closed;
+    }
+
+    /** Notes a relay's answer to the call that was sent at some moment. */
+    void answered(long callSentNs, long roundTripNs) {
+      answered = true;
+      byRelay = true;
+      sentNs = callSentNs;
+      delayNs = host.nowNs() - callSentNs - roundTripNs;
+    }
+
+    void answeredByStorage() {
+      answered = true;
+    }
+
+    /** Notes a relay's refusal, and tells whether to try again. */
+    boolean refusedMayRetry() {
+      synchronized (ReadLimiter.this) {
+        congestion.refusedByRelay(lane == claims);
+        return !congestion.isShedding();
+      }
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+      List<Turn> next = new ArrayList<>();
+      synchronized (ReadLimiter.this) {
+        release(this, next);
+        if (answered) {
+          congestion.answered();
+        }
+        if (byRelay) {
+          releaseOvertaken(sentNs, next);
+        }
+        if (byRelay && lane == claims) {
+          congestion.claimTook(delayNs);
+        }
+      }
+      wake(next);
+    }
+  }
+}

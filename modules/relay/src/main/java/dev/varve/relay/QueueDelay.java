@@ -1,0 +1,70 @@
+package dev.varve.relay;
+
+import dev.varve.feed.Timed.Priority;
+import java.time.Duration;
+
+/**
+ * Follows how long calls wait before a relay comes to them, and says which to shed. As in CoDel, a
+ * burst is served however long its queue. Calls are shed only once the queue <em>stands</em>: every
+ * call for a second has been late. Thread-safe.
+ */
+final class QueueDelay {
+  private static final long LATE_NS = Duration.ofMillis(10).toNanos();
+  private static final long STANDING_NS = Duration.ofSeconds(1).toNanos();
+
+  /** One long pause must not outweigh a second of prompt calls in the mean. */
+  private static final long MOST_COUNTED_NS = Duration.ofMillis(100).toNanos();
+
+  private long promptNs;
+  private long lastCallNs;
+  private long periodStartNs;
+  private long periodWaitsNs;
+  private long periodCalls;
+  private long lastMeanNs;
+  private long lastingNs;
+
+  QueueDelay(long nowNs) {
+    promptNs = nowNs;
+    lastCallNs = nowNs;
+    periodStartNs = nowNs;
+  }
+
+  /** Takes note of a call's wait, and tells whether to serve it. */
+  synchronized boolean admits(Priority priority, long waitedNs, long nowNs) {
+    endPeriodIfDue(nowNs);
+    periodWaitsNs += Math.min(waitedNs, MOST_COUNTED_NS);
+    periodCalls++;
+    if (waitedNs < LATE_NS || nowNs - lastCallNs > STANDING_NS / 2) {
+      promptNs = nowNs;
+    }
+    lastCallNs = nowNs;
+    return nowNs - promptNs < STANDING_NS || waitedNs <= longestWait(priority).toNanos();
+  }
+
+  /** Returns the mean wait in the better of the last two seconds, which one stall cannot raise. */
+  synchronized long lastingNs(long nowNs) {
+    endPeriodIfDue(nowNs);
+    return lastingNs;
+  }
+
+  private void endPeriodIfDue(long nowNs) {
+    if (nowNs - periodStartNs >= STANDING_NS) {
+      boolean idle = periodCalls == 0 || nowNs - lastCallNs > STANDING_NS;
+      long meanNs = idle ? 0 : periodWaitsNs / periodCalls;
+      lastingNs = Math.min(lastMeanNs, meanNs);
+      lastMeanNs = meanNs;
+      periodStartNs = nowNs;
+      periodWaitsNs = 0;
+      periodCalls = 0;
+    }
+  }
+
+  private static Duration longestWait(Priority priority) {
+    return Duration.ofMillis(
+        switch (priority) {
+          case SCAN -> 10;
+          case LIST -> 50;
+          case CLAIM -> 250;
+        });
+  }
+}
