@@ -2,7 +2,9 @@ openapi: 3.1.0
 info:
   title: Varve
   version: 0.4.0
-  description: The HTTP interface of a peer. docs/http.md explains it.
+  description: >-
+    The HTTP interface of a peer. docs/http.md explains it. Wherever application/edn is listed, so is
+    application/vnd.varve.typed+json allowed, which is JSON with the type of each value named.
 servers:
   - url: http://127.0.0.1:7400
 security:

@@ -17,10 +17,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The two ways to write requests and replies. Both read to the plain data of {@link Edn}. */
+/** The ways to write requests and replies. All read to the plain data of {@link Edn}. */
 public enum Format {
   JSON("application/json"),
-  EDN("application/edn");
+  EDN("application/edn"),
+  TYPED_JSON("application/vnd.varve.typed+json");
 
   private static final Pattern WEIGHT = Pattern.compile("[^,]*; *q=([01](\\.\\d*)?)");
 
@@ -36,7 +37,7 @@ public enum Format {
 
   /** Returns the media type of a stream, which has a value on each line. */
   public String linesMediaType() {
-    return this == JSON ? "application/x-ndjson" : mediaType;
+    return this == EDN ? mediaType : "application/x-ndjson";
   }
 
   /** Reads every top-level value of UTF-8, or of UTF-16 that begins with a byte order mark. */
@@ -48,7 +49,9 @@ public enum Format {
   public List<Object> read(byte[] bytes, Runnable eachValue) {
     String text = decode(bytes);
     try {
-      return this == JSON ? Json.parseAll(text, eachValue) : Edn.parseAll(text, eachValue);
+      return this == EDN
+          ? Edn.parseAll(text, eachValue)
+          : Json.parseAll(text, this == TYPED_JSON, eachValue);
     } catch (VarveException e) {
       if (e.code() != ErrorCode.INVALID || text.indexOf('\uFEFF') < 0) {
         throw e;
@@ -72,8 +75,8 @@ public enum Format {
   }
 
   public void writeLines(Iterable<?> lines, OutputStream out) {
-    if (this == JSON) {
-      JsonWriter.writeLines(lines, out);
+    if (this != EDN) {
+      JsonWriter.writeLines(lines, out, this == TYPED_JSON);
       return;
     }
     for (Object line : lines) {
@@ -96,7 +99,10 @@ public enum Format {
       return JSON;
     }
     String types = header.toLowerCase(Locale.ROOT);
-    return types.contains(EDN.mediaType) && EDN.quality(types) > JSON.quality(types) ? EDN : JSON;
+    Format other = TYPED_JSON.quality(types) > EDN.quality(types) ? TYPED_JSON : EDN;
+    return types.contains(other.mediaType) && other.quality(types) > JSON.quality(types)
+        ? other
+        : JSON;
   }
 
   /** Returns the weight in an Accept header, less a little for coming late. */

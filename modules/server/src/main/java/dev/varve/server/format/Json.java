@@ -20,7 +20,10 @@ import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 
-/** Reads JSON as plain data. A number with a fraction is read as a {@link BigDecimal}. */
+/**
+ * Reads JSON as plain data. A number with a fraction is read as a {@link BigDecimal}, but as a
+ * double in {@link TypedJson}, where a decimal has a tag.
+ */
 public final class Json {
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
@@ -39,18 +42,20 @@ public final class Json {
       FACTORY.rebuild().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
 
   private final JsonParser in;
+  private final boolean typed;
   private final Runnable eachValue;
 
-  private Json(JsonParser in, Runnable eachValue) {
+  private Json(JsonParser in, boolean typed, Runnable eachValue) {
     this.in = in;
+    this.typed = typed;
     this.eachValue = eachValue;
   }
 
-  public static List<Object> parseAll(String text, Runnable eachValue) {
+  public static List<Object> parseAll(String text, boolean typed, Runnable eachValue) {
     JsonFactory factory = Thread.currentThread().isVirtual() ? FACTORY : PER_THREAD;
     try (JsonParser in = factory.createParser(ObjectReadContext.empty(), text)) {
       try {
-        Json reader = new Json(in, eachValue);
+        Json reader = new Json(in, typed, eachValue);
         List<Object> values = new ArrayList<>();
         while (in.nextToken() != null) {
           Object value = reader.read();
@@ -74,7 +79,7 @@ public final class Json {
   /** Reads an object that a server wrote, passing over the arrays and objects in it. */
   static Map<String, @Nullable Object> parseScalars(byte[] object) {
     try (JsonParser in = FACTORY.createParser(ObjectReadContext.empty(), object)) {
-      Json reader = new Json(in, () -> {});
+      Json reader = new Json(in, false, () -> {});
       Map<String, @Nullable Object> fields = new LinkedHashMap<>();
       in.nextToken();
       for (String key = in.nextName(); key != null; key = in.nextName()) {
@@ -94,7 +99,7 @@ public final class Json {
       case VALUE_STRING -> in.getString();
       case VALUE_TRUE -> true;
       case VALUE_FALSE -> false;
-      case VALUE_NUMBER_FLOAT -> in.getDecimalValue();
+      case VALUE_NUMBER_FLOAT -> typed ? readDouble() : in.getDecimalValue();
       case VALUE_NUMBER_INT ->
           in.getNumberType() == JsonParser.NumberType.BIG_INTEGER
               ? in.getBigIntegerValue()
@@ -115,10 +120,27 @@ public final class Json {
           in.nextToken();
           map.put(key, read());
         }
-        yield map;
+        yield typed && map.size() == 1 ? untag(map) : map;
       }
       default -> null;
     };
+  }
+
+  private Object readDouble() {
+    double number = in.getDoubleValue();
+    if (Double.isInfinite(number)) {
+      throw invalid(in, "the number is out of range");
+    }
+    return number;
+  }
+
+  private Object untag(Map<String, @Nullable Object> single) {
+    String key = single.keySet().iterator().next();
+    try {
+      return TypedJson.isTag(key) ? TypedJson.read(key, single.get(key)) : single;
+    } catch (VarveException e) {
+      throw error(e.code(), in.currentTokenLocation(), String.valueOf(e.getMessage()));
+    }
   }
 
   /** Drops the parts of Jackson's message that speak of its own settings. */

@@ -20,6 +20,7 @@ import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -41,16 +42,18 @@ public final class JsonWriter implements BiConsumer<Object, @Nullable Object> {
   private static final @Nullable Name[] NAMES = new Name[4096];
 
   private final OutputStream out;
+  private final boolean typed;
   private final byte[] buffer = new byte[BUFFER_BYTES];
   private int size;
   private int depth;
 
-  private JsonWriter(OutputStream out) {
+  private JsonWriter(OutputStream out, boolean typed) {
     this.out = out;
+    this.typed = typed;
   }
 
-  static void writeLines(Iterable<?> lines, OutputStream out) {
-    JsonWriter writer = new JsonWriter(out);
+  static void writeLines(Iterable<?> lines, OutputStream out, boolean typed) {
+    JsonWriter writer = new JsonWriter(out, typed);
     for (Object line : lines) {
       writer.value(line);
       writer.buffer[writer.size - 1] = '\n';
@@ -61,8 +64,12 @@ public final class JsonWriter implements BiConsumer<Object, @Nullable Object> {
   /** Writes one member of an object. */
   @Override
   public void accept(Object key, @Nullable Object value) {
-    name(key instanceof Keyword keyword ? keyword.text() : key.toString());
+    name(text(key));
     value(value);
+  }
+
+  private static String text(Object key) {
+    return key instanceof Keyword keyword ? keyword.text() : key.toString();
   }
 
   private void value(@Nullable Object data) {
@@ -71,10 +78,33 @@ public final class JsonWriter implements BiConsumer<Object, @Nullable Object> {
       size = NumberOutput.outputLong(number, buffer, size);
     } else if (data instanceof String text) {
       quoted(text);
+    } else if (typed) {
+      tagged(data);
     } else {
       other(data);
     }
     put(',');
+  }
+
+  private void tagged(@Nullable Object data) {
+    String tag = TypedJson.tagOf(data);
+    Object content = data;
+    if (data instanceof Map<?, ?> map && map.size() == 1) {
+      Map.Entry<?, ?> only = map.entrySet().iterator().next();
+      String key = text(Objects.requireNonNull(only.getKey()));
+      if (TypedJson.isTag(key)) {
+        tag = TypedJson.MAP;
+        content = Arrays.<@Nullable Object>asList(key, only.getValue());
+      }
+    }
+    if (tag == null) {
+      other(data);
+      return;
+    }
+    put('{');
+    name(tag);
+    other(content);
+    put('}');
   }
 
   private void other(@Nullable Object data) {

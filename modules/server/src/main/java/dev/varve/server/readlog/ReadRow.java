@@ -104,7 +104,7 @@ final class ReadRow {
 
   /** Parses a row as deep as it lies in a reply, which another peer must be able to read. */
   private static Map<?, ?> fields(String line) {
-    List<?> reply = (List<?>) Json.parseAll("[[" + line + "]]", () -> {}).getFirst();
+    List<?> reply = (List<?>) Json.parseAll("[[" + line + "]]", false, () -> {}).getFirst();
     return (Map<?, ?>) ((List<?>) reply.getFirst()).getFirst();
   }
 
