@@ -1,0 +1,46 @@
+"""The Python client of Varve. Start with `connect`. The manual is docs/python.md."""
+
+from varve._connection import Connection, connect
+from varve._database import Database
+from varve._errors import (
+    ConflictError,
+    ForbiddenError,
+    InvalidError,
+    LostHistoryError,
+    TooLargeError,
+    UnauthorizedError,
+    UnavailableError,
+    UnknownOutcomeError,
+    VarveError,
+)
+from varve._reads import Reads
+from varve._results import Attribute, Change, Fact, Page, Transaction, TxResult
+from varve._values import Bookmark, Entity, Keyword, Moment, Symbol, Uri
+
+__all__ = [
+    "Attribute",
+    "Bookmark",
+    "Change",
+    "ConflictError",
+    "Connection",
+    "Database",
+    "Entity",
+    "Fact",
+    "ForbiddenError",
+    "InvalidError",
+    "Keyword",
+    "LostHistoryError",
+    "Moment",
+    "Page",
+    "Reads",
+    "Symbol",
+    "TooLargeError",
+    "Transaction",
+    "TxResult",
+    "UnauthorizedError",
+    "UnavailableError",
+    "UnknownOutcomeError",
+    "Uri",
+    "VarveError",
+    "connect",
+]

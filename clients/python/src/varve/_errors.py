@@ -1,0 +1,77 @@
+"""Failures. Their codes are those of docs/http.md."""
+
+from collections.abc import Mapping
+from typing import Any
+
+
+class VarveError(Exception):
+    """Any failure of a call. Unless it is an `UnknownOutcomeError`, the call saved nothing."""
+
+    code: str = "internal"
+
+
+class InvalidError(VarveError):
+    """The request is malformed, names an unknown attribute, or has a value of the wrong type."""
+
+    code = "invalid"
+
+
+class UnauthorizedError(VarveError):
+    """The token is not accepted."""
+
+    code = "unauthorized"
+
+
+class ForbiddenError(VarveError):
+    """The token's role does not allow the call."""
+
+    code = "forbidden"
+
+
+class ConflictError(VarveError):
+    """The transaction disagrees with the database or with itself. docs/transactions.md explains the fields."""
+
+    code = "conflict"
+    reason: str
+    path: list[str | int]
+    expected: Any
+    actual: Any
+
+
+class LostHistoryError(VarveError):
+    """The database was restored or recovered, and the call does not name the new one, or asks for what was lost."""
+
+    code = "lost-history"
+
+
+class TooLargeError(VarveError):
+    """The call passes a limit."""
+
+    code = "too-large"
+
+
+class UnavailableError(VarveError):
+    """No peer could answer in time. The code is `unavailable`, `overloaded`, `not-ready` or `timeout`."""
+
+    code = "unavailable"
+
+
+class UnknownOutcomeError(VarveError):
+    """The transaction may have been saved. To find out, send it again with `key`."""
+
+    code = "unknown-outcome"
+    key: str
+
+
+_CLASSES = {kind.code: kind for kind in VarveError.__subclasses__()} | dict.fromkeys(
+    ("overloaded", "not-ready", "timeout"), UnavailableError
+)
+
+
+def from_reply(fields: Mapping[str, Any]) -> VarveError:
+    error = _CLASSES.get(fields["code"], VarveError)(fields["message"])
+    error.code = fields["code"]
+    if isinstance(error, ConflictError):
+        error.reason, error.path = fields["reason"], fields["path"]
+        error.expected, error.actual = fields["expected"], fields["actual"]
+    return error

@@ -1,0 +1,64 @@
+"""Which peer a call tries next, and when it gives up."""
+
+import time
+from random import SystemRandom
+
+from varve._errors import UnavailableError, UnknownOutcomeError, VarveError
+from varve._peer import Peer, UntrustedError
+
+_FIRST_PAUSE_SECONDS = 0.05
+_LONGEST_PAUSE_SECONDS = 1.0
+
+
+class Peers:
+    """A client stays with one peer, whose caches then fit it, until that fails."""
+
+    def __init__(self, peers: list[Peer]) -> None:
+        if not peers:
+            raise ValueError("give the URL of at least one peer")
+        # Each client has an order of its own, so the clients of a failed peer spread over the rest.
+        self.all = SystemRandom().sample(peers, len(peers))
+        self.current = self.all[0]
+
+    def leave(self, failed: Peer) -> Peer:
+        following = self.all[self.all.index(failed) - 1]
+        if self.current is failed:
+            self.current = following
+        return following
+
+
+class Failover:
+    """The tries of one call: each peer in turn, with a growing pause after each round, until time is up."""
+
+    def __init__(self, peers: Peers, seconds: float) -> None:
+        self._peers = peers
+        self._deadline = time.monotonic() + seconds
+        self._pause = _FIRST_PAUSE_SECONDS
+        self._failures: list[VarveError] = []
+        self.peer = peers.current
+
+    def after(self, error: VarveError) -> None:
+        """Moves on to the next peer, or raises the error if another try is of no use."""
+        if not is_transient(error):
+            raise error
+        self.peer = self._peers.leave(self.peer)
+        self._failures.append(error)
+        left = self._deadline - time.monotonic()
+        # A read that has twice run out of time is too long, and would only load one peer after another.
+        if left <= 0 or sum(failure.code == "timeout" for failure in self._failures) > 1:
+            raise error
+        count = len(self._peers.all)
+        if len(self._failures) % count == 0:
+            if not any(map(_may_pass, self._failures[-count:])):
+                raise error
+            time.sleep(min(left, self._pause * SystemRandom().uniform(0.5, 1)))
+            self._pause = min(2 * self._pause, _LONGEST_PAUSE_SECONDS)
+
+
+def is_transient(error: VarveError) -> bool:
+    """Tells a failure of a peer from a refusal of the request."""
+    return isinstance(error, UnavailableError | UnknownOutcomeError) or type(error) is VarveError
+
+
+def _may_pass(error: VarveError) -> bool:
+    return type(error) not in (UntrustedError, VarveError)

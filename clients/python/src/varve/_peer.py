@@ -1,0 +1,115 @@
+"""HTTP to one peer."""
+
+import os
+import ssl
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from urllib.parse import urlsplit
+
+from varve import _codec
+from varve._errors import InvalidError, UnavailableError, VarveError, from_reply
+
+_CONNECT_SECONDS = 2.0
+_GRACE_SECONDS = 2.0  # A peer stops a read one second after its limit, and then has to say so.
+
+
+class NoReplyError(UnavailableError):
+    """The request may have reached a peer, and no whole reply came."""
+
+
+class UntrustedError(UnavailableError):
+    """A peer's certificate was refused. Another peer may do, but waiting does not help."""
+
+
+class Peer:
+    """Keeps a socket for each call that has been under way at once. Thread-safe."""
+
+    def __init__(self, url: str, token: Callable[[], str], tls: ssl.SSLContext | None) -> None:
+        self._url = url
+        self._parts = urlsplit(url.rstrip("/"))
+        if self._parts.scheme not in ("http", "https") or not self._parts.hostname:
+            raise ValueError(f"{url!r} is not a URL such as https://10.0.0.7:7400")
+        self._address = (self._parts.hostname, self._parts.port or (443 if self._parts.scheme == "https" else 80))
+        self._token = token
+        self._tls = tls
+        # By process, since a fork that used its parent's sockets could read its parent's replies.
+        self._idle: defaultdict[int, list[HTTPConnection]] = defaultdict(list)
+
+    def call(self, path: str, body: bytes | None, timeout: float) -> bytes:
+        with self.open(path, body, timeout) as response:
+            return response.read()
+
+    @contextmanager
+    def open(self, path: str, body: bytes | None, timeout: float) -> Iterator[HTTPResponse]:
+        """Makes one request, and gives its reply if that is a success. The reply must be read to its end."""
+        headers = {
+            "Authorization": "Bearer " + self._token().strip(),
+            "Content-Type": _codec.MEDIA_TYPE,
+            "Accept": _codec.MEDIA_TYPE,
+        }
+        connection = self._reuse() or self._connect()
+        try:
+            connection.sock.settimeout(timeout + _GRACE_SECONDS)
+            connection.request("GET" if body is None else "POST", self._parts.path + path, body, headers)
+            with connection.getresponse() as response:
+                refusal = None if response.status == 200 else self._refusal(response)
+                if refusal is None:
+                    yield response
+        except BaseException as error:
+            connection.close()
+            if isinstance(error, OSError | HTTPException):
+                raise NoReplyError(f"no whole reply from {self._url}: {error}") from None
+            raise
+        self._idle[os.getpid()].append(connection)
+        if refusal:
+            raise refusal
+
+    def close(self) -> None:
+        while connection := self._reuse():
+            connection.close()
+
+    def _reuse(self) -> HTTPConnection | None:
+        while True:
+            try:
+                connection = self._idle[os.getpid()].pop()
+            except IndexError:
+                return None
+            if _is_open(connection):
+                return connection
+            connection.close()
+
+    def _connect(self) -> HTTPConnection:
+        connection = (
+            HTTPSConnection(*self._address, timeout=_CONNECT_SECONDS, context=self._tls)
+            if self._parts.scheme == "https"
+            else HTTPConnection(*self._address, timeout=_CONNECT_SECONDS)
+        )
+        try:
+            connection.connect()
+        except ssl.SSLCertVerificationError as error:
+            raise UntrustedError(f"{self._url} is not trusted, so check ca_file: {error.verify_message}") from None
+        except OSError as error:
+            raise UnavailableError(f"cannot connect to {self._url}: {error}") from None
+        return connection
+
+    def _refusal(self, response: HTTPResponse) -> VarveError:
+        body = response.read()
+        try:
+            return from_reply(_codec.decode(body)["error"])
+        except (ValueError, LookupError, TypeError):
+            kind = NoReplyError if response.status >= 500 or response.status in (408, 429) else InvalidError
+            return kind(f"something other than a peer answered at {self._url}: {response.status} {response.reason}")
+
+
+def _is_open(connection: HTTPConnection) -> bool:
+    """A write into a socket that the peer has already closed would have an unknown outcome, for no reason."""
+    if connection.sock is None:
+        return False
+    connection.sock.settimeout(0)
+    try:
+        connection.sock.recv(1)
+    except OSError as error:
+        return isinstance(error, BlockingIOError | ssl.SSLWantReadError)
+    return False

@@ -1,0 +1,162 @@
+"""The reads that a connection and a database value share."""
+
+from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
+from contextlib import closing
+from operator import itemgetter
+from typing import Any, Literal
+
+from varve._results import Attribute, Change, Fact, Page, Transaction
+from varve._session import Request, Session, parse_whole
+from varve._streams import Stream
+from varve._values import Bookmark, Entity, Moment
+
+_HISTORY_PAGE = 5000
+_FACT = itemgetter(*Fact._fields)
+_CHANGE = itemgetter(*Change._fields)
+_ATTRIBUTE = itemgetter(*Attribute._fields)
+
+
+class Reads:
+    """A `Connection`, which reads the newest basis each time, or a `Database`, which always reads the same one.
+
+    `timeout` replaces the connection's for one call. `with_` is a transaction to apply first, without saving it.
+    """
+
+    def __init__(self, session: Session, moment: Moment | None) -> None:
+        self._session = session
+        self._moment = moment
+
+    def pull(
+        self,
+        pattern: str | Sequence[object],
+        entity: Entity,
+        *,
+        with_: Iterable[object] | None = None,
+        timeout: float | None = None,
+    ) -> dict[str, Any] | None:
+        """Returns an entity as a tree of dicts and lists, or None if it has no facts."""
+        fields = {"pattern": pattern, "entity": entity, "with": with_}
+        tree: dict[str, Any] | None = self._read("/v1/pull", fields, timeout)["result"]
+        return tree
+
+    def query(
+        self,
+        query: str,
+        *args: object,
+        history: bool = False,
+        since: Moment | None = None,
+        with_: Iterable[object] | None = None,
+        timeout: float | None = None,
+    ) -> Any:
+        """Returns the whole answer to a Datalog query, shaped as its `:find` asks."""
+        fields = {"query": query, "args": args, "history": history or None, "since": since, "with": with_}
+        return self._read("/v1/query", fields, timeout)["result"]
+
+    def page(
+        self,
+        query: str,
+        *args: object,
+        limit: int,
+        cursor: str | None = None,
+        history: bool = False,
+        since: Moment | None = None,
+        timeout: float | None = None,
+    ) -> Page:
+        """Returns at most `limit` rows. A cursor keeps the first page's basis, in any process."""
+        fields = {"query": query, "args": args, "history": history or None, "since": since}
+        reply = self._read("/v1/query", {**fields, "limit": limit, "cursor": cursor}, timeout)
+        return Page(reply["result"], reply.get("next"), Bookmark(reply["db"], reply["t"]))
+
+    def stream(
+        self,
+        query: str,
+        *args: object,
+        history: bool = False,
+        since: Moment | None = None,
+        timeout: float | None = None,
+    ) -> Generator[Any, None, None]:
+        """Gives the rows of a query as they arrive, however many. `timeout` bounds the wait for each part."""
+        fields = {"query": query, "args": args, "history": history or None, "since": since, "stream": True}
+        return Stream(self._session, self._prepare("/v1/query", fields, timeout)).rows()
+
+    def datoms(
+        self,
+        index: Literal["eavt", "aevt", "avet", "vaet"],
+        *components: object,
+        start: object = None,
+        end: object = None,
+        history: bool = False,
+        since: Moment | None = None,
+        timeout: float | None = None,
+    ) -> Generator[Fact, None, None]:
+        """Streams the facts of an index. With `avet` and one attribute, `start` <= value < `end`."""
+        fields = {"index": index, "components": components, "start": start, "end": end}
+        request = self._prepare("/v1/datoms", {**fields, "history": history or None, "since": since}, timeout)
+        with closing(Stream(self._session, request).rows()) as rows:
+            yield from map(Fact._make, map(_FACT, rows))
+
+    def history(
+        self,
+        entity: Entity,
+        attribute: str | None = None,
+        *,
+        components: bool = False,
+        start: Moment | None = None,
+        timeout: float | None = None,
+    ) -> Iterator[Change]:
+        """Gives the changes to an entity, and with `components` to its parts, oldest first. `start` is included."""
+        fields = {"entity": entity, "attribute": attribute, "components": components, "from": start}
+        request = self._prepare("/v1/history", {**fields, "limit": _HISTORY_PAGE}, timeout)
+        for reply in self._pages(request, "asOf", "cursor"):
+            yield from map(Change._make, map(_CHANGE, reply["result"]))
+
+    def diff(self, entity: Entity, since: Moment, *, timeout: float | None = None) -> list[Change]:
+        """Returns the net changes to an entity and its components after a moment."""
+        reply = self._session.read(self._prepare("/v1/diff", {"entity": entity, "from": since}, timeout, "to"))
+        return list(map(Change._make, map(_CHANGE, reply["result"])))
+
+    def log(self, start: Moment | None = None, *, timeout: float | None = None) -> Iterator[Transaction]:
+        """Gives the transactions from `start` to the basis, both included."""
+        for reply in self._pages(self._prepare("/v1/log", {"from": start}, timeout, "to"), "to", "from"):
+            for entry in reply["result"]:
+                yield Transaction(
+                    entry["t"],
+                    Bookmark(reply["db"], entry["t"]),
+                    entry["instant"],
+                    entry["author"],
+                    entry["user"],
+                    entry["reason"],
+                    list(map(Fact._make, map(_FACT, entry["facts"]))),
+                )
+
+    def schema(self) -> list[Attribute]:
+        """Returns every attribute, the built-in ones too."""
+        return list(map(Attribute._make, map(_ATTRIBUTE, self._read("/v1/schema", {}, None)["result"])))
+
+    def checkpoint(self) -> str:
+        """Returns the signed checkpoint of the log up to the basis, to be kept outside the database."""
+        return str(self._read("/v1/checkpoint", {}, None)["checkpoint"])
+
+    def export(self, entity: Entity, *, timeout: float | None = None) -> bytes:
+        """Returns an entity's history with proofs, as the file that `varve check` reads."""
+
+        def checked(body: bytes) -> bytes:
+            parse_whole(body)
+            return body
+
+        return self._session.fetch(self._prepare("/v1/export", {"entity": entity}, timeout), checked)
+
+    def _read(self, path: str, fields: Mapping[str, object], timeout: float | None) -> dict[str, Any]:
+        return self._session.read(self._prepare(path, fields, timeout))
+
+    def _prepare(self, path: str, fields: Mapping[str, object], timeout: float | None, end: str = "asOf") -> Request:
+        database = self._moment.database if isinstance(self._moment, Bookmark) else None
+        return self._session.prepare(path, {**fields, end: self._moment}, timeout, database)
+
+    def _pages(self, request: Request, end: str, position: str) -> Iterator[dict[str, Any]]:
+        while True:
+            reply = self._session.read(request)
+            yield reply
+            if "next" not in reply:
+                return
+            request.fields.update({"db": str(reply["db"]), end: reply["t"], position: reply["next"]})

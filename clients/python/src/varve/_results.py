@@ -1,0 +1,75 @@
+"""What calls return."""
+
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Any, NamedTuple
+
+from varve._values import Bookmark, Keyword
+
+
+@dataclass(frozen=True, slots=True)
+class TxResult:
+    """A transaction that is saved. `tempids` gives the entity that each temporary name became."""
+
+    t: int
+    bookmark: Bookmark
+    instant: datetime
+    tempids: dict[str, int]
+    key: str
+
+
+class Fact(NamedTuple):
+    """Transaction `t` asserted, or else retracted, that attribute `a` of entity `e` has the value `v`."""
+
+    e: int
+    a: Keyword
+    v: Any
+    t: int
+    added: bool
+
+
+class Change(NamedTuple):
+    """A fact, with when, by whom and why it was changed."""
+
+    e: int
+    a: Keyword
+    v: Any
+    t: int
+    added: bool
+    instant: datetime
+    author: str
+    user: str | None
+    reason: str | None
+
+
+@dataclass(frozen=True, slots=True)
+class Transaction:
+    """An entry of the log."""
+
+    t: int
+    bookmark: Bookmark
+    instant: datetime
+    author: str
+    user: str | None
+    reason: str | None
+    facts: list[Fact]
+
+
+@dataclass(frozen=True, slots=True)
+class Page:
+    """Some rows of a query. `next` is the cursor of the following page, or None on the last."""
+
+    rows: list[Any]
+    next: str | None
+    bookmark: Bookmark
+
+
+class Attribute(NamedTuple):
+    """An attribute of the schema. `type` is a name such as `bigdec`."""
+
+    id: int
+    ident: Keyword
+    type: str
+    many: bool
+    unique: bool
+    component: bool

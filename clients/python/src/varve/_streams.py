@@ -1,0 +1,80 @@
+"""Streams that go on at another peer if theirs fails."""
+
+from collections.abc import Generator, Iterator
+from http.client import HTTPResponse
+from typing import Any
+
+from varve import _codec
+from varve._errors import VarveError, from_reply
+from varve._peer import NoReplyError, Peer
+from varve._session import Request, Session
+
+_CHUNK_BYTES = 1 << 16
+_ROW = b'{"row":'
+
+
+class Stream:
+    """After a failure it asks again at the same basis, and skips what it has given. Every peer has the same order."""
+
+    def __init__(self, session: Session, request: Request) -> None:
+        self._session = session
+        self._request = request
+        self._given = 0
+
+    def rows(self) -> Generator[Any, None, None]:
+        failover = self._session.failover()
+        while True:
+            given_before = self._given
+            try:
+                yield from self._rows_from(failover.peer)
+                return
+            except VarveError as error:
+                if self._given > given_before:
+                    failover = self._session.failover()
+                failover.after(error)
+
+    def _rows_from(self, peer: Peer) -> Iterator[Any]:
+        request = self._request
+        with peer.open(request.path, _codec.encode(request.fields), request.timeout) as response:
+            for lines in self._unseen(self._row_lines(response)):
+                self._given += lines.count(b"\n")
+                # Parsing many rows as one array saves a call and an object for each. JSON escapes newlines in text.
+                yield from _codec.decode(b"[%b]" % lines[len(_ROW) : -2].replace(b"}\n" + _ROW, b","))
+
+    def _row_lines(self, response: HTTPResponse) -> Iterator[bytes]:
+        """Gives the lines between the first and the last, many at a time."""
+        has_begun = has_ended = False
+        for lines in _whole_lines(response):
+            if not has_begun:
+                has_begun = True
+                first, _, lines = lines.partition(b"\n")
+                head = self._session.accept(self._request, first)
+                if self._request.is_newest:
+                    self._request.fields.update(asOf=head["t"], db=str(head["db"]))
+            last = lines.rfind(b"\n", 0, -1) + 1
+            if lines and not lines.startswith(_ROW, last):
+                lines, ending = lines[:last], _codec.decode(lines[last:])
+                if "error" in ending:
+                    raise from_reply(ending["error"])
+                has_ended = "end" in ending
+            yield lines
+        if not has_ended:
+            raise NoReplyError("the stream was cut short")
+
+    def _unseen(self, parts: Iterator[bytes]) -> Iterator[bytes]:
+        to_skip = self._given
+        for part in parts:
+            *skipped, rest = part.split(b"\n", to_skip)
+            to_skip -= len(skipped)
+            if rest:
+                yield rest
+
+
+def _whole_lines(response: HTTPResponse) -> Iterator[bytes]:
+    unfinished: list[bytes] = []
+    while chunk := response.read1(_CHUNK_BYTES):
+        end = chunk.rfind(b"\n") + 1
+        if end:
+            yield b"".join([*unfinished, chunk[:end]])
+            unfinished.clear()
+        unfinished.append(chunk[end:])

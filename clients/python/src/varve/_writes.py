@@ -1,0 +1,80 @@
+"""Sends a transaction until its outcome is known. docs/transactions.md has the rules of keys and attempts."""
+
+from typing import Any
+
+from varve import _codec
+from varve._errors import ConflictError, UnavailableError, UnknownOutcomeError, VarveError
+from varve._failover import is_transient
+from varve._peer import NoReplyError
+from varve._session import Request, Session
+
+_INQUIRY = -1
+"""An attempt that never commits. It gets the saved reply if there is one, and otherwise the highest refused attempt."""
+
+
+class Write:
+    def __init__(self, session: Session, request: Request, *, key_is_new: bool) -> None:
+        self._session = session
+        self._request = request
+        self._key_is_new = key_is_new
+        self._failover = session.failover()
+        self._in_doubt = False
+        """Whether a copy that this call sent may have committed, or still may."""
+
+    def run(self) -> dict[str, Any]:
+        try:
+            return self._settle()
+        except VarveError as error:
+            if not self._in_doubt:
+                raise
+            key = self._request.fields["key"]
+            unknown = UnknownOutcomeError(
+                f"the transaction may have been saved, so send it again with key={key!r}. The last failure: {error}"
+            )
+            unknown.key = key
+            raise unknown from error
+
+    def _settle(self) -> dict[str, Any]:
+        attempt, is_fresh = 0, self._key_is_new
+        while True:
+            outcome = self._send(attempt)
+            if isinstance(outcome, dict):
+                return outcome
+            is_verdict = is_fresh and _highest_refused(outcome) is None
+            if (is_verdict and not self._in_doubt) or _has_reason(outcome, "key-reused"):
+                break
+            # The refusal may repeat what an earlier call was told, or come from a peer that never passed this one on.
+            inquiry = self._send(_INQUIRY)
+            if isinstance(inquiry, dict):
+                return inquiry
+            highest = _highest_refused(inquiry)
+            if highest is None or highest < attempt:
+                raise outcome
+            if is_verdict:
+                break
+            self._in_doubt = False
+            attempt, is_fresh = highest + 1, True
+        self._in_doubt = False
+        raise outcome
+
+    def _send(self, attempt: int) -> dict[str, Any] | VarveError:
+        """Returns a reply or a refusal, and raises if none comes in time."""
+        request = self._request
+        body = _codec.encode({**request.fields, "attempt": attempt})
+        while True:
+            try:
+                return self._session.accept(request, self._failover.peer.call(request.path, body, request.timeout))
+            except VarveError as error:
+                if not is_transient(error):
+                    return error
+                saved_nothing = isinstance(error, UnavailableError) and not isinstance(error, NoReplyError)
+                self._in_doubt |= attempt != _INQUIRY and not saved_nothing
+                self._failover.after(error)
+
+
+def _has_reason(error: VarveError, reason: str) -> bool:
+    return isinstance(error, ConflictError) and error.reason == reason
+
+
+def _highest_refused(error: VarveError) -> int | None:
+    return int(error.actual) if isinstance(error, ConflictError) and error.reason == "refused-before" else None

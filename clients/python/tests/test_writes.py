@@ -1,0 +1,103 @@
+"""A write is saved once or not at all, and the caller is told which."""
+
+from decimal import Decimal
+
+import pytest
+
+import varve
+from cluster import Cluster
+from proxy import Deliver, Proxy, lose_reply
+from varve import Connection, Entity
+
+
+def note(claim: Entity) -> list[object]:
+    return [{"db/id": claim, "claim/notes": [{"note/body": "Called"}]}]
+
+
+def swap(claim: Entity, old: str, new: str) -> list[object]:
+    return [("db/cas", claim, "claim/reserve", Decimal(old), Decimal(new))]
+
+
+def notes(connection: Connection, claim: Entity) -> int:
+    return len(list(connection.db(sync=True).history(claim, "claim/notes")))
+
+
+def test_lost_replies_and_late_copies_save_once(cluster: Cluster, proxy: Proxy, claim: Entity) -> None:
+    connection = cluster.connect(proxy.url)
+    proxy.faults += [proxy.hold, lose_reply, lose_reply]
+    connection.transact(note(claim))
+    proxy.held[0]()
+    assert (proxy.requests, notes(connection, claim)) == (4, 1)
+
+
+def test_a_copy_cannot_commit_after_a_refusal(cluster: Cluster, proxy: Proxy, claim: Entity) -> None:
+    connection = cluster.connect(proxy.url)
+    proxy.faults.append(proxy.hold)
+    with pytest.raises(varve.ConflictError):
+        connection.transact(swap(claim, "5.00", "6.00"))
+    connection.transact(swap(claim, "100.00", "5.00"))
+    assert proxy.held[0]().startswith(b"HTTP/1.0 409")
+
+
+def test_an_unsettled_write_gives_its_key(cluster: Cluster, proxy: Proxy, claim: Entity) -> None:
+    connection = cluster.connect(proxy.url, retry_for=0)
+    proxy.faults.append(lose_reply)
+    with pytest.raises(varve.UnknownOutcomeError) as caught:
+        connection.transact(note(claim))
+    connection.transact(note(claim), key=caught.value.key)
+    assert notes(connection, claim) == 1
+
+
+def test_an_outage_after_a_lost_reply_settles_nothing(cluster: Cluster, proxy: Proxy, claim: Entity) -> None:
+    def refuse(_: Deliver) -> bytes:
+        return b'HTTP/1.0 503 No\r\n\r\n{"error": {"code": "unavailable", "message": "no writer"}}'
+
+    connection = cluster.connect(proxy.url, retry_for=1)
+    proxy.faults += [lose_reply, *[refuse] * 100]
+    with pytest.raises(varve.UnknownOutcomeError):
+        connection.transact(note(claim))
+    with pytest.raises(varve.UnavailableError):
+        connection.transact(note(claim))
+
+
+def test_a_token_refused_after_a_lost_reply_settles_nothing(cluster: Cluster, proxy: Proxy, claim: Entity) -> None:
+    connection = cluster.connect(proxy.url, token=lambda: "expired" if proxy.requests else cluster.token)
+    proxy.faults.append(lose_reply)
+    with pytest.raises(varve.UnknownOutcomeError):
+        connection.transact(note(claim))
+    with pytest.raises(varve.UnauthorizedError):
+        connection.transact(note(claim), key="never sent")
+
+
+def test_a_refused_key_gets_a_fresh_verdict_each_time(connection: Connection, claim: Entity) -> None:
+    key = f"swap {claim}"
+    for held, following in [("100.00", "3.00"), ("3.00", "4.00"), ("4.00", "5.00")]:
+        with pytest.raises(varve.ConflictError) as caught:
+            connection.transact(swap(claim, "5.00", "6.00"), key=key)
+        assert caught.value.actual == Decimal(held)
+        connection.transact(swap(claim, held, following))
+    saved = connection.transact(swap(claim, "5.00", "6.00"), key=key)
+    assert connection.transact(swap(claim, "5.00", "6.00"), key=key) == saved
+    with pytest.raises(varve.ConflictError) as caught:
+        connection.transact(note(claim), key=key)
+    assert caught.value.reason == "key-reused"
+
+
+def test_a_corrected_transaction_keeps_its_key(connection: Connection, claim: Entity) -> None:
+    with pytest.raises(varve.InvalidError, match="12,50"):
+        connection.transact([("db/add", claim, "claim/reserve", "12,50")], key=f"fix {claim}")
+    connection.transact([("db/add", claim, "claim/reserve", "12.50")], key=f"fix {claim}")
+    assert connection.pull(["claim/reserve"], claim) == {"claim/reserve": Decimal("12.50")}
+
+
+def test_too_large_a_request_is_refused(connection: Connection) -> None:
+    with pytest.raises(varve.TooLargeError):
+        connection.transact([{"note/body": "x" * 2**20}] * 80)
+
+
+def test_a_bookmark_guards_an_edit(connection: Connection, claim: Entity) -> None:
+    edit = [("db/unchangedSince", claim, connection.db().bookmark), *note(claim)]
+    connection.transact(edit)
+    with pytest.raises(varve.ConflictError) as caught:
+        connection.transact(edit)
+    assert caught.value.reason == "changed"
