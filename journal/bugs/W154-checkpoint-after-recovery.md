@@ -1,4 +1,4 @@
-# W154: a recovered database signs under its parent's identity (open)
+# W154: a recovered database signs under its parent's identity
 
 Found by a model that read what [W143](W143-signer-that-was-away.md) had left. promises.md stated it as an assumption.
 
@@ -8,15 +8,14 @@ Found by a model that read what [W143](W143-signer-that-was-away.md) had left. p
 
 **How a restore avoids it.** It makes a new cluster directory, with a new identity and a key for it. `Verifier` holds an ancestor's checkpoint against the log only up to the fork.
 
-**The fix, not built.** Sign under the recovered identity. That is more than a change to `Notary`:
+**Fix.** The origin is now `varve/STORED/RECOVERED`: the key's name, and then the identity in the catalog. A signed note's key need not be named for its origin, so the key stays, and nothing has to reach indexers or auditors. An export's `db` is the recovered identity.
 
-- A key's name is its origin. So `recover` and `rekey` must make a key for the new identity, which must reach every indexer's machine and every auditor.
-- `Notary` must refuse a key that is not for the catalog's identity.
-- An export's `db` is its checkpoint's origin, so it changes too.
-- Databases that 0.4.0 recovered have sound checkpoints under the first identity from after their fork. A restore's rule would call those lost, so a fork must also store which way it was signed. That is a change of format.
+Databases that 0.4.0 recovered have sound checkpoints under the bare name from after their fork. So `Verifier` holds a checkpoint with the bare name against the whole log, as before. Only the longer origins are cut off at a recovery. No stored format changes.
+
+**A wrong guess.** The first sketch gave the recovered database a key of its own, as a restore does. That needed the key to travel, and each fork to store how it had been signed.
 
 **Rejected, by reasoning.** Having `recover` run `rekey`: the two checkpoints would still have one origin, and an indexer on another machine would go on with the old key.
 
-**Until then.** After a `recover`, run `varve verify --checkpoint` with the newest kept checkpoint. It fails if signed transactions were lost.
+**Cost.** One more read of the catalog for each batch of signatures. An older `varve check` refuses the new checkpoints of a recovered database, as of another log.
 
-**Test.** `ForkedCheckpointTest` is expected to fail.
+**Test.** `ForkedCheckpointTest`, which failed before.

@@ -58,6 +58,7 @@ public final class Notary {
 
   private final Host host;
   private final Supplier<SigningKey> key;
+  private final StoredReader stored;
   private final TreeReader tree;
   private final LogEnd end;
   private final SignedSoFar signed;
@@ -71,13 +72,14 @@ public final class Notary {
   private Notary(
       Host host,
       Supplier<SigningKey> key,
-      TreeReader tree,
+      StoredReader stored,
       LogEnd end,
       SignedSoFar signed,
       Continuity continuity) {
     this.host = host;
     this.key = key;
-    this.tree = tree;
+    this.stored = stored;
+    this.tree = new TreeReader(host, stored);
     this.end = end;
     this.signed = signed;
     this.continuity = continuity;
@@ -104,7 +106,7 @@ public final class Notary {
         new Notary(
             host,
             () -> checked(key.get(), cluster),
-            new TreeReader(host, stored),
+            stored,
             new LogEnd(host, cluster, stored),
             signed,
             Continuity.start(
@@ -277,11 +279,13 @@ public final class Notary {
     Map<Subtree, Hash> hashes = new HashMap<>();
     Iterator<Hash> read = tree.hashes(wanted).iterator();
     wanted.forEach(subtree -> hashes.put(subtree, read.next()));
+    // A host reads only one era of the cluster, so those hashes are this identity's.
+    String origin = Checkpoint.origin(host.await(stored.catalog()).root().database());
 
     Map<Long, Checkpoint> made = new HashMap<>();
     for (long size : sizes) {
       Hash root = size == 0 ? Hash.EMPTY : Objects.requireNonNull(hashes.get(new Subtree(0, size)));
-      made.put(size, signer.sign(size, root));
+      made.put(size, signer.sign(origin, size, root));
     }
     Checkpoint largest = Objects.requireNonNull(made.get(top));
     earlier.forEach((name, checkpoint) -> {

@@ -118,7 +118,7 @@ public final class Verifier {
     for (Checkpoint checkpoint : kept) {
       findings.check(
           "the checkpoint at t = " + checkpoint.size(),
-          () -> compare(checkpoint, catalog.root().database().stored(), t));
+          () -> compare(checkpoint, catalog.root().database(), t));
     }
     List<RunRef> runs = catalog.root().runs();
     return new Report(
@@ -174,18 +174,14 @@ public final class Verifier {
   }
 
   private void compare(Checkpoint checkpoint, DatabaseInfo database, long lastT) {
-    long shared =
-        checkpoint.origin().equals(Checkpoint.origin(database.id())) ? Long.MAX_VALUE : -1;
-    for (DatabaseInfo.Fork fork : database.forks()) {
-      shared = checkpoint.origin().equals(Checkpoint.origin(fork.parent())) ? fork.t() : shared;
-    }
+    long shared = sharedWith(checkpoint.origin(), database);
     if (shared < 0) {
       throw VarveException.corrupt(
           "it is of " + checkpoint.origin() + ", and this is database " + database.id());
     }
     if (checkpoint.size() > shared) {
       throw VarveException.corrupt(
-          "a restore has lost that database's transactions after " + shared);
+          "a restore or a recovery has lost that database's transactions after " + shared);
     }
     if (checkpoint.size() > lastT) {
       throw VarveException.corrupt("the log ends at " + lastT + ", so transactions are missing");
@@ -193,5 +189,25 @@ public final class Verifier {
     if (!tree.root(checkpoint.size()).equals(checkpoint.root())) {
       throw VarveException.corrupt("the log has another hash there, so history has been rewritten");
     }
+  }
+
+  /**
+   * Returns how much of an origin's log a database shares, or -1 for a stranger's. A key's bare
+   * name is not cut off at a recovery, since releases up to 0.4.0 went on signing under it.
+   */
+  private static long sharedWith(String origin, DatabaseInfo database) {
+    for (DatabaseInfo lineage : List.of(database.stored(), database)) {
+      if (origin.equals(Checkpoint.origin(lineage))) {
+        return Long.MAX_VALUE;
+      }
+      List<DatabaseInfo.Fork> forks = lineage.forks();
+      for (int i = 0; i < forks.size(); i++) {
+        DatabaseInfo ancestor = new DatabaseInfo(forks.get(i).parent(), forks.subList(0, i));
+        if (origin.equals(Checkpoint.origin(ancestor))) {
+          return forks.get(i).t();
+        }
+      }
+    }
+    return -1;
   }
 }

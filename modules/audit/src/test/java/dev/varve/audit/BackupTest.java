@@ -93,7 +93,8 @@ class BackupTest {
     assertThat(Rig.problems(child.running(), rig.peer().checkpoint(Basis.NEWEST)))
         .singleElement()
         .asString()
-        .endsWith("a restore has lost that database's transactions after " + last.t());
+        .endsWith(
+            "a restore or a recovery has lost that database's transactions after " + last.t());
   }
 
   /** With many, the first are in tables and the last only in refs. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
+import dev.varve.api.Export;
+import dev.varve.api.ExportRequest;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.peer.Peer;
@@ -11,21 +13,19 @@ import dev.varve.peer.PeerConfig;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimDisk;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery loses transactions whose checkpoint only an auditor still has. */
 class ForkedCheckpointTest {
   private final Rig rig = Rig.withClaims(1, 10);
 
   @Test
-  @ExpectedToFail(
-      value = "W154: a recovered database signs under its parent's identity",
-      withExceptions = AssertionError.class)
   void oneIdentityHasOneRootAtEachSize() {
     rig.settle();
     SimDisk.Image second = rig.world.disk("storage-2").copy();
     SimDisk.Image third = rig.world.disk("storage-3").copy();
+    Checkpoint early = rig.peer().checkpoint(Basis.NEWEST);
     rig.write(1);
     Checkpoint kept = rig.peer().checkpoint(Basis.NEWEST);
     rig.peer().close();
@@ -39,10 +39,16 @@ class ForkedCheckpointTest {
     peer.transact(Rig.note(100));
     Checkpoint next = peer.checkpoint(Basis.NEWEST.asOf(kept.size()));
 
-    assertThat(next)
-        .satisfiesAnyOf(
-            _ -> assertThat(next.origin()).isNotEqualTo(kept.origin()),
-            _ -> assertThat(next.root()).isEqualTo(kept.root()));
+    assertThat(next.root()).isNotEqualTo(kept.root());
+    assertThat(next.origin()).isEqualTo(kept.origin() + "/" + peer.info().id());
+    rig.key.publicKey().check(next);
+
+    Export export = peer.export(Basis.NEWEST, ExportRequest.consistency(early));
+    Export read = Export.fromJson(export.toJson());
+    read.check(rig.key.publicKey());
+    read.checkExtends(early);
+    assertThat(problemsWith(early, next)).isEmpty();
+    assertThat(problemsWith(kept)).singleElement().asString().contains("another hash");
   }
 
   private Connection recover() {
@@ -55,5 +61,12 @@ class ForkedCheckpointTest {
     rig.start(Role.TRANSACTOR, Role.INDEXER);
     PeerConfig named = PeerConfig.defaults().withDatabase(child.id());
     return Peer.start(rig.world.host("new peer", Role.ADMIN), rig.cluster, named);
+  }
+
+  /** Leaves out that the member which was given up cannot be checked. */
+  private List<String> problemsWith(Checkpoint... kept) {
+    return Rig.problems(rig.running(), kept).stream()
+        .filter(one -> !one.startsWith("storage-1 could not"))
+        .toList();
   }
 }

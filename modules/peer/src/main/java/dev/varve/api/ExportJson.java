@@ -88,7 +88,7 @@ final class ExportJson {
     }
     return new File(
         attested == null ? UNATTESTED_FORMAT : FORMAT,
-        UUID.fromString(checkpoint.origin().substring(checkpoint.origin().indexOf('/') + 1)),
+        UUID.fromString(checkpoint.database()),
         checkpoint.size(),
         checkpoint.toString(),
         export.entity(),
@@ -108,7 +108,7 @@ final class ExportJson {
       }
       Checkpoint checkpoint = Checkpoint.parse(required(file.checkpoint, "checkpoint"));
       if (file.t != checkpoint.size()
-          || !Checkpoint.origin(required(file.db, "db")).equals(checkpoint.origin())) {
+          || !required(file.db, "db").toString().equals(checkpoint.database())) {
         throw VarveException.invalid("its t or db is not that of its checkpoint");
       }
       List<Export.Inclusion> transactions = new ArrayList<>();

@@ -49,8 +49,7 @@ public final class Evidence {
 
   /** Returns false if no key is for the checkpoint's log, and throws if none of those signed it. */
   public static boolean checkSignature(Checkpoint checkpoint, List<PublicKey> keys) {
-    List<PublicKey> own =
-        keys.stream().filter(key -> key.name().equals(checkpoint.origin())).toList();
+    List<PublicKey> own = keys.stream().filter(key -> key.isFor(checkpoint)).toList();
     if (!own.isEmpty() && own.stream().noneMatch(key -> key.signed(checkpoint))) {
       throw VarveException.corrupt(
           "the checkpoint at t = %d has no valid signature of %s. If the key has been replaced since, give the old one as a further --key"

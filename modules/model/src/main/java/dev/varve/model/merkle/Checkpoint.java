@@ -1,5 +1,6 @@
 package dev.varve.model.merkle;
 
+import dev.varve.model.DatabaseInfo;
 import dev.varve.model.VarveException;
 import java.util.Base64;
 import java.util.List;
@@ -12,7 +13,7 @@ import java.util.regex.Pattern;
  * means nothing until a {@link PublicKey} has checked it.
  *
  * <pre>
- * varve/DATABASE
+ * varve/DATABASE[/RECOVERED]
  * SIZE
  * base64(ROOT)
  *
@@ -32,9 +33,23 @@ public record Checkpoint(String origin, long size, Hash root, List<String> signa
           "([^\\s+]+)\n(0|[1-9]\\d{0,17})\n([A-Za-z0-9+/]{43}=)\n\n(.+)", Pattern.DOTALL);
   private static final Pattern SIGNATURE = Pattern.compile(DASH + " [^\\s+]+ [A-Za-z0-9+/]+={0,2}");
 
-  /** Returns the origin of a database's checkpoints, which also names its key. */
+  /** Returns the name of a cluster's key, which is its checkpoints' origin until a recovery. */
   public static String origin(UUID database) {
     return PREFIX + database;
+  }
+
+  /**
+   * Returns the origin of a database's checkpoints. A recovery starts another log under the same
+   * key, so its identity follows the key's name.
+   */
+  public static String origin(DatabaseInfo database) {
+    UUID stored = database.stored().id();
+    return origin(stored) + (stored.equals(database.id()) ? "" : "/" + database.id());
+  }
+
+  /** Returns the identity that ends the origin. */
+  public String database() {
+    return origin.substring(origin.lastIndexOf('/') + 1);
   }
 
   /**

@@ -51,7 +51,7 @@ public final class PublicKey {
             : "this is not a public key, which is one line of the form NAME+ID+KEY");
   }
 
-  /** Returns the origin of the checkpoints that it signs. */
+  /** Returns the name, which starts the origin of every checkpoint that it signs. */
   public String name() {
     return name;
   }
@@ -61,14 +61,19 @@ public final class PublicKey {
     return HexFormat.of().formatHex(idBytes());
   }
 
+  /** Tells whether a checkpoint is of this key's database, or of a recovery of that. */
+  public boolean isFor(Checkpoint checkpoint) {
+    return (checkpoint.origin() + "/").startsWith(name + "/");
+  }
+
   /** Tells whether a checkpoint is of this key's log, and this key signed it. */
   public boolean signed(Checkpoint checkpoint) {
-    return checkpoint.origin().equals(name) && signed(checkpoint.body(), checkpoint.signatures());
+    return isFor(checkpoint) && signed(checkpoint.body(), checkpoint.signatures());
   }
 
   /** Throws unless a checkpoint is of this key's log, and this key signed it. */
   public void check(Checkpoint checkpoint) {
-    if (!checkpoint.origin().equals(name)) {
+    if (!isFor(checkpoint)) {
       throw VarveException.invalid(
           "the checkpoint is of " + checkpoint.origin() + ", and the key is for " + name);
     }

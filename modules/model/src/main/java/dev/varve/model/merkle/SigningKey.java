@@ -65,9 +65,14 @@ public final class SigningKey {
     return publicKey;
   }
 
+  /** Signs a tree of the database that names this key. */
   public Checkpoint sign(long size, Hash root) {
-    String body = new Checkpoint(publicKey.name(), size, root, List.of()).body();
-    return new Checkpoint(publicKey.name(), size, root, List.of(signature(body)));
+    return sign(publicKey.name(), size, root);
+  }
+
+  public Checkpoint sign(String origin, long size, Hash root) {
+    String body = new Checkpoint(origin, size, root, List.of()).body();
+    return new Checkpoint(origin, size, root, List.of(signature(body)));
   }
 
   /** Returns the text that {@link #parse} reads. */
@@ -80,7 +85,7 @@ public final class SigningKey {
    * cannot pass for a checkpoint.
    */
   public String signNote(String text) {
-    if (text.startsWith(publicKey.name() + "\n")) {
+    if (text.startsWith(publicKey.name())) {
       throw new IllegalArgumentException("only a checkpoint may start with the log's origin");
     }
     return signature(text);
