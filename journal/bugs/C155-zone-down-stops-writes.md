@@ -9,6 +9,8 @@ An indexer that cannot flush for 10 s fails its health.
 
 **Cost.** A standby reads one manifest for each flush.
 
-**Limit.** An indexer that starts while a run is out of reach still waits for it. A copy of the schema in a ref would mend that. It was not built, since it cannot change at once with the catalog.
+**An indexer that has just started** takes the schema from two refs. At first that was rejected, since they cannot change at once with the catalog. They need not:
+one holds the schema up to some transaction, the other says how far it then stayed unchanged, and both stay true. Asking a transactor was the other option, but it holds the folded schema and not its facts.
+The cost is one small ref write and one manifest read for each flush. A schema over 512 KiB is not copied further.
 
-**Tests.** `RebuildTest.aStandbyFlushesThoughNoOldRunCanBeOpenedOrRebuilt`, `StorageRaceTest.anIndexerThatCannotFlushFailsItsHealth` and `ZoneLossTest`.
+**Tests.** The two `RebuildTest` cases in which no old run can be opened, `StorageRaceTest.anIndexerThatCannotFlushFailsItsHealth` and `ZoneLossTest`.

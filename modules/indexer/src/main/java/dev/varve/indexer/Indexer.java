@@ -252,6 +252,15 @@ public final class Indexer implements AutoCloseable {
   }
 
   private void startDuties(IndexerTerm current) {
+    SchemaSnapshot schema =
+        current.retry(
+            "reading the schema", () -> runner.loadSchema(refs, current.catalog().root()));
+    current.repeat(
+        "copying the schema",
+        () -> {
+          schema.follow(current.catalog().root());
+          return config.timing().poll();
+        });
     IndexScheduler scheduler = new IndexScheduler(host, current, others, config);
     Flusher flusher = new Flusher(host, current, log, runner, scheduler, config);
     activeFlusher = flusher;

@@ -16,6 +16,7 @@ import dev.varve.model.merkle.Frontier;
 import dev.varve.runtime.Host;
 import dev.varve.storage.BlockRequest;
 import dev.varve.storage.LogTail;
+import dev.varve.storage.Refs;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentReader;
 import dev.varve.storage.SegmentStore;
@@ -117,6 +118,11 @@ final class TaskRunner {
   /** Reads what the runs that are new here say of the schema. It alone does not block. */
   CompletableFuture<Schema> learnSchema(List<RunRef> indexed) {
     return opener.schema(indexed);
+  }
+
+  /** Learns the schema from its copy in refs, which spares it the runs that the copy covers. */
+  SchemaSnapshot loadSchema(Refs refs, Root root) {
+    return new SchemaSnapshot(host, refs, opener, root.database().id());
   }
 
   /** Returns a run that lacks an index which the root's schema asks for, and could be given it. */

@@ -58,6 +58,22 @@ class RebuildTest {
   }
 
   @Test
+  void anIndexerThatHasJustStartedFlushesThoughNoOldRunCanBeOpenedOrRebuilt() {
+    Rig rig = new Rig(1, false);
+    Rig.Node active = rig.start("a");
+    rig.write(Rig.INDEX_T + 50);
+    rig.settleAndCheck();
+
+    active.host().kill();
+    rig.lose(List.copyOf(rig.segments.segments().keySet()));
+    rig.start("b");
+    rig.write(5);
+    rig.awaitIndexed();
+
+    assertThat(rig.catalog().root().indexed().t()).isEqualTo(Rig.INDEX_T + 55);
+  }
+
+  @Test
   void aRunThatLosesOneSegmentIsMadeAgainAndNothingElseIs() {
     SimHost host = rig.start("a").host();
     trickle(60);

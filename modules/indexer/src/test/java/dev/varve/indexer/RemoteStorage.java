@@ -95,6 +95,9 @@ final class RemoteStorage implements LogStore, Refs, SegmentStore {
 
   @Override
   public CompletableFuture<Boolean> compareAndSet(String name, long version, byte[] bytes) {
+    if (!name.equals(Catalog.REF)) {
+      return call("set", () -> rig.refs.compareAndSet(name, version, bytes));
+    }
     long t = Catalog.decode(new Ref(version, bytes)).log().lastT();
     return call(
         t > rig.catalog().log().lastT() ? "publish" : "swap",

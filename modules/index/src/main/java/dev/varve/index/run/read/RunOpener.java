@@ -9,6 +9,7 @@ import dev.varve.index.run.format.Compression;
 import dev.varve.index.run.format.Manifest;
 import dev.varve.index.run.format.SchemaDatoms;
 import dev.varve.model.Attribute;
+import dev.varve.model.Datom;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
@@ -92,6 +93,19 @@ public final class RunOpener {
     return CompletableFuture.allOf(opening.toArray(CompletableFuture<?>[]::new))
         .thenApply(
             unused -> schemaOf(runs, opening.stream().map(CompletableFuture::resultNow).toList()));
+  }
+
+  /** Takes the caller's word for the schema after a transaction. */
+  public synchronized void assumeSchema(Schema schema, long t) {
+    if (t > schemaKnownT) {
+      newestSchema = schema;
+      schemaKnownT = t;
+    }
+  }
+
+  /** Returns the facts of a run that shape the schema. */
+  public CompletableFuture<Iterable<Datom>> schemaDatoms(RunRef run) {
+    return OpenRun.open(fetcher, run).thenApply(open -> open.schemaDatoms);
   }
 
   /** Lists every segment of a run. */
