@@ -234,6 +234,19 @@ final class FailureDetector {
     return Optional.empty();
   }
 
+  /** Tells whether this standby is warm, and can do all that the writer of this name does. */
+  boolean canReplace(String name) {
+    Standing mine = own.get();
+    synchronized (this) {
+      return mine.warm()
+          && !mine.writing()
+          && writer != null
+          && writer.node.name().equals(name)
+          && writer.standing != null
+          && writer.lacked.isEmpty();
+    }
+  }
+
   /** Forgets what it knows, since this transactor has become the writer. */
   synchronized void acquired() {
     writer = null;

@@ -85,6 +85,7 @@ public final class Transactor implements AutoCloseable {
   private final FeedServer feed;
   private final Retries retries;
   private final FailureDetector detector;
+  private final Handover handover;
   private final CurrentValueStore files;
   private final SegmentStore segments;
   private final RefusalFilters refusalFilters;
@@ -101,6 +102,9 @@ public final class Transactor implements AutoCloseable {
 
   /** The last thing that kept this transactor from writing, which may be trouble with storage. */
   private volatile String whyStandby = "it is reading the database";
+
+  /** Why it was last told to take over whoever holds the lease. */
+  private volatile String whyForced = "";
 
   /** The keys that were unanswered when the last term ended. */
   private volatile Set<String> keysInDoubt = Set.of();
@@ -126,6 +130,7 @@ public final class Transactor implements AutoCloseable {
     this.feed = new FeedServer(host, config.feed());
     this.retries = new Retries(host, stored);
     this.detector = new FailureDetector(host, cluster, log, this::standing);
+    this.handover = new Handover(host, cluster);
     this.files = new CurrentValueStore(host, cluster, stored, config);
   }
 
@@ -199,7 +204,8 @@ public final class Transactor implements AutoCloseable {
         TxProtocol.INDEXED, (_, _) -> CompletableFuture.completedFuture(measure(LiveDb::indexedT)));
     network.serve(TxProtocol.SYNC, (_, _) -> writing().sync());
     network.serve(TxProtocol.GO_LIVE, (_, _) -> writing().goLive());
-    network.serve(TxProtocol.TAKE_OVER, (_, _) -> takeOver());
+    network.serve(TxProtocol.TAKE_OVER, (_, _) -> takeOver("an operator asked"));
+    network.serve(TxProtocol.BEHIND, (caller, shortfall) -> relieve(caller.name(), shortfall));
   }
 
   private void exportGauges() {
@@ -320,7 +326,16 @@ public final class Transactor implements AutoCloseable {
         ErrorCode.UNAVAILABLE, host.name() + " is not writing: " + whyStandby);
   }
 
-  private CompletableFuture<Long> takeOver() {
+  private CompletableFuture<Unit> relieve(String writer, TxProtocol.Shortfall shortfall) {
+    if (detector.canReplace(writer) && handover.accept(shortfall)) {
+      takeOver(
+          "%s is behind its load, at %d requests a second".formatted(writer, shortfall.rate()));
+    }
+    return Unit.done();
+  }
+
+  private CompletableFuture<Long> takeOver(String why) {
+    whyForced = why;
     WriterTerm writing = term;
     if (writing != null) {
       return writing.sync().thenApply(_ -> writing.epoch());
@@ -518,7 +533,7 @@ public final class Transactor implements AutoCloseable {
       seen = follower.position();
       boolean forced = takeOver.get() != null;
       try {
-        String evidence = forced ? "an operator asked" : growing ? null : look(notBeforeNs);
+        String evidence = forced ? whyForced : growing ? null : look(notBeforeNs);
         if (evidence != null) {
           LogWriter writer = acquire(forced);
           detector.acquired();
@@ -583,6 +598,7 @@ public final class Transactor implements AutoCloseable {
           return new VarveException(
               ErrorCode.INTERNAL, "one transaction has run for more than " + config.stallLimit());
         }
+        Optional.ofNullable(begun.shortfall()).ifPresent(handover::offer);
         Optional<String> better = adopter.step().or(detector::betterWriter);
         if (better.isPresent()) {
           host.await(atMost(DRAIN_LIMIT, CompletableFuture.anyOf(begun.drain(), ended)));

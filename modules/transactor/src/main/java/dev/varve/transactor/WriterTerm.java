@@ -68,6 +68,7 @@ final class WriterTerm {
   private final Preparation preparation;
   private final Retries retries;
   private final SlowAnswers slow;
+  private final SlowWriterDetector detector;
   private final TransactorConfig config;
   private final Committer committer;
   private final Applier applier;
@@ -112,6 +113,7 @@ final class WriterTerm {
     this.preparation = new Preparation(host, live, rules, applier);
     this.retries = retries;
     this.slow = slow;
+    this.detector = new SlowWriterDetector(host::nowNs);
     this.config = config;
     this.committer = committer;
     this.applier = applier;
@@ -128,6 +130,11 @@ final class WriterTerm {
 
   long epoch() {
     return epoch;
+  }
+
+  /** As {@link SlowWriterDetector#sample}. */
+  TxProtocol.@Nullable Shortfall shortfall() {
+    return detector.sample();
   }
 
   /** Tells whether it has requests that it has not answered. */
@@ -238,8 +245,22 @@ final class WriterTerm {
           admission.release(verdict);
           replyNs.accept(host.nowNs() - arrivedNs);
           slow.answered(attempt, arrivedNs);
+          // Indexing that is behind would hold back any writer.
+          if (verdict instanceof Admission.Admit && delayNs == 0) {
+            count(attempt, failure == null, arrivedNs);
+          }
         });
     return attempt;
+  }
+
+  /** A refusal waits to be stored one batch at a time, which no faster link would mend. */
+  private void count(Attempt answered, boolean saved, long arrivedNs) {
+    if (behind.equals(answered.refusal)) {
+      detector.shed();
+    } else {
+      long nowNs = host.nowNs();
+      detector.served(nowNs - arrivedNs, saved ? nowNs - answered.judgedNs.orElse(nowNs) : 0);
+    }
   }
 
   /**

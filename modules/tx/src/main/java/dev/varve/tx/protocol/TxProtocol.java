@@ -155,6 +155,19 @@ public final class TxProtocol {
     }
   }
 
+  /**
+   * How a writer is doing that cannot keep up with its load.
+   *
+   * @param rate the requests that it serves in a second
+   * @param bestRate the most that it has served since it took over
+   * @param waitsForLog whether requests spend most of their time on the way to the log group
+   */
+  public record Shortfall(long rate, long bestRate, boolean waitsForLog) {}
+
+  /** Tells a standby that the writer is behind. It may then take over. */
+  public static final Rpc<Shortfall, Unit> BEHIND =
+      Rpc.restricted("tx.behind", Shortfall.class, Unit.class, Role.TRANSACTOR);
+
   /** How long writers know what they told a request that they refused. */
   public static final Duration REFUSALS_KEPT = Duration.ofMinutes(10);
 
