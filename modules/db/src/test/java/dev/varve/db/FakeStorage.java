@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Runs over a {@link Ledger}, whose fetches can be delayed and whose old roots collected. */
 public final class FakeStorage {
@@ -70,6 +71,11 @@ public final class FakeStorage {
     Root(long indexedT, int version) {
       this.indexedT = indexedT;
       this.version = version;
+    }
+
+    @Override
+    public void families(RoaringBitmap families, long upToT, int maxDatoms, FamilyTaker taker) {
+      throw new UnsupportedOperationException("only a relay loads families");
     }
 
     @Override

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * range   = first block:i64 end block:i64
  * dates   = block:i64 instant:i64*
  * bucket  = epoch:i32 record*
- * record  = hash:i64 length:i16 kind:i8 (key history | key layers:varint layer* run* | e:varint)
+ * record  = hash:i64 length:i16 kind:i8 (key layers:varint layer* run* | e:varint)
  * layer   = end:varint lastT:varint checksum:i32
  * run     = (first page - end of the previous run):signed pages:varint
  * </pre>
@@ -33,12 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record CacheFile(long bytes) {
   /** Changes with the layout, and with the encoding of keys or histories. */
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   /** What a record holds. */
   public enum Kind {
-    /** A small family's whole history. */
-    HISTORY,
     /** Where a family's layers lie. */
     PAGES,
     /** The entity that was last seen with a unique value. It may be wrong. */
@@ -61,7 +59,7 @@ public record CacheFile(long bytes) {
   public static final long LEAST_BYTES = 64 << 10;
 
   public static final int BLOCK_BYTES = 4096;
-  public static final int PAGE_BYTES = 512;
+  public static final int PAGE_BYTES = 128;
 
   public static final int HEADER_BYTES = 2048;
   public static final long HEADER = 0;

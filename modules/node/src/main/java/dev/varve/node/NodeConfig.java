@@ -57,7 +57,7 @@ public record NodeConfig(
         usual.indexer,
         usual.transactorRuns.withFilterFiles(1 << 20),
         usual.feed,
-        usual.relay);
+        usual.relay.withDisk());
   }
 
   private static NodeConfig of(TransactorConfig transactor) {

@@ -1,20 +1,17 @@
 package dev.varve.relay;
 
-import dev.varve.db.history.History;
-import dev.varve.db.history.Layer;
 import dev.varve.index.run.Runs;
 import dev.varve.index.run.format.PackedDatoms;
-import dev.varve.model.Ids;
-import dev.varve.model.Index;
-import dev.varve.model.Scan;
+import dev.varve.model.Datom;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +21,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fills a relay's store of families from storage, in the background. A machine reads its coldest
- * open claim about once in half an hour, so filling on demand would never converge.
+ * Fills a relay's store of families from the runs, in the background. A relay is asked for its
+ * coldest open claim about once in half an hour, so filling on demand would never converge.
  *
- * <p>At the start, and after a jump, it loads the families that the recent runs touched, newest
- * first, until the store is full. After that it loads those that are written while absent. It does
- * so at random moments, so that all relays do not ask one storage node for a family at once.
+ * <p>At a start with nothing to restore, and after a jump, it loads the families that were written
+ * most recently, and the small ones that those name. After that it loads those that are written or
+ * named while absent. It does so at random moments, so that all relays do not ask one storage node
+ * for a family at once.
  */
 final class FamilyLoader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FamilyLoader.class);
@@ -37,85 +35,67 @@ final class FamilyLoader implements AutoCloseable {
   /** Nearly every open claim of the standard load is written within so many transactions. */
   private static final long RECENT_TRANSACTIONS = 3_000_000;
 
+  /** Few claims that were written within so many have closed since. They are loaded first. */
+  private static final long LATEST_TRANSACTIONS = RECENT_TRANSACTIONS / 6;
+
   private static final Duration PACE = Duration.ofSeconds(1);
+  private static final int FAMILIES_PER_FETCH = 512;
+  private static final int MOST_WORKERS = 16;
+  private static final int HEAP_PER_WORKER = 128 << 20;
 
-  /** Reading over so many unwanted families costs less than seeking again in every run. */
-  private static final int LARGEST_GAP = 4;
+  /** A search of an old run ends once so many families have had next to no recent ones. */
+  private static final int MOST_STALE_FAMILIES = 1 << 15;
 
-  private static final int WIDEST_RANGE = 32;
-  private static final int FAMILIES_PER_FETCH = 96;
-
-  /** Families from {@code first} to {@code last}, which are fetched as one range of EAVT. */
-  private record Range(long first, long last) {}
-
-  /** Takes a family's history up to {@code coversT}. */
-  interface Taker {
-    void take(long family, History history, long coversT);
-  }
+  private static final int STALE_PER_RECENT = 16;
 
   private final Host host;
   private final RelayDb db;
   private final BooleanSupplier isLive;
   private final int maxDatoms;
   private final Loop loop;
-  private final @Nullable Sharer sharer;
   private final LongAdder loaded;
-  private volatile int warmAfterJumps = -1;
+  private volatile int warmAfterJumps;
   private volatile boolean closed;
 
-  /** Starts loading once the database is live, since an import makes a relay jump all the time. */
-  FamilyLoader(
-      Host host, RelayDb db, @Nullable SharedCache file, BooleanSupplier isLive, int maxDatoms) {
+  /**
+   * Starts loading once the database is live, since an import makes a relay jump all the time.
+   *
+   * @param restored whether the store began with all that a warm relay had
+   */
+  FamilyLoader(Host host, RelayDb db, BooleanSupplier isLive, int maxDatoms, boolean restored) {
     this.host = host;
     this.db = db;
     this.isLive = isLive;
     this.maxDatoms = maxDatoms;
+    this.warmAfterJumps = restored ? 0 : -1;
     this.loop = host.newLoop("relay-loader");
-    this.sharer =
-        file == null || db.shared == null
-            ? null
-            : new Sharer(host, db, db.shared, file, this, isLive);
     this.loaded =
         host.metrics().counter("relay_loaded_families", "Families loaded in the background");
     host.metrics()
         .gauge(
             "relay_warm",
-            "1 once the recently written families are loaded and shared",
+            "1 once the recently written families are loaded",
             () -> isWarm() ? 1 : 0);
     loop.execute(this::step);
-    if (sharer != null) {
-      sharer.start();
-    }
   }
 
-  /** Tells whether the recently written families are loaded, and shared if there is a file. */
+  /** Tells whether the recently written families are loaded, and those that they name. */
   boolean isWarm() {
-    return isLoaded() && (sharer == null || sharer.isWarm());
-  }
-
-  boolean isLoaded() {
-    return warmAfterJumps == db.jumps();
-  }
-
-  /** Fetches those of some families that are not held, on this thread, for another use. */
-  void load(RoaringBitmap families, Taker taker) {
-    new Load(families, true, taker).run();
+    return warmAfterJumps == db.jumps() && !closed;
   }
 
   @Override
   public void close() {
     closed = true;
     loop.close();
-    if (sharer != null) {
-      sharer.close();
-    }
   }
 
   private void step() {
     try {
-      if (isLoaded()) {
+      if (isWarm()) {
         db.forgetOldWrites();
-        new Load(db.takeWanted(), true).run();
+        new Load(db.takeWanted(), RelayDb.Reason.WRITTEN, 0).run();
+        new Load(db.named.take(), RelayDb.Reason.NAMED, 0).run();
       } else if (isLive.getAsBoolean()) {
         warmUp();
       }
@@ -135,12 +115,17 @@ final class FamilyLoader implements AutoCloseable {
     int jumps = db.jumps();
     long startNs = host.nowNs();
     Runs runs = db.tiered.runs();
-    Load load = new Load(runs.familiesAfter(runs.indexedT() - RECENT_TRANSACTIONS), false);
-    List<CompletableFuture<Unit>> workers = new ArrayList<>();
-    for (int i = 0; i < Math.max(1, host.cores() / 3); i++) {
-      workers.add(host.spawnHeavy("relay-warm-up", load::run));
+    long recentT = runs.indexedT() - RECENT_TRANSACTIONS;
+    // The last has those of a run that began earlier, which may be years of closed claims.
+    for (RoaringBitmap families :
+        List.of(
+            runs.familiesSurelyAfter(runs.indexedT() - LATEST_TRANSACTIONS),
+            runs.familiesSurelyAfter(recentT),
+            runs.familiesAfter(recentT))) {
+      new Load(families, RelayDb.Reason.RECENT, recentT).runOnAllCores();
+      new Load(db.takeWanted(), RelayDb.Reason.WRITTEN, 0).runOnAllCores();
+      new Load(db.named.take(), RelayDb.Reason.NAMED, 0).runOnAllCores();
     }
-    host.await(Unit.all(workers));
     warmAfterJumps = jumps;
     LOG.info(
         "Holding {} families in {} MiB, after {} ms of loading",
@@ -151,94 +136,72 @@ final class FamilyLoader implements AutoCloseable {
 
   /** The loading of a set of families, from the highest down. Several threads may run it. */
   private final class Load {
-    private final RoaringBitmap wanted;
     private final IntIterator left;
-    private final boolean written;
-    private final Taker taker;
+    private final RelayDb.Reason reason;
+    private final long recentT;
     private final int jumps = db.jumps();
 
-    Load(RoaringBitmap wanted, boolean written) {
-      this(wanted, written, (family, history, t) -> db.offer(family, history, t, written));
+    /** Rises with each family that was last written before {@link #recentT}, and else falls. */
+    private final AtomicInteger stale = new AtomicInteger();
+
+    Load(RoaringBitmap families, RelayDb.Reason reason, long recentT) {
+      this.left = db.lacking(families).getReverseIntIterator();
+      this.reason = reason;
+      this.recentT = recentT;
     }
 
-    Load(RoaringBitmap wanted, boolean written, Taker taker) {
-      this.taker = taker;
-      this.wanted = wanted;
-      this.left = wanted.getReverseIntIterator();
-      this.written = written;
+    void runOnAllCores() {
+      if (left.hasNext()) {
+        CompletableFuture<?>[] workers =
+            new CompletableFuture<?>
+                [Math.clamp(
+                    host.heapBytes() / HEAP_PER_WORKER, 1, Math.min(MOST_WORKERS, host.cores()))];
+        Arrays.setAll(workers, _ -> host.spawnHeavy("relay-warm-up", this::run));
+        host.await(CompletableFuture.allOf(workers).thenApply(_ -> Unit.UNIT));
+      }
     }
 
     Unit run() {
-      for (List<Range> ranges = next(); !ranges.isEmpty(); ranges = next()) {
-        if (closed || db.jumps() != jumps || (!written && db.isFull())) {
-          break;
-        }
-        fetch(ranges);
+      for (RoaringBitmap some = next(); !some.isEmpty() && !hasEnded(); some = next()) {
+        long t = db.indexedT();
+        db.tiered
+            .runs()
+            .families(
+                some,
+                t,
+                reason == RelayDb.Reason.NAMED
+                    ? Math.min(maxDatoms, NamedFamilies.MOST_DATOMS)
+                    : maxDatoms,
+                (family, datoms) -> take(family, datoms, t));
       }
       return Unit.UNIT;
     }
 
-    private synchronized List<Range> next() {
-      List<Range> ranges = new ArrayList<>();
-      for (int taken = 0; taken < FAMILIES_PER_FETCH && left.hasNext(); ) {
-        long family = Integer.toUnsignedLong(left.next());
-        if (family == Ids.SCHEMA_FAMILY || db.families.holds(family)) {
-          continue;
-        }
-        taken++;
-        Range above = ranges.isEmpty() ? null : ranges.getLast();
-        if (above != null
-            && above.first - family <= LARGEST_GAP + 1
-            && above.last - family < WIDEST_RANGE) {
-          ranges.set(ranges.size() - 1, new Range(family, above.last));
-        } else {
-          ranges.add(new Range(family, family));
-        }
-      }
-      return ranges;
+    private boolean hasEnded() {
+      return closed
+          || db.jumps() != jumps
+          || stale.get() > MOST_STALE_FAMILIES
+          || (reason == RelayDb.Reason.RECENT && db.families.isNearlyFull());
     }
 
-    private void fetch(List<Range> ranges) {
-      for (int done = 0; done < ranges.size() && !closed; ) {
-        done += fetchSome(ranges.subList(done, ranges.size()));
+    private synchronized RoaringBitmap next() {
+      RoaringBitmap some = new RoaringBitmap();
+      for (int taken = 0; taken < FAMILIES_PER_FETCH && left.hasNext(); taken++) {
+        some.add(left.next());
       }
+      return some;
     }
 
-    /** Returns how many of the ranges it has dealt with. */
-    private int fetchSome(List<Range> ranges) {
-      long t = db.indexedT();
-      List<Runs.Read> reads = new ArrayList<>();
-      for (Range range : ranges) {
-        Scan scan =
-            Scan.all(Index.EAVT).entities(Ids.of(range.first, 0), Ids.of(range.last + 1, 0) - 1);
-        reads.add(new Runs.Read(scan, 0, t, false));
+    private void take(long family, @Nullable List<Datom> datoms, long t) {
+      if (datoms == null) {
+        db.markTooLarge(family, reason);
+        return;
       }
-      List<Runs.Fetched> results =
-          host.await(db.tiered.readRuns(runs -> runs.fetch(reads, maxDatoms)));
-
-      for (int i = 0; i < results.size(); i++) {
-        Range range = ranges.get(i);
-        if (results.get(i).complete()) {
-          offer(PackedDatoms.byEntity(results.get(i).datoms()), t);
-        } else if (range.first == range.last) {
-          db.markTooLarge(range.first);
-        } else {
-          long middle = (range.first + range.last) / 2;
-          fetch(List.of(new Range(middle + 1, range.last), new Range(range.first, middle)));
-        }
-      }
-      return results.size();
-    }
-
-    private void offer(PackedDatoms datoms, long t) {
-      for (int first = 0, end; first < datoms.size(); first = end) {
-        end = datoms.endOfFamily(first);
-        long family = Ids.family(datoms.e(first));
-        if (wanted.contains((int) family)) {
-          taker.take(family, History.of(List.of(Layer.of(datoms, first, end))), t);
-          loaded.increment();
-        }
-      }
+      FamilyRecord whole = FamilyRecord.of(PackedDatoms.of(datoms), db.tiered.schema());
+      int step = whole.header().lastT() > recentT ? -STALE_PER_RECENT : 1;
+      stale.updateAndGet(count -> Math.max(0, count + step));
+      db.offer(whole, t, reason);
+      loaded.increment();
     }
   }
 }

@@ -3,300 +3,445 @@ package dev.varve.relay;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.db.history.Layer;
-import dev.varve.feed.CacheFile;
+import dev.varve.db.history.PackedLayers;
 import dev.varve.feed.Cell;
+import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.Ids;
+import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedSet;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
- * The histories of families, outside the heap. When it is full, the family that was written longest
- * ago makes room. One thread at a time changes it, and any may read, without a lock.
+ * The {@link FamilyRecord records} of families, outside the heap. When it is full, one of those
+ * that were written or {@link #touch touched} longest ago makes room. Thread-safe, but one thread
+ * at a time may change each family. Reading takes no lock.
  *
- * <p>A history lies in {@link Pages} as its {@link Layer}s, one after another. Adding a transaction
- * rewrites only the last few layers, into new pages. The writer publishes the new {@link Placement}
- * before it frees the old pages, and a reader checks after each copy that its placement is still
- * the published one. So a reader never decodes a page that was reused, and starts again instead.
+ * <p>A family's layers lie in {@link Pages}. So does its directory, which is its header and the
+ * runs of those pages. A table gives the directory's page and checksum. Adding a transaction
+ * rewrites the last few layers and the directory, into new pages. The writer changes the table
+ * before it frees the old ones, and a reader checks after each copy that the table still says the
+ * same. So a reader never uses a page that was reused, and starts again instead.
  */
 final class FamilyStore {
-  /** About the heap that a family takes here, besides four bytes for each page. */
-  private static final int FAMILY_HEAP_BYTES = 256;
+  /** The most heap that a family with one unique value takes. */
+  static final int FAMILY_HEAP_BYTES = 2 * LongTable.ENTRY_BYTES;
 
-  /** A low guess at the mean, by which its tables are sized. */
-  private static final int PAGES_PER_FAMILY = 16;
+  private static final int MOST_DIRECTORY_BYTES = 1 << 20;
 
-  /**
-   * Where one history lies. Immutable.
-   *
-   * @param bounds 0, and then for each layer where its head ends and where its body does
-   * @param seals for each layer its last t and its checksum, by which peers read it
-   */
-  private record Placement(int[] pages, int[] bounds, long[] seals) {
-    static final Placement EMPTY = new Placement(new int[0], new int[1], new long[0]);
+  /** A reader that is overtaken so often asks for the lock. */
+  private static final int TRIES_WITHOUT_LOCK = 3;
 
-    int layers() {
-      return bounds.length / 2;
-    }
-
-    int start(int layer) {
-      return bounds[2 * layer];
-    }
-
-    int bodyStart(int layer) {
-      return bounds[2 * layer + 1];
-    }
-  }
-
-  /** Unwinds a read whose placement was replaced under it. */
-  private static final class Replaced extends RuntimeException {
+  /** Unwinds a read whose pages are not as its directory says. */
+  private static final class Changed extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    Replaced() {
+    Changed() {
       super(null, null, false, false);
     }
   }
 
+  /** A family as it stood at one moment. It can be read only within {@link #read}. */
+  final class Held {
+    final FamilyHeader header;
+
+    /** As the table has it. */
+    private final long location;
+
+    private final int[] directory;
+    private final int[] runs;
+
+    private Held(FamilyHeader header, long location, int[] directory, int[] runs) {
+      this.header = header;
+      this.location = location;
+      this.directory = directory;
+      this.runs = runs;
+    }
+
+    /** Copies the packed layers from {@code first} to before {@code end}. */
+    byte[] layers(int first, int end) {
+      int start = header.start(first);
+      byte[] bytes = copy(header.family(), location, runs, start, header.start(end) - start);
+      for (int i = first, at = 0; i < end; i++) {
+        FamilyHeader.Part part = header.parts().get(i);
+        check(Cell.checksum(bytes, at, at + part.bytes()) == part.checksum());
+        at += part.bytes();
+      }
+      return bytes;
+    }
+
+    FamilyRecord whole() {
+      return new FamilyRecord(header, layers(0, header.parts().size()));
+    }
+
+    int runCount() {
+      return runs.length / 2;
+    }
+
+    private History firstMember() {
+      List<Layer> layers = new ArrayList<>(header.parts().size());
+      int start = 0;
+      for (FamilyHeader.Part part : header.parts()) {
+        byte[] plain = copy(header.family(), location, runs, start, part.plainBytes());
+        check(Cell.checksum(plain, 0, plain.length) == part.plainChecksum());
+        Layer layer = PackedLayers.readFirstMember(new ByteReader(plain), header.family());
+        if (layer != null) {
+          layers.add(layer);
+        }
+        start += part.bytes();
+      }
+      return History.of(layers);
+    }
+  }
+
   private final Pages pages;
-  private final @Nullable SharedTable table;
   private final long maxFamilies;
-  private final int maxFamilyBytes;
-  private final Map<Long, Placement> placements;
+  private final long maxFamilyBytes;
 
-  /** The families, from the one that was written longest ago. */
-  private final SequencedSet<Long> byLastWrite;
+  /** For each family, its directory's page plus one and its checksum, and the t of its last use. */
+  private final LongTable locations = new LongTable();
 
+  /** For the hash of a unique value, the family whose first member was last seen to be given it. */
+  private final LongTable holders = new LongTable();
+
+  private final RoaringBitmap families = new RoaringBitmap();
+  private @Nullable SharedTable shared;
+  private volatile int size;
   private volatile long usedBytes;
 
   /**
-   * @param table where to tell peers of each family's place, if the pages are shared
-   * @param heapBytes the most heap that its index may take, which limits how many families it holds
+   * @param heapBytes the most heap that its tables may take, which limits how many families it
+   *     holds
+   * @param maxFamilyBytes the most heap that a family may take once it is unpacked
    */
-  FamilyStore(Pages pages, @Nullable SharedTable table, long heapBytes, int maxFamilyBytes) {
+  FamilyStore(Pages pages, long heapBytes, int maxFamilyBytes) {
     this.pages = pages;
-    this.table = table;
     this.maxFamilies = Math.max(1, heapBytes / FAMILY_HEAP_BYTES);
-    // Doubling these tables under load would stop the feed for tenths of a second.
-    int expected = (int) Math.min(maxFamilies, pages.capacity() / PAGES_PER_FAMILY);
-    this.placements = new ConcurrentHashMap<>(expected);
-    this.byLastWrite = LinkedHashSet.newLinkedHashSet(expected);
-    this.maxFamilyBytes =
-        (int) Math.min(maxFamilyBytes, pages.capacity() / 4 * (long) Pages.PAGE_BYTES);
+    this.maxFamilyBytes = Math.min(maxFamilyBytes, pages.capacity() / 4 * (long) Pages.PAGE_BYTES);
   }
 
-  boolean holds(long family) {
-    return placements.containsKey(family);
+  synchronized boolean holds(long family) {
+    return locations.get(family) != LongTable.NONE;
+  }
+
+  synchronized RoaringBitmap lacking(RoaringBitmap some) {
+    return RoaringBitmap.andNot(some, families);
+  }
+
+  /** Returns the highest family below some number, or -1. */
+  synchronized long familyBelow(long limit) {
+    return limit <= 0 ? -1 : families.previousValue((int) (limit - 1));
   }
 
   int size() {
-    return placements.size();
+    return size;
   }
 
   long usedBytes() {
     return usedBytes;
   }
 
-  /** Returns a copy of a family's history, or null if it is not held. */
-  @Nullable History read(long family) {
-    return read(family, Ids.NONE);
+  /** Returns a family whose first member may hold a unique value, or 0. */
+  long likelyHolder(Key value) {
+    return holders.get(value.hash());
   }
 
-  /** As {@link #read(long)}, for one member alone, or for all if it is {@link Ids#NONE}. */
-  @Nullable History read(long family, long e) {
-    for (Placement placement; (placement = placements.get(family)) != null; ) {
+  /**
+   * Keeps a family as long as if it had been written at t, and tells whether it seems to be held.
+   */
+  boolean touch(long family, long t) {
+    return locations.touch(family, t);
+  }
+
+  long lastUse(long family) {
+    return locations.stamp(family);
+  }
+
+  /** Returns what a reader makes of a family, or null if it is not held. It may be asked again. */
+  <T> @Nullable T read(long family, Function<Held, @Nullable T> reader) {
+    for (int tries = 0; tries < TRIES_WITHOUT_LOCK; tries++) {
       try {
-        List<Layer> layers = new ArrayList<>(placement.layers());
-        for (int i = 0; i < placement.layers(); i++) {
-          Layer layer = layer(family, placement, i, e);
-          if (layer != null) {
-            layers.add(layer);
-          }
-        }
-        return History.of(layers);
-      } catch (Replaced _) {
-        // The next placement holds at least as much.
-      } catch (VarveException _) {
-        // Its pages are damaged, and storage has it too.
+        Held held = find(family);
+        return held == null ? null : reader.apply(held);
+      } catch (Changed _) {
+        // What has replaced it holds at least as much.
+      }
+    }
+    synchronized (this) {
+      try {
+        Held held = find(family);
+        return held == null ? null : reader.apply(held);
+      } catch (Changed _) {
+        // Storage has it too.
+        pages.markDamaged();
         return null;
       }
     }
-    return null;
+  }
+
+  /** Returns a copy of a family's history, or null if it is not held. */
+  @Nullable History read(long family) {
+    FamilyRecord whole = read(family, Held::whole);
+    return whole == null ? null : History.unpack(whole.layers());
+  }
+
+  /** As {@link #read(long)}. For a first member it has no others, and is much quicker. */
+  @Nullable History read(long family, long e) {
+    return Ids.member(e) == 0 ? read(family, Held::firstMember) : read(family);
   }
 
   /**
-   * Adds a later layer to a family, which starts empty if it is not held.
+   * Adds one transaction's datoms to their family, unless it has them already.
    *
-   * @return false if the family has become too large, and is no longer held
+   * @param isBirth whether the family has no earlier ones, and so need not be held
+   * @return its header, or null if it is not held now
    */
-  boolean append(long family, Layer later) {
-    Placement old = placements.getOrDefault(family, Placement.EMPTY);
-    Layer top = later;
-    int kept = old.layers();
-    while (kept > 0 && top.absorbs(old.start(kept) - old.start(kept - 1))) {
-      top = Objects.requireNonNull(layer(family, old, --kept, Ids.NONE)).merge(top);
+  @Nullable FamilyHeader append(
+      PackedDatoms datoms, int from, int to, Schema schema, boolean isBirth) {
+    long family = Ids.family(datoms.e(from));
+    Held old;
+    Layer top;
+    int kept;
+    int keptPages;
+    ByteWriter tail;
+    byte[] absorbed;
+    synchronized (this) {
+      try {
+        old = find(family);
+        if (old == null && !isBirth) {
+          return null;
+        }
+        old = old == null ? unborn(family) : old;
+        top = Layer.of(datoms, from, to);
+        if (old.header.lastT() >= top.lastT()) {
+          return old.header;
+        }
+        kept = FamilyRecord.keptBeside(old.header, top);
+        absorbed = old.layers(kept, old.header.parts().size());
+        int start = old.header.start(kept);
+        keptPages = start / Pages.PAGE_BYTES;
+        int loose = start % Pages.PAGE_BYTES;
+        tail = new ByteWriter(Pages.PAGE_BYTES + absorbed.length + top.heapBytes());
+        tail.writeRaw(copy(family, old.location, old.runs, start - loose, loose));
+      } catch (Changed _) {
+        throw damaged();
+      }
     }
-    return write(family, old, kept, List.of(top));
+    for (Layer older : History.unpack(absorbed).layers().reversed()) {
+      top = older.merge(top);
+    }
+    List<FamilyHeader.Part> parts = new ArrayList<>(old.header.parts().subList(0, kept));
+    parts.add(FamilyRecord.pack(top, tail));
+    FamilyHeader header = old.header.with(parts, datoms, from, to, schema);
+    return replace(old, header, keptPages, tail.buffer(), header.lastT()) ? header : null;
   }
 
-  /**
-   * Puts in a family that is not held, as the one written last.
-   *
-   * @return false if it is too large
-   */
-  boolean put(long family, History history) {
-    return write(family, Placement.EMPTY, 0, history.layers());
-  }
-
-  /** Makes a family that is held the next to make room. */
-  void demote(long family) {
-    byLastWrite.addFirst(family);
+  /** Puts in a family that is not held, as if last written at t, and tells whether it fits. */
+  boolean put(FamilyRecord whole, long t) {
+    return replace(unborn(whole.header().family()), whole.header(), 0, whole.layers(), t);
   }
 
   /** Tells whether a further family would soon push out another. */
-  boolean isNearlyFull() {
-    return pages.available() <= pages.capacity() / 64 || placements.size() >= maxFamilies;
+  synchronized boolean isNearlyFull() {
+    return pages.available() <= pages.capacity() / 64 || size >= maxFamilies;
   }
 
-  /** Returns how many runs of consecutive pages a family lies in. */
-  int runs(long family) {
-    int[] held = placements.getOrDefault(family, Placement.EMPTY).pages;
-    int runs = 0;
-    for (int first = 0; first < held.length; first = Pages.endOfRun(held, first)) {
-      runs++;
+  /** Keeps a table told, from now on, of where each family that changes lies. */
+  synchronized void shareIn(SharedTable table) {
+    shared = table;
+  }
+
+  /** Tells that table of a family, if it is held. */
+  synchronized void share(long family) {
+    Held held = read(family, found -> found);
+    if (held != null) {
+      share(held.header, held.runs, List.of());
+    }
+  }
+
+  /** No family may be changing meanwhile. */
+  synchronized void clear() {
+    if (shared != null) {
+      shared.clear();
+    }
+    locations.clear();
+    holders.clear();
+    families.clear();
+    VarHandle.storeStoreFence();
+    pages.freeAll();
+    size = 0;
+    usedBytes = 0;
+  }
+
+  /** Writes a family's bytes after its first pages, unless it has made room for another since. */
+  private synchronized boolean replace(
+      Held old, FamilyHeader header, int keptPages, byte[] tail, long usedT) {
+    long family = header.family();
+    if (locations.get(family) != old.location) {
+      remove(family);
+      return false;
+    }
+    boolean isNew = old.location == LongTable.NONE;
+    if (isNew && size >= maxFamilies) {
+      remove(locations.oldOtherThan(family));
+    }
+    int tailBytes = header.bytes() - keptPages * Pages.PAGE_BYTES;
+    int[] added =
+        header.unpackedBytes() > maxFamilyBytes ? null : allocate(family, tailBytes, true);
+    if (added == null) {
+      remove(family);
+      return false;
+    }
+    int[] runs = Pages.join(Pages.slice(old.runs, 0, keptPages), added);
+    byte[] directory = directory(header, runs);
+    int[] place = allocate(family, directory.length, false);
+    if (place == null) {
+      free(added);
+      remove(family);
+      return false;
+    }
+    pages.write(added, tail, tailBytes);
+    pages.write(place, directory, directory.length);
+    long checksum = Integer.toUnsignedLong(Cell.checksum(directory, 0, directory.length));
+    locations.put(family, (place[0] + 1L) << Integer.SIZE | checksum, usedT);
+    if (isNew) {
+      families.add((int) family);
+      count(1);
+    }
+    for (long value : header.values()) {
+      if (!old.header.values().contains(value) && holders.stamp(value) <= header.lastT()) {
+        holders.put(value, family, header.lastT());
+      }
+    }
+    forgetValues(old.header, header.values());
+    share(header, runs, old.header.values());
+    free(Pages.join(old.directory, Pages.slice(old.runs, keptPages, Integer.MAX_VALUE)));
+    return true;
+  }
+
+  /** Pushes out other families until there is room. Returns null if there is none even then. */
+  private int @Nullable [] allocate(long family, int bytes, boolean maySplit) {
+    int[] runs = pages.allocate(Pages.needed(bytes), maySplit);
+    for (long other; runs == null && (other = locations.oldOtherThan(family)) != LongTable.NONE; ) {
+      remove(other);
+      runs = pages.allocate(Pages.needed(bytes), maySplit);
     }
     return runs;
   }
 
-  /** Tells peers where a family lies, and returns whether it is held. */
-  boolean share(long family) {
-    Placement placement = placements.get(family);
-    if (placement != null && table != null) {
-      Key key = Key.family(family);
-      table.put(key.hash(), CacheFile.Kind.PAGES, record(key, placement));
-    }
-    return placement != null;
-  }
-
-  void clear() {
-    try {
-      while (!byLastWrite.isEmpty()) {
-        remove(byLastWrite.getFirst());
-      }
-    } finally {
-      // Touching a file that was cut short faults.
-      placements.clear();
-    }
-  }
-
-  /** Replaces the layers of a placement after the first {@code kept}. */
-  private boolean write(long family, Placement old, int kept, List<Layer> layers) {
-    int keptPages = old.start(kept) / Pages.PAGE_BYTES;
-    int start = keptPages * Pages.PAGE_BYTES;
-    ByteWriter tail = new ByteWriter(Pages.PAGE_BYTES + History.of(layers).heapBytes());
-    tail.writeRaw(intact(pages.copy(old.pages, start, old.start(kept) - start)));
-    int[] bounds = Arrays.copyOf(old.bounds, 2 * (kept + layers.size()) + 1);
-    long[] seals = Arrays.copyOf(old.seals, bounds.length - 1);
-    for (int i = 0; i < layers.size(); i++) {
-      int layerStart = tail.size();
-      layers.get(i).writeHead(tail);
-      bounds[2 * (kept + i) + 1] = start + tail.size();
-      layers.get(i).writeBody(tail);
-      bounds[2 * (kept + i) + 2] = start + tail.size();
-      seals[2 * (kept + i)] = History.of(layers.subList(i, i + 1)).lastT();
-      seals[2 * (kept + i) + 1] = Cell.checksum(tail.buffer(), layerStart, tail.size());
-    }
-    if (start + tail.size() > maxFamilyBytes) {
-      remove(family);
-      return false;
-    }
-    byLastWrite.addLast(family);
-    int added = Pages.needed(tail.size());
-    while (!pages.hasRoomFor(added) || byLastWrite.size() > maxFamilies) {
-      remove(byLastWrite.getFirst());
-      // Only a store that the system has kept from growing can lack room for a family alone.
-      if (byLastWrite.isEmpty()) {
-        return false;
+  private void share(FamilyHeader header, int[] runs, List<Long> sharedValues) {
+    if (shared != null) {
+      shared.putFamily(header, runs);
+      for (long value : header.values()) {
+        if (!sharedValues.contains(value)) {
+          shared.putHint(value, Ids.of(header.family(), 0));
+        }
       }
     }
-    int[] next = Arrays.copyOf(old.pages, keptPages + added);
-    pages.allocate(next, keptPages);
-    pages.write(next, keptPages, tail.buffer(), tail.size());
-    placements.put(family, new Placement(next, bounds, seals));
-    share(family);
-    free(old, keptPages);
-    return true;
-  }
-
-  /** Encodes a placement as {@link CacheFile} lays it out. */
-  private static ByteWriter record(Key key, Placement placement) {
-    ByteWriter out = new ByteWriter(128);
-    key.write(out);
-    out.writeVarLong(placement.layers());
-    for (int i = 0; i < placement.layers(); i++) {
-      out.writeVarLong(placement.start(i + 1)).writeVarLong(placement.seals[2 * i]);
-      out.writeInt((int) placement.seals[2 * i + 1]);
-    }
-    int[] pages = placement.pages;
-    for (int first = 0, end; first < pages.length; first = end) {
-      end = Pages.endOfRun(pages, first);
-      out.writeSigned(pages[first] - (first == 0 ? 0 : pages[first - 1] + 1L));
-      out.writeVarLong((long) end - first);
-    }
-    return out;
   }
 
   private void remove(long family) {
-    if (table != null) {
-      table.remove(Key.family(family).hash());
+    Held old;
+    try {
+      old = find(family);
+    } catch (Changed _) {
+      throw damaged();
     }
-    byLastWrite.remove(family);
-    Placement old = placements.remove(family);
     if (old != null) {
-      free(old, 0);
+      if (shared != null) {
+        shared.remove(Key.family(family).hash());
+      }
+      locations.remove(family);
+      families.remove((int) family);
+      count(-1);
+      forgetValues(old.header, List.of());
+      free(Pages.join(old.directory, old.runs));
     }
   }
 
-  private void free(Placement unpublished, int fromPage) {
-    // A reader that sees a page's next contents must also see that its placement has gone.
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only under the lock.
+  private void count(int more) {
+    size += more;
+  }
+
+  private void forgetValues(FamilyHeader old, List<Long> kept) {
+    for (long value : old.values()) {
+      if (!kept.contains(value) && holders.get(value) == old.family()) {
+        holders.remove(value);
+      }
+    }
+  }
+
+  private void free(int[] runs) {
+    // A reader that sees a page's next contents must also see that the table has changed.
     VarHandle.storeStoreFence();
-    pages.free(unpublished.pages, fromPage);
+    pages.free(runs);
     usedBytes = (long) (pages.capacity() - pages.available()) * Pages.PAGE_BYTES;
   }
 
-  private @Nullable Layer layer(long family, Placement placement, int layer, long e) {
-    int bodyStart = placement.bodyStart(layer);
-    ByteReader head =
-        new ByteReader(
-            copy(family, placement, placement.start(layer), bodyStart - placement.start(layer)));
-    Layer.Body body = (from, length) -> copy(family, placement, bodyStart + from, length);
-    return e == Ids.NONE ? Layer.read(head, body) : Layer.readEntity(head, body, e);
+  private Held unborn(long family) {
+    return new Held(FamilyHeader.empty(family), LongTable.NONE, new int[0], new int[0]);
   }
 
-  @SuppressWarnings("ReferenceEquality") // No placement is published twice.
-  private byte[] copy(long family, Placement placement, int start, int length) {
-    byte[] bytes = pages.copy(placement.pages, start, length);
+  /** Encodes {@code length:i32 header count:varint (page or length):varint*}. */
+  private static byte[] directory(FamilyHeader header, int[] runs) {
+    ByteWriter out = new ByteWriter(2 * Pages.PAGE_BYTES).writeInt(0);
+    header.write(out);
+    out.writeVarLong(runs.length);
+    for (int number : runs) {
+      out.writeVarLong(number);
+    }
+    return ByteBuffer.wrap(out.toArray()).putInt(out.size()).array();
+  }
+
+  private @Nullable Held find(long family) {
+    long location = locations.get(family);
+    if (location == LongTable.NONE) {
+      return null;
+    }
+    int[] place = {(int) ((location >>> Integer.SIZE) - 1), 1};
+    byte[] bytes = copy(family, location, place, 0, Pages.PAGE_BYTES);
+    int length = new ByteReader(bytes).readInt();
+    check(length > Integer.BYTES && length <= MOST_DIRECTORY_BYTES);
+    if (length > Pages.PAGE_BYTES) {
+      place[1] = Pages.needed(length);
+      bytes = copy(family, location, place, 0, length);
+    }
+    check(Cell.checksum(bytes, 0, length) == (int) location);
+    ByteReader in = new ByteReader(bytes, Integer.BYTES, length);
+    FamilyHeader header = FamilyHeader.read(in);
+    check(header.family() == family);
+    int[] runs = new int[in.readLength()];
+    for (int i = 0; i < runs.length; i++) {
+      runs[i] = in.readVarInt();
+    }
+    return new Held(header, location, place, runs);
+  }
+
+  private byte[] copy(long family, long location, int[] runs, int start, int length) {
+    byte[] bytes = pages.copy(runs, start, length);
     VarHandle.acquireFence();
-    if (placements.get(family) != placement) {
-      throw new Replaced();
+    if (bytes == null || locations.get(family) != location) {
+      throw new Changed();
     }
-    return intact(bytes);
+    return bytes;
   }
 
-  private byte[] intact(byte @Nullable [] copied) {
-    if (copied == null) {
-      pages.markDamaged();
-      throw VarveException.corrupt("a page of this relay's cache is not as it was written");
+  private static void check(boolean asWritten) {
+    if (!asWritten) {
+      throw new Changed();
     }
-    return copied;
+  }
+
+  private VarveException damaged() {
+    pages.markDamaged();
+    return VarveException.corrupt("a page of this relay's cache is not as it was written");
   }
 }

@@ -1,5 +1,6 @@
 package dev.varve.relay;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -34,19 +35,21 @@ final class FreePages {
     list(joinedFirst, joinedEnd);
   }
 
-  /** Fills an array from a place on, with as few runs as it can. There must be enough pages. */
-  void take(int[] pages, int from) {
-    size -= pages.length - from;
-    for (int i = from; i < pages.length; ) {
-      Long fitting = byLength.ceiling(run(0, pages.length - i));
-      int page = (fitting != null ? fitting : byLength.last()).intValue();
-      int end = endByFirst.get(page);
-      unlist(page, end);
-      while (page < end && i < pages.length) {
-        pages[i++] = page++;
-      }
-      list(page, end);
+  /** Returns so many pages, as few {@link Pages runs} as it can. There must be enough. */
+  int[] take(int count) {
+    size -= count;
+    IntArrayList runs = new IntArrayList(2);
+    for (int left = count; left > 0; ) {
+      Long fitting = byLength.ceiling(run(0, left));
+      int first = (fitting != null ? fitting : byLength.last()).intValue();
+      int end = endByFirst.get(first);
+      int taken = Math.min(left, end - first);
+      unlist(first, end);
+      list(first + taken, end);
+      runs.add(first, taken);
+      left -= taken;
     }
+    return runs.toArray();
   }
 
   private void list(int first, int end) {

@@ -69,7 +69,9 @@ final class ListServer {
     long lastE = Ids.NONE;
     long bytes = 0;
     for (Field field : request.fields()) {
-      if (field.e() != lastE) {
+      // Any member but the first comes with its whole family.
+      if (field.e() != lastE
+          && (Ids.member(lastE) == 0 || Ids.family(lastE) != Ids.family(field.e()))) {
         lastE = field.e();
         entity = db.families.read(Ids.family(lastE), lastE);
       }

@@ -160,7 +160,6 @@ final class Multiget {
   /** Leaves out the layers that the peer holds. A history may have grown past t, and says so. */
   private void add(Want want, @Nullable History history) {
     if (history != null && bytes < REPLY_BYTES) {
-      db.noteAnswered(want.key(), history, Math.max(t, history.lastT()));
       History later = history.layersAfter(want.heldT());
       long afterT = history.layersUpTo(want.heldT()).lastT();
       found.add(new Found(want.key(), afterT, Math.max(t, history.lastT()), later));

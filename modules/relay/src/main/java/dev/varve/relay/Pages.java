@@ -1,7 +1,6 @@
 package dev.varve.relay;
 
 import dev.varve.feed.CacheFile;
-import dev.varve.feed.Cell;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -10,15 +9,20 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Memory outside the heap, in pages of one size, so that it never fragments. It is taken from the
- * system as it is needed, and given back once this object is unreachable. One thread at a time
- * allocates, writes and frees, and any may copy.
+ * Memory outside the heap, in pages of one size. It is taken from the system as it is needed, and
+ * given back once this object is unreachable. One thread at a time allocates, writes and frees, and
+ * any may copy.
+ *
+ * <p>Pages are handed out as <em>runs</em>: an array with the first page and the length of each
+ * stretch of consecutive ones.
  */
 final class Pages {
   static final int PAGE_BYTES = CacheFile.PAGE_BYTES;
 
   /** Small, since the thread that follows the feed waits while a new slab is cleared. */
-  private static final int SLAB_PAGES = 2048;
+  private static final int SLAB_BYTES = 1 << 20;
+
+  private static final int SLAB_PAGES = SLAB_BYTES / PAGE_BYTES;
 
   /** Up to one page in so many is left free, so that families need not be split. */
   private static final int MOST_WASTE = 32;
@@ -29,14 +33,10 @@ final class Pages {
   private static final Cleaner CLEANER = Cleaner.create();
 
   private final Arena arena = Arena.ofShared();
-  private final MemorySegment[] slabs;
-
-  /** For each slab, those of its pages. They are private, since others can change a file. */
-  private final MemorySegment[] checksums;
-
+  private final @Nullable MemorySegment[] slabs;
   private final @Nullable SharedCache file;
   private int capacity;
-  private final FreePages free = new FreePages();
+  private FreePages free = new FreePages();
   private int backed;
 
   /** Takes its pages from a file if there is one, or else from private memory. */
@@ -49,11 +49,31 @@ final class Pages {
             0,
             Integer.MAX_VALUE);
     slabs = new MemorySegment[Math.ceilDiv(capacity, SLAB_PAGES)];
-    checksums = new MemorySegment[slabs.length];
   }
 
   static int needed(int bytes) {
     return Math.ceilDiv(bytes, PAGE_BYTES);
+  }
+
+  /** Returns the runs of those pages that have a place from {@code from} to before {@code to}. */
+  static int[] slice(int[] runs, int from, int to) {
+    int[] sliced = new int[runs.length];
+    int size = 0;
+    for (int i = 0, place = 0; i < runs.length; place += runs[i + 1], i += 2) {
+      int first = Math.max(from, place);
+      int end = Math.min(to, place + runs[i + 1]);
+      if (first < end) {
+        sliced[size++] = runs[i] + first - place;
+        sliced[size++] = end - first;
+      }
+    }
+    return Arrays.copyOf(sliced, size);
+  }
+
+  static int[] join(int[] runs, int[] more) {
+    int[] joined = Arrays.copyOf(runs, runs.length + more.length);
+    System.arraycopy(more, 0, joined, runs.length, more.length);
+    return joined;
   }
 
   int capacity() {
@@ -65,86 +85,79 @@ final class Pages {
   }
 
   /**
-   * Tells whether so many pages should be allocated now, or others be freed first. That is so if
-   * they can lie in one run, or if so many are free that freeing more would waste too much.
+   * Returns the runs of so many pages, or null if others should be freed first.
+   *
+   * @param maySplit whether several runs will do, once freeing more would waste too much
    */
-  boolean hasRoomFor(int count) {
-    while (!free.hasRun(count) && backed < capacity) {
+  int @Nullable [] allocate(int count, boolean maySplit) {
+    while (!free.hasRun(count)) {
+      if (backed == capacity) {
+        return maySplit && free.size() >= count + capacity / MOST_WASTE ? free.take(count) : null;
+      }
       grow();
     }
-    return free.hasRun(count) || free.size() >= count + capacity / MOST_WASTE;
+    return free.take(count);
+  }
+
+  void free(int[] runs) {
+    for (int i = 0; i < runs.length; i += 2) {
+      free.add(runs[i], runs[i] + runs[i + 1]);
+    }
+  }
+
+  void freeAll() {
+    free = new FreePages();
+    free.add(0, backed);
+  }
+
+  /** Fills some runs with the first bytes of an array. */
+  void write(int[] runs, byte[] bytes, int length) {
+    transfer(runs, 0, bytes, length, true);
   }
 
   /**
-   * Fills an array from a place on with pages, for which there must be {@link #hasRoomFor room}.
-   */
-  void allocate(int[] pages, int from) {
-    free.take(pages, from);
-  }
-
-  /** Gives back the pages from a place on. */
-  void free(int[] pages, int from) {
-    for (int first = from, end; first < pages.length; first = end) {
-      end = endOfRun(pages, first);
-      free.add(pages[first], pages[end - 1] + 1);
-    }
-  }
-
-  /** Returns the first later place whose page does not follow the one before it. */
-  static int endOfRun(int[] pages, int first) {
-    int end = first + 1;
-    while (end < pages.length && pages[end] == pages[end - 1] + 1) {
-      end++;
-    }
-    return end;
-  }
-
-  /** Fills some pages, from a place on, with the first bytes of an array. */
-  void write(int[] pages, int from, byte[] bytes, int length) {
-    for (int i = from, done = 0; done < length; i++, done += PAGE_BYTES) {
-      byte[] page = Arrays.copyOfRange(bytes, done, done + PAGE_BYTES);
-      int slab = pages[i] / SLAB_PAGES;
-      checksums[slab].setAtIndex(
-          ValueLayout.JAVA_INT, pages[i] % SLAB_PAGES, Cell.checksum(page, 0, PAGE_BYTES));
-      MemorySegment.copy(
-          page, 0, slabs[slab], ValueLayout.JAVA_BYTE, offsetOf(pages[i]), PAGE_BYTES);
-    }
-  }
-
-  /**
-   * Copies a range of the bytes that some pages hold one after another.
+   * Copies a range of the bytes that some runs hold. They may be changing meanwhile.
    *
-   * @return null if one of them is being written, or has been damaged, or its file has been closed
+   * @return null if there are no such pages, or their file has been closed
    */
-  byte @Nullable [] copy(int[] pages, int start, int length) {
+  byte @Nullable [] copy(int[] runs, int start, int length) {
     byte[] bytes = new byte[length];
-    byte[] whole = new byte[PAGE_BYTES];
-    for (int done = 0; done < length; ) {
-      int page = pages[(start + done) / PAGE_BYTES];
-      int slab = page / SLAB_PAGES;
-      try {
-        MemorySegment.copy(
-            slabs[slab], ValueLayout.JAVA_BYTE, offsetOf(page), whole, 0, PAGE_BYTES);
-      } catch (IllegalStateException _) {
-        return null;
-      }
-      if (Cell.checksum(whole, 0, PAGE_BYTES)
-          != checksums[slab].getAtIndex(ValueLayout.JAVA_INT, page % SLAB_PAGES)) {
-        return null;
-      }
-      int within = (start + done) % PAGE_BYTES;
-      int part = Math.min(length - done, PAGE_BYTES - within);
-      System.arraycopy(whole, within, bytes, done, part);
-      done += part;
+    try {
+      return transfer(runs, start, bytes, length, false) ? bytes : null;
+    } catch (IllegalStateException | IndexOutOfBoundsException _) {
+      return null;
     }
-    return bytes;
   }
 
-  /** Takes note that a page which nobody was writing could not be copied. */
+  /** Takes note that a page which nobody was writing is not as it was written. */
   void markDamaged() {
     if (file != null) {
       file.markDamaged();
     }
+  }
+
+  private boolean transfer(int[] runs, int start, byte[] bytes, int length, boolean writes) {
+    long skipped = start;
+    for (int i = 0, done = 0; done < length; i += 2) {
+      long at = (long) runs[i] * PAGE_BYTES + skipped;
+      long end = ((long) runs[i] + runs[i + 1]) * PAGE_BYTES;
+      skipped = Math.max(0, at - end);
+      while (at < end && done < length) {
+        MemorySegment slab = slabs[(int) (at / SLAB_BYTES)];
+        long within = at % SLAB_BYTES;
+        int part = (int) Math.min(Math.min(length - done, end - at), SLAB_BYTES - within);
+        if (slab == null) {
+          return false;
+        } else if (writes) {
+          MemorySegment.copy(bytes, done, slab, ValueLayout.JAVA_BYTE, within, part);
+        } else {
+          MemorySegment.copy(slab, ValueLayout.JAVA_BYTE, within, bytes, done, part);
+        }
+        at += part;
+        done += part;
+      }
+    }
+    return true;
   }
 
   /** Takes one more slab. If the system has none, the capacity stays where it has got to. */
@@ -159,13 +172,8 @@ final class Pages {
       capacity = backed;
     } else {
       slabs[backed / SLAB_PAGES] = slab;
-      checksums[backed / SLAB_PAGES] = arena.allocate(ValueLayout.JAVA_INT, pages);
       free.add(backed, backed + pages);
       backed += pages;
     }
-  }
-
-  private static long offsetOf(int page) {
-    return (long) (page % SLAB_PAGES) * PAGE_BYTES;
   }
 }

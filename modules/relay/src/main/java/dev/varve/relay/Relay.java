@@ -1,5 +1,8 @@
 package dev.varve.relay;
 
+import dev.varve.feed.Timed;
+
+
 import dev.varve.db.TieredDb;
 import dev.varve.feed.CacheFile;
 import dev.varve.feed.FeedConfig;
@@ -11,17 +14,21 @@ import dev.varve.feed.RelayProtocol;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.Batch;
 import dev.varve.model.DatabaseInfo;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Loop;
 import dev.varve.runtime.Network;
+import dev.varve.runtime.Role;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -31,7 +38,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Answers peers' reads from one large cache, and passes the feed on to those that want all of it.
- * It keeps nothing durable, so it starts at the newest root.
+ * It starts at the newest root, with what a {@link CacheRestore} can bring up to there.
  */
 public final class Relay implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
@@ -50,6 +57,7 @@ public final class Relay implements AutoCloseable {
   private final RelayConfig config;
   private final FeedConfig feedConfig;
   private final FeedServer feed;
+  private final Loop starter;
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private volatile LongSupplier t = () -> 0;
   private volatile BooleanSupplier isWarm = () -> false;
@@ -67,6 +75,7 @@ public final class Relay implements AutoCloseable {
     this.config = config;
     this.feedConfig = feedConfig;
     this.feed = new FeedServer(host, feedConfig);
+    this.starter = host.newLoop("relay-start");
   }
 
   /** Starts a relay, which answers once it has opened the database. */
@@ -83,6 +92,7 @@ public final class Relay implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+    starter.close();
     letGo();
   }
 
@@ -92,7 +102,7 @@ public final class Relay implements AutoCloseable {
         .thenCompose(AccessVersion.of(host)::release)
         .whenComplete((root, failure) -> {
           if (failure == null) {
-            serve(root);
+            starter.execute(() -> restore(root));
           } else if (!isClosed()) {
             LOG.debug(
                 "Cannot open the database yet: {}", VarveException.from(failure).getMessage());
@@ -105,23 +115,38 @@ public final class Relay implements AutoCloseable {
     return closed;
   }
 
-  private synchronized void serve(StoredDatabase.Opened root) {
+  private void restore(StoredDatabase.Opened root) {
+    SharedCache file = createFile(root);
+    FamilyStore store =
+        new FamilyStore(
+            new Pages(config.cacheBytes(), file),
+            config.indexBytes(),
+            config.db().maxFamilyDatoms() * FAMILY_BYTES_PER_DATOM);
+    List<Address> siblings =
+        cluster.nodes(Role.RELAY).stream()
+            .filter(node -> !node.name().equals(host.name()))
+            .map(Cluster.Node::address)
+            .toList();
+    CacheRestore restore = new CacheRestore(host, stored, root, store);
+    serve(restore.run(config.saveAfter() > 0, siblings), store, file);
+  }
+
+  private synchronized @Nullable SharedCache createFile(StoredDatabase.Opened root) {
+    SharedCache file = closed ? null : SharedCache.create(host, root.root().database(), config);
+    if (file != null) {
+      closers.add(file::close);
+    }
+    return file;
+  }
+
+  private synchronized void serve(
+      CacheRestore.Outcome restored, FamilyStore store, @Nullable SharedCache file) {
     if (closed) {
       return;
     }
-    int maxDatoms = config.db().maxFamilyDatoms();
-    SharedCache file = SharedCache.create(host, root.root().database(), config);
-    SharedTable table = file == null ? null : file.table;
-    RelayDb db =
-        new RelayDb(
-            new TieredDb(host, root.runs(), stored::newestRuns, config.db()),
-            new FamilyStore(
-                new Pages(config.cacheBytes(), file),
-                table,
-                config.indexBytes(),
-                maxDatoms * FAMILY_BYTES_PER_DATOM),
-            file,
-            host.metrics());
+    StoredDatabase.Opened root = restored.root();
+    TieredDb tiered = new TieredDb(host, root.runs(), stored::newestRuns, config.db());
+    RelayDb db = new RelayDb(tiered, store, file, host.metrics());
     feed.open(root.root().indexed(), null);
     Follower follower =
         Follower.start(
@@ -132,12 +157,20 @@ public final class Relay implements AutoCloseable {
             feedConfig.forRelay(PACE, config.noveltyBytes()),
             new Downstream(db, root.root().indexed()));
     FamilyLoader loader =
-        new FamilyLoader(host, db, file, () -> follower.position().live(), maxDatoms);
-    closers.addAll(List.of(loader::close, follower::close));
-    if (file != null) {
-      closers.add(file::close);
+        new FamilyLoader(
+            host,
+            db,
+            () -> follower.position().live(),
+            config.db().maxFamilyDatoms(),
+            restored.isWarm());
+    closers.push(follower::close);
+    closers.push(loader::close);
+    Sharer sharer = file == null ? null : new Sharer(host, db, file, loader::isWarm);
+    if (file != null && sharer != null) {
+      closers.push(sharer::close);
       watch(file, follower, db);
     }
+    offerCopies(db, loader, restored);
     t = () -> follower.position().t();
     isWarm = loader::isWarm;
 
@@ -157,17 +190,43 @@ public final class Relay implements AutoCloseable {
           if (file != null) {
             file.news.follow(request.heard().topics());
           }
-          return reads.read(call);
+          CompletableFuture<RelayProtocol.Reply> reply = reads.read(call);
+          if (sharer != null) {
+            reply.thenAccept(sent -> sharer.noteAnswered(sent.found()));
+          }
+          return reply;
         });
     gate.serve(RelayProtocol.VALUES, lists::values);
     gate.serve(RelayProtocol.HOLDERS, lists::holders);
     gate.serve(
         RelayProtocol.ESTIMATE,
         call -> CompletableFuture.completedFuture(db.latest().estimate(call.request())));
-    CacheFile.Offer offer = file == null ? new CacheFile.Offer(null, 0) : file.offer();
-    network.serve(CacheFile.OFFER, (_, _) -> CompletableFuture.completedFuture(offer));
+    network.serve(
+        CacheFile.OFFER,
+        (_, _) ->
+            CompletableFuture.completedFuture(
+                sharer == null ? new CacheFile.Offer(null, 0) : sharer.offer()));
     network.serve(RelayLoad.ASK, (_, goal) -> gate.report(goal, loader.isWarm()));
     gate.serve(RelayProtocol.OPEN, _ -> CompletableFuture.completedFuture(database));
+  }
+
+  /** Gives the cache, while it is warm, to other relays and to this one's disk. */
+  private void offerCopies(RelayDb db, FamilyLoader loader, CacheRestore.Outcome restored) {
+    UUID database = CacheRestore.identity(host, restored.root());
+    CacheRestore.Source chunks =
+        below -> {
+          CacheChunk chunk = loader.isWarm() ? CacheChunk.of(db, database, below) : null;
+          if (chunk == null || !loader.isWarm()) {
+            throw new VarveException(ErrorCode.NOT_READY, host.name() + " is not warm");
+          }
+          return chunk;
+        };
+    host.network().serve(CacheChunk.COPY, (_, below) -> host.spawn(() -> chunks.below(below)));
+    if (config.saveAfter() > 0) {
+      closers.push(
+          new CacheSaver(host, db, chunks, loader::isWarm, config.saveAfter(), restored.savedT())
+              ::close);
+    }
   }
 
   /** Starts afresh, with a new file, once this one is found damaged. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param noveltyBytes the most heap for unindexed transactions
  * @param db the heap for other histories, single values and the holders of common values
  * @param runs the heap for blocks and filters
+ * @param saveAfter the fewest transactions between two saves of the cache, or 0 with no disk
  * @param group a group whose members may read the cache, besides the relay's own user. Peers that
  *     run as other users then read its file and need not call, a gain that was not measured alone.
  *     There is none by default, because members read facts with no credentials. Name one if the
@@ -24,10 +25,14 @@ public record RelayConfig(
     long noveltyBytes,
     DbConfig db,
     RunConfig runs,
+    long saveAfter,
     @Nullable String group) {
+  /** A restart replays so many in a few seconds. */
+  private static final long SAVE_AFTER = 300_000;
+
   public RelayConfig(
       long cacheBytes, long indexBytes, long noveltyBytes, DbConfig db, RunConfig runs) {
-    this(cacheBytes, indexBytes, noveltyBytes, db, runs, null);
+    this(cacheBytes, indexBytes, noveltyBytes, db, runs, 0, null);
   }
 
   /**
@@ -50,10 +55,15 @@ public record RelayConfig(
   }
 
   public RelayConfig withCacheBytes(long bytes) {
-    return new RelayConfig(bytes, indexBytes, noveltyBytes, db, runs, group);
+    return new RelayConfig(bytes, indexBytes, noveltyBytes, db, runs, saveAfter, group);
   }
 
   public RelayConfig withGroup(@Nullable String name) {
-    return new RelayConfig(cacheBytes, indexBytes, noveltyBytes, db, runs, name);
+    return new RelayConfig(cacheBytes, indexBytes, noveltyBytes, db, runs, saveAfter, name);
+  }
+
+  /** Returns the same for a relay that has a data directory. */
+  public RelayConfig withDisk() {
+    return new RelayConfig(cacheBytes, indexBytes, noveltyBytes, db, runs, SAVE_AFTER, group);
   }
 }

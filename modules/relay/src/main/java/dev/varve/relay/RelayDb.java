@@ -5,7 +5,6 @@ import dev.varve.db.LiveDb;
 import dev.varve.db.TieredDb;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
-import dev.varve.db.history.Layer;
 import dev.varve.feed.FeedWriter;
 import dev.varve.feed.RelayProtocol.Status;
 import dev.varve.index.run.Runs;
@@ -14,7 +13,6 @@ import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Position;
 import dev.varve.runtime.Metrics;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -22,8 +20,9 @@ import org.roaringbitmap.RoaringBitmap;
  * A relay's database: runs and novelty as any follower has them, and the recently written families
  * in a {@link FamilyStore}. Thread-safe.
  *
- * <p>Every family in the store is complete up to the newest t, at all times. These rules, applied
- * under this object's lock, keep it so:
+ * <p>Every family in the store is complete up to the newest t at least, at all times. It may start
+ * out ahead, from a {@link CacheRestore}. These rules, applied under this object's lock, keep it
+ * so:
  *
  * <ol>
  *   <li>A transaction is added to the families that it touches before its t is published.
@@ -35,11 +34,21 @@ final class RelayDb implements LiveDb {
   /** Families that were written once while absent are forgotten when there are this many. */
   private static final int MOST_WRITTEN_ONCE = 1 << 20;
 
+  /** Why a family is loaded. */
+  enum Reason {
+    /** It was written before the relay started. It pushes out no other. */
+    RECENT,
+    WRITTEN,
+    NAMED
+  }
+
   final TieredDb tiered;
   final FamilyStore families;
 
+  final NamedFamilies named = new NamedFamilies();
+
   /** Null unless the store lies in a file that peers read. */
-  final @Nullable SharedHistories shared;
+  private final @Nullable SharedCache file;
 
   /** One write is most likely a late change to a closed record, which is no reason to load it. */
   private final RoaringBitmap writtenOnce = new RoaringBitmap();
@@ -47,11 +56,13 @@ final class RelayDb implements LiveDb {
   private final RoaringBitmap tooLarge = new RoaringBitmap();
   private RoaringBitmap wanted = new RoaringBitmap();
   private volatile int jumps;
+  private long publishedT;
 
   RelayDb(TieredDb tiered, FamilyStore families, @Nullable SharedCache file, Metrics metrics) {
     this.tiered = tiered;
     this.families = families;
-    shared = file == null ? null : new SharedHistories(file, tiered);
+    this.file = file;
+    publishedT = tiered.latest().t();
     metrics.gauge(
         "relay_families", "Families held outside the heap", () -> (double) families.size());
     metrics.gauge(
@@ -116,40 +127,57 @@ final class RelayDb implements LiveDb {
     return taken;
   }
 
-  synchronized boolean isFull() {
-    return families.isNearlyFull();
+  /** Returns those of some families that could be held and are not. */
+  synchronized RoaringBitmap lacking(RoaringBitmap some) {
+    RoaringBitmap lacking = families.lacking(some);
+    lacking.andNot(tooLarge);
+    lacking.remove((int) Ids.SCHEMA_FAMILY);
+    return lacking;
   }
 
-  synchronized void markTooLarge(long family) {
-    tooLarge.add((int) family);
-  }
-
-  /**
-   * Offers a family's history up to {@code coversT}, which must not be past the newest t.
-   *
-   * @param written whether it has just been written. If not, it is the first to make room again
-   */
-  void offer(long family, History fetched, long coversT, boolean written) {
-    History held = hold(family, fetched, coversT, written);
-    if (held != null && shared != null) {
-      shared.noteHeld(family, held);
+  synchronized void markTooLarge(long family, Reason reason) {
+    if (reason == Reason.NAMED) {
+      named.markLarge(family);
+    } else {
+      tooLarge.add((int) family);
     }
   }
 
-  /** Takes note of a key's history up to t, which was sent to a peer. */
-  void noteAnswered(Key key, History history, long t) {
-    if (shared != null) {
-      shared.noteAnswered(
-          key, history, t, key.kind() == Key.Kind.FAMILY && families.holds(key.id()));
+  /** Returns the newest value, once the transaction that is being added is in it. */
+  synchronized Db afterAppend() {
+    return tiered.latest();
+  }
+
+  /** Offers a family's history up to {@code coversT}, which must not be past the newest t. */
+  synchronized void offer(FamilyRecord fetched, long coversT, Reason reason) {
+    long family = fetched.header().family();
+    if (families.holds(family) || (reason == Reason.RECENT && families.isNearlyFull())) {
+      return;
+    }
+    Key key = Key.family(family);
+    History later = tiered.caughtUp(key, History.EMPTY, coversT);
+    if (later == null) {
+      wanted.add((int) family);
+      return;
+    }
+    Db newest = tiered.latest();
+    FamilyRecord whole = fetched.plus(later, newest.schema());
+    long usedT = reason == Reason.RECENT ? whole.header().lastT() : newest.t();
+    if (later.isGiant() || !families.put(whole, usedT)) {
+      markTooLarge(family, reason);
+    } else if (reason != Reason.NAMED) {
+      keepNamed(whole.header(), -1, newest.t());
     }
   }
 
   /**
-   * Puts a family in the file's table, if it is held or has a small history up to {@code coversT}.
+   * Keeps the families that one came to name after some t, as if written now, or has them loaded.
    */
-  synchronized void share(long family, @Nullable History fetched, long coversT) {
-    if (shared != null && !families.share(family) && fetched != null) {
-      shared.share(family, fetched, coversT);
+  private void keepNamed(FamilyHeader header, long afterT, long t) {
+    for (FamilyHeader.Name name : header.names()) {
+      if (name.t() > afterT && !families.touch(name.family(), t)) {
+        named.add(name.family());
+      }
     }
   }
 
@@ -159,29 +187,12 @@ final class RelayDb implements LiveDb {
    */
   synchronized void publish(Position position, @Nullable FeedWriter writer, boolean warm) {
     Db newest = tiered.latest();
-    if (shared != null && newest.t() == position.t()) {
-      shared.publish(
-          newest,
-          new Status(position, newest.nextFamily() - 1, indexedT(), noveltyDatoms(), writer, warm));
+    if (file != null && newest.t() == position.t()) {
+      Status status =
+          new Status(position, newest.nextFamily() - 1, indexedT(), noveltyDatoms(), writer, warm);
+      file.news.publish(tiered, publishedT, status, file.table.epoch());
+      publishedT = newest.t();
     }
-  }
-
-  /** Returns the history with which the family has entered the store, or null if it has not. */
-  private synchronized @Nullable History hold(
-      long family, History fetched, long coversT, boolean written) {
-    if (families.holds(family) || (!written && families.isNearlyFull())) {
-      return null;
-    }
-    History history = tiered.caughtUp(Key.family(family), fetched, coversT);
-    if (history == null) {
-      wanted.add((int) family);
-    } else if (history.isGiant() || !families.put(family, history)) {
-      markTooLarge(family);
-      return null;
-    } else if (!written) {
-      families.demote(family);
-    }
-    return history;
   }
 
   private void addToFamilies(PackedDatoms datoms, long firstNew) {
@@ -192,11 +203,12 @@ final class RelayDb implements LiveDb {
       }
       long family = Ids.family(datoms.e(first));
       if (family >= firstNew || families.holds(family)) {
-        Layer layer = Layer.of(datoms, first, end);
-        if (!families.append(family, layer)) {
-          markTooLarge(family);
-        } else if (shared != null) {
-          shared.noteHeld(family, History.of(List.of(layer)));
+        FamilyHeader held =
+            families.append(datoms, first, end, tiered.schema(), family >= firstNew);
+        if (held == null) {
+          markTooLarge(family, Reason.WRITTEN);
+        } else {
+          keepNamed(held, held.lastT() - 1, held.lastT());
         }
       } else if (!tooLarge.contains((int) family) && !writtenOnce.checkedAdd((int) family)) {
         writtenOnce.remove((int) family);
@@ -207,9 +219,6 @@ final class RelayDb implements LiveDb {
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only under the lock.
   private void forgetFamilies() {
-    if (shared != null) {
-      shared.clear();
-    }
     families.clear();
     jumps++;
   }

@@ -4,6 +4,7 @@ import static dev.varve.feed.CacheFile.BLOCK_BYTES;
 import static dev.varve.feed.CacheFile.RECORDS;
 import static dev.varve.feed.CacheFile.RECORD_HEAD;
 
+import dev.varve.db.history.Key;
 import dev.varve.feed.CacheFile;
 import dev.varve.feed.CacheFile.Kind;
 import dev.varve.feed.Cell;
@@ -16,8 +17,7 @@ import java.util.concurrent.atomic.LongAdder;
  * The buckets of a {@link CacheFile}. Thread-safe.
  *
  * <p>A bucket holds its records themselves, oldest first, so a peer finds one with a single read
- * and there is nothing to allocate. A full bucket drops its oldest history or hint, or else its
- * oldest record.
+ * and there is nothing to allocate. A full bucket drops its oldest hint, or else its oldest record.
  */
 final class SharedTable {
   private static final int MOST_RECORD_BYTES = BLOCK_BYTES / 2;
@@ -85,13 +85,27 @@ final class SharedTable {
     }
   }
 
-  /** Removes the record of a hash unless it leads to pages. */
-  synchronized void removeUnpaged(long hash) {
-    int record = load(hash);
-    if (record >= 0 && CacheFile.kind(bucket, record) != Kind.PAGES) {
-      cut(record);
-      store();
+  /** Says where a family's layers lie. */
+  void putFamily(FamilyHeader header, int[] runs) {
+    Key key = Key.family(header.family());
+    ByteWriter out = new ByteWriter(128);
+    key.write(out);
+    out.writeVarLong(header.parts().size());
+    long layerEnd = 0;
+    for (FamilyHeader.Part part : header.parts()) {
+      layerEnd += part.bytes();
+      out.writeVarLong(layerEnd).writeVarLong(part.lastT()).writeInt(part.checksum());
     }
+    for (int i = 0; i < runs.length; i += 2) {
+      out.writeSigned(runs[i] - (i == 0 ? 0 : (long) runs[i - 2] + runs[i - 1]));
+      out.writeVarLong(runs[i + 1]);
+    }
+    put(key.hash(), Kind.PAGES, out);
+  }
+
+  /** Names the entity that was last seen with a unique value. Peers check it, so it may stay. */
+  void putHint(long valueHash, long e) {
+    put(valueHash, Kind.HINT, new ByteWriter(Long.BYTES).writeVarLong(e));
   }
 
   /** Takes up a hash's bucket, and returns where its record is, or -1. */

@@ -3,11 +3,11 @@ package dev.varve.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.db.history.History;
-import dev.varve.db.history.Layer;
 import dev.varve.index.run.format.PackedDatoms;
-import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
+import dev.varve.model.Index;
+import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,19 +26,16 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class FamilyStoreTest {
-  /** Any attribute of the built-in schema that holds one string will do. */
-  private static final int A = BuiltIns.TX_REASON;
-
   private static final int MEMBERS = 5;
 
   @Test
   void everyFamilyReadsAsItWasWrittenAtAnyT() {
-    FamilyStore store = new FamilyStore(new Pages(1 << 20, null), null, 1 << 20, 1 << 18);
+    FamilyStore store = new FamilyStore(new Pages(1 << 20, null), 1 << 20, 1 << 18);
     Random random = new Random(1);
     Map<Long, List<Long>> written = new HashMap<>();
     for (long t = 1; t <= 2000; t++) {
       long family = 1L + random.nextInt(8);
-      assertThat(store.append(family, change(family, t))).isTrue();
+      assertThat(Changes.append(store, change(family, t))).isTrue();
       List<Long> times = written.computeIfAbsent(family, _ -> new ArrayList<>());
       times.add(t);
       long then = times.get(random.nextInt(times.size()));
@@ -47,29 +44,52 @@ class FamilyStoreTest {
       assertThat(valueAt(store.read(family, e), e, then)).isEqualTo(text(family, then));
       assertThat(Objects.requireNonNull(store.read(family)).datoms()).isEqualTo(times.size());
     }
-    assertThat(Objects.requireNonNull(store.read(1)).layers()).hasSizeLessThan(6);
+    assertThat(Objects.requireNonNull(store.read(1)).layers()).hasSizeLessThan(9);
   }
 
   @Test
-  void theFamilyWrittenLongestAgoMakesRoomHoweverOftenItIsRead() {
-    FamilyStore store =
-        new FamilyStore(new Pages(16L * Pages.PAGE_BYTES, null), null, 1 << 20, 1 << 18);
-    for (long family = 1; family <= 15; family++) {
-      store.append(family, change(family, family));
+  void theFamilyWrittenOrTouchedLongestAgoMakesRoomHoweverOftenItIsRead() {
+    // Each takes a page for its directory and one for its layer. A write needs two more.
+    FamilyStore store = new FamilyStore(new Pages(32L * Pages.PAGE_BYTES, null), 1 << 20, 1 << 18);
+    long t = 0;
+    for (long family : new long[] {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 1, 16, 17}) {
+      Changes.append(store, new Datom(Ids.of(family, 0), Changes.A, "x", ++t, true));
+      var _ = store.read(3);
+      store.touch(2, t);
     }
-    store.append(1, change(1, 16));
-    assertThat(store.read(2)).isNotNull();
-    store.append(16, change(16, 17));
-    store.append(17, change(17, 18));
     assertThat(LongStream.rangeClosed(1, 17).filter(family -> !store.holds(family)))
-        .containsExactly(2L);
+        .containsExactly(3L);
+  }
+
+  @Test
+  void aLoadedFamilyIsCutByTimeAndCompressedAndLosesNothing() {
+    FamilyStore store = new FamilyStore(new Pages(1 << 22, null), 1 << 20, 1 << 20);
+    for (long family = 1; family <= 60; family++) {
+      List<Datom> datoms = new ArrayList<>();
+      for (long t = 1; t <= family * family; t++) {
+        datoms.add(change(family, t));
+      }
+      FamilyRecord whole = FamilyRecord.of(PackedDatoms.byEntity(datoms), Schema.BUILT_IN);
+      assertThat(store.put(whole, 0)).isTrue();
+      datoms.add(change(family, 5000));
+      Changes.append(store, datoms.getLast());
+      Changes.append(store, datoms.getLast());
+
+      datoms.sort(Index.EAVT.historyOrder());
+      History read = Objects.requireNonNull(store.read(family));
+      assertThat(read.changes(Scan.family(family), -1, 5000)).isEqualTo(datoms);
+      if (family > 30) {
+        assertThat(whole.header().parts()).hasSizeBetween(6, 13);
+        assertThat(whole.layers()).hasSizeLessThan(read.heapBytes() / 2);
+      }
+    }
   }
 
   @Test
   void aFamilyThatOutgrowsTheLimitIsDroppedWithItsPages() {
-    FamilyStore store = new FamilyStore(new Pages(1 << 20, null), null, 1 << 20, 4096);
+    FamilyStore store = new FamilyStore(new Pages(1 << 20, null), 1 << 20, 4096);
     long t = 1;
-    while (store.append(1, change(1, t))) {
+    while (Changes.append(store, change(1, t))) {
       t++;
     }
     assertThat(t).isGreaterThan(10);
@@ -79,16 +99,16 @@ class FamilyStoreTest {
 
   @Test
   void itsIndexStaysWithinItsHeap() {
-    FamilyStore store = new FamilyStore(new Pages(1 << 20, null), null, 10 * 256, 1 << 18);
-    LongStream.rangeClosed(1, 100).forEach(family -> store.append(family, change(family, family)));
+    FamilyStore store =
+        new FamilyStore(new Pages(1 << 20, null), 10L * FamilyStore.FAMILY_HEAP_BYTES, 1 << 18);
+    LongStream.rangeClosed(1, 100).forEach(family -> Changes.append(store, change(family, family)));
     assertThat(store.size()).isEqualTo(10);
   }
 
   /** The store is so small that a page is reused within a few writes. */
   @Test
   void readersNeverSeeAPageThatWasReused() throws Exception {
-    FamilyStore store =
-        new FamilyStore(new Pages(64L * Pages.PAGE_BYTES, null), null, 1 << 20, 4096);
+    FamilyStore store = new FamilyStore(new Pages(32 << 10, null), 1 << 20, 4096);
     AtomicBoolean writing = new AtomicBoolean(true);
     try (ExecutorService threads = Executors.newFixedThreadPool(3)) {
       Callable<Long> reader =
@@ -109,7 +129,7 @@ class FamilyStoreTest {
         Random random = new Random(2);
         for (long t = 1; t <= 200_000; t++) {
           long family = 1L + random.nextInt(12);
-          store.append(family, change(family, t));
+          Changes.append(store, change(family, t));
         }
       } finally {
         writing.set(false);
@@ -120,9 +140,8 @@ class FamilyStoreTest {
     }
   }
 
-  private static Layer change(long family, long t) {
-    Datom datom = new Datom(entity(family, t), A, text(family, t), t, true);
-    return Layer.of(PackedDatoms.of(List.of(datom)), 0, 1);
+  private static Datom change(long family, long t) {
+    return new Datom(entity(family, t), Changes.A, text(family, t), t, true);
   }
 
   private static long entity(long family, long t) {
@@ -134,6 +153,6 @@ class FamilyStoreTest {
   }
 
   private static Object valueAt(@Nullable History history, long e, long t) {
-    return Objects.requireNonNull(history).facts(e, A, t, Schema.BUILT_IN).getFirst().v();
+    return Objects.requireNonNull(history).facts(e, Changes.A, t, Schema.BUILT_IN).getFirst().v();
   }
 }

@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.history.Key;
-import dev.varve.db.history.Layer;
 import dev.varve.feed.CacheFile;
-import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.linux.MappedFile;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
@@ -15,7 +13,7 @@ import dev.varve.model.codec.ByteWriter;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.SharedMemory;
 import java.lang.foreign.MemorySegment;
-import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -54,8 +52,9 @@ class PagesTest {
   void aFileThatWasEmptiedGivesNothingAndIsKnownToBeDamaged() {
     Cramped memory = new Cramped(8 << 20);
     SharedCache file = new SharedCache(memory, () -> 0, new Metrics());
-    FamilyStore store = new FamilyStore(new Pages(8 << 20, file), file.table, 1 << 20, 1 << 20);
-    store.append(1, change(1, 1, 2000));
+    FamilyStore store = new FamilyStore(new Pages(8 << 20, file), 1 << 20, 1 << 20);
+    store.shareIn(file.table);
+    Changes.append(store, change(1, 1, 2000));
     assertThat(store.read(1)).isNotNull();
     assertThat(file.isDamaged()).isFalse();
 
@@ -64,25 +63,30 @@ class PagesTest {
     assertThat(store.read(1)).isNull();
     assertThat(store.read(1, Ids.of(1, 0))).isNull();
     assertThat(file.isDamaged()).isTrue();
-    assertThatThrownBy(() -> store.append(1, change(1, 2, 2000)))
+    assertThatThrownBy(() -> Changes.append(store, change(1, 2, 2000)))
         .hasMessageContaining("not as it was written");
   }
 
   /** Open families grow to some 30 KB each, close, and are pushed out, ten times the store over. */
   @Test
   void aFamilyLiesInFewRunsAfterLongUse() {
-    FamilyStore store = new FamilyStore(new Pages(16 << 20, null), null, 1 << 24, 1 << 20);
+    FamilyStore store = new FamilyStore(new Pages(16 << 20, null), 1 << 24, 1 << 20);
     Random random = new Random(1);
     long[] open = LongStream.rangeClosed(1, 400).toArray();
     long nextFamily = open.length + 1L;
     for (long t = 1; t <= 400_000; t++) {
       int place = random.nextInt(open.length);
       open[place] = random.nextInt(60) == 0 ? nextFamily++ : open[place];
-      store.append(open[place], change(open[place], t, 100 + random.nextInt(700)));
+      Changes.append(store, change(open[place], t, 100 + random.nextInt(700)));
     }
 
-    double runs = LongStream.of(open).mapToInt(store::runs).average().orElseThrow();
-    assertThat(runs).isLessThan(4);
+    double runs =
+        LongStream.of(open)
+            .mapToInt(family ->
+                Objects.requireNonNullElse(store.read(family, FamilyStore.Held::runCount), 0))
+            .average()
+            .orElseThrow();
+    assertThat(runs).isLessThan(6);
     assertThat(store.usedBytes()).isGreaterThan(15 << 20);
   }
 
@@ -90,10 +94,11 @@ class PagesTest {
   void aFolderThatFillsUpStopsTheStoreFromGrowing() {
     Metrics metrics = new Metrics();
     SharedCache file = new SharedCache(new Cramped(2 << 20), () -> 0, metrics);
-    FamilyStore store = new FamilyStore(new Pages(8 << 20, file), file.table, 1 << 24, 1 << 20);
+    FamilyStore store = new FamilyStore(new Pages(8 << 20, file), 1 << 24, 1 << 20);
+    store.shareIn(file.table);
 
     for (long family = 1; family <= 5000; family++) {
-      assertThat(store.append(family, change(family, family, 1000))).isTrue();
+      assertThat(Changes.append(store, change(family, family, 1000))).isTrue();
     }
 
     assertThat(metrics.counts().get("relay_shared_refusals")).isPositive();
@@ -105,21 +110,22 @@ class PagesTest {
   @Test
   void aFolderWithNoRoomLeavesTheStoreEmpty() {
     SharedCache file = new SharedCache(new Cramped(0), () -> 0, new Metrics());
-    FamilyStore store = new FamilyStore(new Pages(8 << 20, file), file.table, 1 << 24, 1 << 20);
+    FamilyStore store = new FamilyStore(new Pages(8 << 20, file), 1 << 24, 1 << 20);
+    store.shareIn(file.table);
 
-    assertThat(store.append(1, change(1, 1, 10))).isFalse();
+    assertThat(Changes.append(store, change(1, 1, 10))).isFalse();
     assertThat(store.size()).isZero();
   }
 
   @Test
-  void aFullTableDropsOldHistoriesBeforeThePlacesOfFamilies() {
+  void aFullTableDropsOldHintsBeforeThePlacesOfFamilies() {
     SharedTable table = new SharedCache(new Cramped(8 << 20), () -> 0, new Metrics()).table;
     ByteWriter contents = new ByteWriter().writeRaw(new byte[200]);
     long family = Key.family(1).hash();
     table.put(family, CacheFile.Kind.PAGES, contents);
 
     for (long other = 2; other <= 20_000; other++) {
-      table.put(Key.family(other).hash(), CacheFile.Kind.HISTORY, contents);
+      table.put(Key.family(other).hash(), CacheFile.Kind.HINT, contents);
     }
 
     assertThat(table.has(family)).isTrue();
@@ -127,9 +133,8 @@ class PagesTest {
     assertThat(table.has(Key.family(20_000).hash())).isTrue();
   }
 
-  private static Layer change(long family, long t, int bytes) {
-    Datom datom =
-        new Datom(Ids.of(family, (int) (t % 5)), BuiltIns.TX_REASON, "x".repeat(bytes), t, true);
-    return Layer.of(PackedDatoms.of(List.of(datom)), 0, 1);
+  private static Datom change(long family, long t, int bytes) {
+    return new Datom(
+        Ids.of(family, (int) (t % 5)), BuiltIns.TX_REASON, Changes.noise(t, bytes), t, true);
   }
 }

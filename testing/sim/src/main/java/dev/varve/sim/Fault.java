@@ -34,6 +34,8 @@ public enum Fault {
   RESTART_MEETS_DEPOSED_WRITER,
   /** A writer is replaced, and some peers and relays can still reach only it. */
   DEPOSED_WRITER_KEEPS_CLIENTS,
+  /** A relay restarts with no file, an old one or a damaged one. */
+  RELAY_FILE,
   HANDOVER,
   /** A storage node is lost for good, or retired while it runs, and an operator replaces it. */
   REPLACEMENT;

@@ -59,6 +59,8 @@ final class Nemesis {
   private final String forgetfulOfLog;
   private final String hasty;
   private final Set<Runnable> cures = new LinkedHashSet<>();
+  private final List<SimDisk.Image> relayFiles =
+      new ArrayList<>(List.of(new SimDisk.Image(Map.of())));
   private SimDisk.Image backup;
 
   /** Draws a few kinds of fault, or all, from those allowed. */
@@ -198,6 +200,7 @@ final class Nemesis {
       case OLD_DISK_THEN_NO_WRITER -> oldDiskThenNoWriter();
       case RESTART_MEETS_DEPOSED_WRITER -> restartMeetsDeposedWriter();
       case DEPOSED_WRITER_KEEPS_CLIENTS -> deposedWriterKeepsClients();
+      case RELAY_FILE -> rig.setup.names(Role.RELAY).forEach(this::meddleWithFile);
       case HANDOVER -> operator.handOver(Chance.among(random, rig.setup.names(Role.TRANSACTOR)));
       case REPLACEMENT -> operator.replace(forgetful, random.nextBoolean());
     }
@@ -248,6 +251,22 @@ final class Nemesis {
     }
     drop(across);
     deposed.forEach(name -> rig.host(name).resume());
+  }
+
+  /** Keeps a copy of a relay's disk, and may restart it from an earlier one of any relay's. */
+  private void meddleWithFile(String relay) {
+    SimDisk disk = world.disk(relay);
+    relayFiles.add(disk.copy());
+    if (random.nextBoolean()) {
+      down(relay, rig.host(relay)::kill);
+      disk.restore(Chance.among(random, relayFiles));
+      disk.files()
+          .forEach((path, size) -> {
+            if (size > 0 && random.nextInt(4) == 0) {
+              disk.flipByte(path, random.nextInt(size));
+            }
+          });
+    }
   }
 
   private void flip(String folder) {

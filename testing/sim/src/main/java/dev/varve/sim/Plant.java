@@ -33,7 +33,11 @@ public enum Plant {
   IGNORING_CHANGED_KEYS,
   /** A relay stores a family as it was fetched, without the transactions that came since. */
   STORING_A_LATE_FETCH,
-  /** A relay leaves a small history in its file although the key has changed. */
+  /** A relay starts from a file or a copy, without the transactions that came since. */
+  RESTORING_WITHOUT_THE_LOG,
+  /**
+   * A relay leaves a family in its file although it has dropped it, and so no longer extends it.
+   */
   SHARING_A_CHANGED_HISTORY;
 
   List<Patch> patches() {
@@ -122,11 +126,15 @@ public enum Plant {
                   "dev.varve.relay.RelayDb",
                   "TieredDb.caughtUp",
                   (code, _) -> code.pop2().swap().pop().swap().pop()));
+      case RESTORING_WITHOUT_THE_LOG ->
+          List.of(
+              new Patch(
+                  "dev.varve.relay.CacheRestore", "CacheRestore.runAll", (code, _) -> code.pop2()));
       case SHARING_A_CHANGED_HISTORY ->
           List.of(
               new Patch(
-                  "dev.varve.relay.SharedHistories",
-                  "SharedTable.removeUnpaged",
+                  "dev.varve.relay.FamilyStore",
+                  "SharedTable.remove",
                   (code, _) -> code.pop2().pop()));
       case NO_WATERMARK ->
           Stream.of("dev.varve.peer.Bases", "dev.varve.peer.PeerDatabase")

@@ -152,6 +152,7 @@ record Setup(
     config =
         Parts.with(config, "transactor", TransactorConfig.defaults().withMemory(1 << 20, 16 << 20));
     config = Parts.with(config, "relay", RelayConfig.forHeap(128 << 20));
+    config = Parts.with(config, "relay.saveAfter", 10L);
     config = Parts.with(config, "transactor.saveAfter", 10L);
     config = Parts.with(config, "transactor.refusals.filterBytes", 1L << 20);
     return Parts.with(config, "transactorRuns", RunConfig.defaults().withPreloadedFilters());

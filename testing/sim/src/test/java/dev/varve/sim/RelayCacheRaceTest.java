@@ -34,8 +34,12 @@ class RelayCacheRaceTest {
   /** Restarts the relay until its load is caught, since that may be over before its t is seen. */
   private static SimNetwork.Trap holdALoad(Stage stage) {
     for (int start = 0; start < 10; start++) {
-      stage.rig.start("r1");
-      stage.until(() -> stage.rig.figure("r1", "t") > 0);
+      stage.rig.host("r1").kill();
+      stage.world.disk("r1").wipe();
+      try (var _ = stage.network.drop(Stage.from("r1", "relay.copy1"))) {
+        stage.rig.start("r1");
+        stage.until(() -> stage.rig.figure("r1", "t") > 0);
+      }
       SimNetwork.Trap late =
           stage.network.hold(SimNetwork.replies("segments.read").and(m -> m.to().equals("r1")));
       stage.until(() -> late.caught() > 0 || stage.rig.figure("r1", "relay_warm") == 1);

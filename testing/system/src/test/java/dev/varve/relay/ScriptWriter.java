@@ -2,12 +2,13 @@ package dev.varve.relay;
 
 import dev.varve.db.DbConfig;
 import dev.varve.db.TieredDb;
-import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.feed.CacheFile;
+import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.linux.MappedFile;
 import dev.varve.model.Frame;
 import dev.varve.model.Position;
+import dev.varve.model.Schema;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Role;
@@ -29,7 +30,7 @@ final class ScriptWriter {
   /** It keeps all of them as novelty. */
   private static final long MOST_TRANSACTIONS = 5_000_000;
 
-  private static final int PAGES = 40;
+  private static final int PAGES = 160;
 
   private ScriptWriter() {}
 
@@ -41,12 +42,10 @@ final class ScriptWriter {
     SharedCache file = new SharedCache(memory, () -> 0, new Metrics());
     Host host = new SimWorld(1).host("relay", Role.RELAY);
     Pages pages = new Pages(file.layout.pages() + PAGES * Pages.PAGE_BYTES, file);
+    FamilyStore store = new FamilyStore(pages, 1 << 20, 1 << 20);
+    store.shareIn(file.table);
     RelayDb db =
-        new RelayDb(
-            TieredDb.empty(host, DbConfig.defaults()),
-            new FamilyStore(pages, file.table, 1 << 20, 1 << 20),
-            file,
-            host.metrics());
+        new RelayDb(TieredDb.empty(host, DbConfig.defaults()), store, file, host.metrics());
     SharedDates dates = new SharedDates(file);
     BitSet topics = new BitSet();
     topics.set(Key.family(1).topic());
@@ -58,13 +57,9 @@ final class ScriptWriter {
       db.append(Frame.of(t, Script.instantMicros(t), List.of(Script.datom(t)), Map.of(), 0));
       dates.add(t, Script.instantMicros(t));
       long family = Script.family(Math.max(1, t - random.nextInt(50)));
-      if (!db.families.holds(family)) {
-        History history = History.EMPTY.plus(Script.history(family, t));
-        if (random.nextInt(4) == 0) {
-          db.offer(family, history, t, true);
-        } else {
-          db.share(family, history, t);
-        }
+      if (!store.holds(family) && random.nextInt(4) == 0) {
+        PackedDatoms history = PackedDatoms.byEntity(Script.history(family, t));
+        db.offer(FamilyRecord.of(history, Schema.BUILT_IN), t, RelayDb.Reason.WRITTEN);
       }
       if (random.nextBoolean()) {
         db.publish(new Position(t, Script.instantMicros(t), true), null, true);

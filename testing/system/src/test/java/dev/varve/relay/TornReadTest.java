@@ -113,11 +113,7 @@ class TornReadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "dev.varve.feed.Cell, checksum",
-    "dev.varve.relay.SharedTable, remove",
-    "dev.varve.relay.SharedTable, removeUnpaged"
-  })
+  @CsvSource({"dev.varve.feed.Cell, checksum", "dev.varve.relay.SharedTable, remove"})
   void aPlantedFaultIsFound(String className, String method) throws Exception {
     empty(className, method);
     Child writer = start(ScriptWriter.class);

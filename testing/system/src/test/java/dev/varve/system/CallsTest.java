@@ -50,7 +50,7 @@ class CallsTest {
             "relay.load",
             "relay.estimate",
             "relay.estimateAt",
-            "relay.file2",
+            "relay.file3",
             "relay.holders",
             "relay.holdersAt",
             "relay.open",

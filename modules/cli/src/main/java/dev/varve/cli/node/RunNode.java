@@ -168,7 +168,7 @@ public class RunNode implements Callable<Integer> {
       names = "--data",
       paramLabel = "DIR",
       description =
-          "A storage node's data, a transactor's cache, or what an indexer has signed. Default: D/NAME.")
+          "A storage node's data, a transactor's or relay's cache, or what an indexer has signed. Default: D/NAME.")
   private @Nullable Path data;
 
   @Option(
@@ -433,7 +433,7 @@ public class RunNode implements Callable<Integer> {
 
   /** A transactor or an indexer can do without one. */
   private @Nullable Path dataDir(String self) {
-    if (role != Role.STORAGE && role != Role.TRANSACTOR && role != Role.INDEXER) {
+    if (role == Role.PEER) {
       return null;
     }
     if (data == null && role != Role.STORAGE && (root == null || !Files.isWritable(root))) {
@@ -443,7 +443,7 @@ public class RunNode implements Callable<Integer> {
               self,
               role == Role.INDEXER
                   ? "it signs no checkpoints or exports"
-                  : "a restart of every transactor will leave it cold");
+                  : "a restart of every " + role.label() + " will leave it cold");
       return null;
     }
     if (data == null && role == Role.STORAGE) {

@@ -72,7 +72,7 @@ public final class History {
   private History plus(Layer later) {
     Layer top = later;
     int kept = layers.length;
-    while (kept > 0 && top.absorbs(layers[kept - 1].heapBytes())) {
+    while (kept > 0 && Layer.absorbs(top.heapBytes(), layers[kept - 1].heapBytes())) {
       top = layers[--kept].merge(top);
     }
     Layer[] next = Arrays.copyOf(layers, kept + 1);
@@ -94,13 +94,22 @@ public final class History {
     return Search.first(layers.length, i -> layers[i].lastT > t);
   }
 
+  /** Reads {@link PackedLayers} that lie one after another. */
+  public static History unpack(byte[] packed) {
+    List<Layer> layers = new ArrayList<>();
+    for (ByteReader in = new ByteReader(packed); in.remaining() > 0; ) {
+      layers.add(PackedLayers.read(in));
+    }
+    return of(layers);
+  }
+
   /** Reads what {@link #write} wrote. */
   public static History read(ByteReader in) {
     if (in.readByte() != 0) {
       return GIANT;
     }
     Layer[] layers = new Layer[in.readLength()];
-    Arrays.setAll(layers, unused -> Layer.read(in, (unused2, length) -> in.readRaw(length)));
+    Arrays.setAll(layers, unused -> Layer.read(in, in::readRaw));
     return layers.length == 0 ? EMPTY : new History(layers);
   }
 
@@ -113,7 +122,7 @@ public final class History {
     out.writeByte(0).writeVarLong(layers.length);
     for (Layer layer : layers) {
       layer.writeHead(out);
-      layer.writeBody(out);
+      out.writeRaw(layer.bytes);
     }
   }
 

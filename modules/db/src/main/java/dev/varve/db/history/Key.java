@@ -6,6 +6,7 @@ import dev.varve.model.BuiltIns;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
+import dev.varve.model.Schema;
 import dev.varve.model.Values;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteReader;
@@ -149,6 +150,11 @@ public record Key(Kind kind, long id, @Nullable Object value, long hash) {
     return attribute != null
         && (attribute.indexed() || attribute.isRef())
         && attribute.id() != BuiltIns.TX_INSTANT;
+  }
+
+  public boolean isUniqueValue(Schema schema) {
+    Attribute attribute = kind == Kind.VALUE ? schema.attribute(id) : null;
+    return attribute != null && attribute.isUnique();
   }
 
   /** Estimates the heap that a looked-up value takes. */

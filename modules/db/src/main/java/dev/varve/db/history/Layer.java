@@ -4,17 +4,20 @@ import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.Datom;
+import dev.varve.model.Ids;
 import dev.varve.model.Search;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.ValueCodec;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Datoms in EAVT history order, packed into three arrays. Immutable. Relays send it to peers in
- * this form, so a change to it needs a new name for their call. It is never stored on disk.
+ * Datoms in EAVT history order, packed into three arrays. Immutable. A change to this form is one
+ * to {@link PackedLayers} too.
  *
  * <pre>
  * layer  = head entity*
@@ -46,16 +49,10 @@ public final class Layer {
   /** Where each entity starts in {@link #bytes}, and where the last one ends. */
   private final int[] starts;
 
-  private final byte[] bytes;
+  final byte[] bytes;
 
   /** Found for a long group when its first values are asked for. A race only repeats the work. */
   private @Nullable Outliers outliers;
-
-  /** The entities of a written layer, wherever they are kept. */
-  public interface Body {
-    /** Returns a copy of some of their bytes. */
-    byte[] copy(int from, int length);
-  }
 
   private Layer(long[] entities, int[] starts, byte[] bytes, int datoms, long firstT, long lastT) {
     this.entities = entities;
@@ -77,8 +74,8 @@ public final class Layer {
         lastT);
   }
 
-  /** Reads a layer, from its head and its body. */
-  public static Layer read(ByteReader head, Body body) {
+  /** Reads a layer, from its head and then so many bytes of its body. */
+  static Layer read(ByteReader head, IntFunction<byte[]> body) {
     long[] entities = new long[head.readLength()];
     int datoms = head.readVarInt();
     long firstT = head.readVarLong();
@@ -90,33 +87,31 @@ public final class Layer {
       entities[i] = e;
       starts[i + 1] = starts[i] + head.readVarInt();
     }
-    byte[] bytes = body.copy(0, starts[entities.length]);
+    byte[] bytes = body.apply(starts[entities.length]);
     return new Layer(entities, starts, bytes, datoms, firstT, lastT);
   }
 
   /**
-   * As {@link #read}, for one entity alone, or null if the layer lacks it. The counts and times are
-   * still those of the whole layer.
+   * As {@link #read}, for its first entity alone, or null if that is not the one wanted. The counts
+   * and times are still those of the whole layer.
    */
-  public static @Nullable Layer readEntity(ByteReader head, Body body, long wanted) {
+  static @Nullable Layer readFirst(ByteReader head, IntFunction<byte[]> body, long wanted) {
     int count = head.readLength();
     int datoms = head.readVarInt();
     long firstT = head.readVarLong();
     long lastT = head.readVarLong();
-    long e = 0;
-    for (int i = 0, start = 0; i < count && e < wanted; i++) {
-      e += head.readVarLong();
-      int length = head.readVarInt();
-      if (e == wanted) {
-        return new Layer(
-            new long[] {e}, new int[] {0, length}, body.copy(start, length), datoms, firstT, lastT);
-      }
-      start += length;
+    if (head.readVarLong() != wanted) {
+      return null;
     }
-    return null;
+    int length = head.readVarInt();
+    for (int i = 2; i < 2 * count; i++) {
+      head.readVarLong();
+    }
+    return new Layer(
+        new long[] {wanted}, new int[] {0, length}, body.apply(length), datoms, firstT, lastT);
   }
 
-  public void writeHead(ByteWriter out) {
+  void writeHead(ByteWriter out) {
     out.writeVarLong(entities.length).writeVarLong(datoms).writeVarLong(firstT).writeVarLong(lastT);
     for (int i = 0; i < entities.length; i++) {
       out.writeVarLong(entities[i] - (i == 0 ? 0 : entities[i - 1]));
@@ -124,38 +119,59 @@ public final class Layer {
     }
   }
 
-  public void writeBody(ByteWriter out) {
-    out.writeRaw(bytes);
+  public long firstT() {
+    return firstT;
+  }
+
+  public long lastT() {
+    return lastT;
   }
 
   /**
-   * Tells whether an older layer of some size is to be merged with this one. Each layer that stays
-   * is over four times the size of the next, so adding to a long history does not copy it.
+   * Tells whether an older layer of some size is to be merged with a later one. Each layer that
+   * stays is over four times the size of the next, so adding to a long history does not copy it.
    */
-  public boolean absorbs(int olderBytes) {
-    return olderBytes <= Math.max(SMALL_BYTES, GROWTH * (long) heapBytes());
+  public static boolean absorbs(long laterBytes, int olderBytes) {
+    return olderBytes <= Math.max(SMALL_BYTES, GROWTH * laterBytes);
   }
 
   /** Packs a range of one or more datoms that are in EAVT history order. */
   public static Layer of(PackedDatoms datoms, int from, int to) {
+    return Objects.requireNonNull(between(datoms, from, to, -1, Long.MAX_VALUE));
+  }
+
+  /** As {@link #of}, for those in ({@code afterT}, {@code upToT}], or null if there are none. */
+  public static @Nullable Layer between(
+      PackedDatoms datoms, int from, int to, long afterT, long upToT) {
     Builder builder = new Builder(datoms.valueBytes(from, to) + 8 * (to - from));
     long firstStamp = Long.MAX_VALUE;
     long lastStamp = 0;
+    long lastE = Ids.NONE;
+    int count = 0;
     for (int first = from, end; first < to; first = end) {
+      end = first + 1;
+      long t = datoms.stamp(first) >>> 1;
+      if (t <= afterT || t > upToT) {
+        continue;
+      }
       long e = datoms.e(first);
       int a = datoms.a(first);
-      if (first == from || datoms.e(first - 1) != e) {
+      if (e != lastE) {
         builder.startEntity(e);
+        lastE = e;
       }
-      end = first + 1;
-      while (end < to && datoms.a(end) == a && datoms.e(end) == e) {
+      while (end < to
+          && datoms.a(end) == a
+          && datoms.e(end) == e
+          && datoms.stamp(end) >>> 1 <= upToT) {
         end++;
       }
       builder.addGroup(datoms, first, end);
+      count += end - first;
       firstStamp = Math.min(firstStamp, datoms.stamp(first));
       lastStamp = Math.max(lastStamp, datoms.stamp(end - 1));
     }
-    return of(builder, to - from, firstStamp >>> 1, lastStamp >>> 1);
+    return count == 0 ? null : of(builder, count, firstStamp >>> 1, lastStamp >>> 1);
   }
 
   /** Joins this layer and one of later transactions. What only one of them has is copied whole. */

@@ -8,9 +8,13 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.roaringbitmap.RoaringBitmap;
 
 /** The runs of a database that has indexed nothing. */
 public final class NoRuns implements Runs {
+  @Override
+  public void families(RoaringBitmap families, long upToT, int maxDatoms, FamilyTaker taker) {}
+
   @Override
   public long indexedT() {
     return 0;

@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -35,6 +36,11 @@ public interface Runs {
   /** Returns, from memory, the families that may have datoms after t. */
   default RoaringBitmap familiesAfter(long t) {
     return RoaringBitmap.bitmapOfRange(0, lastFamily() + 1);
+  }
+
+  /** As {@link #familiesAfter}, without those of a run that began before t. */
+  default RoaringBitmap familiesSurelyAfter(long t) {
+    return new RoaringBitmap();
   }
 
   /** As {@link #mayHoldFamily}, for an attribute's value, by the filters that are loaded. */
@@ -81,6 +87,9 @@ public interface Runs {
    */
   CompletableFuture<List<Fetched>> fetch(List<Read> reads, int maxDatoms);
 
+  /** Gives a taker those of some families that have datoms up to t, in order. Blocks. */
+  void families(RoaringBitmap families, long upToT, int maxDatoms, FamilyTaker taker);
+
   /**
    * Streams a scan of any length, reading ahead. The iterator blocks. An AVET scan works on any
    * attribute, though slowly in runs that were written before it was indexed.
@@ -124,6 +133,12 @@ public interface Runs {
    *     later
    */
   record Read(Scan scan, long afterT, long upToT, boolean netOnly) {}
+
+  /** Takes whole families. */
+  interface FamilyTaker {
+    /** Takes datoms that last only until it returns, or null if {@link #fetch} would give up. */
+    void take(long family, @Nullable List<Datom> datoms);
+  }
 
   /** Asks for an entity's last datom of an attribute, if that came after some t. */
   record Seek(long e, int a, long afterT) {}

@@ -5,7 +5,6 @@ import static dev.varve.feed.CacheFile.PAGE_BYTES;
 
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
-import dev.varve.db.history.Layer;
 import dev.varve.db.memory.BuildLimiter;
 import dev.varve.feed.CacheFile;
 import dev.varve.feed.Cell;
@@ -17,8 +16,6 @@ import dev.varve.model.Ids;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.SharedMemory;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -140,14 +137,7 @@ public final class FileReader implements AutoCloseable {
       return null;
     }
     ByteReader in = contents(bucket, record);
-    if (!Key.read(in).equals(key)) {
-      return null;
-    }
-    if (CacheFile.kind(bucket, record) == CacheFile.Kind.PAGES) {
-      return fromPages(key, heldT, known.t(), in);
-    }
-    History history = History.read(in);
-    return new Found(key, -1, Math.max(known.t(), history.lastT()), history);
+    return Key.read(in).equals(key) ? fromPages(key, heldT, known.t(), in) : null;
   }
 
   private @Nullable Cell bucket(Key key) {
@@ -192,16 +182,13 @@ public final class FileReader implements AutoCloseable {
     if (!copyRuns(runs, from, bytes)) {
       return null;
     }
-    ByteReader copied = new ByteReader(bytes);
-    List<Layer> layers = new ArrayList<>(count - first);
     for (int i = first; i < count; i++) {
       if (Cell.checksum(bytes, starts[i] - from, starts[i + 1] - from) != checksums[i]) {
         doubts.increment();
         return null;
       }
-      layers.add(Layer.read(copied, (unused, length) -> copied.readRaw(length)));
     }
-    return History.of(layers);
+    return History.unpack(bytes);
   }
 
   /** Fills an array with what a record's runs of pages hold from a place on. */

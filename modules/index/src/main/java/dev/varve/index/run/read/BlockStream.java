@@ -69,6 +69,11 @@ public final class BlockStream {
    * @return a future that is done once those requests have been answered, or have failed
    */
   public static CompletableFuture<?> start(List<BlockStream> streams, int firstReadBytes) {
+    return start(streams, firstReadBytes, SegmentReader.Priority.SHORT);
+  }
+
+  static CompletableFuture<?> start(
+      List<BlockStream> streams, int firstReadBytes, SegmentReader.Priority priority) {
     List<CompletableFuture<BlockRequest.Reply>> waits = new ArrayList<>();
     List<BlockRequest> requests = new ArrayList<>();
     for (BlockStream stream : streams) {
@@ -85,7 +90,7 @@ public final class BlockStream {
     return streams
         .getFirst()
         .fetcher
-        .read(requests, SegmentReader.Priority.SHORT)
+        .read(requests, priority)
         .handle((replies, failure) -> {
           for (int i = 0; i < waits.size(); i++) {
             if (failure == null) {

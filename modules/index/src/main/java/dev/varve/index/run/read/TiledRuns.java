@@ -116,6 +116,21 @@ final class TiledRuns implements Runs {
   }
 
   @Override
+  public RoaringBitmap familiesSurelyAfter(long t) {
+    return RoaringBitmap.or(
+        runs.stream().filter(run -> run.ref.afterT() >= t).map(run -> run.families).iterator());
+  }
+
+  @Override
+  public void families(RoaringBitmap families, long upToT, int maxDatoms, FamilyTaker taker) {
+    new FamilyScan(runs, upToT, maxDatoms, mostValueBytes(maxDatoms), taker).read(families);
+  }
+
+  private static long mostValueBytes(int maxDatoms) {
+    return Math.max(ALWAYS_FETCHED_BYTES, maxDatoms * REQUEST_BYTES_PER_DATOM);
+  }
+
+  @Override
   public boolean mayHoldValue(int a, Object value, long afterT, long upToT) {
     long hash = Key.hash(value);
     long nowNs = filters.nowNs();
@@ -260,7 +275,7 @@ final class TiledRuns implements Runs {
 
   private static Fetched drain(Cursor cursor, int maxDatoms) {
     DatomRows rows = new DatomRows(8, 128);
-    long bytesLeft = Math.max(ALWAYS_FETCHED_BYTES, maxDatoms * REQUEST_BYTES_PER_DATOM);
+    long bytesLeft = mostValueBytes(maxDatoms);
     while (cursor.next()) {
       bytesLeft -= cursor.rows.length[cursor.at];
       if (rows.size >= maxDatoms || bytesLeft < 0) {

@@ -1,0 +1,113 @@
+package dev.varve.db.history;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
+import dev.varve.model.VarveException;
+import dev.varve.model.codec.ByteReader;
+import dev.varve.model.codec.ByteWriter;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The form in which a relay keeps, saves and sends a {@link Layer}. A change to it needs a new name
+ * for the peers' call, and new formats for the relay's files.
+ *
+ * <pre>
+ * packed = head plainLength:varint zstdLength:varint plain zstd
+ * </pre>
+ *
+ * <p>A family's first member is never compressed, since a list reads a few values of it from each
+ * of many families.
+ */
+public final class PackedLayers {
+  /** Less would save too few bytes to pay for the reader's call of zstd. */
+  private static final int LEAST_COMPRESSED_BYTES = 1024;
+
+  private static final int LEVEL = 1;
+
+  // As many contexts as have ever been in use at once. None is held across a wait.
+  private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
+  private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
+
+  private PackedLayers() {}
+
+  /** Writes a layer that is to be read once, and so is not worth compressing. */
+  static void writePlain(Layer layer, ByteWriter out) {
+    layer.writeHead(out);
+    out.writeVarLong(layer.bytes.length).writeByte(0).writeRaw(layer.bytes);
+  }
+
+  /** Writes a layer, and returns how many of those bytes {@link #readFirstMember} needs. */
+  public static int write(Layer layer, ByteWriter out) {
+    int start = out.size();
+    int plain = Ids.member(layer.entities[0]) == 0 ? layer.bytesOf(layer.entities[0]) : 0;
+    int rest = layer.bytes.length - plain;
+    if (rest >= LEAST_COMPRESSED_BYTES) {
+      byte[] compressed = new byte[(int) Zstd.compressBound(rest)];
+      int stored = compress(layer.bytes, plain, compressed);
+      if (stored < rest - rest / 16) {
+        layer.writeHead(out);
+        out.writeVarLong(plain).writeVarLong(stored);
+        out.writeRaw(layer.bytes, 0, plain).writeRaw(compressed, 0, stored);
+        return out.size() - stored - start;
+      }
+    }
+    writePlain(layer, out);
+    return out.size() - rest - start;
+  }
+
+  public static Layer read(ByteReader in) {
+    return Layer.read(in, length -> body(in, length));
+  }
+
+  /** Reads a family's first member alone, as {@link Layer#readFirst} does. */
+  public static @Nullable Layer readFirstMember(ByteReader in, long family) {
+    IntFunction<byte[]> plain =
+        length -> {
+          in.readVarInt();
+          in.readVarInt();
+          return in.readRaw(length);
+        };
+    return Layer.readFirst(in, plain, Ids.of(family, 0));
+  }
+
+  private static int compress(byte[] body, int from, byte[] into) {
+    ZstdCompressCtx idle = COMPRESSORS.poll();
+    ZstdCompressCtx context = idle != null ? idle : new ZstdCompressCtx().setLevel(LEVEL);
+    try {
+      return context.compressByteArray(into, 0, into.length, body, from, body.length - from);
+    } finally {
+      COMPRESSORS.add(context);
+    }
+  }
+
+  private static byte[] body(ByteReader in, int length) {
+    int plain = in.readVarInt();
+    int stored = in.readVarInt();
+    if (stored == 0) {
+      return in.readRaw(length);
+    }
+    byte[] body = new byte[length];
+    System.arraycopy(in.buffer(), in.skip(plain), body, 0, plain);
+    ZstdDecompressCtx idle = DECOMPRESSORS.poll();
+    ZstdDecompressCtx context = idle != null ? idle : new ZstdDecompressCtx();
+    try {
+      int rest = length - plain;
+      if (context.decompressByteArray(body, plain, rest, in.buffer(), in.skip(stored), stored)
+          != rest) {
+        throw VarveException.corrupt("a layer is shorter than its head says");
+      }
+      return body;
+    } catch (ZstdException e) {
+      throw new VarveException(ErrorCode.CORRUPT, "a layer does not decompress", e);
+    } finally {
+      DECOMPRESSORS.add(context);
+    }
+  }
+}
