@@ -77,6 +77,11 @@ public interface Backend {
     return null;
   }
 
+  /** As {@link #knownHolding}, but may block to fetch the family that is likely to hold it. */
+  default @Nullable Datom fetchHolding(Key value, long t, Schema schema) {
+    return knownHolding(value, t, schema);
+  }
+
   /** Tells whether a family is listed so often that it is better loaded than read by value. */
   boolean prefersWhole(long family);
 

@@ -290,7 +290,7 @@ public final class Snapshot implements Db {
     if (spansAttributes(scan)) {
       return Datoms.concat(byAttribute(scan), this::scan);
     }
-    Datom sole = soleHolding(scan);
+    Datom sole = soleHolding(scan, pins == null);
     if (sole != null) {
       return List.of(sole).iterator();
     }
@@ -499,17 +499,19 @@ public final class Snapshot implements Db {
 
   /** Tells whether there is nothing to prefetch for a scan. */
   boolean isInMemory(Scan scan) {
-    return historyOf(scan, false) != null || soleHolding(scan) != null;
+    return historyOf(scan, false) != null || soleHolding(scan, false) != null;
   }
 
   /** Returns all that holds for a scan of a unique value, if the backend knows a holder of it. */
-  private @Nullable Datom soleHolding(Scan scan) {
+  private @Nullable Datom soleHolding(Scan scan, boolean fetch) {
     Attribute attribute = scan.index() == Index.AVET ? schema.attribute(scan.a()) : null;
     Object value = attribute != null && attribute.isUnique() ? scan.soleValue() : null;
+    if (value == null || t != baseT) {
+      return null;
+    }
+    Key key = Key.value(scan.a(), value);
     Datom holding =
-        value == null || t != baseT
-            ? null
-            : source.knownHolding(Key.value(scan.a(), value), t, schema);
+        fetch ? source.fetchHolding(key, t, schema) : source.knownHolding(key, t, schema);
     return holding != null && scan.contains(holding) ? holding : null;
   }
 

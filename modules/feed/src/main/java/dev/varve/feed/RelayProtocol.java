@@ -61,8 +61,24 @@ public final class RelayProtocol {
    */
   public record Wait(Position goal, int holdMs, boolean urgent) {}
 
-  /** Asks for a key's history, of which the peer holds everything up to {@code heldT}, or -1. */
-  public record Want(Key key, long heldT) {}
+  /**
+   * Asks for a key's history.
+   *
+   * @param heldT the peer holds everything up to here, or it is -1
+   * @param upToT nothing later is needed. It may be {@link #ALL} or {@link #DATE}
+   * @param holderWillDo whether, for a unique value, a family may be sent in its place whose first
+   *     member is likely to hold it
+   */
+  public record Want(Key key, long heldT, long upToT, boolean holderWillDo) {
+    public static final long ALL = -1;
+
+    /** Stands for the transaction of the same request's date. */
+    public static final long DATE = -2;
+
+    public Want(Key key, long heldT) {
+      this(key, heldT, ALL, false);
+    }
+  }
 
   /** Asks for the last transaction up to {@code upToT} that is at or before an instant. */
   public record Date(long instantMicros, long upToT) {}
@@ -96,8 +112,15 @@ public final class RelayProtocol {
   /**
    * A key's datoms in ({@code afterT}, {@code coversT}]. {@code afterT} is at most the {@code
    * heldT} that was asked with.
+   *
+   * @param packed as a relay keeps them, so that it only copies bytes
    */
-  public record Found(Key key, long afterT, long coversT, History history) {}
+  public record Found(Key key, long afterT, long coversT, byte[] packed) {
+    /** Unpacks them. */
+    public History history() {
+      return History.unpack(packed);
+    }
+  }
 
   /**
    * The answer to a {@link Read}.
@@ -125,7 +148,7 @@ public final class RelayProtocol {
 
   public static final Rpc<Read, Reply> READ =
       open(
-          "relay.read",
+          "relay.fetch",
           Codec.of(RelayProtocol::writeRead, RelayProtocol::readRead),
           Codec.of(RelayProtocol::writeReply, RelayProtocol::readReply));
 
@@ -164,7 +187,7 @@ public final class RelayProtocol {
     out.writeVarLong(read.wants.size());
     for (Want want : read.wants) {
       want.key.write(out);
-      out.writeSigned(want.heldT);
+      out.writeSigned(want.heldT).writeSigned(want.upToT).writeByte(want.holderWillDo ? 1 : 0);
     }
     out.writeByte(read.date == null ? 0 : 1);
     if (read.date != null) {
@@ -176,7 +199,9 @@ public final class RelayProtocol {
     return new Read(
         new Heard(in.readVarLong(), in.readVarLong(), BitSet.valueOf(in.readBytes())),
         new Wait(readPosition(in), in.readVarInt(), in.readByte() != 0),
-        readList(in, unused -> new Want(Key.read(in), in.readSigned())),
+        readList(
+            in,
+            unused -> new Want(Key.read(in), in.readSigned(), in.readSigned(), in.readByte() != 0)),
         in.readByte() == 0 ? null : new Date(in.readSigned(), in.readVarLong()));
   }
 
@@ -195,7 +220,7 @@ public final class RelayProtocol {
     out.writeVarLong(reply.found.size());
     for (Found found : reply.found) {
       found.key.write(out);
-      found.history.write(out.writeSigned(found.afterT).writeVarLong(found.coversT));
+      out.writeSigned(found.afterT).writeVarLong(found.coversT).writeBytes(found.packed);
     }
     out.writeSigned(reply.dateT);
   }
@@ -211,7 +236,7 @@ public final class RelayProtocol {
     List<Found> found =
         readList(
             in,
-            unused -> new Found(Key.read(in), in.readSigned(), in.readVarLong(), History.read(in)));
+            unused -> new Found(Key.read(in), in.readSigned(), in.readVarLong(), in.readBytes()));
     return new Reply(new News(status, schema, changed, instants), found, in.readSigned());
   }
 

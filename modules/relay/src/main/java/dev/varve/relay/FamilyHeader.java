@@ -98,6 +98,29 @@ record FamilyHeader(long family, List<Part> parts, List<Name> names, List<Long> 
     return parts.isEmpty() ? -1 : parts.getLast().lastT;
   }
 
+  int partsEndedBy(long t) {
+    int count = 0;
+    while (count < parts.size() && parts.get(count).lastT <= t) {
+      count++;
+    }
+    return count;
+  }
+
+  /** Returns how many parts a read at t needs. A negative t stands for all. */
+  int partsBegunBy(long t) {
+    int count = parts.size();
+    while (t >= 0 && count > 0 && parts.get(count - 1).firstT > t) {
+      count--;
+    }
+    return count;
+  }
+
+  /** Returns how far those parts are complete, if all are complete up to {@code newestT}. */
+  long coverage(long t, long newestT) {
+    int count = partsBegunBy(t);
+    return count < parts.size() ? parts.get(count).firstT - 1 : Math.max(newestT, lastT());
+  }
+
   /** Returns where a part starts, when they lie one after another. */
   int start(int part) {
     int start = 0;

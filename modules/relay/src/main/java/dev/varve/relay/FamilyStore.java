@@ -127,8 +127,13 @@ final class FamilyStore {
     this.maxFamilyBytes = Math.min(maxFamilyBytes, pages.capacity() / 4 * (long) Pages.PAGE_BYTES);
   }
 
-  synchronized boolean holds(long family) {
+  /** Takes no lock, and so may be wrong while the store changes. */
+  boolean mayHold(long family) {
     return locations.get(family) != LongTable.NONE;
+  }
+
+  synchronized boolean holds(long family) {
+    return mayHold(family);
   }
 
   synchronized RoaringBitmap lacking(RoaringBitmap some) {

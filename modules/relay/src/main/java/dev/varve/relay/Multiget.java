@@ -6,7 +6,6 @@ import dev.varve.db.history.Key;
 import dev.varve.feed.RelayProtocol.Found;
 import dev.varve.feed.RelayProtocol.Want;
 import dev.varve.feed.Timed;
-import dev.varve.model.Attribute;
 import dev.varve.model.Ids;
 import dev.varve.model.Schema;
 import dev.varve.runtime.Unit;
@@ -34,8 +33,6 @@ final class Multiget {
   private static final int REPLY_BYTES = 2 << 20;
 
   private static final int MOST_GUESSED_BYTES = 1 << 20;
-  private static final int MOST_SHARED_FAMILIES = 16;
-  private static final int MOST_SHARED_BYTES = 4 << 10;
 
   private final RelayDb db;
   private final long t;
@@ -47,6 +44,9 @@ final class Multiget {
   private long bytes;
   private int rounds;
   private boolean readsFamily;
+
+  /** What was last added from outside the store. */
+  private History unpacked = History.EMPTY;
 
   /** Takes the room in which it fetches what was asked for. */
   Multiget(RelayDb db, Db newest, Gate gate, Admission room, Timed<?> call) {
@@ -68,13 +68,78 @@ final class Multiget {
     return readsFamily;
   }
 
-  /** Does not block. The future is already complete if memory had everything. */
-  CompletableFuture<List<Found>> gather(List<Want> wants) {
+  /**
+   * Does not block. The future is already complete if memory had everything.
+   *
+   * @param dateT the transaction of the request's date, or -1 if that is not known
+   */
+  CompletableFuture<List<Found>> gather(List<Want> wants, long dateT) {
+    return wants.size() == 1 && addFromStore(wants.getFirst(), dateT)
+        ? CompletableFuture.completedFuture(found)
+        : gather(wants);
+  }
+
+  /** Answers a lone want with a held family and those that it names, and tells whether it could. */
+  private boolean addFromStore(Want want, long dateT) {
+    long upToT = want.upToT() == Want.DATE ? dateT : want.upToT();
+    if (want.holderWillDo()) {
+      return addWithNamed(db.families.likelyHolder(want.key()), -1, upToT, MOST_GUESSED_BYTES);
+    }
+    return want.key().kind() == Key.Kind.FAMILY
+        && addWithNamed(want.key().id(), want.heldT(), upToT, Long.MAX_VALUE);
+  }
+
+  /** A peer that holds part of a family was sent what that part names. */
+  private boolean addWithNamed(long family, long heldT, long upToT, long mostBytes) {
+    FamilyHeader header = addHeld(family, heldT, upToT, mostBytes);
+    if (header == null) {
+      return false;
+    }
+    readsFamily = true;
+    for (FamilyHeader.Name name : header.names()) {
+      if (name.t() <= heldT || name.t() > header.coverage(upToT, t)) {
+        continue;
+      }
+      if (db.families.touch(name.family(), t)) {
+        addHeld(name.family(), -1, Want.ALL, NamedFamilies.MOST_BYTES);
+      } else {
+        db.named.add(name.family());
+        addIfAtHand(Key.family(name.family()));
+      }
+    }
+    return true;
+  }
+
+  /** Copies a family's layers as they are. Returns null if it is not held, or is larger. */
+  private @Nullable FamilyHeader addHeld(long family, long heldT, long upToT, long mostBytes) {
+    return db.families.read(
+        family,
+        held -> {
+          FamilyHeader header = held.header;
+          if (header.unpackedBytes() > mostBytes) {
+            return null;
+          }
+          int first = header.partsEndedBy(heldT);
+          int end = Math.max(first, header.partsBegunBy(upToT));
+          long afterT = first == 0 ? -1 : header.parts().get(first - 1).lastT();
+          long coversT = Math.max(afterT, header.coverage(upToT, t));
+          found.add(new Found(Key.family(family), afterT, coversT, held.layers(first, end)));
+          bytes += header.unpackedBytes(end) - header.unpackedBytes(first);
+          return header;
+        });
+  }
+
+  private CompletableFuture<List<Found>> gather(List<Want> wants) {
     Map<Key, Want> missing = new LinkedHashMap<>();
     for (int i = 0; i < wants.size() && bytes < REPLY_BYTES; i++) {
       Want want = wants.get(i);
-      readsFamily |= want.key().kind() == Key.Kind.FAMILY;
-      History held = db.peek(want.key(), t);
+      if (want.key().kind() == Key.Kind.FAMILY) {
+        readsFamily = true;
+        if (addHeld(want.key().id(), want.heldT(), want.upToT(), Long.MAX_VALUE) != null) {
+          continue;
+        }
+      }
+      History held = db.tiered.peek(want.key(), t);
       if (held == null) {
         missing.put(want.key(), want);
       } else {
@@ -86,7 +151,7 @@ final class Multiget {
             ? Unit.done()
             : fetch(missing.keySet())
                 .thenAccept(loaded -> missing.forEach((key, want) -> add(want, loaded.get(key))));
-    return (wants.size() == 1 ? asked.thenCompose(_ -> addSequels(found.getFirst())) : asked)
+    return (wants.size() == 1 ? asked.thenCompose(_ -> addSequels(wants.getFirst().key())) : asked)
         .thenApply(_ -> found);
   }
 
@@ -96,19 +161,21 @@ final class Multiget {
     return loading;
   }
 
-  private CompletableFuture<Unit> addSequels(Found first) {
-    Key key = first.key();
+  private CompletableFuture<Unit> addSequels(Key key) {
     if (key.kind() == Key.Kind.FAMILY) {
-      addShared(first);
+      addNamed(key.id(), unpacked);
     }
-    Attribute attribute = key.kind() == Key.Kind.VALUE ? schema.attribute(key.id()) : null;
-    long e = attribute != null && attribute.isUnique() ? first.history().lastEntity(t) : Ids.NONE;
+    long e = key.isUniqueValue(schema) ? unpacked.lastEntity(t) : Ids.NONE;
     if (!Ids.isOrdinary(e)) {
       return Unit.done();
     }
     readsFamily = true;
     Key holder = Key.holding(e);
-    History held = db.peek(holder, t);
+    if (db.families.mayHold(holder.id())) {
+      addWithNamed(holder.id(), -1, Want.ALL, MOST_GUESSED_BYTES);
+      return Unit.done();
+    }
+    History held = db.tiered.peek(holder, t);
     return (held != null
             ? CompletableFuture.completedFuture(Map.of(holder, held))
             : fetch(List.of(holder)))
@@ -116,45 +183,48 @@ final class Multiget {
           History family = Objects.requireNonNull(loaded.get(holder));
           if (family.heapBytes() <= MOST_GUESSED_BYTES) {
             add(new Want(holder, -1), family);
-            addShared(found.getLast());
+            addNamed(holder.id(), family);
           }
           return Unit.UNIT;
         });
   }
 
-  /**
-   * The peer may have these already, so storage is not waited for. One that is not in memory is on
-   * its way by the time that it is asked for.
-   */
-  private void addShared(Found family) {
-    if (family.history().heapBytes() > MOST_GUESSED_BYTES) {
+  /** Adds the first few small families that one from outside the store refers to. */
+  private void addNamed(long family, History history) {
+    if (history.heapBytes() > MOST_GUESSED_BYTES) {
       return;
     }
-    for (Key key : referredBy(family.key().id(), family.history(), schema)) {
-      History held = db.peek(key, t);
-      if (held == null) {
-        CompletableFuture<Map<Key, History>> loading =
-            gate.load(gate.guesses, call, List.of(key), t);
-        held = loading.state() == Future.State.SUCCESS ? loading.resultNow().get(key) : null;
-      }
-      if (held != null && held.heapBytes() <= MOST_SHARED_BYTES) {
-        add(new Want(key, -1), held);
-      }
-    }
-  }
-
-  /** Returns the first few other families that a family refers to. */
-  static Set<Key> referredBy(long family, History history, Schema schema) {
-    Set<Key> referred = new LinkedHashSet<>();
+    Set<Long> named = new LinkedHashSet<>();
     history.visitOutwardRefs(
         schema,
         e -> {
           if (Ids.isOrdinary(e) && Ids.family(e) != family) {
-            referred.add(Key.holding(e));
+            named.add(Ids.family(e));
           }
-          return referred.size() < MOST_SHARED_FAMILIES;
+          return named.size() < FamilyHeader.MOST_NAMES;
         });
-    return referred;
+    for (long other : named) {
+      if (db.families.mayHold(other)) {
+        addHeld(other, -1, Want.ALL, NamedFamilies.MOST_BYTES);
+      } else {
+        addIfAtHand(Key.family(other));
+      }
+    }
+  }
+
+  /**
+   * The peer may have it already, so storage is not waited for. One that is not in memory is on its
+   * way by the time that it is asked for.
+   */
+  private void addIfAtHand(Key key) {
+    History held = db.tiered.peek(key, t);
+    if (held == null) {
+      CompletableFuture<Map<Key, History>> loading = gate.load(gate.guesses, call, List.of(key), t);
+      held = loading.state() == Future.State.SUCCESS ? loading.resultNow().get(key) : null;
+    }
+    if (held != null && held.heapBytes() <= NamedFamilies.MOST_BYTES) {
+      add(new Want(key, -1), held);
+    }
   }
 
   /** Leaves out the layers that the peer holds. A history may have grown past t, and says so. */
@@ -162,7 +232,8 @@ final class Multiget {
     if (history != null && bytes < REPLY_BYTES) {
       History later = history.layersAfter(want.heldT());
       long afterT = history.layersUpTo(want.heldT()).lastT();
-      found.add(new Found(want.key(), afterT, Math.max(t, history.lastT()), later));
+      found.add(new Found(want.key(), afterT, Math.max(t, history.lastT()), later.pack()));
+      unpacked = later;
       bytes += later.heapBytes();
     }
   }

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -120,7 +121,7 @@ final class ReadServer {
     int dateRounds = dated.isDone() ? 0 : 1;
     Multiget multiget = new Multiget(db, newest, gate, room, call);
     return multiget
-        .gather(request.wants())
+        .gather(request.wants(), dated.state() == Future.State.SUCCESS ? dated.resultNow() : -1)
         .thenCombine(
             dated,
             (found, dateT) -> {

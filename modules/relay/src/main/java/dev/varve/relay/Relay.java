@@ -1,8 +1,5 @@
 package dev.varve.relay;
 
-import dev.varve.feed.Timed;
-
-
 import dev.varve.db.TieredDb;
 import dev.varve.feed.CacheFile;
 import dev.varve.feed.FeedConfig;

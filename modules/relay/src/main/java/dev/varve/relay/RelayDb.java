@@ -9,9 +9,11 @@ import dev.varve.feed.FeedWriter;
 import dev.varve.feed.RelayProtocol.Status;
 import dev.varve.index.run.Runs;
 import dev.varve.index.run.format.PackedDatoms;
+import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Position;
+import dev.varve.model.Schema;
 import dev.varve.runtime.Metrics;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -118,6 +120,13 @@ final class RelayDb implements LiveDb {
   @Nullable History peek(Key key, long t) {
     History held = key.kind() == Key.Kind.FAMILY ? families.read(key.id()) : null;
     return held != null ? held : tiered.peek(key, t);
+  }
+
+  /** As {@link dev.varve.db.Backend#knownHolding}, for the first member of a held family. */
+  @Nullable Datom knownHolding(Key value, long t, Schema schema) {
+    long e = Ids.of(families.likelyHolder(value), 0);
+    History first = families.read(Ids.family(e), e);
+    return first == null ? null : first.holding(e, value, t, schema);
   }
 
   /** Returns, and forgets, the families that are being written while they are absent. */

@@ -36,7 +36,7 @@ class SharedFileTest {
 
       AtomicInteger calls = new AtomicInteger();
       stage.network.drop(message -> {
-        calls.addAndGet(Stage.from("p1", "relay.read").test(message) ? 1 : 0);
+        calls.addAndGet(Stage.from("p1", "relay.fetch").test(message) ? 1 : 0);
         return false;
       });
       long startNs = stage.rig.host("p1").nowNs();

@@ -27,6 +27,8 @@ public final class History {
   /** Stands for a history that is too long to hold. Histories only grow, so this stays true. */
   public static final History GIANT = new History(new Layer[0]);
 
+  private static final int MOST_UNMERGED = 32;
+
   final Layer[] layers;
 
   private History(Layer[] layers) {
@@ -69,6 +71,20 @@ public final class History {
     return layers.length == 0 ? later : joined;
   }
 
+  /**
+   * As {@link #plus(History)}, but leaves the layers as they are unless they are very many. Their
+   * sender's next ones then start where one of these ends.
+   */
+  public History followedBy(History later) {
+    int count = layers.length + later.layers.length;
+    if (layers.length == 0 || later.layers.length == 0 || count > MOST_UNMERGED) {
+      return plus(later);
+    }
+    Layer[] all = Arrays.copyOf(layers, count);
+    System.arraycopy(later.layers, 0, all, layers.length, later.layers.length);
+    return new History(all);
+  }
+
   private History plus(Layer later) {
     Layer top = later;
     int kept = layers.length;
@@ -94,8 +110,11 @@ public final class History {
     return Search.first(layers.length, i -> layers[i].lastT > t);
   }
 
-  /** Reads {@link PackedLayers} that lie one after another. */
+  /** Reads {@link PackedLayers} that lie one after another, or the mark of a giant. */
   public static History unpack(byte[] packed) {
+    if (packed.length == 1) {
+      return GIANT;
+    }
     List<Layer> layers = new ArrayList<>();
     for (ByteReader in = new ByteReader(packed); in.remaining() > 0; ) {
       layers.add(PackedLayers.read(in));
@@ -103,27 +122,13 @@ public final class History {
     return of(layers);
   }
 
-  /** Reads what {@link #write} wrote. */
-  public static History read(ByteReader in) {
-    if (in.readByte() != 0) {
-      return GIANT;
-    }
-    Layer[] layers = new Layer[in.readLength()];
-    Arrays.setAll(layers, unused -> Layer.read(in, in::readRaw));
-    return layers.length == 0 ? EMPTY : new History(layers);
-  }
-
-  /** Writes the history for another node. */
-  public void write(ByteWriter out) {
-    if (isGiant()) {
-      out.writeByte(1);
-      return;
-    }
-    out.writeByte(0).writeVarLong(layers.length);
+  /** Packs the history for one reply, and so without compressing it. */
+  public byte[] pack() {
+    ByteWriter out = new ByteWriter(heapBytes());
     for (Layer layer : layers) {
-      layer.writeHead(out);
-      out.writeRaw(layer.bytes);
+      PackedLayers.writePlain(layer, out);
     }
+    return isGiant() ? new byte[1] : out.toArray();
   }
 
   /** Shows a visitor the targets of refs that are not components, until it returns false. */
@@ -211,6 +216,16 @@ public final class History {
     List<Datom> out = new ArrayList<>(a == Scan.ANY ? 12 : 1);
     addFacts(groups, a, t, schema, out);
     return out;
+  }
+
+  /** Returns the datom by which an entity holds a {@link Key#value value} at t, or null. */
+  public @Nullable Datom holding(long e, Key value, long t, Schema schema) {
+    for (Datom fact : facts(e, (int) value.id(), t, schema)) {
+      if (Key.value(fact.a(), fact.v()).equals(value)) {
+        return fact;
+      }
+    }
+    return null;
   }
 
   private Layer.@Nullable Groups groups(long e) {

@@ -3,7 +3,6 @@ package dev.varve.peer.relayed;
 import static dev.varve.feed.CacheFile.BLOCK_BYTES;
 import static dev.varve.feed.CacheFile.PAGE_BYTES;
 
-import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.db.memory.BuildLimiter;
 import dev.varve.feed.CacheFile;
@@ -167,15 +166,15 @@ public final class FileReader implements AutoCloseable {
       }
     }
     int firstLacking = first;
-    History later =
+    byte[] later =
         starts[count] - starts[first] < BuildLimiter.LEAST_BYTES
             ? copyLayers(record, first, starts, checksums)
-            : large.<@Nullable History>pass(
+            : large.<byte @Nullable []>pass(
                 () -> copyLayers(record, firstLacking, starts, checksums));
     return later == null ? null : new Found(key, afterT, Math.max(fileT, lastT), later);
   }
 
-  private @Nullable History copyLayers(ByteReader runs, int first, int[] starts, int[] checksums) {
+  private byte @Nullable [] copyLayers(ByteReader runs, int first, int[] starts, int[] checksums) {
     int count = checksums.length;
     int from = starts[first];
     byte[] bytes = new byte[starts[count] - from];
@@ -188,7 +187,7 @@ public final class FileReader implements AutoCloseable {
         return null;
       }
     }
-    return History.unpack(bytes);
+    return bytes;
   }
 
   /** Fills an array with what a record's runs of pages hold from a place on. */

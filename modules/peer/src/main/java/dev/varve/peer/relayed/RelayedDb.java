@@ -35,6 +35,7 @@ import dev.varve.peer.relayed.PeerCache.Held;
 import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Outlined;
 import dev.varve.runtime.Unit;
 import dev.varve.runtime.flow.FifoCache;
 import java.time.Duration;
@@ -43,6 +44,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +71,9 @@ final class RelayedDb implements Backend {
   /** An estimate is used until the database has grown by a sixteenth, or for this long. */
   private static final long ESTIMATE_LIFE_NS = Duration.ofMinutes(1).toNanos();
 
+  /** A read within so many transactions of the newest fetches all, so that it stays current. */
+  private static final int NEARLY_NEWEST = 16;
+
   private static final int ESTIMATE_GROWTH = 16;
   private static final int MOST_ESTIMATES = 1024;
 
@@ -85,6 +90,7 @@ final class RelayedDb implements Backend {
   private final Direct direct;
   private final ReadMemory readMemory;
   private final PeerCache cache;
+  private final LikelyHolders holders = new LikelyHolders();
   private final Progress progress = new Progress(Position.start(false));
   private final FifoCache<Scan, Estimate> estimates =
       new FifoCache<>(MOST_ESTIMATES, Estimate::weight, (unused, unused2) -> {});
@@ -284,7 +290,7 @@ final class RelayedDb implements Backend {
     Map<Key, Held> asked = new LinkedHashMap<>(missing);
     Map<Key, History> some =
         relays.read(
-            relay -> fetch(relay, asked, t, null).histories,
+            relay -> fetch(relay, asked, t, null, false).histories,
             () -> fetchDirectly(asked.keySet(), t));
     if (Collections.disjoint(some.keySet(), asked.keySet())) {
       throw new VarveException(
@@ -317,29 +323,71 @@ final class RelayedDb implements Backend {
       return CompletableFuture.completedFuture(recent);
     }
     Map<Key, Held> missing = new LinkedHashMap<>();
-    alongside.forEach(key -> missing.put(key, cache.get(key)));
+    for (Key key : alongside) {
+      long e = key.kind() == Key.Kind.VALUE ? holders.get(key) : Ids.NONE;
+      Key next = e == Ids.NONE ? key : Key.holding(e);
+      missing.put(next, cache.get(next));
+    }
+    boolean holderWillDo =
+        missing.size() == 1 && missing.keySet().iterator().next().isUniqueValue(schema());
     return CompletableFuture.completedFuture(
         relays.read(
-            relay -> fetch(relay, missing, t, new Date(instantMicros, t)).dateT,
+            relay -> fetch(relay, missing, t, new Date(instantMicros, t), holderWillDo).dateT,
             () -> await(direct.reaching(t).tAt(instantMicros, t, alongside))));
   }
 
-  /**
-   * Follows the file's hint, and checks it against the family, which is about to be read anyway.
-   */
+  /** Follows a hint, and checks it against the family, which is about to be read anyway. */
   @Override
   public @Nullable Datom knownHolding(Key value, long t, Schema schema) {
-    FileReader shared = file.reader();
-    long e = shared == null ? Ids.NONE : shared.likelyHolder(value);
+    long e = likelyHolder(value);
     History family = e == Ids.NONE ? null : withoutCall(Key.holding(e), t);
-    if (family != null && !family.isGiant()) {
-      for (Datom fact : family.facts(e, (int) value.id(), t, schema)) {
-        if (Key.value(fact.a(), fact.v()).equals(value)) {
-          return fact;
-        }
+    return family == null ? null : family.holding(e, value, t, schema);
+  }
+
+  @Override
+  public @Nullable Datom fetchHolding(Key value, long t, Schema schema) {
+    long e = likelyHolder(value);
+    History family = e == Ids.NONE ? null : withoutCall(Key.holding(e), t);
+    if (family == null && relays.current() < relays.size() && cache.get(value).coversT() < 0) {
+      Map<Key, History> sent =
+          e == Ids.NONE ? Outlined.call(() -> askForHolder(value, t)) : Map.of();
+      History holdings = sent.get(value);
+      if (holdings != null) {
+        Iterator<Datom> facts = holdings.facts(value.scan(), Sieve.OPEN, t, schema);
+        return facts.hasNext() ? facts.next() : null;
+      }
+      e = likelyHolder(value);
+      if (e != Ids.NONE) {
+        Key key = Key.holding(e);
+        family = sent.containsKey(key) ? sent.get(key) : Outlined.call(() -> loadOne(key, t));
       }
     }
-    return null;
+    return family == null ? null : family.holding(e, value, t, schema);
+  }
+
+  private long likelyHolder(Key value) {
+    long e = holders.get(value);
+    FileReader shared = e == Ids.NONE ? file.reader() : null;
+    return shared == null ? e : shared.likelyHolder(value);
+  }
+
+  /** Brings a value's likely holder or else its history, unless another thread is doing so. */
+  private Map<Key, History> askForHolder(Key value, long t) {
+    CompletableFuture<Held> own = new CompletableFuture<>();
+    CompletableFuture<Held> other = underWay.putIfAbsent(value, own);
+    try {
+      if (other != null) {
+        host.await(other);
+        return Map.of();
+      }
+      Map<Key, Held> missing = Map.of(value, Held.NOTHING);
+      return relays.read(
+          relay -> fetch(relay, missing, t, null, true).histories,
+          () -> fetchDirectly(missing.keySet(), t));
+    } finally {
+      underWay.remove(value, own);
+      own.complete(Held.NOTHING);
+    }
   }
 
   @Override
@@ -441,7 +489,7 @@ final class RelayedDb implements Backend {
     History history =
         found.afterT() < 0
             ? found.history()
-            : held.history().upTo(found.afterT()).plus(found.history());
+            : held.history().upTo(found.afterT()).followedBy(found.history());
     cache.put(found.key(), history, found.coversT());
     return history;
   }
@@ -449,9 +497,15 @@ final class RelayedDb implements Backend {
   private record Fetched(Map<Key, History> histories, long dateT) {}
 
   /** Asks a relay for what follows the held histories, and joins and caches what it sends. */
-  private Fetched fetch(Relays.Via relay, Map<Key, Held> missing, long t, @Nullable Date date) {
+  private Fetched fetch(
+      Relays.Via relay, Map<Key, Held> missing, long t, @Nullable Date date, boolean holderWillDo) {
     List<Want> wants = new ArrayList<>(missing.size());
-    missing.forEach((key, held) -> wants.add(new Want(key, held.coversT())));
+    long upToT =
+        date != null ? Want.DATE : t < state().view().db().t() - NEARLY_NEWEST ? t : Want.ALL;
+    // A key that is wanted a second time is likely to be wanted again, so all of it is fetched.
+    missing.forEach((key, held) ->
+        wants.add(
+            new Want(key, held.coversT(), held.coversT() < 0 ? upToT : Want.ALL, holderWillDo)));
     Wait until = new Wait(new Position(t, Position.NEVER, false), 0, true);
     Heard heard = cache.heard(wants);
     boolean asks = askingForNews.tryAcquire();
@@ -466,7 +520,13 @@ final class RelayedDb implements Backend {
       askingForNews.release(asks ? 1 : 0);
     }
     Map<Key, History> histories = new HashMap<>();
+    if (holderWillDo && reply.found().getFirst().key().kind() == Key.Kind.FAMILY) {
+      holders.put(wants.getFirst().key(), reply.found().getFirst().key().id());
+    }
     for (Found found : reply.found()) {
+      if (!missing.containsKey(found.key()) && cache.get(found.key()).coversT() >= t) {
+        continue;
+      }
       Held held =
           found.afterT() < 0 ? Held.NOTHING : Objects.requireNonNull(missing.get(found.key()));
       histories.put(found.key(), keep(found, held));
