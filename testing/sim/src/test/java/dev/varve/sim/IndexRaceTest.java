@@ -131,7 +131,7 @@ class IndexRaceTest {
   @Test
   void collectionUnderALongRead() {
     Stage.play(stage -> {
-      stage.changeClaims(60);
+      stage.changeClaims(180);
       stage.until(() -> stage.indexedT() == stage.rig.ledger.shownT());
       Database db = stage.restart("p1").peer().db();
       Iterator<Fact> scan = db.history().datoms(Index.EAVT).iterator();
