@@ -90,6 +90,19 @@ export function csv(rows) {
   return new Blob(["\uFEFF", ...lines], { type: "text/csv" });
 }
 
+/** Makes the cell of a stored value. @param {Value | Numeral} v @param {string} type @param {string} zone */
+export function typedCell(v, type, zone) {
+  if (type === "instant") {
+    return new Time(String(v), zone);
+  }
+  if (type === "date") {
+    return new Day(String(v));
+  }
+  const exact = EXACT_TYPES.includes(type);
+  const isNumber = exact || FLOATING_TYPES.includes(type);
+  return isNumber && !(v instanceof Numeral) ? new Numeral(String(v), exact) : v;
+}
+
 /**
  * Writes records by name where they have one, with their ids in the last two columns.
  * @param {Change[]} changes @param {Map<string, Attribute>} attributes
@@ -100,17 +113,7 @@ export function changesCsv(changes, attributes, name, zone) {
   function typed(change) {
     const { a, v } = change;
     const type = attributes.get(a)?.type ?? "";
-    if (type === "ref") {
-      return name(Number(v), change) ?? v;
-    }
-    if (type === "instant") {
-      return new Time(String(v), zone);
-    }
-    if (type === "date") {
-      return new Day(String(v));
-    }
-    const exact = EXACT_TYPES.includes(type);
-    return exact || FLOATING_TYPES.includes(type) ? new Numeral(String(v), exact) : v;
+    return type === "ref" ? (name(Number(v), change) ?? v) : typedCell(v, type, zone);
   }
   return csv([
     [

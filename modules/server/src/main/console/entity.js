@@ -1,4 +1,4 @@
-// What the two views of an entity share: its name, the tabs and the exports.
+// What the views of an entity share: its name, the tabs and the exports.
 
 /** @import { Basis } from "./api.js" */
 /** @import { SharedValue } from "./holders.js" */
@@ -14,6 +14,7 @@ import {
   tenures,
 } from "./holders.js";
 import { parseMoment } from "./moments.js";
+import { parentNotice } from "./parents.js";
 import { go, link, zone } from "./place.js";
 import { resolve, Story } from "./record.js";
 import { namedChangesCsv, names, text } from "./values.js";
@@ -32,6 +33,7 @@ import { namedChangesCsv, names, text } from "./values.js";
 const TABS = [
   { page: "timeline", label: "Timeline", moment: "at" },
   { page: "compare", label: "Compare two dates", moment: "to" },
+  { page: "referrers", label: "What refers to it", moment: "at" },
 ];
 
 /** @param {View} view @param {Record<string, string>} params @param {AbortSignal} left */
@@ -98,6 +100,7 @@ export async function entityPage(view, params, left) {
         {},
         h("h1", {}, text(title)),
         h("p", { class: "quiet" }, summary.filter(Boolean).join(" · ")),
+        await parentNotice(e, shown),
       ),
       saveButton("History as CSV", `${file}.csv`, () =>
         namedChangesCsv(story.changes, story.basis),

@@ -1,17 +1,19 @@
 // Finds an entity by a unique value, past or present, and lists the latest transactions.
 
 /** @import { Attribute, Basis, Change, Fact, Stamp } from "./api.js" */
-import { attributeById, call, newestBasis, parseToSend, Refusal } from "./api.js";
+import { attributeById, call, newestBasis, Refusal } from "./api.js";
+import { typedAs } from "./conditions.js";
 import { count, form, h, labelled, problem, table } from "./dom.js";
 import { tenureBy, tenures } from "./holders.js";
 import { go, link } from "./place.js";
 import { resolve } from "./record.js";
+import { suggestions } from "./suggestions.js";
 import { entityLink, names, text, when, who } from "./values.js";
 
 const LATEST = 15;
 const ENTITIES_SHOWN = 4;
 const ID = "db/id";
-const NOT_TEXT = ["ref", "tuple", "boolean", "double", "float"];
+const BY_ID = { id: undefined, ident: ID, type: "ref" };
 
 /** @param {Record<string, string>} params @param {AbortSignal} left */
 export async function findPage({ q = "", a = "", at, db }, left) {
@@ -24,7 +26,7 @@ export async function findPage({ q = "", a = "", at, db }, left) {
       { class: "controls search", role: "search" },
       (fields) => go("find", fields),
       labelled(
-        "A claim number, or any other unique value",
+        "A claim number, a name, or the start of one",
         h("input", {
           id: "q",
           name: "q",
@@ -45,9 +47,7 @@ export async function findPage({ q = "", a = "", at, db }, left) {
       ),
       h("button", { class: "primary" }, "Find"),
     ),
-    await (q === "" ? latest(newest) : search({ q, only: a, at, db }, unique, newest, left)).catch(
-      problem,
-    ),
+    await (q === "" ? latest(newest) : search({ q, only: a, at, db }, newest, left)).catch(problem),
   ];
 }
 
@@ -57,22 +57,59 @@ export async function findPage({ q = "", a = "", at, db }, left) {
  * @param {string} sought.only the attribute to look in, by its name at that moment, or nothing for all
  * @param {string | undefined} sought.at the moment at which to open what is found
  * @param {string | undefined} sought.db the database that a number in that moment comes from
- * @param {Attribute[]} unique
  * @param {Basis} newest
  * @param {AbortSignal} left
  */
-async function search({ q, only, at, db }, unique, newest, left) {
-  const { t, attributes } = await resolve(at, newest, db);
-  const byId = { id: undefined, ident: ID, type: "ref" };
+async function search({ q, only, at, db }, newest, left) {
+  const moment = await resolve(at, newest, db);
+  const { t, attributes } = moment;
   const named =
     only === ID
-      ? byId
+      ? BY_ID
       : (attributeById(newest, attributes.get(only)?.id) ?? newest.attributes.get(only));
   if (only && !named) {
     throw new Error(`There is no attribute ${only}. Choose another.`);
   }
-  const found = await Promise.all(
-    (named ? [named] : [...unique, byId]).map(async ({ id, ident, type }) => {
+  const found = await recordsCalled(q, newest, t, named);
+  if (new Set(found.map(({ e }) => e)).size === 1) {
+    const [{ e, by, is }] = found;
+    left.throwIfAborted();
+    location.replace(link("timeline", { e, by, is, at }));
+    return null;
+  }
+  if (found.length === 0) {
+    const others = !only && q.trim() !== "" && (await suggestions(q.trim(), moment));
+    const missed = only
+      ? ` as its ${only}. The whole value must match, capitals included. `
+      : " as a unique value or an id, and no indexed text starts with it. ";
+    const notice = h(
+      "p",
+      { class: "notice" },
+      !others && ["No record has had ", h("q", {}, text(q)), missed],
+      "For other attributes, dates or a word within a text, use ",
+      h("a", { href: link("list", { v: q, at }) }, "a list"),
+      ".",
+    );
+    return h("section", {}, !only && h("h2", {}, moment.note), others, notice);
+  }
+  const known = await names(
+    found.map(({ e }) => e),
+    newest,
+  );
+  return table("list", ["Found in", "Record"], found, ({ ident, e }) =>
+    h("tr", {}, h("td", {}, text(ident)), h("td", {}, entityLink(e, known, at ? t : undefined))),
+  );
+}
+
+/**
+ * Lists the records that a text names, as a unique value or an id.
+ * @param {string} q @param {Basis} newest @param {number} t
+ * @param {Attribute | typeof BY_ID} [only] where to look, if not everywhere
+ */
+export function recordsCalled(q, newest, t, only) {
+  const unique = [...newest.attributes.values()].filter((attribute) => attribute.unique);
+  return Promise.all(
+    (only ? [only] : [...unique, BY_ID]).map(async ({ id, ident, type }) => {
       // Pasted text often brings spaces along, but a stored value may have them too.
       for (const value of new Set([q, q.trim()])) {
         const e = await holder(ident, type, value, newest, t).catch((error) => {
@@ -91,35 +128,6 @@ async function search({ q, only, at, db }, unique, newest, left) {
       return [];
     }),
   ).then((lists) => lists.flat());
-  if (new Set(found.map(({ e }) => e)).size === 1) {
-    const [{ e, by, is }] = found;
-    left.throwIfAborted();
-    location.replace(link("timeline", { e, by, is, at }));
-    return null;
-  }
-  if (found.length === 0) {
-    return h(
-      "p",
-      { class: "notice" },
-      "No record has had ",
-      h("q", {}, text(q)),
-      only
-        ? ` as its ${only}.`
-        : [
-            " as a unique value or an id. Other values, such as a status, were not searched: use ",
-            h("a", { href: link("query") }, "a query"),
-            " for those.",
-          ],
-      " The whole value must match, capitals included.",
-    );
-  }
-  const known = await names(
-    found.map(({ e }) => e),
-    newest,
-  );
-  return table("list", ["Found in", "Record"], found, ({ ident, e }) =>
-    h("tr", {}, h("td", {}, text(ident)), h("td", {}, entityLink(e, known, at ? t : undefined))),
-  );
 }
 
 /**
@@ -141,11 +149,6 @@ async function holder(ident, type, typed, newest, t) {
     db: newest.db,
   });
   return result.at(0)?.e;
-}
-
-/** @param {string} type @param {string} typed */
-function typedAs(type, typed) {
-  return NOT_TEXT.includes(type) ? parseToSend(typed) : typed;
 }
 
 /** @param {Basis} newest */

@@ -7,9 +7,11 @@ import { compare } from "./compare.js";
 import { form, h, labelled, problem } from "./dom.js";
 import { entityPage } from "./entity.js";
 import { findPage } from "./find.js";
+import { listPage } from "./list.js";
 import { chooseZone, here, link, refresh, zone } from "./place.js";
 import { queryPage } from "./query.js";
 import { readsPage } from "./reads.js";
+import { referrers } from "./referrers.js";
 import { timeline } from "./timeline.js";
 import { hasToken, setToken, shareToken, signOut } from "./token.js";
 
@@ -20,12 +22,14 @@ const PAGES = {
   find: findPage,
   timeline: (params, left) => entityPage(timeline, params, left),
   compare: (params, left) => entityPage(compare, params, left),
+  referrers: (params, left) => entityPage(referrers, params, left),
+  list: listPage,
   query: queryPage,
   reads: readsPage,
   cluster: clusterPage,
 };
 const MENU_PATIENCE_MS = 4000;
-const MENU = { find: "Find", query: "Query", reads: "Reads", cluster: "Cluster" };
+const MENU = { find: "Find", list: "List", query: "Query", reads: "Reads", cluster: "Cluster" };
 
 const [header, main] = document.body.children;
 let visit = new AbortController();

@@ -79,6 +79,21 @@ export function parseMoment(typed, zone, nowMs = Date.now()) {
     : { asOf, meaning };
 }
 
+/**
+ * Returns the first and the last instant of a day, a minute or a second in a zone.
+ * @param {string} typed @param {string} zone
+ */
+export function parseSpan(typed, zone) {
+  const [, date, time, seconds, fraction, offset] = TYPED.exec(typed.trim()) ?? [];
+  if (!date) {
+    throw new Error(`"${typed}" is not a date. Type one as 2024-05-20, or 2024-05-20 14:30.`);
+  }
+  const last = parseMoment(typed, zone, Number.POSITIVE_INFINITY).asOf;
+  const startMs = Date.parse(`${date}T${time ?? "00:00"}${seconds ?? ":00"}Z`);
+  const firstMs = lastSecondAt(startMs - SECOND_MS, zone) + SECOND_MS;
+  return [fraction || offset ? last : new Date(firstMs).toISOString(), last];
+}
+
 /** Offers the readings of a date whose year comes last. @param {string} text */
 function whatToType(text) {
   const [, first, second, year] = /^(\d\d?)[/.-](\d\d?)[/.-](\d{4})$/.exec(text) ?? [];

@@ -8,8 +8,8 @@ import { count, form, h, labelled, problem, saveButton, table } from "./dom.js";
 import { formatExactly } from "./moments.js";
 import { go, link, zone } from "./place.js";
 import { momentInput, pin, resolve } from "./record.js";
-import { findShape, kindOf, tabulate } from "./shape.js";
-import { asText, entityLink, names, text } from "./values.js";
+import { findShape, holdsDays, kindOf, tabulate } from "./shape.js";
+import { asText, entityLink, idOf, isDeclared, names, text } from "./values.js";
 
 const SHOWN_ROWS = 5000;
 const ENTITY = "entity";
@@ -67,11 +67,6 @@ export async function queryPage(params) {
   ];
 }
 
-/** @param {{ident: string}} attribute */
-function isDeclared({ ident }) {
-  return !/^db[./]/.test(ident);
-}
-
 /** @param {Basis} newest */
 function example(newest) {
   const keys = [...newest.attributes.values()].filter((a) => a.unique && isDeclared(a));
@@ -127,13 +122,16 @@ async function run({ q, args = "", at, db }, newest) {
           : await allRows(request, options.instant);
         const all = tabulate(shape, answer).rows.map(withRefs);
         const named = await namesIn(all);
+        const days = shape.columns.map((column) => holdsDays(q, column));
         return csv([
           [...columns, ...entities.map((i) => `${columns[i]} id`)],
           ...all.map((row) => [
             ...row.map((value, i) =>
               targets[i] === ENTITY
                 ? (named.get(idOf(value))?.text ?? value)
-                : withNames(value, named),
+                : days[i] && typeof value === "string"
+                  ? new Day(value)
+                  : withNames(value, named),
             ),
             ...entities.map((i) => (Number.isSafeInteger(idOf(row[i])) ? row[i] : null)),
           ]),
@@ -160,11 +158,6 @@ async function run({ q, args = "", at, db }, newest) {
       ),
     ),
   );
-}
-
-/** @param {Value} value */
-function idOf(value) {
-  return Number(asText(value));
 }
 
 /** Tells whether a value is a ref that a pull has not followed. @param {Value} value */

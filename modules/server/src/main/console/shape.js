@@ -48,13 +48,14 @@ function part(query, keyword) {
 }
 
 /**
- * Tells what a variable is in every row, by the data patterns that bind it.
+ * Tells what a variable is in every row, by the clauses that bind it.
  * @template T
  * @param {string} query one that the peer has accepted
  * @param {string} variable
  * @param {(attribute: string, place: "e" | "v") => T | undefined} kind what one pattern says of it
+ * @param {(name: string) => T | undefined} made what a function that binds it says of it
  */
-export function kindOf(query, variable, kind) {
+export function kindOf(query, variable, kind, made = () => undefined) {
   /** @param {Form[]} clauses */
   const ofAll = (clauses) => clauses.map(ofClause).find((found) => found !== undefined);
   /** @param {Form[]} branches */
@@ -75,15 +76,31 @@ export function kindOf(query, variable, kind) {
       case "or-join":
         return names(rest[0]) ? ofAny(rest.slice(1)) : undefined;
     }
+    if (head?.text.startsWith("(")) {
+      return rest[0]?.text === variable ? made(head.items[0].text) : undefined;
+    }
     // A rule's name is no entity, and in another source a keyword is no attribute.
     const [a, v] = rest;
-    if (!a?.text.startsWith(":") || !/^([?:[(\d"]|_$)/.test(head.text)) {
+    if (!a?.text.startsWith(":") || !/^([?:[\d"]|_$)/.test(head.text)) {
       return undefined;
     }
     const place = head.text === variable ? "e" : v?.text === variable && "v";
     return place ? kind(a.text.slice(1), place) : undefined;
   }
   return ofAll(part(query, ":where"));
+}
+
+/** Tells whether a column's texts were made by the function `date`. @param {string} query @param {string} column */
+export function holdsDays(query, column) {
+  const [, variable = column] = /^\( ?(?:min|max) (\S+) ?\)$/.exec(column) ?? [];
+  return (
+    kindOf(
+      query,
+      variable,
+      () => undefined,
+      (name) => name === "date" || undefined,
+    ) ?? false
+  );
 }
 
 /** @param {string} query one that the peer has accepted @returns {Shape} */

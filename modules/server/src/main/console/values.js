@@ -135,6 +135,16 @@ export function asText(value) {
   return typeof value === "object" ? JSON.stringify(value) : String(value);
 }
 
+/** @param {Value} value */
+export function idOf(value) {
+  return Number(asText(value));
+}
+
+/** Tells an attribute from the built-in ones. @param {{ident: string}} attribute */
+export function isDeclared({ ident }) {
+  return !/^db[./]/.test(ident);
+}
+
 /** Stored text keeps its spaces, and its writing direction affects nothing else. @param {string} stored */
 export function text(stored) {
   return h("bdi", { class: stored === "" ? "blank" : undefined }, stored);

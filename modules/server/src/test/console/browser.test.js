@@ -63,6 +63,24 @@ async function find(value) {
   await press("Find");
 }
 
+/** Does something that leads to another page, and waits until that is drawn. @param {() => Promise<unknown>} act */
+async function turn(act) {
+  const old = await page.locator("main > div").elementHandle();
+  await act();
+  await old?.waitForElementState("hidden");
+}
+
+/** @param {string} attribute @param {string} condition @param {string} value */
+async function list(attribute, condition, value, at = "") {
+  await turn(() => follow("List"));
+  await page.locator("#attribute").selectOption({ label: attribute });
+  await page.locator("#condition").selectOption({ label: condition });
+  await page.locator("#v").fill(value);
+  await page.getByLabel("As it stood on").fill(at);
+  await turn(() => press("List"));
+  return texts("tbody td:first-child");
+}
+
 /** @param {string} button */
 async function saved(button) {
   const [download] = await Promise.all([page.waitForEvent("download"), press(button)]);
@@ -108,6 +126,79 @@ test("a wrong token is refused, and the demo's link signs in", async () => {
   await see("Repairs paid in full");
   assert.doesNotMatch(page.url(), /token/);
   await shoot("find");
+});
+
+test("the start of a name or a number finds records, and so does a status", async () => {
+  for (const [typed, where, records] of /** @type {const} */ ([
+    ["Motor", "party/name starts with Motor", ["Motor desk"]],
+    ["motor desk", "party/name starts with Motor desk", ["Motor desk"]],
+    ["status/open", "claim/status is status/open", ["C-1002"]],
+    ["c-", "claim/number starts with C-", ["C-1001", "C-1002"]],
+  ])) {
+    await find(typed);
+    await see(where);
+    assert.deepEqual(await texts(".links a"), records);
+  }
+  await shoot("find-by-start");
+  await follow("List all");
+  await see("2 rows");
+  assert.deepEqual(await texts("tbody td:first-child"), ["C-1001", "C-1002"]);
+});
+
+test("a list has the records that met a condition on a date", async () => {
+  const both = ["C-1001", "C-1002"];
+  assert.deepEqual(await list("claim/status", "is", "status/open", "2024-06-01"), both);
+  await shoot("list");
+  assert.deepEqual(await list("claim/status", "is", ":status/open"), ["C-1002"]);
+  assert.deepEqual(await list("claim/adjuster", "is", "Property desk", "2024-05-20"), ["C-1001"]);
+  assert.deepEqual(await list("claim/adjuster", "is", "Property desk"), []);
+  await see("No record matched");
+  assert.deepEqual(await list("claim/reserve", "is", "650"), ["C-1002"]);
+  assert.deepEqual(await texts("tbody td:last-child"), ["650.00"]);
+  assert.deepEqual(await list("claim/reserve", "is at least", "650.01", "t4"), ["C-1001"]);
+  assert.deepEqual(await list("claim/lossDate", "is", "2024-05-16"), ["C-1002"]);
+  assert.deepEqual(await list("claim/lossDate", "is at most", "2024-05-16"), both);
+  assert.deepEqual(await list("claim/lossDate", "is at least", "2024-05-13"), both);
+  await list("note/body", "contains, in any case", "HAIL");
+  assert.deepEqual(await texts("tbody td:nth-child(2)"), ["C-1001"]);
+});
+
+test("a list that cannot be made says why", async () => {
+  for (const [attribute, condition, value, at, answer] of [
+    ["claim/reserve", "starts with", "6", "", 'is of type bigdec. Choose one of "is"'],
+    ["claim/reserve", "is", "12,50", "", '"12,50"'],
+    ["claim/lossDate", "is", "16/05/2024", "", "is not a date"],
+    ["claim/adjuster", "is", "Nobody", "", 'No record has had "Nobody"'],
+    ["db/index", "is", "yes", "", '"yes" is no boolean'],
+    ["claim/number", "is", "", "", "Type a value"],
+    ["claim/number", "has any value", "", "2020-01-01", "did not exist yet"],
+  ]) {
+    await list(attribute, condition, value, at);
+    const [said] = await texts(".problem, .notice");
+    assert.ok(said.includes(answer), said);
+  }
+});
+
+test("a part leads to its claim, and a party to what referred to it on a date", async () => {
+  const [payment] = await list("payment/amount", "has any value", "");
+  await follow(payment);
+  await page.locator(".parent").waitFor();
+  assert.deepEqual(await texts(".parent"), ["Part of C-1001"]);
+  await shoot("part");
+  await find("Property desk");
+  await follow("What refers to it");
+  await see("No record matched");
+  await page.getByLabel("Referring on").fill("2024-05-20");
+  await press("Show");
+  await see("1 row");
+  assert.deepEqual(await texts("tbody td"), ["C-1001", "claim/adjuster", "Property desk"]);
+  await shoot("referrers");
+  assert.match(
+    readFileSync(await saved("All rows as CSV"), "utf8"),
+    /\r\n"C-1001",,"claim\/adjuster","Property desk",\d+,,\d+\r\n$/,
+  );
+  await follow("C-1001");
+  await see("After transaction 3");
 });
 
 test("the timeline steps through a claim and its parts", async () => {
@@ -557,9 +648,12 @@ test("a link names its database, and another database refuses it", async () => {
   await see(`the request is for database ${other}`);
 });
 
-test("a search says which values it looked at", async () => {
-  await find("status/open");
-  await see("Other values, such as a status, were not searched");
+test("a search that finds nothing says where it looked", async () => {
+  await find("skylight");
+  await see("For other attributes, dates or a word within a text");
+  await follow("a list");
+  await page.getByRole("heading", { name: "List records" }).waitFor();
+  assert.equal(await page.locator("#v").inputValue(), "skylight");
 });
 
 test("a year is not taken for a transaction, and a transaction is shown with its date", async () => {
@@ -667,6 +761,60 @@ test("a date is the same day in every zone", async () => {
   assert.deepEqual(await texts("tbody td"), ["2024-03-01"]);
   await page.getByLabel("Dates and times in").selectOption("Europe/London");
   await see("in Europe/London");
+});
+
+test("a day that a query makes is a date in its CSV, and a text like one stays text", async () => {
+  const q = encodeURIComponent(`[:find ?day ?text :where [?c :claim/number "C-1001"]
+    [?c :claim/lossDate ?at] [(date ?at "UTC") ?day] [(ground "2024-03-01") ?text]]`);
+  await turn(() => page.goto(`${start.origin}/#/query?q=${q}`));
+  const lines = readFileSync(await saved("All rows as CSV"), "utf8").split("\r\n");
+  assert.equal(lines[1], `"2024-05-13","'2024-03-01"`);
+});
+
+test("a long list keeps its moment from page to page, and its CSV is whole", async () => {
+  const numbers = Array.from({ length: 230 }, (_, i) => `L-${1000 + i}`);
+  const claims = numbers.map((number) => ({ "claim/number": number, "claim/adjuster": "desk" }));
+  await transact({ data: [{ "db/id": "desk", "party/name": "Busy desk" }, ...claims] });
+  const seen = await list("claim/number", "starts with", "L-");
+  await see("Rows 1 to 100");
+  await shoot("list-paged");
+  await transact({ data: [{ "claim/number": "L-1150a" }] });
+  for (const heading of ["Rows 101 to 200", "Rows 201 to 230"]) {
+    await follow("Next page");
+    await see(heading);
+    seen.push(...(await texts("tbody td:first-child")));
+  }
+  assert.deepEqual(seen, numbers);
+  assert.equal(await page.getByText("Next page").count(), 0);
+  const inCsv = async () =>
+    readFileSync(await saved("All rows as CSV"), "utf8").match(/(?<=\n")L-\w+/g);
+  assert.deepEqual(await inCsv(), numbers);
+  await find("Busy desk");
+  await follow("What refers to it");
+  await follow("Next page");
+  await see("Rows 101 to 200");
+  assert.deepEqual((await inCsv())?.sort(), numbers);
+});
+
+test("a part's parents are those of the moment, at any depth", async () => {
+  const inner = { "db/id": "inner", "payment/amount": "1.00" };
+  const outer = { "db/id": "outer", "party/name": "Roof", "claim/payments": [inner] };
+  const { t, tempids } = await transact({
+    data: [{ "claim/number": "N-1", "claim/notes": [outer] }, { "claim/number": "N-2" }],
+  });
+  await transact({
+    data: [
+      ["db/retract", ["claim/number", "N-1"], "claim/notes", tempids.outer],
+      ["db/add", ["claim/number", "N-2"], "claim/notes", tempids.outer],
+    ],
+  });
+  for (const [at, claim] of [
+    [t, "N-1"],
+    [t + 1, "N-2"],
+  ]) {
+    await turn(() => page.goto(`${start.origin}/#/timeline?e=${tempids.inner}&at=${at}`));
+    assert.deepEqual(await texts(".parent"), [`Part of ${claim} › Roof`]);
+  }
 });
 
 test("records are named under :keys and in a distinct set", async () => {

@@ -5,9 +5,22 @@ import { sample, zoneTroubles } from "../../main/console/cluster.js";
 import { changesCsv, csv } from "../../main/console/csv.js";
 import { Numeral, parseEdn } from "../../main/console/edn.js";
 import { tenureBy } from "../../main/console/holders.js";
-import { formatInstant, parseMoment } from "../../main/console/moments.js";
+import { formatInstant, parseMoment, parseSpan } from "../../main/console/moments.js";
 import { align, differences } from "../../main/console/rows.js";
 import { findShape, kindOf, tabulate } from "../../main/console/shape.js";
+
+test("a day to search in runs from its first instant to its last, however long it was", () => {
+  assert.deepEqual(parseSpan("2024-03-10", "America/New_York"), [
+    "2024-03-10T05:00:00.000Z",
+    "2024-03-11T03:59:59.999999Z",
+  ]);
+  // Midnight was skipped.
+  assert.equal(parseSpan("2017-10-15", "America/Sao_Paulo")[0], "2017-10-15T03:00:00.000Z");
+  assert.deepEqual(parseSpan("2999-01-01 10:30", "UTC"), [
+    "2999-01-01T10:30:00.000Z",
+    "2999-01-01T10:30:59.999999Z",
+  ]);
+});
 
 test("a date alone is the last microsecond of that day in the zone", () => {
   for (const [day, zone, instant] of [

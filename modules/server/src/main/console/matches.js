@@ -1,0 +1,142 @@
+// Lists the records whose facts meet a condition, a page at a time or all as CSV.
+
+/** @import { Attribute, Basis, Value } from "./api.js" */
+import { allRows, attributeById, call } from "./api.js";
+import { csv, typedCell } from "./csv.js";
+import { count, h, saveButton, table } from "./dom.js";
+import { ancestors, ancestry } from "./parents.js";
+import { here, link, zone } from "./place.js";
+import { pin } from "./record.js";
+import { entityLink, idOf, names, text, valueNode } from "./values.js";
+
+/**
+ * @typedef {{e: number, attribute: Attribute, v: Value}} Match
+ * @typedef {{query: string, args: unknown[], match: (row: Value[]) => Match}} Search
+ */
+
+const PAGE_ROWS = 100;
+
+/**
+ * Finds an attribute's facts, in the order of their values.
+ * @param {Attribute} attribute
+ * @param {string} clauses Datalog that tests ?v
+ * @param {Record<string, unknown>} given the other variables of those clauses
+ * @returns {Search}
+ */
+export function byValue(attribute, clauses, given) {
+  const inputs = Object.keys(given).join(" ");
+  return {
+    query: `[:find ?v ?e :in $ ${inputs} :where [?e ${attribute.id} ?v] ${clauses}]`,
+    args: Object.values(given),
+    match: ([v, e]) => ({
+      e: idOf(e),
+      attribute,
+      v: attribute.type === "ref" ? idOf(v) : v,
+    }),
+  };
+}
+
+/** Finds the facts that refer to a record. @param {number} target @param {Basis} basis @returns {Search} */
+export function byTarget(target, basis) {
+  const refs = [...basis.attributes.values()].filter(({ type }) => type === "ref");
+  return {
+    query: "[:find ?a ?e :in $ [?a ...] ?target :where [?e ?a ?target]]",
+    args: [refs.map(({ id }) => id), target],
+    match: ([a, e]) => ({
+      e: idOf(e),
+      attribute: /** @type {Attribute} */ (attributeById(basis, idOf(a))),
+      v: target,
+    }),
+  };
+}
+
+/**
+ * @param {Search} search @param {Basis} basis @param {number} limit @param {string} [cursor]
+ * @returns {Promise<{matches: Match[], next?: string}>}
+ */
+export async function someMatches({ query, args, match }, { t, db }, limit, cursor) {
+  const { result, next } = await call("v1/query", { query, args, asOf: t, db, limit, cursor });
+  return { matches: result.map(match), next };
+}
+
+/** Finds what the records of some matches are called, and what they are parts of. @param {Match[]} matches @param {Basis} basis */
+async function describe(matches, basis) {
+  const records = matches.map(({ e }) => e);
+  const above = await ancestors(records, basis);
+  const targets = matches
+    .filter(({ attribute }) => attribute.type === "ref")
+    .map(({ v }) => idOf(v));
+  const known = await names([...records, ...targets, ...[...above.values()].flat()], basis);
+  return { above, known };
+}
+
+/**
+ * Draws the page of matches that the URL names.
+ * @param {Search} search
+ * @param {Basis & {note: string, moving: boolean}} moment
+ * @param {string} file the start of the CSV's name
+ */
+export async function matchesSection(search, moment, file) {
+  const { page, params } = here();
+  const { matches, next } = await someMatches(search, moment, PAGE_ROWS, params.cursor);
+  const { above, known } = await describe(matches, moment);
+  const before = (params.cursor && Number(params.rows)) || 0;
+  const upTo = before + matches.length;
+  const size =
+    next || before > 0
+      ? `Rows ${(before + 1).toLocaleString("en")} to ${upTo.toLocaleString("en")}`
+      : count(matches.length, "row");
+  const fixed = { ...params, at: moment.moving ? moment.t : params.at, db: moment.db };
+  const first = link(page, { ...fixed, cursor: undefined, rows: undefined });
+  return h(
+    "section",
+    {},
+    h(
+      "div",
+      { class: "stepper" },
+      h("h2", {}, `${size} · ${moment.note}`),
+      pin({ at: moment }),
+      before > 0 && h("a", { class: "button", href: first }, "First page"),
+      next &&
+        h(
+          "a",
+          { class: "button", href: link(page, { ...fixed, cursor: next, rows: upTo }) },
+          "Next page",
+        ),
+      saveButton("All rows as CSV", `${file}-t${moment.t}.csv`, () => matchesCsv(search, moment)),
+    ),
+    matches.length === 0
+      ? h("p", { class: "notice" }, "No record matched at that moment.")
+      : table(
+          "list",
+          ["Record", ...(above.size > 0 ? ["Part of"] : []), "Attribute", "Value"],
+          matches,
+          ({ e, attribute, v }) =>
+            h(
+              "tr",
+              {},
+              h("td", {}, entityLink(e, known, moment.t)),
+              above.size > 0 && h("td", {}, ancestry(above.get(e) ?? [], known, moment.t)),
+              h("td", {}, text(attribute.ident)),
+              h("td", {}, valueNode(v, attribute, known, moment.t)),
+            ),
+        ),
+  );
+}
+
+/** @param {Search} search @param {Basis} basis */
+async function matchesCsv({ query, args, match }, basis) {
+  const rows = await allRows({ query, args, asOf: basis.t, db: basis.db }, String);
+  const matches = rows.map((row) => match(/** @type {Value[]} */ (row)));
+  const { above, known } = await describe(matches, basis);
+  const name = (/** @type {number} */ e) => known.get(e)?.text ?? e;
+  const shownZone = zone();
+  return csv([
+    ["record", "part of", "attribute", "value", "record id", "part of id", "value id"],
+    ...matches.map(({ e, attribute: { ident, type }, v }) => {
+      const top = above.get(e)?.at(0) ?? null;
+      const value = type === "ref" ? name(idOf(v)) : typedCell(v, type, shownZone);
+      return [name(e), top && name(top), ident, value, e, top, type === "ref" ? v : null];
+    }),
+  ]);
+}
