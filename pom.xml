@@ -32,6 +32,7 @@
     <module>modules/peer</module>
     <module>modules/audit</module>
     <module>modules/node</module>
+    <module>modules/extract</module>
     <module>modules/server</module>
     <module>modules/cli</module>
     <module>libraries</module>
@@ -168,6 +169,11 @@
       </dependency>
       <dependency>
         <groupId>dev.varve</groupId>
+        <artifactId>varve-extract</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.varve</groupId>
         <artifactId>varve-server</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -285,6 +291,11 @@
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>
+      </dependency>
+      <dependency>
+        <groupId>org.duckdb</groupId>
+        <artifactId>duckdb_jdbc</artifactId>
+        <version>1.5.6.0</version>
       </dependency>
       <dependency>
         <groupId>com.tngtech.archunit</groupId>

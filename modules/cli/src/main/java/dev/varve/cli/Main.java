@@ -3,6 +3,7 @@ package dev.varve.cli;
 import dev.varve.cli.access.Secrets;
 import dev.varve.cli.access.Tokens;
 import dev.varve.cli.backup.BackupCommand;
+import dev.varve.cli.backup.ExtractCommand;
 import dev.varve.cli.backup.RestoreCommand;
 import dev.varve.cli.backup.VerifyCommand;
 import dev.varve.cli.cluster.CanLose;
@@ -67,6 +68,7 @@ public final class Main {
           Reads.Diff.class,
           Reads.Log.class,
           ImportCommand.class,
+          ExtractCommand.class,
           Evidence.Sign.class,
           Evidence.Fetch.class,
           Evidence.Check.class,

@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Waits until a peer may answer at a basis, and refuses the bases that a restore has lost. */
-final class Bases {
+public final class Bases {
   final Numbering numbering;
 
   private final Host host;
@@ -128,13 +128,17 @@ final class Bases {
     };
   }
 
+  void checkNotLost(Instant instant, Db db) {
+    checkNotLost(host, database, instant, db);
+  }
+
   /**
    * Refuses a date between a fork and its restore, unless an import has since gone on past it. Only
    * an import can date a transaction in that span. Blocks.
    *
    * @param db has settled the date
    */
-  void checkNotLost(Instant instant, Db db) {
+  public static void checkNotLost(Host host, DatabaseInfo database, Instant instant, Db db) {
     long micros = Instants.toMicros(instant);
     for (DatabaseInfo.Fork fork : database.forks()) {
       if (micros > fork.settledMicros()
@@ -151,7 +155,7 @@ final class Bases {
     }
   }
 
-  static VarveException notReady(Position held, Position goal) {
+  public static VarveException notReady(Position held, Position goal) {
     if (goal.t() > held.t()) {
       return new VarveException(
           ErrorCode.NOT_READY,

@@ -89,7 +89,7 @@ public final class Numbering {
   }
 
   /** Returns the number of a transaction that a caller gave by its number or its entity. */
-  long checked(long transaction, @Nullable UUID named) {
+  public long checked(long transaction, @Nullable UUID named) {
     long t = Ids.number(transaction);
     DatabaseInfo.Fork fork = forkFrom(named);
     if (fork != null && t > fork.t()) {
@@ -134,7 +134,7 @@ public final class Numbering {
     return item -> new Checked(item, this::withoutBookmarks);
   }
 
-  void checkDate(Instant date, @Nullable UUID named) {
+  public void checkDate(Instant date, @Nullable UUID named) {
     DatabaseInfo.Fork fork = forkFrom(named);
     if (fork != null && Instants.toMicros(date) > fork.settledMicros()) {
       throw refusal(named, fork);

@@ -27,7 +27,7 @@ public final class Reads {
   private static final String ENTITY =
       "An id, an :ident, attribute=value or a lookup ref; or a .json or .edn file with the request.";
   static final String WITH = "Operations to apply first, without saving them.";
-  static final String MOMENT = "A transaction number, or an instant with an offset.";
+  public static final String MOMENT = "A transaction number, or an instant with an offset.";
 
   private Reads() {}
 

@@ -1,0 +1,141 @@
+package dev.varve.extract;
+
+import dev.varve.audit.StoredSnapshot;
+import dev.varve.db.Db;
+import dev.varve.index.run.ParallelTasks;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
+import dev.varve.model.Scan;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Unit;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Adds an extract to a folder. The folder gains all of it or, after any failure, none. */
+public final class Extract {
+  /** Stands for the end of the folder's newest extract, and for nothing if it has none. */
+  public static final String LAST = "last";
+
+  /** Where a whole extract starts, since transaction 0 has the built-in facts. */
+  static final long BEGINNING = -1;
+
+  /** For the caches, and the transactions that are not indexed yet. */
+  private static final long SHARED_HEAP_BYTES = 512 << 20;
+
+  /**
+   * What to extract. A moment is a transaction's number or an instant.
+   *
+   * @param asOf a moment, or null for all that has been acknowledged
+   * @param since a moment or {@link #LAST}, or null for a whole extract
+   * @param database the identity that the moments come from
+   * @param decimals for an attribute's name, its column's decimal places, or "text"
+   */
+  public record Request(
+      Path folder,
+      @Nullable Object asOf,
+      @Nullable Object since,
+      @Nullable UUID database,
+      Map<String, String> decimals) {}
+
+  /** The extract that was asked for, which the folder may have held already. */
+  public record Result(Path path, Manifest manifest, boolean isNew) {}
+
+  private Extract() {}
+
+  /** Blocks. {@code notes} hears of its progress every few seconds. */
+  public static Result run(StoredSnapshot source, Request request, Consumer<String> notes)
+      throws IOException {
+    long t =
+        request.asOf() == null ? source.db().t() : source.tAt(request.asOf(), request.database());
+    try (ExtractFolder folder = new ExtractFolder(request.folder())) {
+      Manifest last = folder.newest();
+      if (last != null) {
+        checkSameHistory(last, source.info(), request.folder());
+      }
+      long since = since(source, request, last);
+      if (since > t) {
+        throw VarveException.invalid(
+            "the extract would end at t = %d, before it starts at t = %d".formatted(t, since));
+      }
+      Decimals decimals = Decimals.of(request.decimals(), source.db().schema(), last);
+      if (last != null && last.t() == t && (since == t || since == last.start())) {
+        return new Result(folder.pathOf(last), last, false);
+      }
+      if (last != null && last.t() != since) {
+        throw VarveException.invalid(
+            "%s has extracts up to t = %d, and the next must start there: give --since last, or a new folder"
+                .formatted(request.folder(), last.t()));
+      }
+      Manifest manifest = write(source, t, since, decimals, folder, notes);
+      folder.publish(manifest);
+      return new Result(folder.pathOf(manifest), manifest, true);
+    }
+  }
+
+  private static long since(StoredSnapshot source, Request request, @Nullable Manifest last) {
+    if (LAST.equals(request.since())) {
+      return last == null ? BEGINNING : last.t();
+    }
+    return request.since() == null ? BEGINNING : source.tAt(request.since(), request.database());
+  }
+
+  private static void checkSameHistory(Manifest last, DatabaseInfo database, Path folder) {
+    DatabaseInfo.Fork fork = database.forkFrom(last.db());
+    if (fork == null && !last.db().equals(database.id())) {
+      throw VarveException.invalid(
+          "%s has extracts of database %s, and this is %s"
+              .formatted(folder, last.db(), database.id()));
+    }
+    if (fork != null && last.t() > fork.t()) {
+      throw new VarveException(
+          ErrorCode.LOST_HISTORY,
+          "%s has extracts up to t = %d, and a restore or a recovery has lost what came after t = %d. Extract to a new folder, and load the warehouse afresh"
+              .formatted(folder, last.t(), fork.t()));
+    }
+  }
+
+  private static Manifest write(
+      StoredSnapshot source,
+      long t,
+      long since,
+      Decimals decimals,
+      ExtractFolder folder,
+      Consumer<String> notes) {
+    Db db = source.db().asOf(t);
+    Tables tables =
+        new Tables(db.schema(), db.schema().asOf(since == BEGINNING ? t : since), decimals);
+    TableFiles files = new TableFiles(folder, source.info().id(), t, since);
+    long spareBytes = Runtime.getRuntime().maxMemory() - SHARED_HEAP_BYTES;
+    int threads =
+        Math.clamp(
+            spareBytes / RowWriter.heapBytes(tables),
+            1,
+            Runtime.getRuntime().availableProcessors());
+    List<Scan> ranges = EntityRanges.of(db, since, threads);
+    Progress progress = new Progress(source.host(), ranges.size(), notes);
+    List<Supplier<Unit>> tasks = new ArrayList<>();
+    for (Scan range : ranges) {
+      tasks.add(() -> {
+        RowWriter rows = new RowWriter(tables, files, progress);
+        if (since == BEGINNING || range.firstE() > Ids.transaction(since)) {
+          db.scan(range).forEachRemaining(rows::write);
+        } else {
+          new ChangedRows(db, since, tables, rows).write(range);
+        }
+        rows.finish();
+        progress.rangeDone();
+        return Unit.UNIT;
+      });
+    }
+    ParallelTasks.run(source.host(), threads, tasks);
+    return files.finish(tables, decimals, progress.facts());
+  }
+}

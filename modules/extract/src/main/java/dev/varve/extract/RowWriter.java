@@ -1,0 +1,104 @@
+package dev.varve.extract;
+
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import java.util.Collections;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/** Deals facts, which come in EAVT order, to their tables in bounded memory. For one thread. */
+final class RowWriter {
+  private static final long MAX_BUFFERED_BYTES = 64 << 20;
+
+  /** What Parquet's encoder of a column takes before it holds much. */
+  private static final long COLUMN_HEAP_BYTES = 32 << 10;
+
+  private static final int FACTS_PER_REPORT = 1 << 14;
+
+  private final Tables tables;
+  private final TableFiles files;
+  private final Progress progress;
+  private final @Nullable TableBuffer[] buffers;
+  private long bufferedBytes;
+  private long entity = Ids.NONE;
+  private int unreported;
+
+  RowWriter(Tables tables, TableFiles files, Progress progress) {
+    this.tables = tables;
+    this.files = files;
+    this.progress = progress;
+    buffers = new TableBuffer[tables.all().size()];
+  }
+
+  /** Estimates the most heap that one takes, with the scan that feeds it. */
+  static long heapBytes(Tables tables) {
+    long columns = tables.all().stream().mapToLong(table -> table.columns().size() + 1).sum();
+    return 2 * MAX_BUFFERED_BYTES + columns * COLUMN_HEAP_BYTES;
+  }
+
+  void write(Datom fact) {
+    moveTo(fact.e());
+    Tables.Slot slot = tables.slot(fact.a());
+    TableBuffer buffer = buffer(slot.table());
+    long before = buffer.bytes();
+    buffer.add(slot.column(), fact);
+    bufferedBytes += buffer.bytes() - before;
+    // One entity's list can have any length, and its rows need not share a file.
+    if (slot.many() && bufferedBytes > MAX_BUFFERED_BYTES && buffer.bytes() > bufferedBytes / 16) {
+      flush(slot.table());
+    }
+    if (++unreported == FACTS_PER_REPORT) {
+      report();
+    }
+  }
+
+  /** Writes that an entity no longer has a row in a table. */
+  void delete(Table table, long e) {
+    moveTo(e);
+    TableBuffer buffer = buffer(table);
+    long before = buffer.bytes();
+    buffer.addDeletion(e);
+    bufferedBytes += buffer.bytes() - before;
+  }
+
+  void finish() {
+    tables.all().forEach(this::flush);
+    report();
+  }
+
+  private void moveTo(long e) {
+    while (e != entity && bufferedBytes > MAX_BUFFERED_BYTES) {
+      flush(Collections.max(tables.all(), Comparator.comparingLong(this::bytesOf)));
+    }
+    entity = e;
+  }
+
+  private long bytesOf(Table table) {
+    TableBuffer buffer = buffers[table.number()];
+    return buffer == null ? 0 : buffer.bytes();
+  }
+
+  private TableBuffer buffer(Table table) {
+    TableBuffer buffer = buffers[table.number()];
+    if (buffer == null) {
+      buffer = files.newBuffer(table);
+      buffers[table.number()] = buffer;
+    }
+    return buffer;
+  }
+
+  private void flush(Table table) {
+    TableBuffer buffer = buffers[table.number()];
+    if (buffer != null) {
+      buffers[table.number()] = null;
+      bufferedBytes -= buffer.bytes();
+      files.write(table, buffer);
+      report();
+    }
+  }
+
+  private void report() {
+    progress.add(unreported);
+    unreported = 0;
+  }
+}

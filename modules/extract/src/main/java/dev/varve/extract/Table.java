@@ -1,0 +1,30 @@
+package dev.varve.extract;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Type;
+import org.apache.parquet.schema.Types;
+
+/**
+ * A namespace's single-valued attributes with a row for each entity, or one many-valued attribute
+ * with a row for each value.
+ *
+ * @param number its place among an extract's tables
+ * @param columns in the order of their attributes' ids, as an entity's facts are
+ */
+record Table(int number, String name, List<Column> columns) {
+  static final String ID = "_id";
+  static final String T = "_t";
+  static final String DELETED = "_deleted";
+
+  MessageType schema() {
+    List<Type> fields = new ArrayList<>();
+    fields.add(Types.required(PrimitiveTypeName.INT64).named(ID));
+    columns.forEach(column -> fields.add(column.type()));
+    fields.add(Types.required(PrimitiveTypeName.INT64).named(T));
+    fields.add(Types.required(PrimitiveTypeName.BOOLEAN).named(DELETED));
+    return new MessageType(name, fields);
+  }
+}

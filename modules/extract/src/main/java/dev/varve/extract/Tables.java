@@ -1,0 +1,59 @@
+package dev.varve.extract;
+
+import com.carrotsearch.hppc.IntObjectHashMap;
+import dev.varve.model.Attribute;
+import dev.varve.model.Schema;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The tables of one extract, and where each attribute is in them. Immutable. */
+final class Tables {
+  /**
+   * An attribute's place.
+   *
+   * @param movedFrom its table at the extract's start, if a new name or cardinality has since given
+   *     it another column
+   */
+  record Slot(Table table, int column, boolean many, @Nullable Table movedFrom) {}
+
+  private final List<Table> all;
+  private final boolean hasMoves;
+  private final IntObjectHashMap<Slot> slots = new IntObjectHashMap<>();
+
+  /** Takes the schemas at the extract's end and at its start. */
+  Tables(Schema schema, Schema earlier, Decimals decimals) {
+    Map<Integer, SqlNames.Place> now = SqlNames.of(schema);
+    Map<Integer, SqlNames.Place> before = SqlNames.of(earlier);
+    Map<String, Table> byName = new LinkedHashMap<>();
+    Function<SqlNames.Place, Table> tableAt =
+        place ->
+            byName.computeIfAbsent(
+                place.table(), name -> new Table(byName.size(), name, new ArrayList<>()));
+    now.forEach((id, place) -> {
+      Attribute attribute = schema.attributeOf(id);
+      Table table = tableAt.apply(place);
+      SqlNames.Place was = before.getOrDefault(id, place);
+      Table movedFrom = was.equals(place) ? null : tableAt.apply(was);
+      slots.put(id, new Slot(table, table.columns().size(), attribute.many(), movedFrom));
+      table.columns().add(new Column(place.column(), attribute, decimals));
+    });
+    all = List.copyOf(byName.values());
+    hasMoves = !now.entrySet().containsAll(before.entrySet());
+  }
+
+  List<Table> all() {
+    return all;
+  }
+
+  Slot slot(int attribute) {
+    return slots.get(attribute);
+  }
+
+  boolean hasMoves() {
+    return hasMoves;
+  }
+}
