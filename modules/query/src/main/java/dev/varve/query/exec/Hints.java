@@ -23,9 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Hints {
   private static final Set<String> COMPARISONS = Set.of("<", "<=", ">", ">=", "=");
+  private static final String STARTS_WITH = "clojure.string/starts-with?";
 
-  /** A comparison of the pattern's value with something that is already bound. */
-  private record Limit(Term term, boolean lower, boolean included) {}
+  /** A comparison of the pattern's value, or of its start, with something that is already bound. */
+  private record Limit(Term term, boolean lower, boolean included, boolean isPrefix) {}
 
   /** A value that a test asks of an attribute. */
   private record Held(int a, Object v) {}
@@ -46,6 +47,10 @@ final class Hints {
           && Math.min(call.args().size(), call.function().maxArgs()) == 2
           && COMPARISONS.contains(call.function().name())) {
         addLimits(pattern.at(Probe.V), call, bound);
+      } else if (clause instanceof Clause.Call call
+          && call.binding() == null
+          && call.function().name().equals(STARTS_WITH)) {
+        addPrefix(pattern.at(Probe.V), call, bound);
       } else if (clause instanceof Clause.Pattern other
           && other.at(Probe.E) instanceof Term.Variable entity
           && pattern.at(Probe.E) instanceof Term.Variable own
@@ -76,6 +81,9 @@ final class Hints {
           Probe.value(
               attribute,
               held instanceof Number number ? limit(attribute, number, limit.term()) : held);
+      if (limit.isPrefix()) {
+        value = value instanceof String prefix ? prefixBound(prefix, limit.lower()) : null;
+      }
       if (value != null
           && limit.lower()
           && (from == null || Values.compare(value, from.value()) > 0)) {
@@ -87,6 +95,18 @@ final class Hints {
       }
     }
     return from == null && to == null ? null : Scan.range(attribute.id(), from, to);
+  }
+
+  /**
+   * Returns a text at or below all that have a prefix, or else one above them. Half a surrogate
+   * pair can be no key, so the prefix is cut before any character that could give one.
+   */
+  private static @Nullable String prefixBound(String prefix, boolean lower) {
+    int length = (int) prefix.chars().takeWhile(c -> c + 1 < Character.MIN_SURROGATE).count();
+    if (length == 0) {
+      return null;
+    }
+    return prefix.substring(0, length - 1) + (char) (prefix.charAt(length - 1) + (lower ? 0 : 1));
   }
 
   /** An input is compared with a float as the nearest float, and any other number exactly. */
@@ -140,6 +160,14 @@ final class Hints {
     return first;
   }
 
+  private void addPrefix(Term value, Clause.Call startsWith, BitSet bound) {
+    Term prefix = startsWith.args().get(1);
+    if (startsWith.args().get(0).equals(value) && !value.isBound(bound) && prefix.isBound(bound)) {
+      limits.add(new Limit(prefix, true, true, true));
+      limits.add(new Limit(prefix, false, false, true));
+    }
+  }
+
   private void addLimits(Term value, Clause.Call comparison, BitSet bound) {
     String name = comparison.function().name();
     for (int side = 0; side < 2; side++) {
@@ -150,7 +178,7 @@ final class Hints {
           && other.isBound(bound)) {
         for (boolean lower : new boolean[] {true, false}) {
           if (name.equals("=") || lower == (name.startsWith(">") == (side == 0))) {
-            limits.add(new Limit(other, lower, name.endsWith("=")));
+            limits.add(new Limit(other, lower, name.endsWith("="), false));
           }
         }
       }
