@@ -36,6 +36,13 @@ public interface Backend {
   @Nullable History peek(Key key, long t);
 
   /**
+   * Returns a history with all of one entity, if that is quicker than its key's. Does not block.
+   */
+  default @Nullable History peekEntity(long e) {
+    return null;
+  }
+
+  /**
    * Gives a taker the histories of distinct keys up to t at least, one at a time and on any thread,
    * until it returns false. What is missing is fetched together, and nothing else keeps it
    * meanwhile.

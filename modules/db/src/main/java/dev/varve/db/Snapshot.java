@@ -654,6 +654,10 @@ public final class Snapshot implements Db {
     if (!isId(e)) {
       return History.EMPTY;
     }
+    History alone = t == baseT ? source.peekEntity(e) : null;
+    if (alone != null) {
+      return alone;
+    }
     for (Key key = Key.holding(e); key != null; key = key.narrowedTo(e)) {
       History history = historyOf(key, fetch);
       if (history == null || !history.isGiant()) {

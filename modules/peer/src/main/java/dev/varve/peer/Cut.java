@@ -1,6 +1,8 @@
 package dev.varve.peer;
 
 import dev.varve.db.Db;
+import dev.varve.feed.QueryProtocol;
+import dev.varve.model.Position;
 import dev.varve.model.Scan;
 import dev.varve.runtime.Host;
 import java.util.List;
@@ -36,6 +38,24 @@ final class Cut {
 
   boolean isNewest() {
     return newest;
+  }
+
+  /** Returns the value, or the one from which it is cut. */
+  Db uncut() {
+    return later;
+  }
+
+  QueryProtocol.At at(long namesT) {
+    Db db = known;
+    return db == null
+        ? new QueryProtocol.At(QueryProtocol.ENGINE, later.t(), instantMicros, namesT)
+        : new QueryProtocol.At(QueryProtocol.ENGINE, db.t(), Position.NEVER, namesT);
+  }
+
+  void foundAt(long t) {
+    if (known == null) {
+      known = later.asOf(t);
+    }
   }
 
   boolean isKnown() {

@@ -5,21 +5,26 @@ import dev.varve.api.HistoryRequest;
 import dev.varve.api.Provenance;
 import dev.varve.db.Db;
 import dev.varve.db.Names;
+import dev.varve.db.ViewDb;
 import dev.varve.db.changes.Changes;
+import dev.varve.db.changes.HistoryQuery;
+import dev.varve.feed.QueryProtocol;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
-import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
+import dev.varve.peer.relayed.RelayedQueries;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Histories and diffs as rows that say who made each change. */
 final class Histories {
@@ -28,40 +33,53 @@ final class Histories {
 
   private Histories() {}
 
-  static HistoryRequest.Page page(
-      Db newest, Function<Cursor, Db> atBasis, Numbering numbering, HistoryRequest request) {
-    Db db = newest;
+  static HistoryRequest.Page page(PeerDatabase asked, HistoryRequest request) {
+    PeerDatabase basis = asked;
     Changes.Start start = Changes.Start.at(request.fromT());
     if (request.cursor() != null) {
       Cursor cursor = Cursor.parse(request.cursor(), PLACE, "a history");
-      db = atBasis.apply(cursor);
+      basis = asked.at(cursor);
       start =
           new Changes.Start(
               Long.parseLong(cursor.place().group(1)), Integer.parseInt(cursor.place().group(2)));
     }
-    Attribute only = request.attribute() == null ? null : db.attribute(request.attribute());
-    long e = subject(db, request.entity());
-    if (e == Ids.NONE || (request.attribute() != null && only == null)) {
-      return new HistoryRequest.Page(db.t(), List.of(), null);
+    HistoryQuery query =
+        new HistoryQuery(
+            request.entity(), request.attribute(), request.components(), start, request.limit());
+    HistoryQuery.Result<Provenance> result = fromRelay(basis, query);
+    Db db = basis.db();
+    if (result == null) {
+      result = query.run(db, Provenance::of);
     }
-    Changes.Page page =
-        Changes.history(
-            db,
-            e,
-            only == null ? Scan.ANY : only.id(),
-            request.components(),
-            start,
-            request.limit());
-    Changes.Start next = page.next();
+    Changes.Start next = result.page().next();
     return new HistoryRequest.Page(
         db.t(),
-        changes(db, page.datoms()),
-        next == null ? null : numbering.cursor(Cursor.bare(db, next.t() + "-" + next.skipped())));
+        changes(db.schema(), result.page().datoms(), result.stamps()),
+        next == null
+            ? null
+            : basis.numbering().cursor(Cursor.bare(db, next.t() + "-" + next.skipped())));
+  }
+
+  private static HistoryQuery.@Nullable Result<Provenance> fromRelay(
+      PeerDatabase basis, HistoryQuery query) {
+    RelayedQueries relays = basis.relays();
+    HistoryQuery.Result<List<Datom>> found =
+        relays == null
+                || Queries.encoded("", Arrays.asList(query.entity(), query.attribute())) == null
+            ? null
+            : relays.history(new QueryProtocol.AskHistory(basis.forRelay(), query)).orElse(null);
+    if (found == null) {
+      return null;
+    }
+    basis.foundAt(found.t());
+    Map<Long, Provenance> provenances = HashMap.newHashMap(found.stamps().size());
+    found.stamps().forEach((t, facts) -> provenances.put(t, Provenance.of(t, facts)));
+    return new HistoryQuery.Result<>(found.t(), found.page(), provenances);
   }
 
   /** A lookup ref whose value has passed to another entity leads from the one to the other. */
   static List<Change> diff(Db earlier, Db later, Object entity) {
-    long e = subject(later, entity);
+    long e = HistoryQuery.subject(later, entity);
     List<Datom> holders =
         entity instanceof List<?> ref ? holders(new ViewDb(later, -1, true), ref) : List.of();
     Set<Long> before = new HashSet<>();
@@ -70,11 +88,11 @@ final class Histories {
         before.add(datom.e());
       }
     }
-    return changes(
-        later,
+    List<Datom> datoms =
         before.isEmpty() || before.contains(e)
             ? Changes.diff(earlier, later, e)
-            : Changes.diffOfHolders(earlier, later, keptByLast(holders, e)));
+            : Changes.diffOfHolders(earlier, later, keptByLast(holders, e));
+    return changes(later.schema(), datoms, Changes.stamps(later, datoms, Provenance::of));
   }
 
   /** The last holder of a value goes on standing for it, though it has lost the value. */
@@ -82,11 +100,6 @@ final class Histories {
     Datom latest =
         holders.reversed().stream().filter(datom -> datom.e() == last).findFirst().orElseThrow();
     return holders.stream().filter(datom -> datom.added() || !datom.equals(latest)).toList();
-  }
-
-  /** Resolves an entity. A lookup ref that finds nothing now stands for its value's last holder. */
-  static long subject(Db db, Object entity) {
-    return Names.known(new ViewDb(db, -1, true)).resolve(entity);
   }
 
   /** Returns the history of a lookup ref's value, oldest first. */
@@ -105,9 +118,8 @@ final class Histories {
   }
 
   /** Takes datoms in the order of their transactions. */
-  private static List<Change> changes(Db db, List<Datom> datoms) {
-    Map<Long, Provenance> provenances = Changes.stamps(db, datoms, Provenance::of);
-    Schema schema = db.schema();
+  private static List<Change> changes(
+      Schema schema, List<Datom> datoms, Map<Long, Provenance> provenances) {
     List<Change> changes = new ArrayList<>(datoms.size());
     Provenance provenance = null;
     long lastT = -1;

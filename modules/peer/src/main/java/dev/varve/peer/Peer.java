@@ -15,6 +15,7 @@ import dev.varve.api.Transaction;
 import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
 import dev.varve.db.TieredDb;
+import dev.varve.db.changes.HistoryQuery;
 import dev.varve.feed.FeedWriter;
 import dev.varve.feed.Follower;
 import dev.varve.feed.Following;
@@ -37,8 +38,6 @@ import dev.varve.peer.imports.ImportQueue;
 import dev.varve.peer.imports.Importer;
 import dev.varve.peer.relayed.RelayFollower;
 import dev.varve.peer.write.WriterClient;
-import dev.varve.query.Datalog;
-import dev.varve.query.ast.Steering;
 import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -132,8 +131,8 @@ public final class Peer implements Connection {
             host,
             bases,
             new Patterns(),
-            new Datalog(
-                host, () -> follower.view().db().allowance(), config.queryLanes(), Steering.NONE),
+            new Queries(host, () -> follower.view().db().allowance(), config.queryLanes()),
+            follower instanceof RelayFollower relayed ? relayed.queries() : null,
             new TxRules(null, IdRanges.ALL, host, unused -> {}),
             this::frame,
             null);
@@ -291,7 +290,7 @@ public final class Peer implements Connection {
     checkSince(request, t);
     if (request.entity() != null) {
       // This refuses a name from past a fork, unless the request names the database.
-      Histories.subject(db.db(), request.entity());
+      HistoryQuery.subject(db.db(), request.entity());
     }
     return exports.export(follower.view().db().asOf(t), request);
   }

@@ -13,10 +13,12 @@ import dev.varve.api.Records;
 import dev.varve.db.Db;
 import dev.varve.db.Lookups;
 import dev.varve.db.Snapshot;
+import dev.varve.db.ViewDb;
 import dev.varve.db.memory.Allowance;
 import dev.varve.db.pull.Pull;
 import dev.varve.db.pull.PullPattern;
 import dev.varve.feed.Follower;
+import dev.varve.feed.QueryProtocol;
 import dev.varve.model.ConflictException;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
@@ -31,7 +33,7 @@ import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
-import dev.varve.query.Datalog;
+import dev.varve.peer.relayed.RelayedQueries;
 import dev.varve.query.ast.Source;
 import dev.varve.runtime.Host;
 import dev.varve.tx.protocol.EncodedRequest;
@@ -65,14 +67,15 @@ final class PeerDatabase implements Database {
       Host host,
       Bases bases,
       Patterns patterns,
-      Datalog datalog,
+      Queries queries,
+      @Nullable RelayedQueries relayed,
       TxRules rules,
       LongFunction<Frame> saved,
       @Nullable UUID numbersFrom) {
     Shared withNumbersFrom(@Nullable UUID database) {
       return database == null
           ? this
-          : new Shared(host, bases, patterns, datalog, rules, saved, database);
+          : new Shared(host, bases, patterns, queries, relayed, rules, saved, database);
     }
   }
 
@@ -305,11 +308,7 @@ final class PeerDatabase implements Database {
       if (request.cursor() == null) {
         reached(afterT);
       }
-      return Histories.page(
-          db(),
-          cursor -> at(cursor).db(),
-          numbering(),
-          request.from(Math.max(request.fromT(), sinceT + 1)));
+      return Histories.page(this, request.from(Math.max(request.fromT(), sinceT + 1)));
     });
   }
 
@@ -333,13 +332,13 @@ final class PeerDatabase implements Database {
   @Override
   public QueryResult query(Query query) {
     return new TimeLimit(shared.host(), query.timeout())
-        .read(() -> Queries.run(shared.datalog(), this, query));
+        .read(() -> shared.queries().run(this, query));
   }
 
   @Override
   public QueryResult stream(Query query) {
     return new TimeLimit(shared.host(), query.timeout())
-        .read(() -> Queries.stream(shared.datalog(), this, query));
+        .read(() -> shared.queries().stream(this, query));
   }
 
   @Override
@@ -377,6 +376,26 @@ final class PeerDatabase implements Database {
   @SuppressWarnings("ReferenceEquality") // Views share the very cut.
   boolean isViewOf(PeerDatabase other) {
     return cut == other.cut;
+  }
+
+  /** Returns the relays, if there are any and this value is all that was saved up to some t. */
+  @Nullable RelayedQueries relays() {
+    requireReadable();
+    return cut.uncut() instanceof Snapshot whole && whole.isSaved() ? shared.relayed() : null;
+  }
+
+  boolean isView() {
+    return sinceT != NOT_SINCE || history;
+  }
+
+  /** Names this value to a relay. */
+  QueryProtocol.At forRelay() {
+    return cut.at(names(origin.db().schema()).t());
+  }
+
+  /** Takes the t at which a relay has found this value. */
+  void foundAt(long t) {
+    cut.foundAt(t);
   }
 
   Source source() {

@@ -2,56 +2,147 @@ package dev.varve.peer;
 
 import dev.varve.api.Query;
 import dev.varve.api.QueryResult;
+import dev.varve.db.memory.Allowance;
+import dev.varve.feed.DataCodec;
+import dev.varve.feed.QueryProtocol;
 import dev.varve.model.VarveException;
+import dev.varve.model.codec.ValueCodec;
+import dev.varve.peer.relayed.RelayedQueries;
 import dev.varve.query.Answer;
 import dev.varve.query.Datalog;
-import dev.varve.query.ast.Find;
+import dev.varve.query.ast.Steering;
+import dev.varve.runtime.Host;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link Query} on database values, keeping each page of its answer on the first page's
- * basis.
+ * basis. A relay runs it if it will, and the engine is not loaded until one does not.
  */
 final class Queries {
   /** A cursor's place is the number of rows already given. */
   private static final Pattern PLACE = Pattern.compile("\\d{1,9}");
 
-  private Queries() {}
+  private final Host host;
+  private final Supplier<Allowance> memory;
+  private final int lanes;
+  private volatile @Nullable Datalog engine;
 
-  static QueryResult run(Datalog datalog, PeerDatabase asked, Query query) {
+  /** Takes what {@link Datalog} does. */
+  Queries(Host host, Supplier<Allowance> memory, int lanes) {
+    this.host = host;
+    this.memory = memory;
+    this.lanes = lanes;
+  }
+
+  QueryResult run(PeerDatabase asked, Query query) {
     Cursor cursor = query.cursor() == null ? null : Cursor.parse(query.cursor(), PLACE, "a query");
     long skip = cursor == null ? 0 : Long.parseLong(cursor.place().group());
     PeerDatabase main = cursor == null ? asked : asked.at(cursor);
-    long t = main.t();
-    Answer answer =
-        datalog.run(
-            query.query(),
-            arguments(datalog, asked, cursor, query),
-            new Datalog.Limits(skip, query.limit(), query.timeout(), query.maxBytes()));
-    return new Result(
-        t,
-        answer,
-        answer.hasMore()
-            ? main.numbering().cursor(Cursor.bare(main.db(), Long.toString(skip + answer.size())))
-            : null);
+    Supplier<List<@Nullable Object>> arguments = () -> arguments(datalog(), asked, cursor, query);
+    QueryResult relayed = inRelay(main, query, skip, arguments);
+    return relayed != null ? relayed : here(main, query, skip, arguments.get());
   }
 
-  static QueryResult stream(Datalog datalog, PeerDatabase db, Query query) {
+  private @Nullable QueryResult inRelay(
+      PeerDatabase main, Query query, long skip, Supplier<List<@Nullable Object>> arguments) {
+    RelayedQueries relays = main.relays();
+    if (relays == null || main.isView() || !(query.query() instanceof String text)) {
+      return null;
+    }
+    byte[] args = encoded(text, query.args());
+    if (args == null) {
+      return null;
+    }
+    Function<Boolean, Optional<QueryProtocol.Answered>> ask =
+        explain ->
+            relays.query(
+                new QueryProtocol.Ask(
+                    main.forRelay(),
+                    QueryProtocol.LIBRARIES,
+                    text,
+                    args,
+                    skip,
+                    query.limit(),
+                    query.maxBytes(),
+                    explain));
+    QueryProtocol.Answered answer = ask.apply(false).orElse(null);
+    if (answer == null) {
+      return null;
+    }
+    main.foundAt(answer.t());
+    List<@Nullable Object> items = DataCodec.decode(answer.items());
+    Supplier<List<String>> plan =
+        () ->
+            ask.apply(true)
+                .map(QueryProtocol.Answered::plan)
+                .orElseGet(() -> here(main, query, skip, arguments.get()).plan());
+    return new RelayedResult(
+        answer,
+        items,
+        answer.hasMore() ? cursor(main, skip + items.size()) : null,
+        () -> new TimeLimit(host, query.timeout()).read(plan),
+        () -> datalog().entityColumns(text, arguments.get(), limits(query, skip)));
+  }
+
+  /**
+   * Returns a query's arguments as a relay takes them, or null if they or its text cannot be sent.
+   */
+  static byte @Nullable [] encoded(String text, List<?> args) {
+    try {
+      byte[] bytes = DataCodec.arguments(args);
+      return ValueCodec.wellFormed(text).length() + bytes.length <= QueryProtocol.MOST_ASKED_BYTES
+          ? bytes
+          : null;
+    } catch (VarveException e) {
+      return null;
+    }
+  }
+
+  private Datalog datalog() {
+    Datalog loaded = engine;
+    return loaded != null ? loaded : load();
+  }
+
+  private synchronized Datalog load() {
+    Datalog loaded = engine;
+    if (loaded == null) {
+      loaded = new Datalog(host, memory, lanes, Steering.NONE);
+      engine = loaded;
+    }
+    return loaded;
+  }
+
+  private static Datalog.Limits limits(Query query, long skip) {
+    return new Datalog.Limits(skip, query.limit(), query.timeout(), query.maxBytes());
+  }
+
+  private static String cursor(PeerDatabase main, long rows) {
+    return main.numbering().cursor(Cursor.bare(main.db(), Long.toString(rows)));
+  }
+
+  private QueryResult here(
+      PeerDatabase main, Query query, long skip, List<@Nullable Object> arguments) {
+    Answer answer = datalog().run(query.query(), arguments, limits(query, skip));
+    return new Result(
+        main.t(), answer, answer.hasMore() ? cursor(main, skip + answer.size()) : null);
+  }
+
+  QueryResult stream(PeerDatabase db, Query query) {
     if (query.cursor() != null) {
       throw VarveException.invalid("a streamed answer has no pages, so it takes no cursor");
     }
     long t = db.t();
     Answer answer =
-        datalog.stream(
-            query.query(),
-            arguments(datalog, db, null, query),
-            new Datalog.Limits(0, query.limit(), query.timeout(), query.maxBytes()));
+        datalog().stream(query.query(), arguments(datalog(), db, null, query), limits(query, 0));
     return new Result(t, answer, null);
   }
 
@@ -118,7 +209,7 @@ final class Queries {
 
     @Override
     public boolean hasRows() {
-      return answer.shape() == Find.Shape.RELATION || answer.shape() == Find.Shape.TUPLE;
+      return answer.shape().hasRows();
     }
 
     @Override

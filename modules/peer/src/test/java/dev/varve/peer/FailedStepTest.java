@@ -22,8 +22,6 @@ import dev.varve.model.Index;
 import dev.varve.model.Position;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
-import dev.varve.query.Datalog;
-import dev.varve.query.ast.Steering;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.flow.WeightedSemaphore;
@@ -98,7 +96,8 @@ class FailedStepTest {
                 host,
                 new Bases(host, info, new Numbering(info, null), null, null),
                 new Patterns(),
-                new Datalog(host, newest::allowance, 1, Steering.NONE),
+                new Queries(host, newest::allowance, 1),
+                null,
                 rules,
                 null,
                 null),

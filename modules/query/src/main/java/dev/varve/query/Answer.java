@@ -9,6 +9,7 @@ import dev.varve.query.ast.Binding;
 import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Find;
 import dev.varve.query.budget.Budget;
+import dev.varve.query.builtin.Builtins;
 import dev.varve.query.exec.Stage;
 import dev.varve.query.rows.Rows;
 import dev.varve.query.rows.Slice;
@@ -21,6 +22,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +95,15 @@ public final class Answer implements Iterable<@Nullable Object> {
             clause instanceof Clause.Call call
                 && call.function().name().equals("date")
                 && own.equals(call.binding()));
+  }
+
+  /** Tells whether another version of Java, or other time-zone rules, might give another answer. */
+  public boolean restsOnLibraries() {
+    return Stream.concat(
+            Stream.of(query.body()), query.rules().stream().flatMap(rule -> rule.bodies.stream()))
+        .flatMap(body -> body.clauses().stream())
+        .anyMatch(clause ->
+            clause instanceof Clause.Call call && Builtins.restsOnLibraries(call.function()));
   }
 
   /** Tells whether a limit left rows out of an answer that is not streamed. */

@@ -40,6 +40,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -85,8 +86,18 @@ public final class Datalog {
    * @param lanes how many long queries may run at once
    */
   public Datalog(Host host, Supplier<Allowance> memory, int lanes, Steering steering) {
+    this(host, memory, lanes, steering, false);
+  }
+
+  /** Returns one that stops every query as too large that takes much work or memory. */
+  public static Datalog forShortQueries(Host host, Supplier<Allowance> memory) {
+    return new Datalog(host, memory, Math.max(1, host.cores() / 2), Steering.NONE, true);
+  }
+
+  private Datalog(
+      Host host, Supplier<Allowance> memory, int lanes, Steering steering, boolean onlyShort) {
     Lanes shares = new Lanes(lanes);
-    this.shared = new Budget.Shared(host, shares, new PauseDebt(host.nowNs()), memory);
+    this.shared = new Budget.Shared(host, shares, new PauseDebt(host.nowNs()), memory, onlyShort);
     this.steering = steering;
     host.metrics()
         .gauge(
@@ -121,20 +132,36 @@ public final class Datalog {
     return run(query, arguments, limits, true);
   }
 
-  private Answer run(
-      Object query, List<@Nullable Object> arguments, Limits limits, boolean streamed) {
+  /** Returns what {@link Answer#holdsEntities} would say, without running the query. */
+  public BiPredicate<Integer, List<Integer>> entityColumns(
+      Object query, List<@Nullable Object> arguments, Limits limits) {
+    try (Budget budget = new Budget(shared, limits.timeout(), limits.maxBytes())) {
+      Program program = program(query, arguments);
+      Arguments given = new Arguments(program, arguments, budget);
+      Context context = new Context(given.named(), budget, steering, Bodies.NONE);
+      return new EntityColumns(
+              program, TypeChecker.typed(context, program, given.values()).graph(), budget)
+          ::include;
+    }
+  }
+
+  private Program program(Object query, List<@Nullable Object> arguments) {
     List<String> names = inputs(query);
     if (names.size() != arguments.size()) {
       throw new IllegalArgumentException(arguments.size() + " arguments for " + names);
     }
     Object rules = names.contains("%") ? arguments.get(names.indexOf("%")) : null;
+    return query instanceof String text && (rules == null || rules instanceof String)
+        ? parsed.get(new Text(text, (String) rules), unused -> parse(query, rules))
+        : parse(query, rules);
+  }
+
+  private Answer run(
+      Object query, List<@Nullable Object> arguments, Limits limits, boolean streamed) {
     Budget next = new Budget(shared, limits.timeout(), limits.maxBytes());
     while (true) {
       try (Budget budget = next) {
-        Program ready =
-            query instanceof String text && (rules == null || rules instanceof String)
-                ? parsed.get(new Text(text, (String) rules), unused -> parse(query, rules))
-                : parse(query, rules);
+        Program ready = program(query, arguments);
         return budget.limited(
             () -> run(ready, new Arguments(ready, arguments, budget), limits, streamed, budget));
       } catch (StackOverflowError e) {

@@ -18,7 +18,8 @@ class BudgetTest {
     Desk desk = new Desk(1, DbConfig.defaults());
     Lanes lanes = new Lanes(1);
     Budget.Shared shared =
-        new Budget.Shared(desk.host, lanes, new PauseDebt(0), () -> desk.live.latest().allowance());
+        new Budget.Shared(
+            desk.host, lanes, new PauseDebt(0), () -> desk.live.latest().allowance(), false);
     Budget budget = new Budget(shared, Duration.ofMinutes(1), 1 << 20);
 
     budget.close();
@@ -34,7 +35,7 @@ class BudgetTest {
     PauseDebt debt = new PauseDebt(host.nowNs());
     debt.add(Pauses.NONE, new Pauses(1, 1000), false, host.nowNs());
     Budget.Shared shared =
-        new Budget.Shared(host, new Lanes(1), debt, () -> desk.live.latest().allowance());
+        new Budget.Shared(host, new Lanes(1), debt, () -> desk.live.latest().allowance(), false);
     host.spawn(() -> {
       for (int read = 0; read < 1000; read++) {
         desk.live.latest().allowance().close();

@@ -44,7 +44,8 @@ class SeenIdsTest {
 
   private boolean repeats(List<Long> ids) {
     Budget.Shared shared =
-        new Budget.Shared(desk.host, new Lanes(1), new PauseDebt(0), desk.live.latest()::allowance);
+        new Budget.Shared(
+            desk.host, new Lanes(1), new PauseDebt(0), desk.live.latest()::allowance, false);
     try (Budget budget = new Budget(shared, Duration.ofMinutes(1), 128 << 10)) {
       List<SeenIds> sets = new ArrayList<>();
       for (int part = 0; part < PARTS; part++) {

@@ -193,6 +193,7 @@ public final class Relay implements AutoCloseable {
           }
           return reply;
         });
+    QueryServer.serve(host, db, gate);
     gate.serve(RelayProtocol.VALUES, lists::values);
     gate.serve(RelayProtocol.HOLDERS, lists::holders);
     gate.serve(

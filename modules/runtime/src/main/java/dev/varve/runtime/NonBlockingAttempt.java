@@ -29,12 +29,17 @@ public final class NonBlockingAttempt {
     }
   }
 
+  /** Tells whether this thread is making an attempt. */
+  public static boolean isActive() {
+    return HURRIED.isBound();
+  }
+
   /**
    * Ends this thread's attempt, if it is making one. Like blocking, it must not happen in a
    * future's callback. {@link Host#await} calls it before it blocks.
    */
   public static void beforeSlowWork() {
-    if (HURRIED.isBound()) {
+    if (isActive()) {
       throw new GivenUp();
     }
   }

@@ -41,7 +41,7 @@ final class Nemesis {
           "segments.read",
           "relay.fetch",
           "relay.fetchAt",
-          "relay.valuesAt",
+          "relay.queryAt",
           "tx.offer",
           "tx.forwardedOffer",
           "tx.sync",

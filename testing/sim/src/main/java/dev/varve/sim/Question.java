@@ -3,7 +3,9 @@ package dev.varve.sim;
 import dev.varve.api.Database;
 import dev.varve.api.Fact;
 import dev.varve.api.HistoryRequest;
+import dev.varve.api.Query;
 import dev.varve.model.Index;
+import dev.varve.model.text.Edn;
 import dev.varve.oracle.JsonShape;
 import dev.varve.oracle.reference.Datom;
 import dev.varve.oracle.reference.ReferenceDb;
@@ -13,6 +15,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -39,6 +42,7 @@ record Question(
     List<Object> claim = Claims.claim(random.nextInt(Claims.CLAIMS));
     String attribute = Chance.among(random, ATTRIBUTES);
     String status = Chance.among(random, Claims.STATUSES);
+    boolean inPeer = attribute.startsWith("claim/n");
     return switch (random.nextInt(12)) {
       case 0 ->
           pull(
@@ -69,8 +73,8 @@ record Question(
               Snapshot::facts,
               d -> d.a().equals("claim/reserve"));
       case 5 -> history(claim);
-      case 6 -> notesOfClaims(status);
-      case 7 -> claimsOfParty(ATTRIBUTES.indexOf(attribute) % Claims.PARTIES, status);
+      case 6 -> notesOfClaims(status, inPeer);
+      case 7 -> claimsOfParty(ATTRIBUTES.indexOf(attribute) % Claims.PARTIES, status, inPeer);
       default -> pull(WHOLE, claim);
     };
   }
@@ -106,7 +110,7 @@ record Question(
         });
   }
 
-  private static Question notesOfClaims(String status) {
+  private static Question notesOfClaims(String status, boolean inPeer) {
     String query =
         "[:find ?number ?id :where [?c :claim/status :"
             + status
@@ -114,7 +118,13 @@ record Question(
             + " [?c :claim/notes ?note] [?note :note/id ?id]]";
     return new Question(
         "notes of claims that are " + status,
-        db -> canonical(db.query(query)),
+        db ->
+            canonical(
+                db.query(
+                        inPeer
+                            ? Query.of(Objects.requireNonNull(Edn.parse(query)))
+                            : Query.of(query))
+                    .value()),
         (model, t) -> {
           List<Datom> facts = model.asOf(t).facts();
           BiFunction<Object, String, Stream<Object>> values =
@@ -136,6 +146,11 @@ record Question(
 
   /** A peer that has a relay asks it for this list. */
   static Question claimsOfParty(long party, String status) {
+    return claimsOfParty(party, status, false);
+  }
+
+  /** A query that is given as data is never sent to a relay. */
+  static Question claimsOfParty(long party, String status, boolean inPeer) {
     String query =
         "[:find ?number ?reserve :where [?p :party/id "
             + party
@@ -144,7 +159,13 @@ record Question(
             + "] [?c :claim/number ?number] [?c :claim/reserve ?reserve]]";
     return new Question(
         "claims of party " + party + " that are " + status,
-        db -> canonical(db.query(query)),
+        db ->
+            canonical(
+                db.query(
+                        inPeer
+                            ? Query.of(Objects.requireNonNull(Edn.parse(query)))
+                            : Query.of(query))
+                    .value()),
         (model, t) -> {
           Long wanted = model.asOf(t).resolve(List.of("party/id", party));
           Map<Object, Map<String, Object>> entities = new HashMap<>();

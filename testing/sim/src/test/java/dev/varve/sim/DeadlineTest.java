@@ -10,6 +10,7 @@ import dev.varve.api.Entity;
 import dev.varve.api.ExportRequest;
 import dev.varve.api.HistoryRequest;
 import dev.varve.api.Query;
+import dev.varve.feed.QueryProtocol;
 import dev.varve.feed.Timed;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
@@ -251,10 +252,21 @@ class DeadlineTest {
           stage.trial.write("p3", Claims.file(IntStream.range(0, 100), 0, "open"));
           stage.trial.write("p3", Claims.file(IntStream.range(100, 600), 1, "open"));
           stage.world.runFor(Duration.ofSeconds(3));
-          for (Rpc<?, ?> rpc : List.of(Timed.READ, Timed.VALUES, Timed.HOLDERS, Timed.ESTIMATE)) {
+          for (Rpc<?, ?> rpc :
+              List.of(
+                  QueryProtocol.TIMED_QUERY,
+                  Timed.READ,
+                  Timed.VALUES,
+                  Timed.HOLDERS,
+                  Timed.ESTIMATE)) {
             stage.restart("p1");
             try (var slow = stage.network.hold(Stage.from("p1", rpc.name()))) {
-              assertThat(stage.answers("p1", Basis.NEWEST, Question.claimsOfParty(0, "open")))
+              assertThat(
+                      stage.answers(
+                          "p1",
+                          Basis.NEWEST,
+                          Question.claimsOfParty(
+                              0, "open", !rpc.equals(QueryProtocol.TIMED_QUERY))))
                   .as(rpc.name())
                   .isTrue();
               assertThat(slow.caught()).as(rpc.name()).isPositive();

@@ -168,7 +168,8 @@ class RelayOverloadTest {
                     });
           }
 
-          assertThat(stage.answers("p1", Basis.NEWEST, Question.claimsOfParty(0, "open"))).isTrue();
+          assertThat(stage.answers("p1", Basis.NEWEST, Question.claimsOfParty(0, "open", true)))
+              .isTrue();
           assertThat(asked).containsExactly("r1");
           assertThat(stage.rig.figure("p1", "peer_relays_passed")).isZero();
         });

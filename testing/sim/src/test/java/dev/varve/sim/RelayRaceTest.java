@@ -98,7 +98,7 @@ class RelayRaceTest {
           restartRelayAndPeer(stage);
           IntStream.concat(IntStream.range(0, Claims.CLAIMS), claimsOf(0).limit(40))
               .forEach(claim -> ask(stage, "p1", Basis.NEWEST, Question.claim(claim)));
-          Question list = Question.claimsOfParty(0, "open");
+          Question list = Question.claimsOfParty(0, "open", true);
           ask(stage, "p1", Basis.NEWEST, list);
 
           assertThat(callsFor(stage, list)).isZero();

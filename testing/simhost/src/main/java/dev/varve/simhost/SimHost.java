@@ -279,7 +279,10 @@ public final class SimHost implements Host {
                 Duration.ofNanos(Math.clamp(timeLeftNs(), 0, LONGEST_WAIT_NS)),
                 future,
                 deadline.late());
-    scheduler.block(limited);
+    // An attempt gets here only if it need not wait, so a handler may make one.
+    if (!NonBlockingAttempt.isActive()) {
+      scheduler.block(limited);
+    }
     try {
       return limited.join();
     } catch (CompletionException | CancellationException e) {

@@ -46,7 +46,7 @@ class ArchitectureTest {
           Map.entry("tx", List.of("db")),
           Map.entry("query", List.of("db")),
           Map.entry("feed", List.of("db")),
-          Map.entry("relay", List.of("feed", "linux")),
+          Map.entry("relay", List.of("query", "feed", "linux")),
           Map.entry("transactor", List.of("tx", "feed")),
           Map.entry("api", List.of("model")),
           Map.entry("peer", List.of("api", "tx", "query", "feed")),

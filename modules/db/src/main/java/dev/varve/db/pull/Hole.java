@@ -45,7 +45,7 @@ final class Hole {
       }
       kept += value == null ? 0 : 2;
     }
-    return pairs == row.pairs ? row : new Row(row.plan, Arrays.copyOf(pairs, kept));
+    return pairs == row.pairs ? row : new Row(row.shape(), Arrays.copyOf(pairs, kept));
   }
 
   /** Finishes each of a list of rows and holes, and leaves out those that match nothing. */

@@ -6,6 +6,7 @@ import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -22,6 +23,7 @@ final class PullPlan {
 
   final boolean wildcard;
   final Step[] steps;
+  final RowShape shape;
 
   /** The attributes that steps read forwards, in rising order. */
   final int[] selected;
@@ -71,7 +73,10 @@ final class PullPlan {
     }
   }
 
-  record Resolved(WeakReference<Schema> schema, PullPlan plan) {}
+  /**
+   * A plan, and the names in it that were given after its schema. Not every reader may use those.
+   */
+  record Resolved(WeakReference<Schema> schema, PullPlan plan, List<Keyword> laterNames) {}
 
   private PullPlan(boolean wildcard, Step[] steps, Schema schema) {
     this.wildcard = wildcard;
@@ -96,6 +101,14 @@ final class PullPlan {
       }
     }
     List<Keyword> keys = Arrays.stream(steps).map(step -> step.selection.options().key()).toList();
+    shape =
+        new RowShape(
+            keys,
+            Arrays.stream(steps)
+                .map(
+                    step -> step.attribute == null ? step.selection.name() : step.attribute.ident())
+                .toList(),
+            wildcard);
     keysMayRepeat =
         Set.copyOf(keys).size() < keys.size()
             || (wildcard && keys.stream().anyMatch(key -> isWildcardKey(key, schema)));
@@ -128,16 +141,20 @@ final class PullPlan {
     Resolved known = pattern.resolved[slot];
     // Every database shares its first schema, and each has names of its own after that.
     if (known == null || !known.schema().refersTo(schema) || schema == Schema.BUILT_IN) {
-      known = new Resolved(new WeakReference<>(schema), resolve(db, pattern));
+      List<Keyword> laterNames = new ArrayList<>(0);
+      known =
+          new Resolved(new WeakReference<>(schema), resolve(db, pattern, laterNames), laterNames);
       pattern.resolved[slot] = known;
+    } else if (!known.laterNames().isEmpty()) {
+      known.laterNames().forEach(db::attribute);
     }
     return known.plan();
   }
 
-  private static PullPlan resolve(Db db, PullPattern pattern) {
+  private static PullPlan resolve(Db db, PullPattern pattern, List<Keyword> laterNames) {
     Step[] steps = new Step[pattern.selections.size()];
     for (int i = 0; i < steps.length; i++) {
-      steps[i] = step(db, pattern.selections.get(i));
+      steps[i] = step(db, pattern.selections.get(i), laterNames);
     }
     return new PullPlan(pattern.wildcard, steps, db.schema());
   }
@@ -149,7 +166,7 @@ final class PullPlan {
         || (named != null && Arrays.binarySearch(selected, named.id()) < 0);
   }
 
-  private static Step step(Db db, PullPattern.Selection selection) {
+  private static Step step(Db db, PullPattern.Selection selection, List<Keyword> laterNames) {
     Keyword name = selection.name();
     if (name.equals(PullPattern.ID)) {
       return new Step(selection, null, false, null, -1);
@@ -157,11 +174,14 @@ final class PullPlan {
     String text = name.text();
     int local = text.indexOf('/') + 1;
     boolean reverse = text.startsWith("_", local) && db.schema().attribute(name) == null;
+    Keyword forwards =
+        reverse ? new Keyword(text.substring(0, local) + text.substring(local + 1)) : name;
+    if (db.schema().attribute(forwards) == null) {
+      laterNames.add(forwards);
+    }
     Attribute attribute;
     try {
-      attribute =
-          db.attribute(
-              reverse ? new Keyword(text.substring(0, local) + text.substring(local + 1)) : name);
+      attribute = db.attribute(forwards);
     } catch (VarveException e) {
       throw new VarveException(e.code(), selection.place() + ": " + e.getMessage(), e);
     }
@@ -181,7 +201,7 @@ final class PullPlan {
         attribute == null ? selection : selection.forValuesOf(attribute.type()),
         attribute,
         reverse,
-        nested == null ? null : resolve(db, nested),
+        nested == null ? null : resolve(db, nested, laterNames),
         -1);
   }
 }

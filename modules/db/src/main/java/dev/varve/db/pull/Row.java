@@ -5,7 +5,9 @@ import dev.varve.model.PulledEntity;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Set;
@@ -16,43 +18,46 @@ import org.jspecify.annotations.Nullable;
  * One pulled entity: an immutable map that keeps its order, in a single array. A key may also be
  * given as a string, with or without its colon.
  */
-final class Row extends AbstractMap<Keyword, Object> implements PulledEntity {
+public final class Row extends AbstractMap<Keyword, Object> implements PulledEntity {
   /** Each key, followed by its value. */
   final Object[] pairs;
 
   /** What selected its values, or null if it is only an id. */
-  final @Nullable PullPlan plan;
+  private final @Nullable RowShape shape;
 
-  Row(@Nullable PullPlan plan, Object... pairs) {
-    this.plan = plan;
+  /** Keeps the array. */
+  public Row(@Nullable RowShape shape, Object... pairs) {
+    this.shape = shape;
     this.pairs = pairs;
+  }
+
+  public @Nullable RowShape shape() {
+    return shape;
+  }
+
+  public List<Object> pairs() {
+    return Collections.unmodifiableList(Arrays.asList(pairs));
   }
 
   @Override
   public Keyword nameOf(Keyword key) {
-    for (int i = 0; plan != null && i < plan.steps.length; i++) {
-      PullPlan.Step step = plan.steps[i];
-      if (step.selection().options().key().equals(key)) {
-        return step.attribute() == null ? step.selection().name() : step.attribute().ident();
-      }
-    }
-    return key;
+    int place = shape == null ? -1 : shape.keys().indexOf(key);
+    return shape == null || place < 0 ? key : shape.names().get(place);
   }
 
   @Override
   public boolean selects(Keyword key) {
-    return plan != null
-        && Arrays.stream(plan.steps).anyMatch(step -> step.selection().options().key().equals(key));
+    return shape != null && shape.keys().contains(key);
   }
 
   @Override
   public boolean selectsAll() {
-    return plan != null && plan.wildcard;
+    return shape != null && shape.wildcard();
   }
 
   @Override
   public boolean isUnread() {
-    return plan == null;
+    return shape == null;
   }
 
   @Override

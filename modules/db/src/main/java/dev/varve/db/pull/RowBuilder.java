@@ -133,7 +133,7 @@ final class RowBuilder {
     Object[] pairs = new Object[top - first];
     System.arraycopy(stack, first, pairs, 0, pairs.length);
     top = base;
-    return new Row(plan, pairs);
+    return new Row(plan.shape, pairs);
   }
 
   private @Nullable Object storedOfMany(Attribute attribute, int wanted) {

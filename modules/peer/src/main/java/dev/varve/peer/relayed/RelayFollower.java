@@ -94,6 +94,10 @@ public final class RelayFollower implements Following {
     return follower;
   }
 
+  public RelayedQueries queries() {
+    return new RelayedQueries(relays);
+  }
+
   /** Blocks until it has a first position, from a relay or else from storage. */
   public DatabaseInfo open() {
     return relays.read(

@@ -83,6 +83,10 @@ public record Find(
     /** {@code ?a .}: the first value. */
     SCALAR;
 
+    public boolean hasRows() {
+      return this == RELATION || this == TUPLE;
+    }
+
     public boolean isSingle() {
       return this == TUPLE || this == SCALAR;
     }

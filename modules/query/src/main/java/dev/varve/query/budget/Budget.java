@@ -57,8 +57,18 @@ public final class Budget implements AutoCloseable {
   /** Small enough to be admitted while other large reads hold most of a peer's memory. */
   private static final long FRUGAL_BYTES = 8 << 20;
 
-  /** What all of a peer's queries share. */
-  public record Shared(Host host, Lanes lanes, PauseDebt debt, Supplier<Allowance> memory) {}
+  /** Some tens of milliseconds of work. */
+  private static final int MOST_SHORT_STEPS = 1 << 17;
+
+  private static final long MOST_SHORT_BYTES = 4 << 20;
+
+  /**
+   * What all of a process's queries share.
+   *
+   * @param onlyShort whether a query that proves long, or needs the disk, is stopped as too large
+   */
+  public record Shared(
+      Host host, Lanes lanes, PauseDebt debt, Supplier<Allowance> memory, boolean onlyShort) {}
 
   private final Shared shared;
   private final Host host;
@@ -181,6 +191,7 @@ public final class Budget implements AutoCloseable {
   /** Returns the query's files, which are closed with this budget. */
   public ScratchFiles files() {
     if (files == null) {
+      requireShort(false);
       NonBlockingAttempt.beforeSlowWork();
       files = new ScratchFiles(host);
     }
@@ -189,7 +200,7 @@ public final class Budget implements AutoCloseable {
 
   /** Returns how many threads could now work for this query without waiting for a lane. */
   public int freeLanes() {
-    return frugal ? 1 : shared.lanes().free() + (inLane ? 1 : 0);
+    return frugal || shared.onlyShort() ? 1 : shared.lanes().free() + (inLane ? 1 : 0);
   }
 
   public Team team() {
@@ -259,7 +270,14 @@ public final class Budget implements AutoCloseable {
     }
   }
 
+  private void requireShort(boolean isShort) {
+    if (!isShort && shared.onlyShort()) {
+      throw new VarveException(ErrorCode.TOO_LARGE, "the query is not a short one");
+    }
+  }
+
   private void checkMemory(long bytes) {
+    requireShort(bytes <= MOST_SHORT_BYTES);
     if (bytes > maxBytes) {
       throw new VarveException(
           ErrorCode.TOO_LARGE,
@@ -286,7 +304,8 @@ public final class Budget implements AutoCloseable {
     if (steps >= STEPS_BEFORE_QUEUEING) {
       NonBlockingAttempt.beforeSlowWork();
     }
-    if (steps >= STEPS_PER_TURN) {
+    requireShort(steps <= MOST_SHORT_STEPS);
+    if (steps >= STEPS_PER_TURN && !shared.onlyShort()) {
       restIfOwed();
     }
     if (inLane && shared.lanes().isWantedByLighter(steps - STEPS_PER_TURN)) {

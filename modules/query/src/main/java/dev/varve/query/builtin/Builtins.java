@@ -47,6 +47,13 @@ public final class Builtins {
 
   private static final Map<String, Computed> RESULTS = new HashMap<>();
 
+  private static final Set<String> OF_LIBRARIES =
+      Set.of(
+          ("year quarter month day date keyword re-find re-matches .matches .equalsIgnoreCase"
+                  + " clojure.string/lower-case clojure.string/upper-case clojure.string/trim"
+                  + " clojure.string/blank? clojure.string/split")
+              .split(" ", -1));
+
   private static final Set<String> ARITHMETIC;
 
   static {
@@ -79,6 +86,11 @@ public final class Builtins {
               + arguments);
     }
     return function;
+  }
+
+  /** Tells whether a function asks Unicode's tables or a time zone's rules. */
+  public static boolean restsOnLibraries(Builtin function) {
+    return OF_LIBRARIES.contains(function.name());
   }
 
   public static boolean calculates(Builtin function) {

@@ -1,7 +1,5 @@
-package dev.varve.peer;
+package dev.varve.db;
 
-import dev.varve.db.Db;
-import dev.varve.db.Names;
 import dev.varve.db.memory.Allowance;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
@@ -27,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param isHistory whether a unique value that nobody holds stands for its last holder, so that the
  *     past of a retracted record can be asked for by name
  */
-record ViewDb(Db whole, long afterT, boolean isHistory) implements Db {
+public record ViewDb(Db whole, long afterT, boolean isHistory) implements Db {
   @Override
   public long t() {
     return whole.t();

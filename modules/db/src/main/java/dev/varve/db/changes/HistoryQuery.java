@@ -1,0 +1,50 @@
+package dev.varve.db.changes;
+
+import dev.varve.db.Db;
+import dev.varve.db.Names;
+import dev.varve.db.ViewDb;
+import dev.varve.model.Attribute;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.model.Scan;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks for a page of an entity's history, with who made each change.
+ *
+ * @param attribute the name of the only one wanted, or null
+ */
+public record HistoryQuery(
+    Object entity, @Nullable Object attribute, boolean components, Changes.Start start, int limit) {
+  /** The page as of t, with what {@link Changes#stamps} made for each of its transactions. */
+  public record Result<S>(long t, Changes.Page page, Map<Long, S> stamps) {}
+
+  /** Resolves an entity. A lookup ref that finds nothing now stands for its value's last holder. */
+  public static long subject(Db db, Object entity) {
+    return Names.known(new ViewDb(db, -1, true)).resolve(entity);
+  }
+
+  public HistoryQuery upTo(int rows) {
+    return new HistoryQuery(entity, attribute, components, start, Math.min(limit, rows));
+  }
+
+  public <S> Result<S> run(Db db, BiFunction<Long, List<Datom>, S> stamp) {
+    return stamped(db, page(db), stamp);
+  }
+
+  public Changes.Page page(Db db) {
+    Attribute only = attribute == null ? null : db.attribute(attribute);
+    long e = subject(db, entity);
+    return e == Ids.NONE || (attribute != null && only == null)
+        ? new Changes.Page(List.of(), null)
+        : Changes.history(db, e, only == null ? Scan.ANY : only.id(), components, start, limit);
+  }
+
+  public static <S> Result<S> stamped(
+      Db db, Changes.Page page, BiFunction<Long, List<Datom>, S> stamp) {
+    return new Result<>(db.t(), page, Changes.stamps(db, page.datoms(), stamp));
+  }
+}

@@ -1,0 +1,90 @@
+package dev.varve.peer;
+
+import dev.varve.api.QueryResult;
+import dev.varve.feed.QueryProtocol.Answered;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** An answer that a relay found. What few callers want of it is worked out when they ask. */
+final class RelayedResult implements QueryResult {
+  private final Answered answer;
+  private final List<@Nullable Object> items;
+  private final @Nullable String next;
+  private final Supplier<List<String>> plan;
+  private final Supplier<BiPredicate<Integer, List<Integer>>> typing;
+  private volatile @Nullable BiPredicate<Integer, List<Integer>> entityColumns;
+
+  RelayedResult(
+      Answered answer,
+      List<@Nullable Object> items,
+      @Nullable String next,
+      Supplier<List<String>> plan,
+      Supplier<BiPredicate<Integer, List<Integer>>> typing) {
+    this.answer = answer;
+    this.items = Collections.<@Nullable Object>unmodifiableList(items);
+    this.next = next;
+    this.plan = plan;
+    this.typing = typing;
+  }
+
+  @Override
+  public long t() {
+    return answer.t();
+  }
+
+  @Override
+  public boolean isSingle() {
+    return answer.isSingle();
+  }
+
+  @Override
+  public boolean hasRows() {
+    return answer.hasRows();
+  }
+
+  @Override
+  public List<String> columns() {
+    return answer.columns();
+  }
+
+  @Override
+  public boolean holdsEntities(int column, List<Integer> indexes) {
+    BiPredicate<Integer, List<Integer>> known =
+        Objects.requireNonNullElseGet(entityColumns, typing);
+    entityColumns = known;
+    return known.test(column, indexes);
+  }
+
+  @Override
+  public boolean holdsDates(int column) {
+    return answer.dates().get(column);
+  }
+
+  @Override
+  public @Nullable Object value() {
+    return !isSingle() ? items : items.isEmpty() ? null : items.getFirst();
+  }
+
+  @Override
+  public @Nullable String next() {
+    return next;
+  }
+
+  @Override
+  public List<String> plan() {
+    return plan.get();
+  }
+
+  @Override
+  public void close() {}
+
+  @Override
+  public Iterator<@Nullable Object> iterator() {
+    return items.iterator();
+  }
+}

@@ -1,0 +1,69 @@
+package dev.varve.peer.relayed;
+
+import dev.varve.db.changes.HistoryQuery;
+import dev.varve.feed.QueryProtocol;
+import dev.varve.feed.QueryProtocol.Answered;
+import dev.varve.feed.QueryProtocol.Ask;
+import dev.varve.feed.QueryProtocol.AskHistory;
+import dev.varve.feed.Timed;
+import dev.varve.model.Datom;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.flow.FifoCache;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Offers queries and histories to the relays. An empty result leaves one to the peer. One that is
+ * declined again and again is offered less and less often. Thread-safe.
+ */
+public final class RelayedQueries {
+  private static final int MOST_REMEMBERED = 1024;
+
+  /** In the end one call in 256 is offered. */
+  private static final int MOST_DOUBLINGS = 8;
+
+  /** Of one query since it was last answered. A race only moves the next offer. */
+  private static final class Declines {
+    final AtomicInteger count = new AtomicInteger();
+    final AtomicInteger callsToKeep = new AtomicInteger();
+  }
+
+  private final Relays relays;
+
+  /** By hash, since a collision only changes where a query runs. */
+  private final FifoCache<Integer, Declines> declined =
+      new FifoCache<>(MOST_REMEMBERED, each -> 1, (key, each) -> {});
+
+  RelayedQueries(Relays relays) {
+    this.relays = relays;
+  }
+
+  public Optional<Answered> query(Ask ask) {
+    return offer(ask.query().hashCode(), QueryProtocol.TIMED_QUERY, ask);
+  }
+
+  public Optional<HistoryQuery.Result<List<Datom>>> history(AskHistory ask) {
+    return offer(ask.query().entity().hashCode(), QueryProtocol.TIMED_HISTORY, ask);
+  }
+
+  private <Q, R> Optional<R> offer(int key, Rpc<Timed<Q>, Optional<R>> rpc, Q request) {
+    Declines known = declined.get(key);
+    if (relays.inUse() == null || (known != null && known.callsToKeep.getAndDecrement() > 0)) {
+      return Optional.empty();
+    }
+    return relays.read(
+        relay -> {
+          Optional<R> reply = relay.call(rpc, request);
+          if (reply.isEmpty()) {
+            Declines now = known == null ? new Declines() : known;
+            now.callsToKeep.set((1 << Math.min(now.count.getAndIncrement(), MOST_DOUBLINGS)) - 1);
+            declined.merge(key, now, (old, newer) -> newer);
+          } else if (known != null) {
+            declined.remove(key);
+          }
+          return reply;
+        },
+        Optional::empty);
+  }
+}
