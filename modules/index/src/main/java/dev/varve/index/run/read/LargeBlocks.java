@@ -2,6 +2,7 @@ package dev.varve.index.run.read;
 
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.format.Extent;
+import dev.varve.index.run.format.Order;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ public record LargeBlocks(long bytes, boolean isEach) {
   private static final long USUAL_BLOCK_BYTES = 8 << 10;
   private static final long USUAL_SEGMENT_BYTES = 4 << 20;
   private static final long LEAST_BYTES = 128 << 10;
+  private static final int MOST_USUAL_DATOM_BYTES = 64;
   private static final int FEW_ROWS = 16;
   private static final int COPIES_IN_SCAN = 4;
 
@@ -34,9 +36,7 @@ public record LargeBlocks(long bytes, boolean isEach) {
       Extent extent = extents.get(i);
       boolean isEach = extent.rows() < (long) FEW_ROWS * extent.blocks();
       boolean isFull =
-          hasFullSegments
-              && i + 1 < extents.size()
-              && extents.get(i + 1).section() == extent.section();
+          hasFullSegments && i + 1 < extents.size() && isFull(extent, extents.get(i + 1), run);
       long bytes =
           isEach
               ? segmentBytes / extent.blocks()
@@ -46,6 +46,16 @@ public record LargeBlocks(long bytes, boolean isEach) {
       }
     }
     return found;
+  }
+
+  /**
+   * EAVT is also cut where a shard ends, however little that shard has. So few blocks there mean
+   * large ones only in a run that is mostly large values.
+   */
+  private static boolean isFull(Extent extent, Extent next, RunRef run) {
+    boolean endsShard = extent.section() == Order.EAVT.live() && next.shard() != extent.shard();
+    return next.section() == extent.section()
+        && (!endsShard || run.bytes() > run.datoms() * MOST_USUAL_DATOM_BYTES);
   }
 
   /** Adds up what the first replies to some streams are likely to take. */
