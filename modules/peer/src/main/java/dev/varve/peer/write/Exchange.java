@@ -7,6 +7,7 @@ import dev.varve.peer.write.WriterSearch.Finding;
 import dev.varve.peer.write.WriterSearch.Route;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
+import dev.varve.runtime.RetryBudget;
 import dev.varve.runtime.Timer;
 import java.time.Duration;
 import java.util.HashSet;
@@ -51,6 +52,7 @@ final class Exchange<R> {
 
   private final Host host;
   private final WriterSearch search;
+  private final RetryBudget budget;
   private final Consumer<Exchange<?>> queue;
   private final @Nullable String key;
   private final Sender<R> sender;
@@ -60,6 +62,7 @@ final class Exchange<R> {
 
   // Guarded by this.
   private final Set<Route> waitingOn = new HashSet<>();
+  private @Nullable Route failedOn;
   private int attempts;
   private boolean uncertain;
 
@@ -95,6 +98,7 @@ final class Exchange<R> {
       Sender<R> sender) {
     this.host = host;
     this.search = search;
+    this.budget = RetryBudget.of(host);
     this.queue = queue;
     this.key = key;
     this.sender = sender;
@@ -133,17 +137,27 @@ final class Exchange<R> {
     answer.completeExceptionally(verdict);
   }
 
-  /** Sends the request, unless that writer has it already or should be left alone for now. */
-  void attempt(Finding finding) {
+  /**
+   * Sends the request, unless that writer has it already or should be left alone for now.
+   *
+   * @return false if it has failed there before, and has to wait for the {@link RetryBudget}
+   */
+  boolean attempt(Finding finding) {
     Route route = finding.route();
     int number;
+    boolean isRetry;
     synchronized (this) {
       boolean resting =
           (route.equals(struggling) && host.nowNs() - restedNs < 0)
               || (finding.number() == refuted && host.nowNs() - refutedNs < LONGEST_REST.toNanos());
-      if (decided || answer.isDone() || isOutOfTime() || resting || !waitingOn.add(route)) {
-        return;
+      if (decided || answer.isDone() || isOutOfTime() || resting || waitingOn.contains(route)) {
+        return true;
       }
+      isRetry = route.equals(failedOn);
+      if (isRetry && !budget.trySpend()) {
+        return false;
+      }
+      waitingOn.add(route);
       number = ++attempts;
     }
     Duration limit = Duration.ofNanos(Math.max(MIN_ATTEMPT.toNanos(), remainingNs() / 2));
@@ -151,6 +165,12 @@ final class Exchange<R> {
       sender
           .send(finding, waitedNs(), limit)
           .whenComplete((reply, failure) -> {
+            if (reply != null) {
+              budget.earn();
+              if (isRetry) {
+                budget.refund();
+              }
+            }
             switch (reply) {
               case null -> failed(finding, VarveException.from(failure));
               case Done<R> done -> succeeded(done);
@@ -161,6 +181,7 @@ final class Exchange<R> {
     } catch (RuntimeException e) {
       failed(finding, VarveException.from(e));
     }
+    return true;
   }
 
   private void succeeded(Done<R> done) {
@@ -203,6 +224,7 @@ final class Exchange<R> {
     long pauseNs;
     synchronized (this) {
       waitingOn.remove(finding.route());
+      failedOn = finding.route();
       lastFailure = failure.getMessage();
       if (failure.code() == ErrorCode.UNAVAILABLE) {
         refuted = finding.number();

@@ -44,6 +44,11 @@ public final class WriterClient implements AutoCloseable {
   // Guarded by this. Whichever thread finds nobody sending sends all that is due.
   private final SequencedSet<Exchange<?>> pending = new LinkedHashSet<>();
   private final SequencedSet<Exchange<?>> due = new LinkedHashSet<>();
+
+  /** Those that wait for the budget for retries, and whether that may have grown. */
+  private final SequencedSet<Exchange<?>> putOff = new LinkedHashSet<>();
+
+  private boolean mayResume;
   private WriterSearch.Finding followed;
   private boolean sending;
   private boolean watching;
@@ -215,14 +220,38 @@ public final class WriterClient implements AutoCloseable {
     if (suspicious || search.isDoubted()) {
       search.search();
     }
+    resume();
     synchronized (this) {
       watching = false;
       watch();
     }
   }
 
-  private synchronized void forget(Exchange<?> exchange) {
-    pending.remove(exchange);
+  private void forget(Exchange<?> exchange) {
+    synchronized (this) {
+      pending.remove(exchange);
+      putOff.remove(exchange);
+    }
+    resume();
+  }
+
+  private synchronized void putOff(Exchange<?> exchange, boolean wasFirst) {
+    mayResume = false;
+    if (wasFirst) {
+      putOff.addFirst(exchange);
+    } else {
+      putOff.add(exchange);
+    }
+  }
+
+  private void resume() {
+    synchronized (this) {
+      if (putOff.isEmpty()) {
+        return;
+      }
+      mayResume = true;
+    }
+    sendWhatIsDue();
   }
 
   private void send(Exchange<?> exchange) {
@@ -252,21 +281,26 @@ public final class WriterClient implements AutoCloseable {
   private void sendInTurn() {
     while (true) {
       Exchange<?> next;
+      boolean isResumed;
       WriterSearch.Finding finding;
       synchronized (this) {
         finding = search.finding();
         if (finding.number() != followed.number() || !finding.route().equals(followed.route())) {
           followed = finding;
+          putOff.clear();
           due.clear();
           due.addAll(pending);
         }
-        if (due.isEmpty()) {
+        isResumed = mayResume && !putOff.isEmpty();
+        if (!isResumed && due.isEmpty()) {
           sending = false;
           return;
         }
-        next = due.removeFirst();
+        next = (isResumed ? putOff : due).removeFirst();
       }
-      next.attempt(finding);
+      if (!next.attempt(finding)) {
+        putOff(next, isResumed);
+      }
     }
   }
 

@@ -111,6 +111,28 @@ class WriterClientTest {
   }
 
   @Test
+  void aWriterThatFailsEverythingGetsFewResendsAndTheBacklogDrainsOnceItIsWell() {
+    Duration trouble = Duration.ofSeconds(3);
+    answer(
+        "a",
+        () ->
+            world.elapsed().compareTo(trouble) < 0
+                ? refusal(ErrorCode.UNAVAILABLE)
+                : CompletableFuture.completedFuture(SAVED),
+        true);
+    List<CompletableFuture<TxResult>> writes =
+        IntStream.range(0, 1000)
+            .mapToObj(_ -> client.transact(TxRequest.of(List.of()), null, TIMEOUT))
+            .toList();
+
+    world.runFor(trouble);
+    assertThat(keys.size()).isLessThan(1300);
+
+    world.runFor(Duration.ofMillis(300));
+    assertThat(writes).allMatch(write -> SAVED.equals(write.getNow(null)));
+  }
+
+  @Test
   void closingEndsEveryCall() {
     answer("a", CompletableFuture::new, true);
     CompletableFuture<TxResult> unanswered =
