@@ -656,6 +656,7 @@ components:
         indexing: { type: boolean }
         basisAgeSeconds: { type: integer, format: int64 }
         accessVersion: { type: integer, format: int64 }
+        factsToMerge: { type: integer, format: int64 }
         peerLag: { type: integer, format: int64 }
         member: { type: boolean }
         voting: { type: boolean }
@@ -681,6 +682,7 @@ components:
         indexing: { type: boolean }
         basisAgeSeconds: { type: integer, format: int64 }
         accessVersion: { type: integer, format: int64 }
+        factsToMerge: { type: integer, format: int64 }
         peerLag: { type: integer, format: int64 }
         member: { type: boolean }
         voting: { type: boolean }

@@ -42,7 +42,9 @@ final class Compactor<T> {
   private final Duration longestRest;
   private final LongAdder merges;
   private final List<Running<T>> running = new ArrayList<>();
+  private final Set<T> unmerged = new HashSet<>();
   private volatile boolean behind;
+  private volatile long sizeToMerge;
 
   Compactor(
       Host host,
@@ -91,6 +93,14 @@ final class Compactor<T> {
           .filter(piece -> running.stream().noneMatch(m -> m.neighbours().contains(piece)))
           .ifPresent(piece -> start(List.of(piece), REWRITE, !catalog.root().indexed().live()));
     }
+    running.forEach(merge -> unmerged.addAll(merge.neighbours()));
+    sizeToMerge = unmerged.stream().mapToLong(pieces::size).sum();
+    unmerged.clear();
+  }
+
+  /** Returns the size of the pieces whose merges are due or under way. */
+  long sizeToMerge() {
+    return sizeToMerge;
   }
 
   private long[] sizes(List<T> listed) {
@@ -103,6 +113,7 @@ final class Compactor<T> {
 
   private void startLarge(List<T> listed) {
     for (Tiering.Merge due : tiering.dueAmongLarge(sizes(listed))) {
+      unmerged.addAll(listed.subList(due.from(), due.to()));
       int tier = LARGE + due.tier();
       if (running.stream().noneMatch(merge -> merge.tier() == tier)) {
         start(List.copyOf(listed.subList(due.from(), due.to())), tier, false);
@@ -113,6 +124,7 @@ final class Compactor<T> {
   private void start(List<Tiering.Merge> merges, List<T> listed, boolean imported) {
     int places = MERGES_PER_TIER + (imported ? scheduler.helpers() : 0);
     for (Tiering.Merge due : merges) {
+      unmerged.addAll(listed.subList(due.from(), due.to()));
       if (running.stream().filter(merge -> merge.tier() == due.tier()).count() < places) {
         start(List.copyOf(listed.subList(due.from(), due.to())), due.tier(), imported);
       }

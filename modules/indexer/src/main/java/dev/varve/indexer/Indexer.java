@@ -55,6 +55,7 @@ public final class Indexer implements AutoCloseable {
   private volatile boolean closed;
   private volatile @Nullable IndexerTerm term;
   private volatile @Nullable Flusher activeFlusher;
+  private volatile long factsToMerge;
   private volatile boolean elected;
   private volatile long reachedNs;
 
@@ -79,6 +80,7 @@ public final class Indexer implements AutoCloseable {
     gauge("indexer_epoch", "The epoch of the active indexer", c -> c.lease().epoch());
     gauge("indexer_indexed_t", "The last indexed transaction", c -> c.root().indexed().t());
     gauge("indexer_runs", "Runs in the root", c -> c.root().runs().size());
+    gauge("indexer_facts_to_merge", "Facts in runs that are due to be merged", _ -> factsToMerge);
     gauge("indexer_stretches", "Stretches in the sealed log", c -> c.log().stretches().size());
   }
 
@@ -304,6 +306,7 @@ public final class Indexer implements AutoCloseable {
         "planning merges",
         () -> {
           runs.step();
+          factsToMerge = runs.sizeToMerge();
           stretches.step();
           return config.timing().poll();
         });

@@ -262,6 +262,16 @@ class IndexerTest {
     trickle(12);
     assertThat(world.elapsed()).isLessThan(Duration.ofSeconds(5));
     assertThat(host.metrics().values().get("indexer_merges")).isLessThan(2);
+    assertThat(host.metrics().values().get("indexer_facts_to_merge")).isPositive();
+  }
+
+  @Test
+  void nothingIsLeftToMergeOnceItHasSettled() {
+    SimHost host = rig.start("a").host();
+    trickle(12);
+    rig.settleAndCheck();
+    assertThat(host.metrics().values().get("indexer_merges")).isPositive();
+    assertThat(host.metrics().values().get("indexer_facts_to_merge")).isZero();
   }
 
   @Test

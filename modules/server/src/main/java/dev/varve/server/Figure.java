@@ -13,6 +13,7 @@ enum Figure {
   UNINDEXED_FACTS("unindexedFacts", "unindexed_facts", false),
   ACTIVE("active", "active", true),
   INDEXING("indexing", "indexer_active", true),
+  FACTS_TO_MERGE("factsToMerge", "indexer_facts_to_merge", false),
   PEER_LAG("peerLag", "feed_peer_lag", false),
   MEMBER("member", "log_member", true),
   VOTING("voting", "log_voting", true),

@@ -49,6 +49,13 @@ public final class Status implements Callable<Integer> {
     for (String figure : List.of("t", "indexedT", "unindexedFacts")) {
       status.put(figure, source == null ? null : source.number(figure));
     }
+    Long factsToMerge =
+        nodes.stream()
+            .filter(node -> node.is("indexing"))
+            .findFirst()
+            .map(node -> node.number("factsToMerge"))
+            .orElse(null);
+    status.put("factsToMerge", factsToMerge);
     List<Map<String, @Nullable Object>> rows =
         nodes.stream().map(node -> row(dir, node, node.equals(writer))).toList();
     boolean recoveryUnfinished =
@@ -71,6 +78,9 @@ public final class Status implements Callable<Integer> {
                     status.get("indexedT"),
                     status.get("unindexedFacts"),
                     writer == null ? ". No transactor is writing." : ""));
+    if (factsToMerge != null && factsToMerge > 0) {
+      Console.print("Runs with " + factsToMerge + " facts are being merged.");
+    }
     boolean zoned = dir.cluster().hasZones();
     List<List<String>> table =
         new ArrayList<>(
