@@ -81,6 +81,10 @@ public final class Follower implements Following {
   private volatile View view;
   private volatile boolean stopping;
   private final AtomicLong committedT = new AtomicLong();
+
+  /** Whether it reads the log before it asks a server, to spare an importing writer's link. */
+  private boolean readsImport;
+
   private long rootVersion;
   private volatile Upstream upstream;
 
@@ -230,7 +234,7 @@ public final class Follower implements Following {
     long startNs = host.nowNs();
     try {
       adoptFoundRoot();
-      if (live.noveltyBytes() > config.maxNoveltyBytes()) {
+      if (live.noveltyBytes() > config.noveltyBytesAt(position())) {
         hurryRoot();
         host.awaitAtMost(config.hold(), urgent);
         return;
@@ -238,11 +242,15 @@ public final class Follower implements Following {
       if (!route.servers().equals(upstream.servers())) {
         upstream = new Upstream(host, config, stored, route.servers());
       }
-      Batch logged = position().t() < committedT.get() ? upstream.catchUp(position()) : null;
+      Batch logged =
+          position().t() < committedT.get()
+              ? upstream.catchUp(position())
+              : readsImport ? upstream.fromLog(position(), urgent) : null;
       // The members that are left may lack what a server has.
       Batch batch =
           logged == null || logged.frames().isEmpty() ? upstream.next(position(), urgent) : logged;
       apply(batch);
+      readsImport = config.isFollowedInLog(batch, position());
       long restNs = config.restAfter(batch, position()).toNanos() - (host.nowNs() - startNs);
       if (restNs > 0) {
         host.awaitAtMost(
@@ -305,7 +313,8 @@ public final class Follower implements Following {
   private boolean mustJumpTo(Root root) {
     long lackingBytes = root.datomsAfter(position().t()) * NOVELTY_BYTES_PER_DATOM;
     return root.indexed().t() > position().t()
-        && (!position().live() || live.noveltyBytes() + lackingBytes > config.maxNoveltyBytes());
+        && ((!position().live() && !config.followsImports())
+            || live.noveltyBytes() + lackingBytes > config.noveltyBytesAt(position()));
   }
 
   private void moveTo(Position reached) {

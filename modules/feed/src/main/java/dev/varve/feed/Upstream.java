@@ -65,6 +65,10 @@ public final class Upstream {
   /** A full heap can lose a read for good. This doubles, in case the link is only slow. */
   private Duration logPatience = Duration.ofSeconds(30);
 
+  /** The log after a full reply, which is read while that is applied. */
+  private @Nullable CompletableFuture<Batch> readAhead;
+
+  private long readAheadT;
   private long quietSinceNs;
   private long lastReturnNs;
   private volatile boolean firstChoiceAnswered;
@@ -265,21 +269,33 @@ public final class Upstream {
     current = (current + 1) % servers.size();
   }
 
-  private Batch fromLog(Position after, CompletableFuture<Unit> interruption) {
-    logReads.increment();
-    CompletableFuture<Batch> read = stored.log(after.t(), config.replyBytes());
+  /** As {@link #next}, without asking a server. */
+  Batch fromLog(Position after, CompletableFuture<Unit> interruption) {
+    CompletableFuture<Batch> read =
+        readAhead != null && readAheadT == after.t() ? readAhead : readLog(after.t());
+    readAhead = null;
     try {
       host.awaitAtMost(logPatience, CompletableFuture.anyOf(read, interruption));
       if (!read.isDone() && !interruption.isDone()) {
         logPatience = logPatience.multipliedBy(2);
       }
       if (read.isDone() && follows(after, host.await(read))) {
-        return host.await(read);
+        Batch logged = host.await(read);
+        if (logged.size() >= config.replyBytes() / 2) {
+          readAheadT = logged.end().t();
+          readAhead = readLog(readAheadT);
+        }
+        return logged;
       }
     } catch (VarveException e) {
       LOG.debug("Cannot read the log after {}: {}", after.t(), e.getMessage());
     }
     return Batch.watermark(after);
+  }
+
+  private CompletableFuture<Batch> readLog(long afterT) {
+    logReads.increment();
+    return stored.log(afterT, config.replyBytes());
   }
 
   private static boolean follows(Position after, Batch batch) {

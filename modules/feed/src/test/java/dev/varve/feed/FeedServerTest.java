@@ -33,7 +33,8 @@ class FeedServerTest {
               config.patience(),
               config.pace(),
               config.rootPace(),
-              config.maxNoveltyBytes()));
+              config.maxNoveltyBytes(),
+              0));
 
   @Test
   void holdsARequestUntilThereIsNews() {

@@ -213,7 +213,8 @@ class FollowerTest {
                 usual.patience(),
                 Duration.ofMillis(1),
                 rootPace,
-                noveltyBytes),
+                noveltyBytes,
+                0),
             new Follower.Route() {
               @Override
               public List<Address> servers() {

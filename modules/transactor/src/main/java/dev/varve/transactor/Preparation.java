@@ -36,22 +36,25 @@ final class Preparation {
   private final Host host;
   private final Supplier<Db> latest;
   private final TxRules rules;
+  private final Prefetcher prefetcher;
   private final LongSupplier lastRulesT;
   private final RecentChanges recent;
 
-  Preparation(Host host, LiveDb live, TxRules rules, Applier applier) {
-    this(host, live::latest, rules, applier::rulesT, applier.recent());
+  Preparation(Host host, LiveDb live, TxRules rules, Prefetcher prefetcher, Applier applier) {
+    this(host, live::latest, rules, prefetcher, applier::rulesT, applier.recent());
   }
 
   Preparation(
       Host host,
       Supplier<Db> latest,
       TxRules rules,
+      Prefetcher prefetcher,
       LongSupplier lastRulesT,
       RecentChanges recent) {
     this.host = host;
     this.latest = latest;
     this.rules = rules;
+    this.prefetcher = prefetcher;
     this.lastRulesT = lastRulesT;
     this.recent = recent;
   }
@@ -123,9 +126,10 @@ final class Preparation {
         first.add(Scan.value(BuiltIns.TX_KEY, key));
       }
     }
-    rules.fetch(host, db, first);
+    prefetcher.fetch(first);
 
     List<Scan> second = new ArrayList<>();
+    List<Scan> whole = new ArrayList<>();
     for (Attempt attempt : unsaved) {
       Plan plan = attempt.plan;
       String key = attempt.request.key();
@@ -133,11 +137,13 @@ final class Preparation {
         attempt.saved = plan == null ? db.lookup(BuiltIns.TX_KEY, key) : rules.savedAs(db, plan);
       }
       if (plan != null && attempt.saved == Ids.NONE) {
-        tentatively(attempt, () -> second.addAll(rules.secondReads(db, plan)));
+        List<Scan> reads = plan.readsWholeEntities() ? whole : second;
+        tentatively(attempt, () -> reads.addAll(rules.secondReads(db, plan)));
       }
     }
     try {
-      rules.fetch(host, db, second);
+      prefetcher.fetch(second);
+      prefetcher.fetchHistories(whole);
     } catch (VarveException e) {
       attempts.forEach(attempt -> failed(attempt, e));
     }

@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
  * <p>A cold writer would otherwise share storage among every request that it holds, so that all of
  * them outlast their senders' patience, and none commits.
  *
- * <p>A queue that is still growing after a second is overload. It is then kept short until it
- * empties, so that what is let through is answered soon. One that shrinks is only a backlog, as
- * after a failover, and refusing from it would just have the same requests sent again.
+ * <p>A queue that is three seconds long and still growing is overload. It is then kept short until
+ * it empties, so that what is let through is answered soon. Any other is only a backlog, as after a
+ * failover, and refusing from it would just have the same requests sent again.
  */
 final class PreparationLimiter {
-  private static final long BURST_NS = Duration.ofSeconds(1).toNanos();
+  private static final long BACKLOG_NS = Duration.ofSeconds(3).toNanos();
   static final long OVERLOAD_NS = Duration.ofMillis(200).toNanos();
 
   /** By then a sender with the default timeout is about to give up. */
@@ -39,7 +39,6 @@ final class PreparationLimiter {
   private final int placesWhilePaused;
   private final Deque<Waiter> waiting = new ArrayDeque<>();
   private int taken;
-  private long formedNs;
 
   /** The greatest length of this queue, and when it got so long. */
   private int longest;
@@ -68,7 +67,6 @@ final class PreparationLimiter {
     Waiter waiter = new Waiter(work, clockNs.getAsLong());
     synchronized (this) {
       if (waiting.isEmpty()) {
-        formedNs = waiter.sinceNs;
         longest = 0;
         overloaded = false;
       }
@@ -107,13 +105,17 @@ final class PreparationLimiter {
     if (paused) {
       pausedNs = clockNs.getAsLong();
     }
-    overloaded =
-        !paused && (overloaded || Math.min(grewNs - formedNs, grewNs - pausedNs) > BURST_NS);
+    overloaded = !paused && (overloaded || isLongAndGrowing());
     if (waiting.isEmpty() || taken >= (paused ? placesWhilePaused : places)) {
       return null;
     }
     taken++;
     return waiting.remove();
+  }
+
+  private boolean isLongAndGrowing() {
+    Waiter first = waiting.peek();
+    return first != null && Math.min(grewNs - first.sinceNs, grewNs - pausedNs) > BACKLOG_NS;
   }
 
   private synchronized void leave() {

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
@@ -43,6 +44,9 @@ import java.util.function.BooleanSupplier;
 final class StandbyWarmer implements LiveDb {
   private static final int MOST_AT_ONCE = 64;
 
+  /** More teach nothing new, and playing all of an import would cost as much as writing it. */
+  private static final int MOST_IN_A_SECOND = 4000;
+
   /** A larger transaction is a bulk load, which says little about what comes next. */
   private static final int MOST_DATOMS = 1000;
 
@@ -51,14 +55,21 @@ final class StandbyWarmer implements LiveDb {
   private final Host host;
   private final CurrentValueCache live;
   private final TxRules rules;
+  private final Prefetcher prefetcher;
   private final BooleanSupplier isWarm;
   private final LongAdder played;
   private final AtomicInteger playing = new AtomicInteger();
+
+  // For the thread that appends.
+  private long secondNs;
+  private int inSecond;
 
   StandbyWarmer(Host host, CurrentValueCache live, TxRules rules, BooleanSupplier isWarm) {
     this.host = host;
     this.live = live;
     this.rules = rules;
+    this.prefetcher = new Prefetcher(host, live);
+    this.secondNs = host.nowNs();
     this.isWarm = isWarm;
     this.played =
         host.metrics()
@@ -69,12 +80,21 @@ final class StandbyWarmer implements LiveDb {
   public void append(Frame frame) {
     long firstNew = Ids.of(live.latest().nextFamily(), 0);
     live.append(frame);
-    if (isWarm.getAsBoolean() && isWorthPlaying(frame) && playing.get() < MOST_AT_ONCE) {
+    if (isWarm.getAsBoolean() && isWorthPlaying(frame) && playing.get() < MOST_AT_ONCE && isDue()) {
       playing.incrementAndGet();
       host.spawn(() -> play(frame, firstNew))
           .thenAccept(applied -> played.add(applied ? 1 : 0))
           .whenComplete((_, _) -> playing.decrementAndGet());
     }
+  }
+
+  private boolean isDue() {
+    long nowNs = host.nowNs();
+    if (nowNs - secondNs > TimeUnit.SECONDS.toNanos(1)) {
+      secondNs = nowNs;
+      inSecond = 0;
+    }
+    return inSecond++ < MOST_IN_A_SECOND;
   }
 
   static boolean isWorthPlaying(Frame frame) {
@@ -96,7 +116,7 @@ final class StandbyWarmer implements LiveDb {
             new Origin.Numbered(0));
     Db db = live.latest();
     RecentChanges recent = new RecentChanges(0);
-    Preparation preparation = new Preparation(host, () -> db, rules, () -> 0, recent);
+    Preparation preparation = new Preparation(host, () -> db, rules, prefetcher, () -> 0, recent);
     preparation.fetch(List.of(attempt), _ -> {});
     preparation.rehearse(List.of(attempt));
     Plan plan = attempt.plan;
@@ -133,7 +153,7 @@ final class StandbyWarmer implements LiveDb {
         unknown.add(Scan.entity(e, Scan.ANY));
       }
     }
-    rules.fetch(host, live.latest(), unknown);
+    prefetcher.fetch(unknown);
     entities.forEach(e -> names.computeIfAbsent(e, _ -> name(e, schema)));
 
     List<Object> data = new ArrayList<>();

@@ -457,7 +457,7 @@ public final class Transactor implements AutoCloseable {
     AtomicReference<Supplier<Position>> progress = new AtomicReference<>();
     WarmUp warming = new WarmUp(host, stored, files, live, rules, () -> positionOf(progress));
     Follower follower =
-        Follower.start(host, cluster, stored, opened, warming.warmer(), config.feed());
+        Follower.start(host, cluster, stored, opened, warming.warmer(), config.standbyFeed());
     progress.set(follower::position);
     committed = () -> positionOf(progress);
     current = live;

@@ -62,6 +62,10 @@ public record TransactorConfig(
         RefusalConfig.forHeap(heap));
   }
 
+  FeedConfig standbyFeed() {
+    return feed.forStandby(importNoveltyBytes);
+  }
+
   long noveltyLimit(Position at) {
     return at.live() ? noveltyBytes : importNoveltyBytes;
   }

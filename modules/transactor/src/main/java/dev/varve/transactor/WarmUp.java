@@ -1,12 +1,10 @@
 package dev.varve.transactor;
 
-import com.carrotsearch.hppc.LongHashSet;
 import dev.varve.db.Db;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
-import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Position;
 import dev.varve.model.Scan;
@@ -16,32 +14,22 @@ import dev.varve.runtime.Unit;
 import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.tx.rules.TxRules;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Fills an empty {@link CurrentValueCache} before requests ask for it, and then has it saved now
- * and again. It runs once the database is live, and again after each jump. It changes no answer.
+ * and again. It runs at the start, and again after each jump. It changes no answer.
  *
  * <p>It takes this transactor's own file or another's. While there is neither, it loads from
- * storage, on the guess that the next writes will be like the last:
- *
- * <ol>
- *   <li>Play the last few transactions, which shows what attributes the rules read.
- *   <li>Walk the log backwards, and load each family that it changed and those that they refer to.
- *       The newest stretches are also played, so that the JVM compiles the rules.
- * </ol>
+ * storage {@link LogWarmer what was written lately}.
  *
  * <p>Last, it hints every value of the smaller unique attributes that name whole families, such as
  * claim numbers. A write to an entity that is not kept then takes one round trip, and not two.
@@ -49,21 +37,8 @@ import org.slf4j.LoggerFactory;
 final class WarmUp implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
-  /** The standard load writes its coldest open claim once in 1.25 million transactions. */
-  private static final long WALKED_TRANSACTIONS = 3 << 19;
-
-  private static final int SAMPLED_TRANSACTIONS = 1 << 10;
-  private static final int STRETCH_TRANSACTIONS = 1 << 13;
-  private static final int PLAYED_STRETCHES = 4;
-
-  /** Larger transactions are a bulk load, which says little about what comes next. */
-  private static final int MOST_STRETCH_BYTES = 16 << 20;
-
-  private static final int READ_BYTES = 1 << 20;
-  private static final int MOST_FETCHED_TOGETHER = 32;
-
-  /** The most that one family takes while it is fetched: its blocks, and its history. */
-  private static final long FETCHED_FAMILY_BYTES = 16 << 20;
+  /** So many new transactions show a load, which will have the rules compiled by itself. */
+  private static final int BUSY_TRANSACTIONS = 1 << 10;
 
   private static final int HINTS_AT_ONCE = 1 << 12;
 
@@ -79,8 +54,6 @@ final class WarmUp implements AutoCloseable {
   private final CurrentValueStore files;
   private final CurrentValueCache present;
   private final StandbyWarmer warmer;
-  private final int lanes;
-  private final int fetchedTogether;
   private final Supplier<Position> committed;
   private volatile CompletableFuture<Unit> wake = new CompletableFuture<>();
   private volatile boolean closed;
@@ -107,10 +80,6 @@ final class WarmUp implements AutoCloseable {
     this.present = present;
     this.warmer = new StandbyWarmer(host, present, rules, this::isWarm);
     this.committed = committed;
-    // The memory for current values is all but empty while they are loaded.
-    long atOnce = Math.max(1, present.limitBytes() / FETCHED_FAMILY_BYTES);
-    this.lanes = Math.clamp(atOnce, 1, Math.max(1, host.cores() / 2));
-    this.fetchedTogether = Math.clamp(atOnce / lanes, 1, MOST_FETCHED_TOGETHER);
   }
 
   /** Returns the present, as the database that a standby's feed goes into. */
@@ -137,7 +106,7 @@ final class WarmUp implements AutoCloseable {
       Duration pause = LOOK_EVERY;
       try {
         // In a task of its own, so that an Error too is logged, and tried again.
-        if (isWarm() ? files.isDue(present) : committed.get().live()) {
+        if (!isWarm() || (committed.get().live() && files.isDue(present))) {
           host.await(host.spawnHeavy("warm-up", this::step));
         }
       } catch (RuntimeException e) {
@@ -174,12 +143,8 @@ final class WarmUp implements AutoCloseable {
           (host.nowNs() - startNs) / 1_000_000,
           present.bytes() / 1_000_000,
           source);
-      host.spawnHeavy(
-          "warm-up",
-          () -> {
-            hintSmallAttributes();
-            return Unit.UNIT;
-          });
+      inBackground(this::hintSmallAttributes);
+      inBackground(this::exerciseWhileIdle);
     }
   }
 
@@ -209,20 +174,23 @@ final class WarmUp implements AutoCloseable {
   }
 
   private CompletableFuture<Unit> walk(BooleanSupplier needed) {
+    LogWarmer walker = new LogWarmer(host, stored, present, warmer, needed);
+    return inBackground(() -> walker.load(committed.get().t()));
+  }
+
+  private void exerciseWhileIdle() {
     long lastT = committed.get().t();
-    play(frames(lastT - SAMPLED_TRANSACTIONS, lastT));
-    AtomicLong taken = new AtomicLong();
-    List<CompletableFuture<Unit>> walking = new ArrayList<>();
-    for (int lane = 0; lane < lanes; lane++) {
-      walking.add(
-          host.spawnHeavy(
-              "warm-up",
-              () -> {
-                walk(lastT, taken, needed);
-                return Unit.UNIT;
-              }));
-    }
-    return Unit.all(walking);
+    BooleanSupplier isIdle = () -> mayGoOn() && committed.get().t() < lastT + BUSY_TRANSACTIONS;
+    new LogWarmer(host, stored, present, warmer, isIdle).exercise(lastT);
+  }
+
+  private CompletableFuture<Unit> inBackground(Runnable work) {
+    return host.spawnHeavy(
+        "warm-up",
+        () -> {
+          work.run();
+          return Unit.UNIT;
+        });
   }
 
   private void hintSmallAttributes() {
@@ -249,86 +217,6 @@ final class WarmUp implements AutoCloseable {
         }
         present.hint(fact.a(), fact.v(), fact.e());
         room--;
-      }
-    }
-  }
-
-  /** Takes stretches of the log in turn with the other lanes, newest first. */
-  private void walk(long lastT, AtomicLong taken, BooleanSupplier needed) {
-    while (present.hasRoom() && needed.getAsBoolean()) {
-      long stretch = taken.getAndIncrement();
-      long back = stretch * STRETCH_TRANSACTIONS;
-      if (back >= Math.min(lastT, WALKED_TRANSACTIONS)) {
-        return;
-      }
-      List<Frame> frames = frames(lastT - back - STRETCH_TRANSACTIONS, lastT - back);
-      LongHashSet changed = new LongHashSet();
-      for (Frame frame : frames) {
-        for (Frame.Cursor at = frame.cursor(); at.next(); ) {
-          note(changed, at.e());
-        }
-      }
-      LongHashSet referred = new LongHashSet();
-      load(changed, e -> note(referred, e));
-      load(referred, _ -> {});
-      if (stretch < PLAYED_STRETCHES) {
-        play(frames);
-      }
-    }
-  }
-
-  private static void note(LongHashSet firstMembers, long e) {
-    if (CurrentValueCache.isKeepable(e)) {
-      firstMembers.add(Ids.of(Ids.family(e), 0));
-    }
-  }
-
-  private void load(LongHashSet firstMembers, LongConsumer referred) {
-    long[] unknown =
-        Arrays.stream(firstMembers.toArray())
-            .filter(e -> !present.knows(e, Scan.ANY))
-            .sorted()
-            .toArray();
-    for (int at = 0; at < unknown.length && present.hasRoom() && mayGoOn(); at += fetchedTogether) {
-      List<Scan> scans =
-          Arrays.stream(unknown, at, Math.min(unknown.length, at + fetchedTogether))
-              .filter(e -> !present.knows(e, Scan.ANY))
-              .mapToObj(e -> Scan.entity(e, Scan.ANY))
-              .toList();
-      host.await(present.latest().prefetch(scans));
-      scans.forEach(scan -> present.load(scan.firstE(), Scan.ANY, referred));
-    }
-  }
-
-  /** Returns the transactions of a stretch that are worth playing, or the first of them. */
-  private List<Frame> frames(long afterT, long lastT) {
-    List<Frame> frames = new ArrayList<>();
-    long bytes = 0;
-    for (long t = Math.max(0, afterT); t < lastT && bytes < MOST_STRETCH_BYTES && mayGoOn(); ) {
-      List<Frame> read = host.await(stored.log(t, READ_BYTES)).frames();
-      for (Frame frame : read) {
-        bytes += frame.bytes().length;
-        if (frame.t() <= lastT && StandbyWarmer.isWorthPlaying(frame)) {
-          frames.add(frame);
-        }
-      }
-      t = read.isEmpty() ? lastT : read.getLast().t();
-    }
-    return frames;
-  }
-
-  /** Takes a family to be new if it is above all that were changed before it in this list. */
-  private void play(List<Frame> frames) {
-    long lastFamily = Ids.SCHEMA_FAMILY;
-    for (Iterator<Frame> left = frames.iterator(); left.hasNext() && mayGoOn(); ) {
-      Frame frame = left.next();
-      try {
-        warmer.play(frame, Ids.of(lastFamily + 1, 0));
-      } catch (VarveException e) {
-        LOG.trace("Transaction {} cannot be played any more: {}", frame.t(), e.getMessage());
-      }
-      for (Frame.Cursor at = frame.cursor(); at.next() && !Ids.isTransaction(at.e()); ) {
-        lastFamily = Math.max(lastFamily, Ids.family(at.e()));
       }
     }
   }

@@ -12,6 +12,7 @@ import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.Author;
 import dev.varve.tx.Verdicts;
+import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.protocol.SavedKeys;
 import dev.varve.tx.protocol.TxProtocol;
@@ -54,7 +55,7 @@ final class WriterTerm {
   private static final int MOST_LOADS = 64;
 
   /** Enough to hide two round trips to storage at the highest rate. */
-  private static final int PREPARED_AT_ONCE = 128;
+  private static final int PREPARED_AT_ONCE = 256;
 
   /** More would take the processors from the file that is about to make fetching needless. */
   private static final int FETCHED_WHILE_WARMING = 4;
@@ -95,7 +96,7 @@ final class WriterTerm {
   WriterTerm(
       Host host,
       long epoch,
-      LiveDb live,
+      CurrentValueCache live,
       TxRules rules,
       Committer committer,
       Applier applier,
@@ -110,7 +111,7 @@ final class WriterTerm {
     this.fetching =
         new PreparationLimiter(PREPARED_AT_ONCE, FETCHED_WHILE_WARMING, host::nowNs, isAlmostWarm);
     this.live = live;
-    this.preparation = new Preparation(host, live, rules, applier);
+    this.preparation = new Preparation(host, live, rules, new Prefetcher(host, live), applier);
     this.retries = retries;
     this.slow = slow;
     this.detector = new SlowWriterDetector(host::nowNs);

@@ -39,13 +39,24 @@ class PreparationLimiterTest {
   }
 
   @Test
+  void aBacklogThatGrowsForAFewSecondsIsNotRefused() {
+    for (int i = 0; i < 600; i++) {
+      step(i < 400 ? 1 + i % 2 : 0);
+    }
+
+    assertThat(refused).isZero();
+    assertThat(waitsMs).hasSize(600);
+  }
+
+  @Test
   void lastingOverloadKeepsTheFullRateAndAShortQueue() {
-    for (int i = 0; i < 500; i++) {
+    for (int i = 0; i < 1000; i++) {
       step(3);
     }
-    assertThat(waitsMs).hasSize(501);
-    assertThat(waitsMs.subList(110, 501)).allMatch(ms -> ms <= 200);
-    assertThat(refused).isBetween(900, 1000);
+
+    assertThat(waitsMs).hasSize(1001);
+    assertThat(waitsMs.subList(460, 1001)).allMatch(ms -> ms <= 200);
+    assertThat(refused).isBetween(1900, 2000);
   }
 
   @Test

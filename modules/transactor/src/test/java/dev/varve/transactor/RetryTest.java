@@ -127,7 +127,7 @@ class RetryTest {
     rig.log.expireLease();
     Rig.Node again = rig.restart("a");
     again.awaitWriting();
-    again.commit("wide", claims.replace("}", " :claim/count 1}"));
+    again.commit("wide", claims.replace("{", "[:db/retractEntity [").replace("}", "]]"));
     assertThat(again.figure("db_fetched_keys")).isGreaterThan(2000);
     assertThat(again.figure("db_fetches")).isGreaterThan(2000 / 40);
   }

@@ -33,32 +33,52 @@ class WarmUpTest {
   }
 
   @Test
-  void withASmallHeapItFetchesFewFamiliesAtATime() {
+  void itFetchesFamiliesTogetherAndKeepsNoneOfTheirHistories() {
     Rig rig = written(false, TransactorConfig.forHeap(128 << 20));
     for (int i = 0; i < 1100; i++) {
       rig.a.commit("other " + i, "");
     }
     rig.run(5000);
-    rig.b.host.kill();
     Rig.Node fresh = rig.restart("b");
-    awaitWarm(rig, fresh);
-    assertThat(fresh.figure("present_families")).isEqualTo(CLAIMS);
-    long sharingAFetch = fresh.figure("db_fetched_keys") - fresh.figure("db_fetches");
-    assertThat(sharingAFetch).as("with three at a time").isLessThanOrEqualTo(CLAIMS * 7 / 10);
+    rig.world.runUntil(() -> fresh.host.metrics().values().containsKey("present_families"));
+    rig.world.runUntil(() -> fresh.figure("present_families") == CLAIMS);
+
+    assertThat(fresh.figure("db_fetched_keys")).isLessThan(CLAIMS / 4);
+    assertThat(fresh.figure("run_fetches")).isLessThan(CLAIMS / 4);
   }
 
   @Test
-  void itWaitsForAnImportToEnd() {
-    Rig rig = written(true);
+  void itWarmsUpDuringAnImportButSavesNoFileUntilThatEnds() {
+    Rig rig = written(true, TransactorConfig.defaults().withDisk());
     Rig.Node fresh = rig.restart("b");
-    rig.run(1000);
+    awaitWarm(rig, fresh);
     rig.a.commit("imported", SWAP.formatted(0, 1, 2));
     rig.run(2000);
-    assertThat(fresh.figure("present_loads")).isZero();
+    assertThat(fresh.figure("present_families")).isEqualTo(CLAIMS);
+    assertThat(files(fresh)).doesNotContain("present");
 
     rig.world.await(rig.a.ask(TxProtocol.GO_LIVE));
-    awaitWarm(rig, fresh);
-    assertThat(fresh.figure("present_families")).isEqualTo(CLAIMS);
+    rig.run(2000);
+    assertThat(files(fresh)).contains("present");
+  }
+
+  @Test
+  void aStandbyThatAnImportHasLeftBehindCatchesUpAndStaysWarm() {
+    Rig rig = written(true);
+    Rig.Node standby = rig.restart("b");
+    awaitWarm(rig, standby);
+    standby.host.pause();
+    String text = "x".repeat(50_000);
+    for (int i = 0; i < 400; i++) {
+      rig.a.commit("long " + i, "{:claim/number \"L%s\" :claim/text \"%s\"}".formatted(i, text));
+    }
+    rig.run(5000);
+    standby.host.resume();
+    rig.run(2000);
+
+    assertThat(standby.figure("t")).isEqualTo(rig.a.figure("t"));
+    assertThat(standby.figure("feed_jumps")).isZero();
+    assertThat(standby.figure("present_families")).isEqualTo(CLAIMS + 400);
   }
 
   @Test
@@ -140,12 +160,12 @@ class WarmUpTest {
     rig.a.send("lost", SWAP.formatted(0, 1, 7));
     rig.run(1000);
     rig.a.host.kill();
-    assertThat(files(rig, "a")).contains("present.tmp").doesNotContain("present");
+    assertThat(files(rig.restart("a"))).contains("present.tmp").doesNotContain("present");
   }
 
-  private static List<String> files(Rig rig, String name) {
+  private static List<String> files(Rig.Node node) {
     try {
-      return rig.restart(name).host.disk().list("");
+      return node.host.disk().list("");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -11,9 +11,11 @@ import dev.varve.model.ConflictException;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
+import dev.varve.model.Index;
 import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
 import dev.varve.model.Position;
+import dev.varve.model.Scan;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
@@ -54,6 +56,7 @@ final class Ledger {
   final TxRules rules;
   final RecentChanges recent = new RecentChanges(8);
   final LiveDb live;
+  private final CurrentValueCache present;
   Author author = new Author("ann", true);
   Position position;
   TxResult last;
@@ -66,7 +69,7 @@ final class Ledger {
   /** Takes the memory for its summary of the present, or 0 to read only the database. */
   Ledger(boolean isLive, long presentBytes) {
     TieredDb tiered = TieredDb.empty(host, DbConfig.defaults());
-    CurrentValueCache present = new CurrentValueCache(tiered, new NoRuns(), presentBytes, host);
+    present = new CurrentValueCache(tiered, new NoRuns(), presentBytes, host);
     live = presentBytes == 0 ? tiered : present;
     rules = new TxRules(presentBytes == 0 ? null : present);
     position = Position.start(isLive);
@@ -151,5 +154,13 @@ final class Ledger {
       return ident.toString();
     }
     return Ids.isTransaction(e) ? "tx" + Ids.t(e) : Ids.family(e) + "." + Ids.member(e);
+  }
+
+  void keep(List<Scan> reads) {
+    present.loadAll(entitiesAmong(reads), _ -> {});
+  }
+
+  static List<Scan> entitiesAmong(List<Scan> reads) {
+    return reads.stream().filter(scan -> scan.index() == Index.EAVT).toList();
   }
 }

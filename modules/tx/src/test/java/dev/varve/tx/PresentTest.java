@@ -3,7 +3,6 @@ package dev.varve.tx;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.db.DbConfig;
-import dev.varve.db.LiveDb;
 import dev.varve.db.TieredDb;
 import dev.varve.db.scan.NoRuns;
 import dev.varve.model.Ids;
@@ -12,10 +11,6 @@ import dev.varve.model.Scan;
 import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.rules.Plan;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -93,34 +88,19 @@ class PresentTest {
   }
 
   @Test
-  void aFamilyThatChangesWhileItIsLoadedIsNotKeptStale() {
+  void aFamilyThatChangesWhileItIsLoadedCatchesUp() {
     Ledger source = new Ledger(true, 0);
     TieredDb tiered = TieredDb.empty(source.host, DbConfig.defaults());
-    Deque<Runnable> meanwhile = new ArrayDeque<>();
-    InvocationHandler overtaken =
-        (_, method, arguments) -> {
-          Object result = method.invoke(tiered, arguments);
-          if (!meanwhile.isEmpty()) {
-            meanwhile.remove().run();
-          }
-          return result;
-        };
-    LiveDb live =
-        (LiveDb)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {LiveDb.class}, overtaken);
-    CurrentValueCache summary = new CurrentValueCache(live, new NoRuns(), 1 << 20, source.host);
+    CurrentValueCache summary = new CurrentValueCache(tiered, new NoRuns(), 1 << 20, source.host);
     Consumer<String> commit = data -> summary.append(source.commit(Ledger.request(data)));
     commit.accept(Ledger.CLAIMS);
-    commit.accept("{:claim/number \"A\" :claim/amount 1M}");
+    commit.accept("{:claim/number \"A\" :claim/amount 1M :claim/related :claim/code}");
     long claim = Ids.of(1, 0);
     assertThat(summary.knows(claim, id("claim/amount"))).isFalse();
 
-    meanwhile.add(() -> commit.accept("{:claim/number \"A\" :claim/amount 2M}"));
-    summary.load(claim, id("claim/amount"));
-    assertThat(summary.facts(claim, id("claim/amount"))).isNull();
-
-    summary.load(claim, id("claim/amount"));
+    summary.loadAll(
+        List.of(Scan.entity(claim, id("claim/amount"))),
+        _ -> commit.accept("{:claim/number \"A\" :claim/amount 2M}"));
     assertThat(ledger.show(summary.facts(claim, id("claim/amount"))))
         .containsExactly("+1.0 claim/amount 2");
   }

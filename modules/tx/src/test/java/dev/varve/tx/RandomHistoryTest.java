@@ -84,8 +84,8 @@ class RandomHistoryTest {
   }
 
   private static Plan warm(Ledger ledger, Plan plan) {
-    ledger.rules.keep(ledger.rules.firstReads(ledger.db(), plan));
-    ledger.rules.keep(ledger.rules.secondReads(ledger.db(), plan));
+    ledger.keep(ledger.rules.firstReads(ledger.db(), plan));
+    ledger.keep(ledger.rules.secondReads(ledger.db(), plan));
     ledger.rules.rehearse(ledger.db(), plan, ledger.recent);
     return plan;
   }

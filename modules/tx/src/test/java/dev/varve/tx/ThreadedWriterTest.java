@@ -132,8 +132,8 @@ class ThreadedWriterTest {
       Plan plan = null;
       try {
         plan = rules.plan(db, request);
-        rules.keep(rules.firstReads(db, plan));
-        rules.keep(rules.secondReads(db, plan));
+        live.loadAll(Ledger.entitiesAmong(rules.firstReads(db, plan)), _ -> {});
+        live.loadAll(Ledger.entitiesAmong(rules.secondReads(db, plan)), _ -> {});
         Db later = imported ? db : live.latest();
         if (plan.hasRulesOf(rulesT)) {
           rules.rehearse(later, plan, recent);

@@ -175,7 +175,8 @@ final class ShrunkCluster {
         usual.patience(),
         Duration.ofMillis(size(10, 200)),
         Duration.ofMillis(size(50, 5000)),
-        usual.maxNoveltyBytes());
+        usual.maxNoveltyBytes(),
+        0);
   }
 
   /** Draws evenly on a logarithmic scale. */

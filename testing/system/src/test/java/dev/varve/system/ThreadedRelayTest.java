@@ -286,7 +286,8 @@ class ThreadedRelayTest {
         usual.patience(),
         usual.pace(),
         Duration.ofMillis(200),
-        usual.maxNoveltyBytes());
+        usual.maxNoveltyBytes(),
+        0);
   }
 
   private boolean aReaderFailed() {

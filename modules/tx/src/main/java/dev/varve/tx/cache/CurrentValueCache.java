@@ -3,6 +3,7 @@ package dev.varve.tx.cache;
 import com.carrotsearch.hppc.LongArrayList;
 import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
+import dev.varve.db.TieredDb;
 import dev.varve.db.history.ValueHash;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
@@ -11,7 +12,6 @@ import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
-import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.Values;
@@ -25,7 +25,6 @@ import dev.varve.runtime.Unit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -40,19 +39,17 @@ import org.jspecify.annotations.Nullable;
  * <p>The summary has no versions. It changes just before the database does, so an answer holds at
  * some moment after the reader took {@link #latest}. It is therefore the answer for that value too,
  * unless its subject has changed since, which the reader must find out for itself. Its methods are
- * thread-safe, and only {@link #load} blocks.
+ * thread-safe, and only those that load block.
  */
 public final class CurrentValueCache implements LiveDb {
   /** Says that the database must be asked who holds a value. */
   public static final long UNKNOWN = -2;
 
-  /** A family with more facts is not kept. */
-  private static final int MOST_FACTS = 1 << 17;
-
   private static final int CHANGE_CELLS = 1 << 16;
   private static final int HINTED_AT_ONCE = 1 << 10;
 
-  private final LiveDb live;
+  private final Host host;
+  private final TieredDb live;
   private final long limitBytes;
   private final HeapBudget.Account heap;
   private long heldBytes;
@@ -138,7 +135,8 @@ public final class CurrentValueCache implements LiveDb {
   }
 
   /** Takes a database that stands at the end of these runs, and alone appends to it from now on. */
-  public CurrentValueCache(LiveDb live, Runs runs, long limitBytes, Host host) {
+  public CurrentValueCache(TieredDb live, Runs runs, long limitBytes, Host host) {
+    this.host = host;
     this.live = live;
     this.limitBytes = limitBytes;
     this.runs = runs;
@@ -310,67 +308,64 @@ public final class CurrentValueCache implements LiveDb {
     }
   }
 
-  /**
-   * Reads an entity's family from the database, unless that would add nothing about an attribute.
-   * If the family changes meanwhile, it is left for another time.
-   */
+  /** Reads an entity's family from the database, unless that adds nothing about an attribute. */
   public void load(long e, int a) {
-    load(e, a, unused -> {});
+    if (lacks(e, a)) {
+      FamilyReader reader = new FamilyReader(host, live, wanted, unused -> {});
+      keep(List.of(reader.read(Ids.family(e))), reader);
+    }
   }
 
-  /** As above, and tells of each entity in another family that the facts read refer to. */
-  public void load(long e, int a, LongConsumer referred) {
+  /**
+   * As {@link #load}, for many entities in one round trip, and without caching their histories. A
+   * family whose history is long is left out.
+   *
+   * @param referred hears of each entity in another family that theirs have referred to
+   */
+  public void loadAll(List<Scan> entities, LongConsumer referred) {
+    long[] ids =
+        entities.stream()
+            .filter(scan -> lacks(scan.firstE(), scan.a()))
+            .mapToLong(scan -> Ids.family(scan.firstE()))
+            .sorted()
+            .distinct()
+            .toArray();
+    FamilyReader reader = new FamilyReader(host, live, wanted, referred);
+    List<Family> read = new ArrayList<>(ids.length);
+    reader.fetch(ids, read::add);
+    keep(read, reader);
+  }
+
+  /** A family that does not exist yet is made when it does. */
+  private boolean lacks(long e, int a) {
     Family known = summary.families.get(Ids.family(e));
-    if (!isKeepable(e)
-        || (known != null && !known.isLost() && (a == Scan.ANY || known.wasOffered(a)))) {
+    return isKeepable(e)
+        && (known == null || known.isLost() || (a != Scan.ANY && !known.wasOffered(a)))
+        && Ids.family(e) <= live.tiers().lastFamily();
+  }
+
+  /** Does all that it can before it takes the lock, for which the appender would wait. */
+  private void keep(List<Family> families, FamilyReader reader) {
+    if (families.isEmpty()) {
       return;
     }
-    loads.increment();
-    Db db = live.latest();
-    Family family = new Family(Ids.family(e), wanted);
-    family.knownT = db.t();
-    List<Datom> uniques = new ArrayList<>();
-    fill(family, db, uniques, referred);
-    long[] hinted = uniques.stream().mapToLong(fact -> ValueHash.of(fact.a(), fact.v())).toArray();
+    loads.add(families.size());
+    IntPredicate isUnique = summary::isUnique;
+    LongArrayList hinted = new LongArrayList();
+    List<Family> level = families.stream().filter(reader::catchUp).toList();
+    level.forEach(family -> family.listHolders(isUnique, hinted));
     synchronized (this) {
-      // A family that does not exist yet is made when it does.
-      if (changedT[cell(family.id)] <= db.t() && family.id < db.nextFamily()) {
-        summary.families.put(family);
-        summary.families.used(family, usedT);
-        for (int i = 0; i < hinted.length; i++) {
-          summary.hints.put(hinted[i], uniques.get(i).e());
+      for (Family family : level) {
+        long lastT = changedT[cell(family.id)];
+        if (lastT <= family.knownT || (reader.catchUp(family) && lastT <= family.knownT)) {
+          summary.families.put(family);
+          summary.families.used(family, usedT);
         }
       }
-    }
-  }
-
-  private static void fill(Family family, Db db, List<Datom> uniques, LongConsumer referred) {
-    Family.Editor editor = new Family.Editor();
-    ByteWriter value = new ByteWriter();
-    Iterator<Datom> facts =
-        db.scan(Scan.all(Index.EAVT).entities(Ids.of(family.id, 0), Ids.of(family.id + 1, 0) - 1));
-    for (int count = 0; facts.hasNext(); count++) {
-      if (count == MOST_FACTS || family.nextMember() == Family.UNKNOWN) {
-        family.giveUp();
-        uniques.clear();
-        return;
-      }
-      Datom fact = facts.next();
-      Attribute attribute = db.schema().attributeOf(fact.a());
-      if (attribute.isRef() && Ids.family((Long) fact.v()) != family.id) {
-        referred.accept((Long) fact.v());
-      }
-      if (family.keeps(fact.a())) {
-        value.truncate(0);
-        ValueCodec.write(value, fact.v());
-        editor.change(family, fact.e(), fact.a(), true, value.buffer(), 0, value.size());
-        if (attribute.isUnique()) {
-          uniques.add(fact);
-        }
+      for (int i = 0; i < hinted.size(); i += 2) {
+        summary.hints.put(hinted.get(i), hinted.get(i + 1));
       }
     }
-    editor.finish(family);
-    family.reach(db.nextMember(family.id) - 1);
   }
 
   @Override

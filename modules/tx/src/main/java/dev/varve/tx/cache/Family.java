@@ -190,6 +190,21 @@ final class Family {
     return names.toArray();
   }
 
+  /** Adds the {@link ValueHash} and then the entity of each value of some attributes. */
+  synchronized void listHolders(IntPredicate attributes, LongArrayList pairs) {
+    for (int member = 0; member < members; member++) {
+      ByteReader in = new ByteReader(bytes, start(member), ends[member]);
+      while (in.remaining() > 0) {
+        int a = in.readVarInt();
+        int from = in.position();
+        ValueCodec.skip(in);
+        if (attributes.test(a)) {
+          pairs.add(ValueHash.of(a, bytes, from, in.position()), Ids.of(id, member));
+        }
+      }
+    }
+  }
+
   /** Notes that a member has had a fact, and with it all below. */
   synchronized void reach(int member) {
     if (member >= MOST_MEMBERS) {

@@ -69,10 +69,7 @@ public final class Draft {
    * inside tuples or unique values.
    */
   static boolean isPossible(Db db, Plan plan, List<Change> changes) {
-    if (!plan.retractEntities.isEmpty()
-        || !plan.unchanged.isEmpty()
-        || !plan.ensures.isEmpty()
-        || !Checks.predicates(db, changes).isEmpty()) {
+    if (plan.readsWholeEntities() || !Checks.predicates(db, changes).isEmpty()) {
       return false;
     }
     long firstNew = Ids.of(db.nextFamily(), 0);

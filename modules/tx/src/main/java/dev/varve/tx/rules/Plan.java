@@ -138,4 +138,9 @@ public final class Plan {
         + unchanged.size()
         + ensures.size();
   }
+
+  /** Tells whether it has operations that read the database itself, and not current values. */
+  public boolean readsWholeEntities() {
+    return !retractEntities.isEmpty() || !unchanged.isEmpty() || !ensures.isEmpty();
+  }
 }

@@ -118,19 +118,25 @@ final class Reads {
    * @param expected whether somebody probably does
    */
   long recall(int a, Object v, boolean expected) {
+    UniqueValue value = new UniqueValue(a, v);
+    Long known = notes.holders.get(value);
+    if (known != null) {
+      return known;
+    }
     return noted(
-        a, v, present == null ? CurrentValueCache.UNKNOWN : present.holder(a, v, expected));
+        value, present == null ? CurrentValueCache.UNKNOWN : present.holder(a, v, expected));
   }
 
   /** As {@link #recall}, by searching one family. */
   long recallIn(long family, int a, Object v) {
     return noted(
-        a, v, present == null ? CurrentValueCache.UNKNOWN : present.holderIn(family, a, v));
+        new UniqueValue(a, v),
+        present == null ? CurrentValueCache.UNKNOWN : present.holderIn(family, a, v));
   }
 
-  private long noted(int a, Object v, long holder) {
+  private long noted(UniqueValue value, long holder) {
     if (holder != CurrentValueCache.UNKNOWN) {
-      notes.holders.put(new UniqueValue(a, v), holder);
+      notes.holders.put(value, holder);
     }
     return holder;
   }

@@ -19,7 +19,6 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.Limits;
-import dev.varve.tx.Slices;
 import dev.varve.tx.Verdicts;
 import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.tx.functions.Extensions;
@@ -189,23 +188,6 @@ public final class TxRules {
   /** Returns the entities that a plan reads. Call it once its {@link #firstReads} are cached. */
   public List<Scan> secondReads(Db db, Plan plan) {
     return new Needs(db, plan, present).second();
-  }
-
-  /** Fetches some short scans a slice at a time, and {@link #keep keeps} what they bring. */
-  public void fetch(Host host, Db db, List<Scan> scans) {
-    for (List<Scan> slice : Slices.of(scans)) {
-      host.await(db.prefetch(slice));
-      keep(slice);
-    }
-  }
-
-  /** Keeps the current values of the entities that some scans have just fetched. */
-  public void keep(List<Scan> fetched) {
-    for (Scan scan : fetched) {
-      if (present != null && scan.index() == Index.EAVT) {
-        present.load(scan.firstE(), scan.a());
-      }
-    }
   }
 
   /**
