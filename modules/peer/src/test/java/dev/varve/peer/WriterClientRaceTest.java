@@ -12,12 +12,11 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
+import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Network;
-import dev.varve.runtime.RetryBudget;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Timer;
 import dev.varve.runtime.system.LocalNetwork;
-import dev.varve.simhost.SimWorld;
 import dev.varve.tx.protocol.TxProtocol;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -29,11 +28,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Runs on real threads, since a simulated one never stops between two statements. */
 class WriterClientRaceTest {
-  private final RetryBudget budget = RetryBudget.of(new SimWorld(1).host("peer", Role.PEER));
   private static final Address WRITER = new Address("a", 1);
   private static final Cluster CLUSTER =
       new Cluster(
@@ -143,7 +142,8 @@ class WriterClientRaceTest {
                 timer = (Runnable) arguments[1];
                 yield (Timer) () -> {};
               }
-              case "shared" -> budget;
+              case "shared" -> ((Supplier<?>) arguments[1]).get();
+              case "metrics" -> new Metrics();
               default -> throw new UnsupportedOperationException(method.getName());
             });
   }
