@@ -1,5 +1,7 @@
 package dev.varve.runtime.net;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.runtime.Address;
@@ -12,24 +14,23 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.StandardSocketOptions;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
-import java.nio.channels.SocketChannel;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import jdk.net.ExtendedSocketOptions;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The calling end of a connection on which the calling thread itself sends a request and waits for
  * the reply. It speaks the protocol of {@link Wire}, one call at a time. For one thread at a time,
- * but for {@link #abortUnlessAwaited}.
+ * but for {@link #abort}.
  *
- * <p>A call is one write and, usually, one read that blocks. All buffers are direct, so TLS and the
- * socket use them in place.
+ * <p>The waiting thread also looks after its own wait, so a call wakes no other.
  */
 final class BlockingConnection implements AutoCloseable {
   /** A request of up to this size fits the socket's buffer, so that sending it cannot block. */
@@ -37,6 +38,11 @@ final class BlockingConnection implements AutoCloseable {
 
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
   private static final int RECEIVE_BYTES = 64 << 10;
+
+  /** A wait asks whether it is still wanted this often, and less often as it grows long. */
+  private static final int ASK_EVERY_MS = 8;
+
+  private static final int WAIT_PER_ASKING = 16;
 
   /**
    * Firewalls silently drop a connection that is idle for a few minutes. The next call on it would
@@ -49,7 +55,8 @@ final class BlockingConnection implements AutoCloseable {
 
   private static final long MOST_CALLS = 1 << 22;
 
-  private final SocketChannel channel;
+  private final Socket socket = new Socket(Proxy.NO_PROXY);
+  private final byte[] passing = new byte[RECEIVE_BYTES];
   private final SSLEngine tls;
   private final ByteBuffer received = ByteBuffer.allocateDirect(RECEIVE_BYTES).flip();
   private final ByteBuffer plain;
@@ -57,13 +64,14 @@ final class BlockingConnection implements AutoCloseable {
   private final ByteBuffer sending;
   private final ByteWriter message = new ByteWriter(256);
   private BigInteger serial = BigInteger.ZERO;
-  private volatile @Nullable BooleanSupplier wanted;
+  private BooleanSupplier wanted = () -> true;
+  private long startNs;
+  private long askedNs;
   private volatile boolean aborted;
   private long calls;
   private long bytes;
 
-  BlockingConnection(SslContext context) throws IOException {
-    channel = SocketChannel.open();
+  BlockingConnection(SslContext context) {
     tls = context.newEngine(ByteBufAllocator.DEFAULT);
     plain = ByteBuffer.allocateDirect(tls.getSession().getApplicationBufferSize() * 2).flip();
     unsent = ByteBuffer.allocateDirect(tls.getSession().getApplicationBufferSize());
@@ -73,32 +81,19 @@ final class BlockingConnection implements AutoCloseable {
   /** Connects, and checks that the node meant has answered and belongs to the database. Blocks. */
   void open(Address to, InetAddress ip, Greeting greeting) throws IOException {
     long deadlineNs = System.nanoTime() + HANDSHAKE_TIMEOUT.toNanos();
-    wanted = () -> System.nanoTime() - deadlineNs < 0;
-    channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
-    channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
-    channel.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEP_ALIVE_SECONDS);
-    channel.connect(new InetSocketAddress(ip, to.port()));
+    startWaiting(() -> System.nanoTime() - deadlineNs < 0);
+    socket.setTcpNoDelay(true);
+    socket.setKeepAlive(true);
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEP_ALIVE_SECONDS);
+    socket.connect(new InetSocketAddress(ip, to.port()), (int) HANDSHAKE_TIMEOUT.toMillis());
     greet(to, greeting);
-    wanted = null;
-  }
-
-  /**
-   * Ends a wait that is no longer wanted, by closing the socket under it, and tells whether one
-   * goes on. Any thread may call this.
-   */
-  boolean abortUnlessAwaited() {
-    BooleanSupplier stillWanted = wanted;
-    if (stillWanted != null && !stillWanted.getAsBoolean()) {
-      abort();
-    }
-    return stillWanted != null && !aborted;
   }
 
   /** Closes the socket, which ends any wait. Any thread may call this. */
   void abort() {
     aborted = true;
     try {
-      channel.close();
+      socket.close();
     } catch (IOException ignored) {
       // Nothing is left to send or to receive.
     }
@@ -121,12 +116,11 @@ final class BlockingConnection implements AutoCloseable {
    * Makes a call, and returns its encoded outcome. After a failure the connection must be closed.
    */
   ByteReader call(String rpc, byte[] request, BooleanSupplier stillWanted) throws IOException {
-    wanted = stillWanted;
+    startWaiting(stillWanted);
     long id = calls++;
     message.truncate(0);
     send(message.writeInt(0).writeVarLong(id).writeString(rpc).writeRaw(request));
     ByteReader reply = receive();
-    wanted = null;
     if (reply.readVarLong() != id) {
       throw new IOException("the reply is to another call");
     }
@@ -193,9 +187,9 @@ final class BlockingConnection implements AutoCloseable {
 
   private void encrypt(ByteBuffer source) throws IOException {
     requireOpen(tls.wrap(source, sending.clear()));
-    for (sending.flip(); sending.hasRemaining(); ) {
-      channel.write(sending);
-    }
+    int length = sending.flip().remaining();
+    sending.get(passing, 0, length);
+    socket.getOutputStream().write(passing, 0, length);
   }
 
   /** Decrypts one record, or else reads more of it. */
@@ -210,12 +204,34 @@ final class BlockingConnection implements AutoCloseable {
     }
   }
 
+  private void startWaiting(BooleanSupplier stillWanted) {
+    wanted = stillWanted;
+    startNs = System.nanoTime();
+    askedNs = startNs;
+  }
+
   private void fill() throws IOException {
-    int count = channel.read(received.compact());
-    received.flip();
+    int count = 0;
+    while (count == 0) {
+      long nowNs = System.nanoTime();
+      if (NANOSECONDS.toMillis(nowNs - askedNs) >= ASK_EVERY_MS) {
+        askedNs = nowNs;
+        if (Thread.currentThread().isInterrupted() || !wanted.getAsBoolean()) {
+          abort();
+        }
+      }
+      socket.setSoTimeout(
+          ASK_EVERY_MS + (int) (NANOSECONDS.toMillis(nowNs - startNs) / WAIT_PER_ASKING));
+      try {
+        count = socket.getInputStream().read(passing, 0, RECEIVE_BYTES - received.remaining());
+      } catch (SocketTimeoutException ignored) {
+        // It is time to ask again.
+      }
+    }
     if (count < 0) {
       throw new EOFException("the connection closed");
     }
+    received.compact().put(passing, 0, count).flip();
   }
 
   private static void requireOpen(SSLEngineResult result) throws EOFException {

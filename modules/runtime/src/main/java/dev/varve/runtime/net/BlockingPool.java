@@ -21,15 +21,6 @@ final class BlockingPool implements AutoCloseable {
   private static final int MOST_CONNECTIONS = 8;
   private static final long PAUSE_NS = Duration.ofMillis(200).toNanos();
 
-  /**
-   * How often the waits on its connections are checked, since a blocking read has no time limit:
-   * while no calls are made, while some are, and while one is under way.
-   */
-  private static final Duration IDLE_WATCH = Duration.ofMillis(100);
-
-  private static final Duration WATCH = Duration.ofMillis(25);
-  private static final Duration CLOSE_WATCH = Duration.ofMillis(8);
-
   /** Connects a new connection. Blocks. */
   interface Opener {
     void open(BlockingConnection connection) throws IOException;
@@ -49,8 +40,6 @@ final class BlockingPool implements AutoCloseable {
 
   private boolean opening;
   private long nextOpeningNs;
-  private boolean watching;
-  private boolean takenSinceWatch;
   private boolean closed;
 
   BlockingPool(Host host, SslContext tls, Opener opener) {
@@ -65,7 +54,6 @@ final class BlockingPool implements AutoCloseable {
    */
   synchronized @Nullable BlockingConnection take() {
     BlockingConnection connection = idle.pollLast();
-    takenSinceWatch = true;
     if (connection == null
         && !closed
         && !opening
@@ -122,22 +110,7 @@ final class BlockingPool implements AutoCloseable {
     all.add(connection);
     if (closed) {
       connection.abort();
-    } else if (!watching) {
-      watch();
     }
-  }
-
-  private synchronized void watch() {
-    Duration pause = takenSinceWatch ? WATCH : IDLE_WATCH;
-    takenSinceWatch = false;
-    for (BlockingConnection connection : all) {
-      pause = connection.abortUnlessAwaited() ? CLOSE_WATCH : pause;
-    }
-    boolean needed = !closed && !all.isEmpty();
-    if (needed) {
-      host.scheduleSurely(pause, this::watch);
-    }
-    watching = needed;
   }
 
   private synchronized void opened(BlockingConnection connection, @Nullable Throwable failure) {

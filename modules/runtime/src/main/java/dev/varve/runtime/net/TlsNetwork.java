@@ -9,7 +9,6 @@ import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Dispatcher;
 import dev.varve.runtime.Era;
 import dev.varve.runtime.Revocations;
-import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -120,7 +119,13 @@ public final class TlsNetwork implements Transport {
                 .keyManager(credentials.key(), credentials.certificate())
                 .endpointIdentificationAlgorithm(null),
             credentials);
-    int threads = credentials.holder().role() == Role.PEER ? 2 : Math.clamp(host.cores() / 2, 2, 4);
+    // A relay answers most reads on these threads.
+    int threads =
+        switch (credentials.holder().role()) {
+          case PEER -> 2;
+          case RELAY -> Math.max(2, host.cores());
+          default -> Math.clamp(host.cores() / 2, 2, 4);
+        };
     this.loops = new NetworkLoops(threads, host.threads("network"));
     if (listen != null) {
       listen(
