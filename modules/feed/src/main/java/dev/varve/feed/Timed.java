@@ -35,10 +35,16 @@ public record Timed<Q>(long sentNs, Priority priority, Q request) {
     private static final List<Priority> ALL = List.of(values());
     private static final int MOST_KEYS_OF_CLAIM = 8;
     private static final int MOST_KEYS_OF_LIST = 200;
+    private static final int MOST_VALUES_OF_LIST = 1000;
 
     /** Returns the kind of a call for so many histories. */
     public static Priority ofKeys(int keys) {
       return keys <= MOST_KEYS_OF_CLAIM ? CLAIM : keys <= MOST_KEYS_OF_LIST ? LIST : SCAN;
+    }
+
+    /** Returns the kind of a call for so many single values. */
+    public static Priority ofValues(int values) {
+      return values <= MOST_VALUES_OF_LIST ? LIST : SCAN;
     }
 
     private static Priority read(ByteReader in) {

@@ -3,6 +3,7 @@ package dev.varve.peer;
 import dev.varve.api.Basis;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.peer.relayed.ReadLimiter;
 import dev.varve.runtime.Host;
 import java.time.Duration;
 import java.util.Iterator;
@@ -30,6 +31,13 @@ record TimeLimit(Host host, Duration limit) {
 
   /** Makes a read. One that is part of another has that one's deadline. */
   <T extends @Nullable Object> T read(Supplier<T> work) {
+    if (host.deadline() == null) {
+      ReadLimiter.reads(host).increment();
+    }
+    return step(work);
+  }
+
+  private <T extends @Nullable Object> T step(Supplier<T> work) {
     admit(host);
     return host.deadline() != null ? work.get() : host.limited(limit, this::late, work);
   }
@@ -42,7 +50,7 @@ record TimeLimit(Host host, Duration limit) {
 
       @Override
       public boolean hasNext() {
-        isReady = isReady || read(() -> opened().hasNext());
+        isReady = isReady || step(() -> opened().hasNext());
         return isReady;
       }
 

@@ -9,6 +9,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -16,13 +17,18 @@ import java.util.function.Supplier;
  * whose caller has given up is refused too. Thread-safe.
  */
 final class Admission {
+  /** A relay that is loading takes on so much less, which leaves it the cores to finish. */
+  private static final int COST_WHILE_LOADING = 16;
+
   private final Host host;
+  private final BooleanSupplier isLoading;
   private final String kind;
   private final int limitBytes;
   private final Semaphore freeBytes;
   private final LongAdder refusals;
 
-  Admission(Host host, String kind, int limitBytes, LongAdder refusals) {
+  Admission(Host host, String kind, int limitBytes, LongAdder refusals, BooleanSupplier isLoading) {
+    this.isLoading = isLoading;
     this.host = host;
     this.kind = kind;
     this.limitBytes = limitBytes;
@@ -46,7 +52,9 @@ final class Admission {
    *     that it finds room beside others
    */
   <T> CompletableFuture<T> admit(Timed<?> call, long bytes, Supplier<CompletableFuture<T>> work) {
-    int taken = (int) Math.min(bytes, limitBytes / 4);
+    int taken =
+        (int)
+            Math.min(isLoading.getAsBoolean() ? COST_WHILE_LOADING * bytes : bytes, limitBytes / 4);
     if (!freeBytes.tryAcquire(taken)) {
       refusals.increment();
       return CompletableFuture.failedFuture(

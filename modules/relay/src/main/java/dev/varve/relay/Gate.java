@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -54,23 +55,32 @@ final class Gate {
   private final Host host;
   private final RelayDb db;
   private final Follower follower;
+  private final BooleanSupplier isWarm;
   private final QueueDelay queue;
   private final LongAdder refusals;
 
   /** Of the histories fetched lately. An update that is lost in a race does no harm. */
   private volatile long meanHistoryBytes;
 
-  Gate(Host host, RelayDb db, Follower follower) {
+  Gate(Host host, RelayDb db, Follower follower, BooleanSupplier isWarm) {
+    this.isWarm = isWarm;
     this.host = host;
     this.db = db;
     this.follower = follower;
     queue = new QueueDelay(host.nowNs());
     refusals = host.metrics().counter("relay_refusals", "Requests refused as overload");
+    host.metrics()
+        .gauge(
+            "relay_queue_seconds",
+            "How long calls have lately queued, on average",
+            () -> queue.lastingNs(host.nowNs()) / 1e9);
     LongAdder skipped =
         host.metrics().counter("relay_guesses_skipped", "Fetches ahead of need that found no room");
-    claims = new Admission(host, "reads of storage", ROOM_BYTES, refusals);
-    lists = new Admission(host, "lists", ROOM_BYTES, refusals);
-    guesses = new Admission(host, "guesses", ROOM_BYTES / GUESS_SHARE, skipped);
+    // Nothing is loaded during an import.
+    BooleanSupplier isLoading = () -> !isWarm.getAsBoolean() && follower.position().live();
+    claims = new Admission(host, "reads of storage", ROOM_BYTES, refusals, isLoading);
+    lists = new Admission(host, "lists", ROOM_BYTES, refusals, isLoading);
+    guesses = new Admission(host, "guesses", ROOM_BYTES / GUESS_SHARE, skipped, isLoading);
   }
 
   /** Starts answering a call, in the form that can be shed and the one that cannot. */
@@ -101,13 +111,16 @@ final class Gate {
   }
 
   /** Reports the relay's load, once it has reached a position or has had a moment to. */
-  CompletableFuture<RelayLoad> report(Position goal, boolean warm) {
+  CompletableFuture<RelayLoad> report(Position goal) {
     return follower
         .within(goal, BRIEF_CATCH_UP, false)
         .thenApply(_ -> {
           long nowNs = host.nowNs();
           return new RelayLoad(
-              nowNs, !goal.isAfter(follower.position()), warm, queue.lastingNs(nowNs));
+              nowNs,
+              !goal.isAfter(follower.position()),
+              isWarm.getAsBoolean(),
+              queue.lastingNs(nowNs));
         });
   }
 

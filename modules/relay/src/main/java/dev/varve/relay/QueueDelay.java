@@ -15,6 +15,10 @@ final class QueueDelay {
   /** One long pause must not outweigh a second of prompt calls in the mean. */
   private static final long MOST_COUNTED_NS = Duration.ofMillis(100).toNanos();
 
+  /** Refusals do not shorten a queue that is in the network, so some calls are served even so. */
+  private static final int SERVED_ONE_IN = 4;
+
+  private long overdueCalls;
   private long promptNs;
   private long lastCallNs;
   private long periodStartNs;
@@ -38,7 +42,9 @@ final class QueueDelay {
       promptNs = nowNs;
     }
     lastCallNs = nowNs;
-    return nowNs - promptNs < STANDING_NS || waitedNs <= longestWait(priority).toNanos();
+    return nowNs - promptNs < STANDING_NS
+        || waitedNs <= longestWait(priority).toNanos()
+        || overdueCalls++ % SERVED_ONE_IN == 0;
   }
 
   /** Returns the mean wait in the better of the last two seconds, which one stall cannot raise. */
@@ -62,9 +68,9 @@ final class QueueDelay {
   private static Duration longestWait(Priority priority) {
     return Duration.ofMillis(
         switch (priority) {
-          case SCAN -> 10;
-          case LIST -> 50;
-          case CLAIM -> 250;
+          case SCAN -> 25;
+          case LIST -> 250;
+          case CLAIM -> 1000;
         });
   }
 }

@@ -171,7 +171,7 @@ public final class Relay implements AutoCloseable {
     t = () -> follower.position().t();
     isWarm = loader::isWarm;
 
-    Gate gate = new Gate(host, db, follower);
+    Gate gate = new Gate(host, db, follower, loader::isWarm);
     ReadServer reads = new ReadServer(host, db, follower, loader, gate);
     ListServer lists = new ListServer(host, db, gate);
     DatabaseInfo database = root.root().database();
@@ -204,7 +204,7 @@ public final class Relay implements AutoCloseable {
         (_, _) ->
             CompletableFuture.completedFuture(
                 sharer == null ? new CacheFile.Offer(null, 0) : sharer.offer()));
-    network.serve(RelayLoad.ASK, (_, goal) -> gate.report(goal, loader.isWarm()));
+    network.serve(RelayLoad.ASK, (_, goal) -> gate.report(goal));
     gate.serve(RelayProtocol.OPEN, _ -> CompletableFuture.completedFuture(database));
   }
 

@@ -21,11 +21,13 @@ class AdmissionTest {
       new Timed<>(Timed.UNKNOWN, Timed.Priority.CLAIM, Unit.UNIT);
 
   private final Host host = new SimWorld(1).host("relay", Role.RELAY);
-  private final Admission room = new Admission(host, "reads", 1000, new LongAdder());
+  private boolean loading;
+  private final Admission room = new Admission(host, "reads", 1000, new LongAdder(), () -> loading);
 
   @ParameterizedTest
-  @CsvSource({"10, 100", "200, 5", "1000000, 4"})
-  void largerWorkGetsFewerPlacesAndGivesThemBack(long bytes, int places) {
+  @CsvSource({"10, false, 100", "200, false, 5", "1000000, false, 4", "10, true, 6"})
+  void largerWorkGetsFewerPlacesAndGivesThemBack(long bytes, boolean isLoading, int places) {
+    loading = isLoading;
     for (int round = 0; round < 2; round++) {
       CompletableFuture<Unit> work = new CompletableFuture<>();
       for (int i = 0; i < places; i++) {

@@ -5,6 +5,7 @@ import dev.varve.runtime.Host;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a peer to a relay that would answer it sooner. Each round asks the current relay and one
@@ -39,6 +40,9 @@ final class LoadBalancer {
   private long callsSeen = -1;
   private int rounds;
 
+  /** The relay that last proved better, which is looked at again. */
+  private volatile @Nullable RelayLink better;
+
   LoadBalancer(Host host, Relays relays) {
     this.host = host;
     this.relays = relays;
@@ -58,10 +62,12 @@ final class LoadBalancer {
     if (others.isEmpty()) {
       return;
     }
-    RelayLink second = relays.second(used);
+    RelayLink tempting = better;
+    better = null;
+    RelayLink second = tempting != null && tempting != used ? tempting : relays.second(used);
     int turn = second == null ? rounds : rounds / ROUNDS_PER_SURVEY;
     RelayLink other =
-        second == null || rounds % ROUNDS_PER_SURVEY == 0
+        second == null || (tempting == null && rounds % ROUNDS_PER_SURVEY == 0)
             ? others.get(turn % others.size())
             : second;
     rounds++;
@@ -79,10 +85,12 @@ final class LoadBalancer {
     // The other's queue counts twice, since it grows as peers come. That stops them swinging.
     long gainNs =
         costNs(used) - costNs(other) + nearer * NEARNESS_NS - (nearer > 0 ? 0 : other.queuedNs());
-    if (gainNs > MARGIN_NS
-        && !relays.hasLeft(other)
-        && host.random().nextDouble()
-            < Math.clamp(MOST_CHANCE * gainNs / LARGE_GAIN_NS, LEAST_CHANCE, MOST_CHANCE)) {
+    if (gainNs <= MARGIN_NS || relays.hasLeft(other)) {
+      return;
+    }
+    better = other;
+    if (host.random().nextDouble()
+        < Math.clamp(MOST_CHANCE * gainNs / LARGE_GAIN_NS, LEAST_CHANCE, MOST_CHANCE)) {
       relays.prefer(
           used, other, used.isCold() ? "it is loading" : "that one is nearer or has more room");
     }

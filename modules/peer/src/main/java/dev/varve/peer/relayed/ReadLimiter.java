@@ -28,7 +28,7 @@ import java.util.concurrent.atomic.LongAdder;
  * <p>Only a read's first fetch is ever refused, so no work is thrown away, and what the peer has
  * cached is always answered. {@link Congestion} says when.
  */
-final class ReadLimiter {
+public final class ReadLimiter {
   /** Calls that were sent closer together than this may be answered in any order. */
   private static final long OVERTAKEN_NS = Duration.ofMillis(15).toNanos();
 
@@ -55,9 +55,14 @@ final class ReadLimiter {
 
   ReadLimiter(Host host) {
     this.host = host;
-    congestion = new Congestion(host.nowNs());
+    congestion = new Congestion(host.nowNs(), reads(host)::sum);
     refusals = host.metrics().counter("peer_reads_shed", "Reads refused at once as overload");
     host.metrics().gauge("peer_reads_queued", "Reads that wait for a turn to fetch", this::waiting);
+  }
+
+  /** Returns the count that each of the application's reads must add to. */
+  public static LongAdder reads(Host host) {
+    return host.metrics().counter("peer_reads", "Reads that the application has begun");
   }
 
   /** Blocks until it is a call's turn, or fails as overloaded. */
@@ -123,12 +128,15 @@ final class ReadLimiter {
   private synchronized boolean join(Turn turn, boolean isNew, long leftNs) {
     Lane lane = turn.lane;
     congestion.advance(turn.sinceNs, waiting);
-    boolean hopeless =
-        !lane.waiting.isEmpty() && turn.sinceNs - lane.waiting.getFirst().sinceNs > leftNs;
-    if (isNew && (!congestion.admits(held + lane.waiting.size()) || hopeless)) {
+    long queueNs = lane.waiting.isEmpty() ? 0 : turn.sinceNs - lane.waiting.getFirst().sinceNs;
+    congestion.waited(queueNs);
+    boolean full = lane.held.size() >= lane.width;
+    if (isNew
+        && (!congestion.admits(turn.sinceNs, held + lane.waiting.size(), full)
+            || (full && queueNs > leftNs))) {
       return false;
     }
-    if (lane.held.size() < lane.width) {
+    if (!full) {
       hold(turn);
       turn.granted.complete(Unit.UNIT);
     } else {
@@ -211,6 +219,7 @@ final class ReadLimiter {
     /** Notes a relay's refusal, and tells whether to try again. */
     boolean refusedMayRetry() {
       synchronized (ReadLimiter.this) {
+        congestion.waited(host.nowNs() - sinceNs);
         congestion.refusedByRelay(lane == claims);
         return !congestion.isShedding();
       }

@@ -81,7 +81,9 @@ final class RelayLink {
   @Nullable CompletableFuture<RelayLoad> ping() {
     synchronized (this) {
       long nowNs = host.nowNs();
-      if (nowNs - pingedNs < PING_PATIENCE_NS + (owesAnswer ? pingedNs - owedSinceNs : 0)) {
+      if (nowNs - pingedNs
+          < PING_PATIENCE_NS
+              + (owesAnswer ? pingedNs - owedSinceNs : Math.min(lastTripNs, PROMPT_NS))) {
         return null;
       }
       pingedNs = nowNs;

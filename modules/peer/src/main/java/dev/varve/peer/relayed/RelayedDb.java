@@ -400,7 +400,12 @@ final class RelayedDb implements Backend {
     Values request = new Values(fields, Arrays.stream(soon).boxed().toList(), t);
     return CompletableFuture.completedFuture(
         relays.read(
-            relay -> byField(fields, relay.call(Timed.VALUES, request).datoms()),
+            relay ->
+                byField(
+                    fields,
+                    relay
+                        .call(Timed.Priority.ofValues(fields.size()), Timed.VALUES, request)
+                        .datoms()),
             () -> await(direct.reaching(t).values(fields, soon, t))));
   }
 

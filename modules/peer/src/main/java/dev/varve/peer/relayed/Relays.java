@@ -214,7 +214,7 @@ final class Relays {
     }
     CompletableFuture.allOf(loads.toArray(CompletableFuture<?>[]::new))
         .whenComplete((all, failure) -> decide.run());
-    host.schedule(ROLL_CALL, decide);
+    host.schedule(ROLL_CALL.plus(watchdog.patience().dividedBy(4)), decide);
     return found;
   }
 

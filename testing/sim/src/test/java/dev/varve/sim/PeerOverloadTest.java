@@ -1,0 +1,236 @@
+package dev.varve.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.api.Database;
+import dev.varve.feed.Timed;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.simhost.SimNetwork;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Peer p1 is asked for more than it can get. Computing takes no simulated time, so a narrow link
+ * stands for full cores. Each read is of a new claim number, and so takes one call.
+ */
+class PeerOverloadTest {
+  private static final long BYTES_A_SECOND = 30_000;
+  private static final int USUAL = 200;
+  private static final Duration PROMPT = Duration.ofMillis(50);
+
+  @Test
+  void overloadIsAnsweredPromptlyOrRefusedAtOnceAndSoonOver() {
+    onNarrowLink(load -> {
+      int best = load.capacity();
+      load.offer(USUAL, 25);
+
+      load.offer(3 * best, 5);
+      List<CompletableFuture<Result>> overload = load.offer(3 * best, 3);
+      load.offer(USUAL, 2);
+      List<Result> afterwards = load.results(load.offer(USUAL, 3));
+
+      List<Result> during = load.results(overload);
+      assertThat(during.stream().filter(Result::isPrompt).count()).isGreaterThan(27L * best / 10);
+      assertThat(during)
+          .filteredOn(result -> !result.isPrompt())
+          .containsOnly(new Result(ErrorCode.OVERLOADED, Duration.ZERO));
+      assertThat(afterwards).allMatch(Result::isPrompt);
+      assertThat(load.figure("peer_relays_passed")).isZero();
+      assertThat(load.figure("segment_client_requests")).isZero();
+    });
+  }
+
+  @Test
+  void burstsAndCrowdsSeeNoRefusal() {
+    onNarrowLink(load -> {
+      List<CompletableFuture<Result>> reads = load.offer(USUAL, 25);
+      reads.addAll(load.offer(2 * USUAL, 5));
+      reads.addAll(load.atOnce(1000));
+      reads.addAll(load.offer(USUAL, 5));
+      assertThat(load.results(reads)).allMatch(Result::isAnswered);
+    });
+  }
+
+  @Test
+  void aYoungPeerAndOneThatIsSlowAtItsUsualRateRefuseNothing() {
+    onNarrowLink(load -> {
+      int best = load.capacity();
+      List<CompletableFuture<Result>> reads = load.offer(20, 5);
+      reads.addAll(load.offer(3 * best / 2, 2));
+      reads.addAll(load.offer(USUAL, 25));
+      assertThat(load.results(reads)).as("while young").allMatch(Result::isAnswered);
+      load.stage.network.limit("p1", BYTES_A_SECOND * USUAL / best * 3 / 4);
+      reads.addAll(load.offer(USUAL, 5));
+      load.stage.network.limit("p1", BYTES_A_SECOND);
+      assertThat(load.results(reads)).allMatch(Result::isAnswered);
+    });
+  }
+
+  @Test
+  void aClaimDoesNotWaitBehindReports() {
+    onNarrowLink(load -> {
+      List<CompletableFuture<Result>> reports = new ArrayList<>();
+      for (long first = 1000; first < 7000; first += 20) {
+        List<Long> ids = LongStream.range(first, first + 20).mapToObj(f -> Ids.of(f, 0)).toList();
+        reports.add(load.start(db -> db.within(Duration.ofMinutes(1)).pullMany("[*]", ids)));
+      }
+      load.stage.world.runFor(Duration.ofMillis(100));
+      Result claim = load.results(load.atOnce(1)).getFirst();
+
+      assertThat(claim.isAnswered()).isTrue();
+      assertThat(reports.stream().filter(CompletableFuture::isDone).count()).isLessThan(60);
+      assertThat(load.results(reports)).allMatch(Result::isAnswered);
+    });
+  }
+
+  @Test
+  void aPeersTurnToStorageIsMadeAFewReadsAtATime() {
+    Stage.play(
+        1,
+        stage -> {
+          Load load = new Load(stage);
+          List.of("r1", "r2").forEach(relay -> stage.rig.host(relay).kill());
+          SimNetwork.Trap slow = stage.network.hold(Stage.from("p1", "segments.read"));
+          List<CompletableFuture<Result>> reads = load.atOnce(1000);
+          stage.world.runFor(Duration.ofMillis(500));
+          assertThat(load.figure("peer_reads_queued")).isGreaterThan(950);
+          slow.close();
+          assertThat(load.results(reads)).allMatch(Result::isAnswered);
+          List.of("r1", "r2").forEach(stage.rig::start);
+        });
+  }
+
+  @Test
+  void aPausedRelayCostsAFewHedgesAndAKilledOneLess() {
+    Stage.play(stage -> {
+      Load load = new Load(stage);
+      List<CompletableFuture<Result>> reads = load.offer(USUAL, 2);
+      stage.rig.host("r1").pause();
+      reads.addAll(load.offer(USUAL, 2));
+      stage.rig.host("r1").resume();
+      stage.until(() -> load.figure("peer_relays_passed") == 0);
+      stage.rig.host("r1").kill();
+      List<Result> afterKill = load.results(load.offer(USUAL, 1));
+
+      assertThat(load.results(reads))
+          .allMatch(result -> result.isAnswered() && result.took.toMillis() < 100);
+      assertThat(afterKill).allMatch(Result::isPrompt);
+      assertThat(load.figure("peer_relay_hedges")).isBetween(1.0, 20.0);
+      stage.rig.start("r1");
+    });
+  }
+
+  @Test
+  void refusalsBringFewRetriesAndMoveNoPeerToStorage() {
+    Stage.play(
+        1,
+        stage -> {
+          Load load = new Load(stage);
+          for (String relay : List.of("r1", "r2")) {
+            stage
+                .rig
+                .host(relay)
+                .network()
+                .serve(
+                    Timed.READ,
+                    (_, _) -> {
+                      throw new VarveException(ErrorCode.OVERLOADED, "too much is under way");
+                    });
+          }
+          List<CompletableFuture<Result>> reads = load.offer(USUAL, 5);
+          assertThat(load.figure("peer_relays_passed")).isZero();
+          assertThat(load.figure("peer_relay_calls")).isLessThan(1.3 * reads.size());
+          List.of("r1", "r2").forEach(stage.rig::start);
+          load.results(reads);
+        });
+  }
+
+  private static void onNarrowLink(Consumer<Load> race) {
+    Stage.play(
+        1,
+        () -> Setup.plain(1),
+        stage -> {
+          Load load = new Load(stage);
+          stage.network.limit("p1", BYTES_A_SECOND);
+          race.accept(load);
+          stage.network.limit("p1", Integer.MAX_VALUE);
+        });
+  }
+
+  private record Result(@Nullable ErrorCode failure, Duration took) {
+    boolean isAnswered() {
+      return failure == null;
+    }
+
+    boolean isPrompt() {
+      return isAnswered() && took.compareTo(PROMPT) <= 0;
+    }
+  }
+
+  private static final class Load {
+    final Stage stage;
+    private final Host host;
+    private int number = 100_000;
+
+    Load(Stage stage) {
+      this.stage = stage;
+      host = stage.restart("p1").host();
+      stage.world.runFor(Duration.ofMillis(200));
+    }
+
+    /** Returns the reads a second that a crowd gets. */
+    int capacity() {
+      long startNs = host.nowNs();
+      assertThat(results(atOnce(500))).allMatch(Result::isAnswered);
+      return (int) (500 * 1e9 / (host.nowNs() - startNs));
+    }
+
+    List<CompletableFuture<Result>> offer(int perSecond, int seconds) {
+      List<CompletableFuture<Result>> reads = new ArrayList<>();
+      for (int i = 0; i < perSecond * seconds; i++) {
+        reads.addAll(atOnce(1));
+        stage.world.runFor(Duration.ofSeconds(1).dividedBy(perSecond));
+      }
+      return reads;
+    }
+
+    List<CompletableFuture<Result>> atOnce(int count) {
+      List<CompletableFuture<Result>> reads = new ArrayList<>();
+      for (int i = 0; i < count; i++) {
+        Object absent = Claims.claim(number++);
+        reads.add(start(db -> assertThat(db.pull("[*]", absent)).isNull()));
+      }
+      return reads;
+    }
+
+    CompletableFuture<Result> start(Consumer<Database> read) {
+      return host.spawn(() -> {
+        long startNs = host.nowNs();
+        ErrorCode failure = null;
+        try {
+          read.accept(stage.rig.client("p1").peer().db());
+        } catch (VarveException e) {
+          failure = e.code();
+        }
+        return new Result(failure, Duration.ofNanos(host.nowNs() - startNs));
+      });
+    }
+
+    List<Result> results(List<CompletableFuture<Result>> reads) {
+      return reads.stream().map(stage.world::await).toList();
+    }
+
+    double figure(String name) {
+      return stage.rig.figure("p1", name);
+    }
+  }
+}
