@@ -20,6 +20,7 @@ import dev.varve.runtime.Loop;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,6 +66,10 @@ public final class RelayFollower implements Following {
   private final Direct direct;
   private final RelayedDb db;
   private final Loop loop;
+
+  /** One waiter polls for itself. The others share the polls of the loop. */
+  private final Semaphore waiterPolling = new Semaphore(1);
+
   private volatile boolean closed;
   private volatile long glancedNs;
   private volatile long heardFromFileNs;
@@ -158,7 +163,7 @@ public final class RelayFollower implements Following {
     if (place < relays.size()
         && limit.compareTo(config.hold()) > 0
         && goal.isAfter(position())
-        && db.askingForNews.tryAcquire()) {
+        && waiterPolling.tryAcquire()) {
       try {
         if (!watchFile(goal, startNs)) {
           poll(place, goal, true, limit);
@@ -166,7 +171,7 @@ public final class RelayFollower implements Following {
       } catch (VarveException e) {
         LOG.debug("No news from {}: {}", relays.at(place).node(), e.getMessage());
       } finally {
-        db.askingForNews.release();
+        waiterPolling.release();
       }
     }
     db.progress().await(host, goal, limit.minusNanos(host.nowNs() - startNs));

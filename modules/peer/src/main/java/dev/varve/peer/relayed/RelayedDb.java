@@ -62,12 +62,6 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class RelayedDb implements Backend {
-  /**
-   * So many reads at once may ask for the news. Every one of them is sent all that the peer has
-   * missed, so a peer that has fallen behind would otherwise pay for its backlog with each read.
-   */
-  private static final int MOST_ASKING_FOR_NEWS = 3;
-
   /** An estimate is used until the database has grown by a sixteenth, or for this long. */
   private static final long ESTIMATE_LIFE_NS = Duration.ofMinutes(1).toNanos();
 
@@ -84,7 +78,10 @@ final class RelayedDb implements Backend {
 
   final LocalFile file;
   final AccessVersion access;
-  final Semaphore askingForNews = new Semaphore(MOST_ASKING_FOR_NEWS);
+
+  /** One fetch at a time asks for the news, or each would be sent all that the peer has missed. */
+  private final Semaphore askingForNews = new Semaphore(1);
+
   private final Host host;
   private final Relays relays;
   private final Direct direct;
