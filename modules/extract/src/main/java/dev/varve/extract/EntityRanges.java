@@ -11,10 +11,11 @@ import java.util.TreeSet;
 
 /** Cuts EAVT into ranges of about equal work. Whatever the estimates say, they tile it. */
 final class EntityRanges {
-  private static final int RANGES_PER_THREAD = 4;
+  /** Estimates take all families for equal, and a claim is a hundred times the size of a party. */
+  private static final int RANGES_PER_THREAD = 16;
 
   /** Each range makes a file of each table, so small ones would make many. */
-  private static final long MIN_DATOMS = 100_000;
+  private static final long MIN_DATOMS = 250_000;
 
   private static final long MAX_DATOMS = 16_000_000;
   private static final long DATOMS_PER_TRANSACTION = 4;
