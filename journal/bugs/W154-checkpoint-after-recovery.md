@@ -18,4 +18,8 @@ Databases that 0.4.0 recovered have sound checkpoints under the bare name from a
 
 **Cost.** One more read of the catalog for each batch of signatures. An older `varve check` refuses the new checkpoints of a recovered database, as of another log.
 
+**Missed at first.** `check_export.py` still wanted the origin to equal the key's name, so it refused every export of a recovered database.
+
+**Limit.** An indexer that still runs 0.4.0 signs under the bare name until it is upgraded.
+
 **Test.** `ForkedCheckpointTest`, which failed before.

@@ -115,8 +115,12 @@ class Checkpoint:
         self.origin, self.size, self.root = parts[1], int(parts[2]), unspell(parts[3])
         self.body, self.lines = text[: parts.start(4) - 1], parts[4].splitlines()
 
+    def is_of(self, key):
+        """After a recovery, the new identity follows the key's name."""
+        return (self.origin + "/").startswith(key.name + "/")
+
     def check(self, key):
-        require(key.name == self.origin, "it is not signed with this key")
+        require(self.is_of(key), "it is not signed with this key")
         key.check(self.body, self.lines)
 
 
@@ -151,7 +155,7 @@ def open_export(text):
     require_fields(export, FIELDS[export["format"]], "the export")
     checkpoint = Checkpoint(export["checkpoint"])
     require(is_number(export["t"]) and export["t"] == checkpoint.size, "its t is not that of its checkpoint")
-    require("varve/" + export["db"] == checkpoint.origin, "its db is not that of its checkpoint")
+    require(export["db"] == checkpoint.origin.split("/")[-1], "its db is not that of its checkpoint")
     require(export["entity"] is None or is_number(export["entity"]), "its entity is not a number")
     for kind, names in (("transactions", ("t", "frame", "proof")), ("excerpts", ("t", "frame"))):
         for one in listed(export.get(kind, [])):
@@ -301,7 +305,7 @@ def check_kept(text, keys, export, checkpoint):
     """Takes a checkpoint as text, or in the JSON of an export or of the HTTP call's reply."""
     kept = Checkpoint(tidy(json.loads(text)["checkpoint"] if text.strip().startswith("{") else text) + "\n")
     # An ancestor's checkpoint has another key. Whoever kept it vouches for it.
-    if own := [key for key in keys if key.name == kept.origin]:
+    if own := [key for key in keys if kept.is_of(key)]:
         kept.check(next((key for key in own if key.signatures(kept.lines)), own[0]))
     proof = []
     if kept.size != checkpoint.size:

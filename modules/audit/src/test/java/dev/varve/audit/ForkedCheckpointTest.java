@@ -12,16 +12,19 @@ import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimDisk;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A recovery loses transactions whose checkpoint only an auditor still has. */
 class ForkedCheckpointTest {
   private final Rig rig = Rig.withClaims(1, 10);
 
   @Test
-  void oneIdentityHasOneRootAtEachSize() {
+  void oneIdentityHasOneRootAtEachSize(@TempDir Path dir) throws Exception {
     rig.settle();
     SimDisk.Image second = rig.world.disk("storage-2").copy();
     SimDisk.Image third = rig.world.disk("storage-3").copy();
@@ -49,6 +52,19 @@ class ForkedCheckpointTest {
     read.checkExtends(early);
     assertThat(problemsWith(early, next)).isEmpty();
     assertThat(problemsWith(kept)).singleElement().asString().contains("another hash");
+
+    Files.writeString(dir.resolve("key"), rig.key.publicKey().toString());
+    Checkpoint unsigned =
+        new Checkpoint(next.origin(), next.size(), next.root(), kept.signatures());
+    assertThat(pythonStatus(dir, export, early)).isZero();
+    assertThat(pythonStatus(dir, export, next)).isZero();
+    assertThat(pythonStatus(dir, export, kept)).isOne();
+    assertThat(pythonStatus(dir, export, unsigned)).isOne();
+  }
+
+  private static int pythonStatus(Path dir, Export export, Checkpoint kept) throws Exception {
+    Files.writeString(dir.resolve("kept"), kept.toString());
+    return PythonChecker.run(dir, export.toJson()).status();
   }
 
   private Connection recover() {
