@@ -137,12 +137,6 @@ public final class RelayProtocol {
   /** The datoms that hold, for those fields that have one. */
   public record Datoms(List<Datom> datoms) {}
 
-  /** Asks which of some entities, in rising order, hold a value at t. */
-  public record Holders(Key value, long t, long[] entities) {}
-
-  /** Of the entities asked about, by place: those that may hold the value, and those that do. */
-  public record Verdicts(BitSet possible, BitSet certain) {}
-
   public static final Rpc<Unit, DatabaseInfo> OPEN =
       Rpc.open("relay.open", Unit.class, DatabaseInfo.class);
 
@@ -158,17 +152,6 @@ public final class RelayProtocol {
           Codec.of(RelayProtocol::writeValues, RelayProtocol::readValues),
           Codec.of(
               (out, reply) -> writeDatoms(out, reply.datoms), in -> new Datoms(readDatoms(in))));
-
-  public static final Rpc<Holders, Verdicts> HOLDERS =
-      open(
-          "relay.holders",
-          Codec.of(RelayProtocol::writeHolders, RelayProtocol::readHolders),
-          Codec.of(
-              (out, verdicts) -> {
-                out.writeBytes(verdicts.possible.toByteArray());
-                out.writeBytes(verdicts.certain.toByteArray());
-              },
-              in -> new Verdicts(BitSet.valueOf(in.readBytes()), BitSet.valueOf(in.readBytes()))));
 
   /** Estimates how many datoms a scan walks through, as of the relay's newest transaction. */
   public static final Rpc<Scan, Long> ESTIMATE = Rpc.open("relay.estimate", Scan.class, Long.class);
@@ -307,15 +290,6 @@ public final class RelayProtocol {
                 ValueCodec.read(in),
                 in.readVarLong(),
                 in.readByte() != 0));
-  }
-
-  private static void writeHolders(ByteWriter out, Holders holders) {
-    holders.value.write(out);
-    writeDeltas(out.writeVarLong(holders.t), holders.entities);
-  }
-
-  private static Holders readHolders(ByteReader in) {
-    return new Holders(Key.read(in), in.readVarLong(), readDeltas(in));
   }
 
   private static void writeDeltas(ByteWriter out, long[] numbers) {

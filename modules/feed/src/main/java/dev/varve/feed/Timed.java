@@ -1,11 +1,9 @@
 package dev.varve.feed;
 
 import dev.varve.feed.RelayProtocol.Datoms;
-import dev.varve.feed.RelayProtocol.Holders;
 import dev.varve.feed.RelayProtocol.Read;
 import dev.varve.feed.RelayProtocol.Reply;
 import dev.varve.feed.RelayProtocol.Values;
-import dev.varve.feed.RelayProtocol.Verdicts;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
@@ -59,7 +57,6 @@ public record Timed<Q>(long sentNs, Priority priority, Q request) {
   public static final Rpc<Timed<Unit>, DatabaseInfo> OPEN = of(RelayProtocol.OPEN);
   public static final Rpc<Timed<Read>, Reply> READ = of(RelayProtocol.READ);
   public static final Rpc<Timed<Values>, Datoms> VALUES = of(RelayProtocol.VALUES);
-  public static final Rpc<Timed<Holders>, Verdicts> HOLDERS = of(RelayProtocol.HOLDERS);
   public static final Rpc<Timed<Scan>, Long> ESTIMATE = of(RelayProtocol.ESTIMATE);
 
   /** Returns the form of a call that can be shed. */

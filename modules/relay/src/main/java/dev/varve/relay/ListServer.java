@@ -3,33 +3,25 @@ package dev.varve.relay;
 import dev.varve.db.Fields;
 import dev.varve.db.history.Field;
 import dev.varve.db.history.History;
-import dev.varve.db.history.Sieve;
 import dev.varve.feed.RelayProtocol.Datoms;
-import dev.varve.feed.RelayProtocol.Holders;
 import dev.varve.feed.RelayProtocol.Values;
-import dev.varve.feed.RelayProtocol.Verdicts;
 import dev.varve.feed.Timed;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Schema;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.NonBlockingAttempt;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Answers what a query asks about a list of entities: which hold a common value, and single values
- * of each. Neither needs their families to be sent, or a closed one to be fetched. Thread-safe.
+ * Gives a peer single values of a list of entities, for its pulls and its own queries. No family is
+ * sent, and no closed one fetched. Thread-safe.
  */
 final class ListServer {
   /** A single value is read from one block or two. */
   private static final int FIELD_BYTES = 8 << 10;
-
-  /** So many entities are sieved quickly enough for a network thread. */
-  private static final int FEW_ENTITIES = 4096;
 
   private final Host host;
   private final RelayDb db;
@@ -44,20 +36,6 @@ final class ListServer {
   CompletableFuture<Datoms> values(Timed<Values> call) {
     long t = call.request().t();
     return gate.reach(t).thenCompose(newest -> values(call, newest.db().schema().asOf(t)));
-  }
-
-  CompletableFuture<Verdicts> holders(Timed<Holders> call) {
-    Holders request = call.request();
-    long entities = request.entities().length;
-    return gate.reach(request.t())
-        .thenCompose(_ -> {
-          Verdicts quick =
-              entities <= FEW_ENTITIES ? NonBlockingAttempt.attempt(() -> verdicts(request)) : null;
-          return quick != null
-              ? CompletableFuture.completedFuture(quick)
-              : gate.lists.spawn(
-                  call, Gate.TASK_BYTES + entities * Long.BYTES, () -> verdicts(request));
-        });
   }
 
   /** Reads the families in memory on this thread, and leaves the rest to another. */
@@ -97,18 +75,5 @@ final class ListServer {
           absent.forEach(field -> datoms.addAll(searched.getOrDefault(field, List.of())));
           return new Datoms(datoms);
         });
-  }
-
-  private Verdicts verdicts(Holders request) {
-    long[] entities = request.entities();
-    Sieve sieve = db.tiered.sieve(request.value(), request.t(), entities.length);
-    Verdicts verdicts = new Verdicts(new BitSet(entities.length), new BitSet(entities.length));
-    for (int place = 0; place < entities.length; place++) {
-      if (sieve.admits(entities[place])) {
-        verdicts.possible().set(place);
-        verdicts.certain().set(place, sieve.vouchesFor(entities[place]));
-      }
-    }
-    return verdicts;
   }
 }

@@ -195,7 +195,6 @@ public final class Relay implements AutoCloseable {
         });
     QueryServer.serve(host, db, gate);
     gate.serve(RelayProtocol.VALUES, lists::values);
-    gate.serve(RelayProtocol.HOLDERS, lists::holders);
     gate.serve(
         RelayProtocol.ESTIMATE,
         call -> CompletableFuture.completedFuture(db.latest().estimate(call.request())));

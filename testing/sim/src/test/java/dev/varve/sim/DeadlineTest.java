@@ -253,12 +253,8 @@ class DeadlineTest {
           stage.trial.write("p3", Claims.file(IntStream.range(100, 600), 1, "open"));
           stage.world.runFor(Duration.ofSeconds(3));
           for (Rpc<?, ?> rpc :
-              List.of(
-                  QueryProtocol.TIMED_QUERY,
-                  Timed.READ,
-                  Timed.VALUES,
-                  Timed.HOLDERS,
-                  Timed.ESTIMATE)) {
+              List.of(QueryProtocol.TIMED_QUERY, Timed.READ, Timed.VALUES, Timed.ESTIMATE)) {
+
             stage.restart("p1");
             try (var slow = stage.network.hold(Stage.from("p1", rpc.name()))) {
               assertThat(

@@ -4,14 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Database;
+import dev.varve.feed.QueryProtocol;
 import dev.varve.feed.RelayLoad;
 import dev.varve.feed.RelayProtocol.Heard;
 import dev.varve.feed.RelayProtocol.Read;
 import dev.varve.feed.Timed;
-import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Instants;
-import dev.varve.model.VarveException;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.storage.Backoff;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -147,7 +147,7 @@ class RelayOverloadTest {
   }
 
   @Test
-  void aSieveThatFailsIsAskedOfNoOtherRelayAndMovesNoPeer() {
+  void aQueryThatIsDeclinedIsAskedOfNoOtherRelayAndMovesNoPeer() {
     Stage.play(
         1,
         stage -> {
@@ -161,15 +161,14 @@ class RelayOverloadTest {
                 .host(relay)
                 .network()
                 .serve(
-                    Timed.HOLDERS,
+                    QueryProtocol.TIMED_QUERY,
                     (_, _) -> {
                       asked.add(relay);
-                      throw new VarveException(ErrorCode.UNAVAILABLE, "storage does not answer");
+                      return CompletableFuture.completedFuture(Optional.empty());
                     });
           }
 
-          assertThat(stage.answers("p1", Basis.NEWEST, Question.claimsOfParty(0, "open", true)))
-              .isTrue();
+          assertThat(stage.answers("p1", Basis.NEWEST, Question.claimsOfParty(0, "open"))).isTrue();
           assertThat(asked).containsExactly("r1");
           assertThat(stage.rig.figure("p1", "peer_relays_passed")).isZero();
         });

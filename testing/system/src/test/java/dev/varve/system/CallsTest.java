@@ -51,8 +51,6 @@ class CallsTest {
             "relay.estimate",
             "relay.estimateAt",
             "relay.file3",
-            "relay.holders",
-            "relay.holdersAt",
             "relay.history",
             "relay.historyAt",
             "relay.query",

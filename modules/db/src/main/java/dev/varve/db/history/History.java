@@ -241,7 +241,6 @@ public final class History {
 
   /** Streams what holds at t for a scan's entities and attribute, in EAVT order. */
   public Iterator<Datom> facts(Scan scan, Sieve sieve, long t, Schema schema) {
-    sieve.prepare(this::entities);
     int[] places = placesOf(scan.firstE());
     List<Datom> facts = new ArrayList<>(1);
     return new Datoms.Source() {
@@ -300,10 +299,6 @@ public final class History {
       }
     }
     return last;
-  }
-
-  private long[] entities() {
-    return Arrays.stream(layers).flatMapToLong(layer -> Arrays.stream(layer.entities)).toArray();
   }
 
   private int[] placesOf(long firstE) {

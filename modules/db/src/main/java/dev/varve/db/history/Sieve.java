@@ -1,7 +1,6 @@
 package dev.varve.db.history;
 
 import dev.varve.model.Ids;
-import java.util.function.Supplier;
 
 /**
  * Rules out entities from memory. It may let through some that do not belong, and never stops one
@@ -11,12 +10,6 @@ public interface Sieve {
   Sieve OPEN = unused -> true;
 
   boolean admits(long e);
-
-  /**
-   * Names the entities that it is about to be asked about, in any order. A sieve that a relay keeps
-   * fetches its verdicts on them here, so this may block.
-   */
-  default void prepare(Supplier<long[]> entities) {}
 
   /** Tells whether an entity certainly belongs, so that it need not be read. */
   default boolean vouchesFor(long e) {
@@ -32,12 +25,6 @@ public interface Sieve {
   default Sieve and(Sieve other) {
     Sieve first = this;
     return new Sieve() {
-      @Override
-      public void prepare(Supplier<long[]> entities) {
-        first.prepare(entities);
-        other.prepare(entities);
-      }
-
       @Override
       public boolean admits(long e) {
         return first.admits(e) && other.admits(e);

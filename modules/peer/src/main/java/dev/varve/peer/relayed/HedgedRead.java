@@ -100,11 +100,11 @@ final class HedgedRead<T> implements Relays.Via {
   private final Shared shared;
   private final Host host;
   private final Relays relays;
-  private final @Nullable Supplier<T> direct;
+  private final Supplier<T> direct;
   private volatile @Nullable CompletableFuture<T> fromStorage;
 
-  /** Takes the way to read without a relay, or null if the caller can do without an answer. */
-  HedgedRead(Shared shared, @Nullable Supplier<T> direct) {
+  /** Takes the way to read without a relay. */
+  HedgedRead(Shared shared, Supplier<T> direct) {
     this.shared = shared;
     this.host = shared.host;
     this.relays = shared.relays;
@@ -117,9 +117,7 @@ final class HedgedRead<T> implements Relays.Via {
         return relayed.apply(this);
       } catch (NoRelay e) {
         CompletableFuture<T> begun = fromStorage;
-        if (direct == null) {
-          throw new VarveException(ErrorCode.UNAVAILABLE, "no relay answered promptly", e);
-        } else if (begun != null) {
+        if (begun != null) {
           return host.await(begun);
         }
         boolean noneInUse = relays.inUse() == null;
@@ -236,7 +234,7 @@ final class HedgedRead<T> implements Relays.Via {
         throw failure;
       }
       boolean refused = failure.code() == ErrorCode.OVERLOADED;
-      if (succeeded(fromStorage) || (direct == null && (!refused || isStorageDue()))) {
+      if (succeeded(fromStorage)) {
         throw new NoRelay();
       }
       if (refused) {
@@ -339,10 +337,6 @@ final class HedgedRead<T> implements Relays.Via {
       CompletableFuture<RelayLoad> ping = turn.isHeld() || to.isQuiet() ? to.ping() : null;
       if (ping != null) {
         ping.thenRun(() -> shared.limiter.overtake(nowNs));
-      }
-      if (direct == null) {
-        RelayLink second = relays.second(to);
-        return !isStorageDue() && (second == null || !to.isSilentBeside(second));
       }
       hedgeIfDue(to, nowNs - startNs);
       if (isStorageDue() && (behind || to.isIdle())) {

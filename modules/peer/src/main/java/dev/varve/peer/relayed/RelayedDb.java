@@ -74,6 +74,8 @@ final class RelayedDb implements Backend {
   /** An estimate's scan is kept with it, and counts as one more for so many bytes of its values. */
   private static final int BYTES_PER_ESTIMATE = 1024;
 
+  private static final int LONG_LIST = 512;
+
   private record Estimate(long datoms, long t, long madeNs, int weight) {}
 
   final LocalFile file;
@@ -406,11 +408,14 @@ final class RelayedDb implements Backend {
             () -> await(direct.reaching(t).values(fields, soon, t))));
   }
 
+  /** A long list is worth opening the runs for, as a scan is. A short one is tested by value. */
   @Override
   public Sieve sieve(Key value, long t, int candidates) {
-    return relays.current() < relays.size()
-        ? new RelayedSieve(relays, cache, value, t)
-        : direct.reaching(t).sieve(value, t, candidates);
+    TieredDb own =
+        candidates >= LONG_LIST || relays.inUse() == null
+            ? direct.reaching(t)
+            : direct.ifReaching(t);
+    return own == null ? Sieve.OPEN : own.sieve(value, t, candidates);
   }
 
   @Override

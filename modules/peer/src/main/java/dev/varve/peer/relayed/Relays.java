@@ -154,11 +154,6 @@ final class Relays {
     return Outlined.call(() -> new HedgedRead<>(reads, direct).make(relayed));
   }
 
-  /** Makes a call that only saves work. It gives up while the read still has time to do without. */
-  <Q, R> R callIfPrompt(Rpc<Timed<Q>, R> rpc, Q request) {
-    return new HedgedRead<R>(reads, null).make(relay -> relay.call(rpc, request));
-  }
-
   /** A read's way to the relays. Any of them may answer. */
   interface Via {
     <Q, R> R call(Timed.Priority priority, Rpc<Timed<Q>, R> rpc, Q request);

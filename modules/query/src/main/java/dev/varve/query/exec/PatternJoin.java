@@ -304,7 +304,6 @@ final class PatternJoin implements Step {
     Sieve sieve = sieve(probes);
     if (!sieve.equals(Sieve.OPEN)) {
       sieved = true;
-      sieve.prepare(() -> probes.stream().mapToLong(Probe::e).filter(e -> e != Ids.NONE).toArray());
       probes.removeIf(probe -> probe.e() != Ids.NONE && !sieve.admits(probe.e()));
       passVouched(probes, sieve, out);
     }
