@@ -248,7 +248,7 @@ public final class Datalog {
                     .flatMapToInt(
                         puller -> IntStream.of(Pull.selected(puller.db(), puller.pattern()))),
             0);
-    Stage first = new Stage(plan, context.bodies().of(body), typed.bound());
+    Stage first = new Stage(plan, context.bodies().of(body), typed.bound(), typed.plan());
     if (oneFirstRow && (find.aggregates() || end >= MOST_ROWS)) {
       first.allow(new Split(plan, results));
     }

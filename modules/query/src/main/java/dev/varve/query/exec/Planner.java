@@ -36,20 +36,19 @@ final class Planner {
 
   private Planner() {}
 
-  /** A step that cannot multiply rows goes before any that can. */
-  static Option choose(
-      List<Option> options, List<@Nullable Object[]> rows, List<Clause> left, BitSet bound) {
+  /** Returns the only step, or the best that cannot multiply rows, or else null. */
+  static @Nullable Option narrowing(List<Option> options, @Nullable Object[] row) {
     if (options.size() == 1) {
       return options.getFirst();
     }
     Priced best = null;
     for (Option option : options) {
-      Step.Estimate estimate = option.step().ifNarrowing(rows.getFirst());
+      Step.Estimate estimate = option.step().ifNarrowing(row);
       if (estimate != null) {
         best = better(best, new Priced(option, estimate, estimate.cost()));
       }
     }
-    return best != null ? best.option() : leastMultiplying(options, rows, left, bound);
+    return best != null ? best.option() : null;
   }
 
   /**
@@ -57,7 +56,7 @@ final class Planner {
    * step's work by n, and passing it over may cost their ratio. Pricing it at n squared takes the
    * smaller risk.
    */
-  private static Option leastMultiplying(
+  static Option leastMultiplying(
       List<Option> options, List<@Nullable Object[]> rows, List<Clause> left, BitSet bound) {
     List<@Nullable Object[]> sample = sample(rows);
     Priced selective = null;

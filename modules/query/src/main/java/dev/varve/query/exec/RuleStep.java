@@ -3,6 +3,7 @@ package dev.varve.query.exec;
 import dev.varve.model.VarveException;
 import dev.varve.query.ast.Body;
 import dev.varve.query.ast.Clause;
+import dev.varve.query.ast.KeptPlan;
 import dev.varve.query.budget.Budget;
 import dev.varve.query.rows.Rows;
 import dev.varve.query.value.Term;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Joins rows with a rule's answers or, for {@code not}, keeps the rows that have none. */
@@ -28,6 +30,7 @@ final class RuleStep implements Step {
   private final List<Term> asked = new ArrayList<>();
   private final boolean last;
   private final Failures failures;
+  private final IntFunction<KeptPlan> kept;
   private @Nullable Fixpoint rules;
   private @Nullable Union union;
 
@@ -36,7 +39,13 @@ final class RuleStep implements Step {
 
   /** Takes whether no other clause of the body is left to run. */
   RuleStep(
-      Stage.Plan plan, Clause.Use use, BitSet knownParameters, boolean last, Failures failures) {
+      Stage.Plan plan,
+      Clause.Use use,
+      BitSet knownParameters,
+      boolean last,
+      Failures failures,
+      IntFunction<KeptPlan> kept) {
+    this.kept = kept;
     this.failures = failures;
     this.plan = plan;
     this.budget = plan.context().budget();
@@ -64,7 +73,7 @@ final class RuleStep implements Step {
   public void run(List<@Nullable Object[]> rows, Rows.Out out) {
     if (isUnion()) {
       if (union == null) {
-        union = new Union(plan, use.rule(), knownParameters, this, out);
+        union = new Union(plan, use.rule(), knownParameters, this, out, kept);
       }
       union.run(rows, this::question);
       return;

@@ -3,6 +3,8 @@ package dev.varve.query.exec;
 import dev.varve.model.VarveException;
 import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Context;
+import dev.varve.query.ast.KeptPlan;
+import dev.varve.query.ast.Probe;
 import dev.varve.query.ast.Source;
 import dev.varve.query.budget.Budget;
 import dev.varve.query.result.Page;
@@ -124,6 +126,8 @@ public final class Stage implements Rows.Sink {
   private final BitSet bound;
 
   private final @Nullable Clause before;
+  private final KeptPlan kept;
+  private List<KeptPlan> keptBodies = List.of();
 
   private final Map<Doubt, Stage> doubts = new HashMap<>();
   private @Nullable Choice choice;
@@ -135,10 +139,16 @@ public final class Stage implements Rows.Sink {
   private long thinFrom;
 
   public Stage(Plan plan, List<Clause> left, BitSet bound) {
-    this(plan, left, bound, null);
+    this(plan, left, bound, new KeptPlan());
   }
 
-  private Stage(Plan plan, List<Clause> left, BitSet bound, @Nullable Clause before) {
+  public Stage(Plan plan, List<Clause> left, BitSet bound, KeptPlan kept) {
+    this(plan, left, bound, kept, null);
+  }
+
+  private Stage(
+      Plan plan, List<Clause> left, BitSet bound, KeptPlan kept, @Nullable Clause before) {
+    this.kept = kept;
     this.plan = plan;
     this.left = left;
     this.bound = bound;
@@ -267,6 +277,12 @@ public final class Stage implements Rows.Sink {
 
   private @Nullable Choice choose(List<@Nullable Object[]> rows) {
     Context context = plan.context();
+    Page page = plan.page();
+    boolean forPage = page != null && !page.isKeyIn(bound) && page.saves(rows.size(), left);
+    KeptPlan.Choice settled = kept.settled(forPage);
+    if (settled != null) {
+      return taking(settled, step(left.get(settled.place())));
+    }
     List<Planner.Option> options = new ArrayList<>(left.size());
     for (Clause clause : left) {
       context.budget().work(STEPS_PER_OPTION);
@@ -288,21 +304,43 @@ public final class Stage implements Rows.Sink {
       options.add(first);
     }
     int forced = context.steering().next(options.size());
+    List<Planner.Option> fit = page != null && forPage ? keying(page, options, rows) : options;
     Planner.Option best =
-        forced >= 0
-            ? options.get(forced)
-            : Planner.choose(forPage(options, rows), rows, left, bound);
-    Stage next = after(best.clause());
-    return new Choice(best.clause(), best.step(), next, new Rows.Out(context.budget(), next));
+        forced >= 0 ? options.get(forced) : Planner.narrowing(fit, rows.getFirst());
+    boolean estimated = forced >= 0 || best == null || left.stream().anyMatch(this::varies);
+    best = best != null ? best : Planner.leastMultiplying(fit, rows, left, bound);
+    return taking(
+        kept.keep(placeOf(best.clause()), best.clause(), estimated, forPage), best.step());
   }
 
-  /** Keeps only the steps that find a page's key for each row, if that lets the rest stop early. */
-  private List<Planner.Option> forPage(
-      List<Planner.Option> options, List<@Nullable Object[]> rows) {
-    Page page = plan.page();
-    if (page == null || page.isKeyIn(bound) || !page.saves(rows.size(), left)) {
-      return options;
+  /** Tells whether another run may price a clause otherwise, though no data were asked. */
+  private boolean varies(Clause clause) {
+    return clause instanceof Clause.Pattern pattern
+        && (pattern.at(Probe.A) instanceof Term.Variable
+            || plan.context().source(pattern.source()) instanceof Source.Tuples);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private int placeOf(Clause clause) {
+    int place = 0;
+    while (left.get(place) != clause) {
+      place++;
     }
+    return place;
+  }
+
+  private Choice taking(KeptPlan.Choice chosen, Step step) {
+    Clause clause = left.get(chosen.place());
+    BitSet nowBound = clause.slots();
+    nowBound.or(bound);
+    keptBodies = chosen.bodies();
+    Stage next = new Stage(plan, without(clause), nowBound, chosen.next(), clause);
+    return new Choice(clause, step, next, new Rows.Out(plan.context().budget(), next));
+  }
+
+  /** Keeps only the steps that find a page's key for each row, so that the rest can stop early. */
+  private static List<Planner.Option> keying(
+      Page page, List<Planner.Option> options, List<@Nullable Object[]> rows) {
     List<Planner.Option> keying =
         options.stream()
             .filter(option ->
@@ -310,13 +348,6 @@ public final class Stage implements Rows.Sink {
                     && option.step().ifNarrowing(rows.getFirst()) != null)
             .toList();
     return keying.isEmpty() ? options : keying;
-  }
-
-  private Stage after(Clause clause) {
-    List<Clause> rest = without(clause);
-    BitSet nowBound = clause.slots();
-    nowBound.or(bound);
-    return new Stage(plan, rest, nowBound, clause);
   }
 
   private Step step(Clause clause) {
@@ -329,7 +360,14 @@ public final class Stage implements Rows.Sink {
             case Source.Tuples tuples -> new TupleJoin(context.budget(), tuples, pattern);
           };
       case Clause.Call call -> new CallStep(plan, call, failures);
-      case Clause.Use use -> new RuleStep(plan, use, use.known(bound), left.size() == 1, failures);
+      case Clause.Use use ->
+          new RuleStep(
+              plan,
+              use,
+              use.known(bound),
+              left.size() == 1,
+              failures,
+              body -> keptBodies.get(body));
     };
   }
 

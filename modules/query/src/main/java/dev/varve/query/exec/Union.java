@@ -2,6 +2,7 @@ package dev.varve.query.exec;
 
 import dev.varve.model.VarveException;
 import dev.varve.query.ast.Body;
+import dev.varve.query.ast.KeptPlan;
 import dev.varve.query.ast.Rule;
 import dev.varve.query.budget.Budget;
 import dev.varve.query.rows.Rows;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +43,13 @@ final class Union {
   private final Rows.Out out;
   private final List<Stage> stages = new ArrayList<>();
 
-  Union(Stage.Plan outer, Rule rule, BitSet parameters, RuleStep step, Rows.Out out) {
+  Union(
+      Stage.Plan outer,
+      Rule rule,
+      BitSet parameters,
+      RuleStep step,
+      Rows.Out out,
+      IntFunction<KeptPlan> kept) {
     this.budget = outer.context().budget();
     this.rule = rule;
     this.known = parameters.stream().toArray();
@@ -50,7 +58,12 @@ final class Union {
     for (Body body : rule.bodies) {
       List<Term.Variable> asked = body.asked(parameters);
       Stage.Plan plan = outer.inside(Term.slots(asked), new End(asked));
-      stages.add(new Stage(plan, outer.context().bodies().of(body), Rule.slots(body, parameters)));
+      stages.add(
+          new Stage(
+              plan,
+              outer.context().bodies().of(body),
+              Rule.slots(body, parameters),
+              kept.apply(stages.size())));
     }
   }
 

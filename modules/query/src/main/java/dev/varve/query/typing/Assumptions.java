@@ -21,10 +21,10 @@ final class Assumptions {
 
   private final Map<Name, Optional<Attribute>> attributes = new HashMap<>();
   private final Map<Term, Optional<Object>> arguments = new HashMap<>();
-  private final Map<Symbol, Boolean> databases = new HashMap<>();
+  private final Map<Symbol, Optional<Boolean>> databases = new HashMap<>();
 
   Assumptions(Context context) {
-    context.named().forEach((name, value) -> databases.put(name, value instanceof Source.Facts));
+    context.named().forEach((name, value) -> databases.put(name, isHistory(value)));
   }
 
   @Nullable Attribute attribute(Context context, Symbol source, Object name) {
@@ -40,7 +40,7 @@ final class Assumptions {
 
   boolean holdFor(Context context, Map<Term, List<Object>> given) {
     for (var each : databases.entrySet()) {
-      if ((context.named().get(each.getKey()) instanceof Source.Facts) != each.getValue()) {
+      if (!isHistory(context.named().get(each.getKey())).equals(each.getValue())) {
         return false;
       }
     }
@@ -56,6 +56,11 @@ final class Assumptions {
       }
     }
     return true;
+  }
+
+  /** Returns nothing for an argument that is no database. */
+  private static Optional<Boolean> isHistory(@Nullable Object argument) {
+    return argument instanceof Source.Facts facts ? Optional.of(facts.history()) : Optional.empty();
   }
 
   private static Optional<Object> sole(Map<Term, List<Object>> given, Term variable) {

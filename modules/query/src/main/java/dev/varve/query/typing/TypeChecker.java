@@ -4,6 +4,7 @@ import dev.varve.model.VarveException;
 import dev.varve.query.ast.Body;
 import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Context;
+import dev.varve.query.ast.KeptPlan;
 import dev.varve.query.ast.Obstacles;
 import dev.varve.query.ast.Rule;
 import dev.varve.query.ast.Spellings;
@@ -90,7 +91,16 @@ public final class TypeChecker {
     Spellings spellings = new Spellings();
     decimals.forEach((each, mayBe) -> spellings.add(each, mayBe, context.budget()));
     return new TypedQuery(
-        body, arguments, bound, names, lists, varying, spellings, graph, schema.assumptions);
+        body,
+        arguments,
+        bound,
+        names,
+        lists,
+        varying,
+        spellings,
+        graph,
+        schema.assumptions,
+        new KeptPlan());
   }
 
   /** Returns a rule as it runs with such parameters. Its bodies are added later. */

@@ -4,6 +4,7 @@ import dev.varve.model.Symbol;
 import dev.varve.query.ast.Body;
 import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Context;
+import dev.varve.query.ast.KeptPlan;
 import dev.varve.query.ast.Spellings;
 import dev.varve.query.ast.Syntax;
 import dev.varve.query.builtin.Conversion;
@@ -32,7 +33,8 @@ public record TypedQuery(
     List<Body> varying,
     Spellings spellings,
     TypeGraph graph,
-    Assumptions assumptions) {
+    Assumptions assumptions,
+    KeptPlan plan) {
   /** A variable that holds an input in one type. */
   record Copy(Term.Variable variable, Conversion conversion) {}
 
