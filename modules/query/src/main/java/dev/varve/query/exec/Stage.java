@@ -411,12 +411,18 @@ public final class Stage implements Rows.Sink {
     return rest;
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean haveOneValue(List<@Nullable Object[]> rows, int slot) {
+    Object first = rows.getFirst()[slot];
+    return rows.stream().allMatch(row -> row[slot] == first);
+  }
+
   /** Merges the rows of a batch that differ only in variables that nothing reads any more. */
   private List<@Nullable Object[]> thin(List<@Nullable Object[]> rows, Clause last) {
     BitSet spent = last.slots();
     spent.andNot(plan.wanted());
     left.forEach(later -> spent.andNot(later.slots()));
-    if (spent.isEmpty()) {
+    if (spent.stream().allMatch(slot -> haveOneValue(rows, slot))) {
       return rows;
     }
     Map<List<@Nullable Object>, @Nullable Object[]> distinct = new LinkedHashMap<>();
