@@ -205,15 +205,18 @@ paths:
       summary: Say whose token was shown.
       responses:
         "200":
-          description: The token's name, and whether it has the admin role.
+          description: The name of the token or of the person, with its role.
           content:
             application/json:
               schema:
                 type: object
-                required: [name, admin]
+                required: [name, admin, role, groups]
                 properties:
                   name: { type: string }
                   admin: { type: boolean }
+                  role: { enum: [read, write, admin] }
+                  groups: { type: array, items: { type: string } }
+                  expires: { $ref: "#/components/schemas/Instant" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/checkpoint:
@@ -266,7 +269,7 @@ paths:
             schema:
               type: object
               properties:
-                client: { type: string, description: A token's name. }
+                client: { type: string, description: "A token's name, or a person's." }
                 mentions: { type: array, maxItems: 200, items: { type: [string, integer] } }
                 before: { $ref: "#/components/schemas/Instant" }
                 limit: { type: integer, minimum: 1, maximum: 10000, default: 200 }
@@ -345,7 +348,7 @@ paths:
 
 components:
   securitySchemes:
-    token: { type: http, scheme: bearer }
+    token: { type: http, scheme: bearer, description: "A token from Varve, or a provider's access token. See docs/sign-in.md." }
 
   responses:
     Error:
@@ -375,7 +378,7 @@ components:
         data: { type: array, items: { type: [array, object] } }
         key: { type: string }
         attempt: { type: integer, format: int64, minimum: -1, maximum: 9007199254740990, default: 0, description: Raise it to use a key again after a refusal. Attempt -1 never commits and is told the highest that was refused. }
-        user: { type: string }
+        user: { type: string, description: Not allowed with a provider's token. }
         reason: { type: string }
         timeoutMs: { $ref: "#/components/schemas/TimeoutMs" }
         db: { $ref: "#/components/schemas/Db" }

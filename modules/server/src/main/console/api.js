@@ -21,8 +21,8 @@ const EDN = "application/edn";
 
 /** What someone who has only this page can do about each refusal. @type {Record<string, string>} */
 const ADVICE = {
-  unauthorized: 'Ask an operator for a token, and paste all of it, from "varve_" on.',
-  forbidden: "Sign out, and sign in with an admin's token.",
+  unauthorized: 'Sign in again. If you use a token, paste all of it, from "varve_" on.',
+  forbidden: "Ask an operator for the role, or sign in with an admin's token.",
   "lost-history": "This link is from before a restore. Find the record again, and type a date.",
   "not-ready": 'Try again in a few seconds, or type an earlier date or "now".',
   timeout: 'Ask for less: add a clause such as [?claim :claim/number "C-1001"] to a query.',

@@ -9,6 +9,7 @@ import { entityPage } from "./entity.js";
 import { findPage } from "./find.js";
 import { listPage } from "./list.js";
 import { chooseZone, here, link, refresh, zone } from "./place.js";
+import { providerButtons } from "./providers.js";
 import { queryPage } from "./query.js";
 import { readsPage } from "./reads.js";
 import { referrers } from "./referrers.js";
@@ -103,7 +104,7 @@ function followArrows() {
 }
 
 /** @param {unknown} error */
-function failure(error) {
+async function failure(error) {
   if (error instanceof Refusal && error.code === "unauthorized") {
     setToken(null);
     return signIn(error);
@@ -112,7 +113,7 @@ function failure(error) {
 }
 
 /** @param {Error} [refusal] */
-function signIn(refusal) {
+async function signIn(refusal) {
   const submit = (/** @type {Record<string, string>} */ { token }) => {
     setToken(token.trim());
     refresh();
@@ -123,6 +124,7 @@ function signIn(refusal) {
       submit,
       h("h1", {}, "Sign in"),
       refusal && problem(refusal),
+      await providerButtons().catch(problem),
       labelled(
         "Token",
         h("input", {

@@ -1,5 +1,6 @@
 package dev.varve.cli;
 
+import dev.varve.cli.access.Providers;
 import dev.varve.cli.access.Secrets;
 import dev.varve.cli.access.Tokens;
 import dev.varve.cli.backup.BackupCommand;
@@ -76,6 +77,7 @@ public final class Main {
           BackupCommand.class,
           RestoreCommand.class,
           Tokens.class,
+          Providers.class,
           Handover.class,
           Members.class,
           ZonesCommand.class,

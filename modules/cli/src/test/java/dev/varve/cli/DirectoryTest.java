@@ -16,7 +16,7 @@ import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
 import dev.varve.server.auth.Access;
-import dev.varve.server.auth.TokenFile.Token;
+import dev.varve.server.auth.Token;
 import dev.varve.storage.LogWriter;
 import java.io.File;
 import java.io.IOException;

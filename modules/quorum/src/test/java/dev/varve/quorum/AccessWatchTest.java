@@ -204,6 +204,15 @@ class AccessWatchTest {
     return peer;
   }
 
+  @Test
+  void aCallerIsRevokedIfAnyOfItsHashesIs() {
+    AccessWatch watch = watch(rig.host("s1"));
+    revoke();
+    rig.run(2000);
+    assertThat(watch.isRevoked("11,00")).isTrue();
+    assertThat(watch.isRevoked("11,22")).isFalse();
+  }
+
   private static Cluster.Node node(String name, Role role) {
     Address address = new Address(name, 1);
     return new Cluster.Node(name, role, address, address, false, false);

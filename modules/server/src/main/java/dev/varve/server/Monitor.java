@@ -38,6 +38,9 @@ record Monitor(Server.Node node, Supplier<Connection> peer) {
             new Reply()
                 .with("name", request.client().name())
                 .with("admin", request.client().adminSecret() != null)
+                .with("role", request.client().access().label())
+                .with("groups", request.client().groups())
+                .withOptional("expires", request.client().expires())
                 .build());
   }
 

@@ -9,8 +9,8 @@ import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Role;
 import dev.varve.server.api.Api;
 import dev.varve.server.auth.Authenticator;
-import dev.varve.server.auth.TokenSource;
 import dev.varve.server.http.Calls;
+import dev.varve.server.http.ConsoleSignIn;
 import dev.varve.server.http.Exchange;
 import dev.varve.server.http.Lobby;
 import dev.varve.server.http.ServerConfig;
@@ -118,10 +118,10 @@ public final class Server implements AutoCloseable {
       Node node,
       Address listen,
       Supplier<SslContext> tls,
-      TokenSource tokens,
+      Authenticator gate,
       @Nullable ReadsCall reads,
       ServerConfig config) {
-    return new Server(node, listen, tls, tokens, reads, config);
+    return new Server(node, listen, tls, gate, reads, config);
   }
 
   /** Tells whether a server at this address speaks plain HTTP. */
@@ -139,7 +139,7 @@ public final class Server implements AutoCloseable {
       Node node,
       Address listen,
       Supplier<SslContext> tls,
-      TokenSource tokens,
+      Authenticator gate,
       @Nullable ReadsCall reads,
       ServerConfig config) {
     this.calls = new Calls(config, node.metrics());
@@ -153,9 +153,9 @@ public final class Server implements AutoCloseable {
       add(List.of(reads.log().watch(reads.route())));
       add(List.of(monitor.cluster(), Monitor.token()));
       add(WebConsole.routes());
+      add(new ConsoleSignIn(gate).routes());
     }
     add(monitor.routes(loopback));
-    Authenticator gate = new Authenticator(tokens);
     SslContext ssl = loopback && reads == null ? null : tls.get();
     int cores = node.role() == Role.PEER ? Runtime.getRuntime().availableProcessors() : 1;
     int threadCount = Math.min(cores, MAX_THREADS);

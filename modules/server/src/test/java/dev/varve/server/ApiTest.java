@@ -8,6 +8,7 @@ import dev.varve.api.Connection;
 import dev.varve.node.Embedded;
 import dev.varve.server.TestServer.Answer;
 import dev.varve.server.auth.Access;
+import dev.varve.server.auth.Token;
 import dev.varve.server.http.ServerConfig;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -386,7 +387,7 @@ class ApiTest {
     assertThat(http.get("/v1/log?to=1", reader).outcome()).isEqualTo("200");
     assertThat(http.post("transact", "{'data': []}", reader).outcome()).isEqualTo("403 forbidden");
 
-    http.tokens = http.tokens.stream().filter(token -> !token.name().equals("auditor")).toList();
+    http.revoke(Token.parse(http.access.tokens().getLast()));
     assertThat(http.get("/v1/log?to=1", reader).outcome()).isEqualTo("401 unauthorized");
     assertThat(http.get("/v1/log?to=1", "Authorization", "Basic x").outcome())
         .isEqualTo("401 unauthorized");

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.api.Connection;
 import dev.varve.node.Embedded;
 import dev.varve.server.http.ServerConfig;
+import dev.varve.storage.access.AccessList;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,7 +29,7 @@ class LateRevocationTest {
         TestServer http = new TestServer(dir, watched(varve), ServerConfig.defaults())) {
       varve.transact("[{:db/ident :x/y :db/doc \"newer\"}]");
       assertThat(http.post(call, body).text()).contains("newer");
-      duringRead = () -> http.tokens = List.of();
+      duringRead = () -> http.change(AccessList.EMPTY);
       assertThat(http.post(call, body).outcome()).isEqualTo("401 unauthorized");
     }
   }

@@ -6,12 +6,14 @@ import dev.varve.api.Connection;
 import dev.varve.node.Embedded;
 import dev.varve.server.TestServer.Answer;
 import dev.varve.server.auth.Access;
+import dev.varve.server.auth.Token;
 import dev.varve.server.http.ServerConfig;
 import dev.varve.server.http.WebConsole;
 import dev.varve.server.route.Route;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -31,7 +33,14 @@ class OpenApiTest {
   void everyCallIsDescribedAndItsExampleWorks(@TempDir Path dir) {
     try (Connection connection = Embedded.open(dir.resolve("db"));
         TestServer http = new TestServer(dir, connection, ServerConfig.defaults())) {
-      http.token = http.addToken("chief", Access.ADMIN);
+      http.token = Token.newSecret();
+      http.add(
+          Token.of(
+              "chief",
+              Access.ADMIN,
+              http.token,
+              Instant.now().plusSeconds(3600),
+              List.of("operators")));
       http.ok("transact", TestServer.SCHEMA);
       List<Route> routes =
           http.server.routes().stream()

@@ -176,7 +176,7 @@ class ReadLogTest {
   void noSpellingOfAQueryHidesWhatItMentions() {
     for (String spelling : List.of("\n4242", "4242N", "42.42e2M", "\"\\u0043-7\"", "\"x\\tC-7\"")) {
       String query = "[:find ?c :where [?c :claim/number " + spelling + "]]";
-      String client = "reader" + http.tokens.size();
+      String client = "reader" + http.access.tokens().size();
       String[] reader = {"Authorization", "Bearer " + http.addToken(client, Access.READ)};
       ByteArrayOutputStream body = new ByteArrayOutputStream();
       Format.JSON.write(Map.of("query", query), body);

@@ -7,6 +7,7 @@ import dev.varve.api.Database;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Keyword;
 import dev.varve.server.http.ServerConfig;
+import dev.varve.storage.access.AccessList;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -171,7 +172,7 @@ class ServerTest {
           CompletableFuture.supplyAsync(
               () -> http.post("pull", PULL.formatted(20_000)), Thread::startVirtualThread);
       entered.await();
-      http.tokens = List.of();
+      http.change(AccessList.EMPTY);
       assertThat(call.join().outcome()).isEqualTo("401 unauthorized");
     }
   }
@@ -185,7 +186,7 @@ class ServerTest {
       String head = parts[0] + "\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n";
       socket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
       assertThat(socket.getInputStream().read()).isEqualTo('H');
-      http.tokens = List.of();
+      http.change(AccessList.EMPTY);
       socket.getOutputStream().write(parts[1].getBytes(StandardCharsets.UTF_8));
       assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
           .contains("HTTP/1.1 401");
@@ -206,7 +207,7 @@ class ServerTest {
               () -> http.post("transact", "{'data': [], 'timeoutMs': 20000}"),
               Thread::startVirtualThread);
       entered.await();
-      http.tokens = List.of();
+      http.change(AccessList.EMPTY);
       assertThat(call.join().outcome()).isEqualTo("504 unknown-outcome");
       assertThat(write).isCompletedExceptionally();
     }

@@ -12,6 +12,7 @@ import dev.varve.model.VarveException;
 import dev.varve.node.Embedded;
 import dev.varve.server.format.Format;
 import dev.varve.server.http.ServerConfig;
+import dev.varve.storage.access.AccessList;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -189,7 +190,7 @@ class StreamTest {
     try (TestServer http = scanning(150_000, _ -> {}, ServerConfig.defaults());
         Socket socket = ask(http, "1.0")) {
       assertThat(socket.getInputStream().read()).isEqualTo('H');
-      http.tokens = List.of();
+      http.change(AccessList.EMPTY);
       assertThat(readAll(socket).lines().toList().getLast()).contains("'code':'unauthorized'");
     }
   }

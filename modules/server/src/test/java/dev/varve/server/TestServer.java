@@ -8,22 +8,26 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Role;
 import dev.varve.server.auth.Access;
-import dev.varve.server.auth.TokenFile;
+import dev.varve.server.auth.Authenticator;
+import dev.varve.server.auth.Token;
+import dev.varve.server.auth.TokenSource;
 import dev.varve.server.format.Format;
 import dev.varve.server.http.ServerConfig;
 import dev.varve.server.readlog.ReadLog;
 import dev.varve.server.readlog.ReadsCall;
+import dev.varve.storage.access.AccessList;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /** A peer's server on a free port, and a client for it. */
 final class TestServer implements AutoCloseable {
@@ -64,7 +68,23 @@ final class TestServer implements AutoCloseable {
     }
   }
 
-  volatile List<TokenFile.Token> tokens = List.of();
+  volatile AccessList access = AccessList.EMPTY;
+  private volatile TokenSource tokens = TokenSource.of(access);
+  volatile Duration clockAhead = Duration.ZERO;
+  final Authenticator authenticator =
+      new Authenticator(
+          new TokenSource() {
+            @Override
+            public List<Token> get() {
+              return tokens.get();
+            }
+
+            @Override
+            public boolean isRevoked(String hash) {
+              return tokens.isRevoked(hash);
+            }
+          },
+          () -> Instant.now().plus(clockAhead));
   volatile Map<String, CompletableFuture<Map<?, ?>>> others = Map.of();
   final ReadLog readLog;
   final Server server;
@@ -86,7 +106,7 @@ final class TestServer implements AutoCloseable {
                 () -> new byte[0]),
             new Address("127.0.0.1", 0),
             () -> null,
-            () -> tokens,
+            authenticator,
             new ReadsCall(readLog, (_, _, _) -> others),
             config);
     if (connection != null) {
@@ -95,12 +115,23 @@ final class TestServer implements AutoCloseable {
   }
 
   /** Returns the new token's secret. */
-  String addToken(String name, Access access) {
-    String secret = TokenFile.newSecret();
-    tokens =
-        Stream.concat(tokens.stream(), Stream.of(TokenFile.Token.of(name, access, secret)))
-            .toList();
+  String addToken(String name, Access role) {
+    String secret = Token.newSecret();
+    add(Token.of(name, role, secret));
     return secret;
+  }
+
+  void add(Token line) {
+    change(access.merge(new AccessList(List.of(line.line()), List.of(), List.of())));
+  }
+
+  void revoke(Token line) {
+    change(access.merge(new AccessList(List.of(), List.of(line.line()), List.of())));
+  }
+
+  void change(AccessList list) {
+    access = list;
+    tokens = TokenSource.of(list);
   }
 
   private static List<Server.Sighting> survey() {

@@ -282,7 +282,7 @@ public final class Transactor implements AutoCloseable {
         new TailClient(host, cluster)
             .peek(AccessList.REF)
             .thenAccept(ref -> {
-              if (!author.admin() && !AccessList.of(ref).isAdminToken(adminToken)) {
+              if (!author.admin() && !tokens.isAdmin(AccessList.of(ref), adminToken)) {
                 throw new VarveException(
                     ErrorCode.FORBIDDEN,
                     "the cluster has no such admin token. After an upgrade, run \"varve token sync\"");

@@ -3,12 +3,22 @@ package dev.varve.cli.access;
 import dev.varve.cli.directory.AccessFiles;
 import dev.varve.cli.directory.DirOption;
 import dev.varve.cli.output.Console;
+import dev.varve.model.Instants;
 import dev.varve.model.VarveException;
 import dev.varve.server.auth.AcceptedTokens;
 import dev.varve.server.auth.Access;
-import dev.varve.server.auth.TokenFile.Token;
+import dev.varve.server.auth.Person;
+import dev.varve.server.auth.Token;
 import dev.varve.storage.access.AccessList;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,6 +28,8 @@ import picocli.CommandLine.Parameters;
     name = "token",
     description = "Add, list and revoke HTTP tokens. Every node follows within seconds.")
 public final class Tokens {
+  private static final Pattern SPAN = Pattern.compile("\\d{1,6}([dhms])");
+
   @Command(description = "Make a token and print its secret, which is shown only this once.")
   void add(
       @Mixin DirOption dir,
@@ -28,11 +40,22 @@ public final class Tokens {
               required = true,
               paramLabel = "ROLE",
               description = "read, write or admin.")
-          Access role) {
+          Access role,
+      @Option(
+              names = "--expires",
+              paramLabel = "WHEN",
+              description = "A time from now, such as 90d or 12h, or an instant. Default: never.")
+          @Nullable String expires,
+      @Option(
+              names = "--group",
+              paramLabel = "GROUP",
+              description = "A group that its holder is in. May be repeated.")
+          @Nullable List<String> groups) {
+    Instant end = expires == null ? null : expiry(expires);
     AccessSync cluster = new AccessSync(dir.get());
     cluster.tryMerge();
     AccessFiles files = new AccessFiles(dir.get());
-    String secret = files.addToken(name, role);
+    String secret = files.addToken(name, role, end, groups == null ? List.of() : groups);
     try {
       Console.print(secret);
     } catch (VarveException e) {
@@ -45,8 +68,42 @@ public final class Tokens {
     }
   }
 
-  @Command(description = "List the tokens' names and roles.")
+  private static Instant expiry(String text) {
+    Instant now = Instant.now();
+    Matcher span = SPAN.matcher(text);
+    Instant end;
+    try {
+      end =
+          span.matches()
+              ? now.plus(Duration.parse((span.group(1).equals("d") ? "P" : "PT") + text))
+              : Instants.parse(text);
+    } catch (VarveException e) {
+      throw new VarveException(
+          e.code(),
+          "--expires takes a time such as 90d, 12h or 30m, or an instant: " + e.getMessage(),
+          e);
+    }
+    if (!end.isAfter(now)) {
+      throw VarveException.invalid("the token would have expired already, at " + end);
+    }
+    return end.truncatedTo(ChronoUnit.SECONDS);
+  }
+
+  @Command(description = "List each token's name and role, and any expiry and groups.")
   void list(@Mixin DirOption dir) {
+    Console.table(
+        listed(dir).stream()
+            .filter(Token::hasSecret)
+            .map(token ->
+                List.of(
+                    token.name(),
+                    token.access().label(),
+                    Objects.toString(token.expires(), ""),
+                    String.join(", ", token.groups())))
+            .toList());
+  }
+
+  static List<Token> listed(DirOption dir) {
     AccessList list;
     try {
       list = new AccessSync(dir.get()).merge().list();
@@ -55,22 +112,45 @@ public final class Tokens {
           "These are the directory's tokens. The cluster was not asked: " + e.getMessage());
       list = new AccessFiles(dir.get()).read();
     }
-    Console.table(
-        list.tokens().stream()
-            .map(Token::parse)
-            .map(token -> List.of(token.name(), token.access().label()))
-            .toList());
+    return list.tokens().stream().map(Token::parse).toList();
   }
 
-  @Command(description = "Stop accepting a token.")
-  void revoke(@Mixin DirOption dir, @Parameters(paramLabel = "NAME") String name) {
+  @Command(description = "Stop accepting a token, or a person who signs in through a provider.")
+  void revoke(
+      @Mixin DirOption dir,
+      @Parameters(paramLabel = "NAME", description = "A token's name, or PROVIDER:SUBJECT.")
+          String name) {
+    revokeEverywhere(
+        dir,
+        name,
+        files -> {
+          if (Person.isNamed(name)) {
+            files.revokePerson(new Person(name));
+          } else if (files.knowsToken(name)) {
+            files.revokeToken(name);
+          } else {
+            throw VarveException.invalid("there is no token named " + name);
+          }
+        });
+  }
+
+  @Command(description = "Let a revoked person sign in again. Their earlier tokens stay revoked.")
+  void readmit(@Mixin DirOption dir, @Parameters(paramLabel = "PROVIDER:SUBJECT") String name) {
+    AccessSync cluster = new AccessSync(dir.get());
+    cluster.merge();
+    AccessFiles files = new AccessFiles(dir.get());
+    if (!Person.isNamed(name) || !files.knowsToken(name)) {
+      throw VarveException.invalid("no person named " + name + " has been revoked");
+    }
+    files.replace(new Person(name).readmission(Instant.now()));
+    cluster.enforce(null);
+    Console.print("Readmitted " + name);
+  }
+
+  static void revokeEverywhere(DirOption dir, String name, Consumer<AccessFiles> revocation) {
     AccessSync cluster = new AccessSync(dir.get());
     cluster.tryMerge();
-    AccessFiles files = new AccessFiles(dir.get());
-    if (!files.knowsToken(name)) {
-      throw VarveException.invalid("there is no token named " + name);
-    }
-    files.revokeToken(name);
+    revocation.accept(new AccessFiles(dir.get()));
     cluster.enforceEverywhere();
     Console.print("Revoked " + name);
     Console.note(

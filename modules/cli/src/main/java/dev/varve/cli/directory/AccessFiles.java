@@ -6,8 +6,9 @@ import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.SmallFiles;
 import dev.varve.server.auth.Access;
-import dev.varve.server.auth.TokenFile;
-import dev.varve.server.auth.TokenFile.Token;
+import dev.varve.server.auth.Person;
+import dev.varve.server.auth.Provider;
+import dev.varve.server.auth.Token;
 import dev.varve.storage.access.AccessList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,9 +16,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A directory's copy of the access list. {@code AccessSync} merges it with the cluster's. */
 public record AccessFiles(ClusterDir dir) {
@@ -36,9 +40,13 @@ public record AccessFiles(ClusterDir dir) {
   }
 
   /** Adds a token and returns its secret, which is kept nowhere. */
-  public String addToken(String name, Access access) {
-    String secret = TokenFile.newSecret();
-    String line = Token.of(name, access, secret).line();
+  public String addToken(
+      String name, Access access, @Nullable Instant expires, List<String> groups) {
+    if (isProvider(name)) {
+      throw VarveException.invalid("a provider has or had the name " + name);
+    }
+    String secret = Token.newSecret();
+    String line = Token.of(name, access, secret, expires, groups).line();
     extend(list -> {
       if (!named(list, name).isEmpty()) {
         throw VarveException.invalid("there is already a token named " + name);
@@ -51,33 +59,80 @@ public record AccessFiles(ClusterDir dir) {
 
   /** Revokes any token that has a name. */
   public void revokeToken(String name) {
-    extend(list -> new AccessList(List.of(), named(list, name), List.of()));
+    extend(list ->
+        new AccessList(
+            List.of(), named(list, name).stream().map(AccessFiles::asRevoked).toList(), List.of()));
+  }
+
+  /** A node of an older release refuses every token if its file of revoked ones has an option. */
+  private static String asRevoked(String line) {
+    Token token = Token.parse(line);
+    return token.hasSecret()
+        ? new Token(token.name(), Map.of(), token.access(), token.hash()).line()
+        : line;
+  }
+
+  public void revokePerson(Person person) {
+    requireProvider(person.provider());
+    extend(_ -> new AccessList(List.of(), List.of(person.revocation().line()), List.of()));
+    revokeToken(person.name());
+  }
+
+  /** Adds a line, and in the same step revokes any that has its name. */
+  public void replace(Token line) {
+    extend(list -> {
+      markAdded(line.line());
+      return new AccessList(List.of(line.line()), named(list, line.name()), List.of());
+    });
+  }
+
+  /** Returns the providers, with those that have been revoked or replaced. */
+  public List<Provider> providersEver() {
+    return Provider.among(linesEver());
+  }
+
+  public void requireProvider(String name) {
+    if (!isProvider(name)) {
+      throw VarveException.invalid("there is no provider named " + name);
+    }
+  }
+
+  private boolean isProvider(String name) {
+    return providersEver().stream().anyMatch(provider -> provider.name().equals(name));
   }
 
   /** Tells whether a token has this name, or had it until it was revoked. */
   public boolean knowsToken(String name) {
+    return linesEver().stream().anyMatch(line -> line.name().equals(name));
+  }
+
+  private List<Token> linesEver() {
     AccessList list = read();
     return Stream.concat(list.tokens().stream(), list.revokedTokens().stream())
-        .anyMatch(line -> Token.parse(line).name().equals(name));
+        .map(Token::parse)
+        .toList();
   }
 
   /** Makes a token in place of any that has its name, and returns the secret. */
   public String renewToken(String name, Access access) {
     revokeToken(name);
-    return addToken(name, access);
+    return addToken(name, access, null, List.of());
   }
 
   /**
    * Makes a new admin token unless the directory holds one that is still accepted. It revokes none.
    */
   public void ensureAdminToken() throws IOException {
-    if (!Files.exists(dir.adminToken())
-        || TokenFile.find(tokens(), Files.readString(dir.adminToken()).strip()) == null) {
+    Token held =
+        Files.exists(dir.adminToken())
+            ? Token.find(tokens(), Files.readString(dir.adminToken()).strip())
+            : null;
+    if (held == null || (held.expires() != null && held.expires().isBefore(Instant.now()))) {
       String name = ADMIN;
-      for (int n = 2; !named(read(), name).isEmpty(); n++) {
+      for (int n = 2; !named(read(), name).isEmpty() || isProvider(name); n++) {
         name = ADMIN + "-" + n;
       }
-      SmallFiles.replace(dir.adminToken(), addToken(name, Access.ADMIN) + "\n");
+      SmallFiles.replace(dir.adminToken(), addToken(name, Access.ADMIN, null, List.of()) + "\n");
       if (!name.equals(ADMIN)) {
         Console.note(
             "%s held no valid token, and now has a new one, named %s. The others still work."

@@ -29,6 +29,7 @@ import dev.varve.runtime.Role;
 import dev.varve.runtime.system.SystemHost;
 import dev.varve.server.Server;
 import dev.varve.server.auth.AcceptedTokens;
+import dev.varve.server.auth.Authenticator;
 import dev.varve.server.auth.TokenFile;
 import dev.varve.server.http.ServerConfig;
 import dev.varve.server.readlog.ReadLog;
@@ -45,6 +46,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.Deque;
 import java.util.Objects;
@@ -315,6 +317,15 @@ public class RunNode implements Callable<Integer> {
     AccessWatch access = AccessWatch.start(host, current, revoked);
     access.revoke(revokedEarlier.get());
     revokedEarlier = access::revocations;
+    Authenticator authenticator =
+        new Authenticator(
+            new AcceptedTokens(access, tokenLease(), tokenFile, beside.revokedTokens()),
+            InstantSource.system());
+    access.checkAdminsWith(authenticator::isAdmin);
+    if (role == Role.PEER || role == Role.TRANSACTOR) {
+      host.newLoop("providers")
+          .every(AccessWatch.PACE, () -> authenticator.refreshKeys(access.list()));
+    }
     if (role == Role.TRANSACTOR || role == Role.RELAY) {
       access.share();
     }
@@ -352,6 +363,7 @@ public class RunNode implements Callable<Integer> {
     if (role == Role.PEER) {
       // Calls that come at once would otherwise be refused for want of the tokens.
       host.awaitAtMost(AccessWatch.PACE, access.answered());
+      authenticator.refreshKeys(access.list());
     }
     ReadsCall reads =
         role == Role.PEER ? new ReadsCall(openReadLog(beside, host), survey.peersBut(self)) : null;
@@ -367,7 +379,7 @@ public class RunNode implements Callable<Integer> {
                     RevocationList.served(host, cluster)),
                 httpAddress,
                 () -> tls(credentials),
-                new AcceptedTokens(access, tokenLease(), tokenFile, beside.revokedTokens()),
+                authenticator,
                 reads,
                 ServerConfig.defaults()));
     if (role == Role.PEER) {

@@ -24,6 +24,7 @@ import dev.varve.model.merkle.Checkpoint;
 import dev.varve.peer.Peer;
 import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.server.auth.Access;
+import dev.varve.server.auth.Person;
 import dev.varve.server.format.Longs;
 import dev.varve.server.format.Reply;
 import dev.varve.server.reply.Lines;
@@ -112,6 +113,10 @@ public final class Api {
   }
 
   private Object transact(Request request) {
+    if (Person.isNamed(request.client().name()) && request.text("user") != null) {
+      throw VarveException.invalid(
+          "leave out user: whoever signs in through a provider writes only as themselves");
+    }
     Connection connection = peer.get();
     TxRequest transaction =
         TxRequest.of(request.list("data"))

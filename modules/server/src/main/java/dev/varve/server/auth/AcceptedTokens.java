@@ -24,7 +24,7 @@ public final class AcceptedTokens implements TokenSource {
   private static final Logger LOG = LoggerFactory.getLogger(AcceptedTokens.class);
 
   private record Copy(
-      long readNs, @Nullable AccessList shared, AccessList heard, List<TokenFile.Token> tokens) {}
+      long readNs, @Nullable AccessList shared, AccessList heard, TokenSource tokens) {}
 
   private final AccessWatch cluster;
   private final Duration lease;
@@ -43,7 +43,7 @@ public final class AcceptedTokens implements TokenSource {
 
   @Override
   @SuppressWarnings("ReferenceEquality")
-  public List<TokenFile.Token> get() {
+  public List<Token> get() {
     if (!cluster.answered().isDone()) {
       throw new VarveException(
           ErrorCode.NOT_READY,
@@ -67,19 +67,22 @@ public final class AcceptedTokens implements TokenSource {
       } catch (RuntimeException e) {
         // The unreadable version may be the one that revokes a token.
         LOG.error("Refusing every token: {}", e.getMessage());
-        current = new Copy(nowNs, shared, heard, List.of());
+        current = new Copy(nowNs, shared, heard, TokenSource.of(AccessList.EMPTY));
       }
       copy = current;
     }
-    return current.tokens();
+    return current.tokens().get();
   }
 
-  private List<TokenFile.Token> read(@Nullable AccessList shared) {
+  @Override
+  public boolean isRevoked(String hash) {
+    return cluster.isRevoked(hash) || copy.tokens().isRevoked(hash);
+  }
+
+  private TokenSource read(@Nullable AccessList shared) {
     AccessList own =
         new AccessList(shared == null ? initial.read() : List.of(), revoked.read(), List.of());
-    return (shared == null ? AccessList.EMPTY : shared)
-        .merge(own).merge(cluster.revocations()).tokens().stream()
-            .map(TokenFile.Token::parse)
-            .toList();
+    return TokenSource.of(
+        (shared == null ? AccessList.EMPTY : shared).merge(own).merge(cluster.revocations()));
   }
 }

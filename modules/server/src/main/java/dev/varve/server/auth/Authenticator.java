@@ -2,30 +2,37 @@ package dev.varve.server.auth;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.storage.access.AccessList;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
-import java.util.HexFormat;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Checks bearer tokens against those that the node accepts at the moment. */
+/** Checks bearer tokens: Varve's own, and the JWTs of providers. It never blocks. Thread-safe. */
 public final class Authenticator {
   private static final String SCHEME = "Bearer ";
 
-  private record Known(
-      byte[] header, List<TokenFile.Token> among, TokenFile.Token token, Caller client) {}
+  private record Known(byte[] header, List<Token> among, Caller client) {}
 
   private final TokenSource accepted;
+  private final InstantSource clock;
+  private final Map<String, ProviderKeys> keysByIssuer = new ConcurrentHashMap<>();
 
-  public Authenticator(TokenSource accepted) {
+  public Authenticator(TokenSource accepted, InstantSource clock) {
     this.accepted = accepted;
+    this.clock = clock;
   }
 
   public Visitor visitor() {
     return new Visitor();
   }
 
-  /** One connection. It remembers its last token until the tokens change, to save a hash. */
+  /** One connection. It remembers its last token until the tokens change, to save checking it. */
   public final class Visitor {
     private @Nullable Known known;
 
@@ -36,32 +43,120 @@ public final class Authenticator {
     /** Returns the caller, or throws unauthorized or forbidden. */
     @SuppressWarnings("ReferenceEquality")
     public Caller admit(@Nullable String authorization, Access needed) {
-      List<TokenFile.Token> tokens = accepted.get();
+      List<Token> tokens = accepted.get();
       byte[] given = String.valueOf(authorization).getBytes(StandardCharsets.ISO_8859_1);
       // A proxy may put many callers on one connection, so this comparison too must leak nothing.
       if (known == null
           || known.among() != tokens
           || !MessageDigest.isEqual(given, known.header())) {
-        String secret = secret(authorization);
-        TokenFile.Token token = find(secret, tokens);
-        Runnable standing =
-            () -> {
-              List<TokenFile.Token> now = accepted.get();
-              if (now != tokens) {
-                var _ = find(secret, now);
-              }
-            };
-        Caller client =
-            new Caller(
-                token.name(),
-                token.access() == Access.ADMIN ? secret : null,
-                HexFormat.of().formatHex(token.hash()),
-                standing);
-        known = new Known(given, tokens, token, client);
+        known = new Known(given, tokens, identify(secret(authorization), accepted));
       }
-      check(known.token(), needed);
+      check(known.client(), needed);
       return known.client();
     }
+  }
+
+  /** Judges a token for the writer, which does not take a peer's word for it. */
+  public boolean isAdmin(AccessList list, String secret) {
+    try {
+      check(identify(secret, TokenSource.of(list)), Access.ADMIN);
+      return true;
+    } catch (VarveException e) {
+      if (e.code() == ErrorCode.UNAVAILABLE) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** Starts to fetch any provider's keys that are missing or old. Call it every second or so. */
+  public void refreshKeys(@Nullable AccessList list) {
+    if (list != null) {
+      // There may be thousands of other lines, which are not worth parsing.
+      List<Token> lines =
+          list.tokens().stream()
+              .filter(line -> line.contains("issuer="))
+              .map(Token::parse)
+              .toList();
+      Provider.among(lines).forEach(provider -> keys(provider.issuer()).keepFresh());
+    }
+  }
+
+  /** Returns the providers that this node has heard from, with what they publish. */
+  public Map<Provider, Discovery> providers() {
+    Map<Provider, Discovery> found = new LinkedHashMap<>();
+    for (Provider provider : Provider.among(accepted.get())) {
+      Discovery published = keys(provider.issuer()).published();
+      if (published != null) {
+        found.put(provider, published);
+      }
+    }
+    return found;
+  }
+
+  private ProviderKeys keys(String issuer) {
+    return keysByIssuer.computeIfAbsent(issuer, _ -> new ProviderKeys(issuer, clock));
+  }
+
+  private Caller identify(String secret, TokenSource source) {
+    return AccessToken.looksLikeOne(secret) ? person(secret, source) : holder(secret, source);
+  }
+
+  private static Caller holder(String secret, TokenSource source) {
+    List<Token> tokens = source.get();
+    Token token = Token.find(tokens, secret);
+    if (token == null) {
+      throw unknown();
+    }
+    return new Caller(
+        token.name(),
+        token.access(),
+        token.groups(),
+        token.expires(),
+        token.access() == Access.ADMIN ? secret : null,
+        token.hashInHex(),
+        standing(source, tokens, token, () -> {}));
+  }
+
+  private Caller person(String secret, TokenSource source) {
+    List<Token> tokens = source.get();
+    AccessToken token = AccessToken.verify(secret, tokens, this::keys, clock.instant());
+    Person person = token.person();
+    String ownHash = person.requireAdmitted(source, token.issued());
+    Access role = token.provider().roleOf(token.groups());
+    if (role == null) {
+      throw new VarveException(
+          ErrorCode.FORBIDDEN,
+          "%s is in no group that has a role. The token's claim %s has %s"
+              .formatted(person.name(), token.provider().groupsClaim(), token.groups()));
+    }
+    return new Caller(
+        person.name(),
+        role,
+        token.groups(),
+        token.expires(),
+        role == Access.ADMIN ? secret : null,
+        token.providerLine().hashInHex() + "," + ownHash,
+        standing(
+            source,
+            tokens,
+            token.providerLine(),
+            () -> person.requireAdmitted(source, token.issued())));
+  }
+
+  /** Returns a check that a line is still listed. It costs nothing until the list changes. */
+  @SuppressWarnings("ReferenceEquality")
+  private static Runnable standing(
+      TokenSource source, List<Token> then, Token line, Runnable further) {
+    return () -> {
+      List<Token> now = source.get();
+      if (now != then) {
+        if (now.stream().noneMatch(other -> MessageDigest.isEqual(other.hash(), line.hash()))) {
+          throw unknown();
+        }
+        further.run();
+      }
+    };
   }
 
   private static String secret(@Nullable String authorization) {
@@ -73,20 +168,20 @@ public final class Authenticator {
     return authorization.substring(SCHEME.length()).strip();
   }
 
-  private static TokenFile.Token find(String secret, List<TokenFile.Token> tokens) {
-    TokenFile.Token token = TokenFile.find(tokens, secret);
-    if (token == null) {
-      throw new VarveException(ErrorCode.UNAUTHORIZED, "the token is unknown or has been revoked");
-    }
-    return token;
+  private static VarveException unknown() {
+    return new VarveException(ErrorCode.UNAUTHORIZED, "the token is unknown or has been revoked");
   }
 
-  private static void check(TokenFile.Token token, Access needed) {
-    if (!token.access().includes(needed)) {
+  private void check(Caller caller, Access needed) {
+    Instant expires = caller.expires();
+    if (expires != null && !clock.instant().isBefore(expires)) {
+      throw new VarveException(ErrorCode.UNAUTHORIZED, "the token expired at " + expires);
+    }
+    if (!caller.access().includes(needed)) {
       throw new VarveException(
           ErrorCode.FORBIDDEN,
           "the token %s has the role %s, and this call needs %s"
-              .formatted(token.name(), token.access().label(), needed.label()));
+              .formatted(caller.name(), caller.access().label(), needed.label()));
     }
   }
 }

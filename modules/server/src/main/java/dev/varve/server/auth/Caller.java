@@ -1,16 +1,25 @@
 package dev.varve.server.auth;
 
+import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Whoever showed a valid token.
  *
+ * @param name the token's, or that of a {@link Person}
  * @param adminSecret the token itself, if it has the admin role, for other nodes to check
- * @param tokenHash the token's hash in hex
- * @param standing throws if the token would be refused now
+ * @param tokenHash the hashes in hex, between commas, any of whose revocation shuts the caller out
+ * @param standing throws if the token has been revoked since
  */
 public record Caller(
-    String name, @Nullable String adminSecret, String tokenHash, Runnable standing) {
+    String name,
+    Access access,
+    List<String> groups,
+    @Nullable Instant expires,
+    @Nullable String adminSecret,
+    String tokenHash,
+    Runnable standing) {
   @Override
   public String toString() {
     return name;

@@ -1,9 +1,30 @@
 package dev.varve.server.auth;
 
+import dev.varve.storage.access.AccessList;
 import java.util.List;
+import java.util.Set;
 
 /** Where a server learns which tokens to accept. Thread-safe. */
 public interface TokenSource {
   /** Returns those that are accepted now, as the same list until they may have changed. */
-  List<TokenFile.Token> get();
+  List<Token> get();
+
+  /** Takes a hash in hex. The answer is at least as new as the last list that was returned. */
+  boolean isRevoked(String hash);
+
+  /** Returns one that never changes. */
+  static TokenSource of(AccessList list) {
+    record Fixed(List<Token> tokens, Set<String> revoked) implements TokenSource {
+      @Override
+      public List<Token> get() {
+        return tokens;
+      }
+
+      @Override
+      public boolean isRevoked(String hash) {
+        return revoked.contains(hash);
+      }
+    }
+    return new Fixed(list.tokens().stream().map(Token::parse).toList(), list.revokedHashes());
+  }
 }

@@ -50,12 +50,14 @@ public final class WebConsole {
           "parents.js",
           "place.js",
           "plot.js",
+          "providers.js",
           "query.js",
           "reads.js",
           "record.js",
           "referrers.js",
           "rows.js",
           "shape.js",
+          "sign-in.js",
           "suggestions.js",
           "timeline.js",
           "token.js",
@@ -82,7 +84,7 @@ public final class WebConsole {
     return Route.plain(path, null, () -> new Route.Document(type, read(file)));
   }
 
-  private static byte[] read(String file) {
+  static byte[] read(String file) {
     try (InputStream in =
         WebConsole.class.getResourceAsStream("/dev/varve/server/" + FOLDER + file)) {
       return Objects.requireNonNull(in, file).readAllBytes();

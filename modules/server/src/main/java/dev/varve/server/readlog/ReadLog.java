@@ -5,6 +5,7 @@ import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Metrics;
+import dev.varve.server.auth.Person;
 import dev.varve.server.format.Format;
 import dev.varve.server.format.Reply;
 import dev.varve.server.route.Request;
@@ -39,6 +40,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReadLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReadLog.class);
+  private static final int SERIES_PER_PROVIDER = 64;
   private static final Duration PACE = Duration.ofMillis(100);
   private static final Duration SYNC_PACE = Duration.ofSeconds(1);
   private static final int MAX_UNWRITTEN_BYTES = 32 << 20;
@@ -212,7 +214,16 @@ public final class ReadLog implements AutoCloseable {
   }
 
   private void add(Reply row, Request request) {
-    add(request.client().name(), ReadRow.encode(row, request.fields()));
+    add(seriesOf(request.client().name()), ReadRow.encode(row, request.fields()));
+  }
+
+  /** People share series, since there may be thousands, and a subject cannot name a file. */
+  private static String seriesOf(String client) {
+    return Person.isNamed(client)
+        ? new Person(client).provider()
+            + "+"
+            + Math.floorMod(client.hashCode(), SERIES_PER_PROVIDER)
+        : client;
   }
 
   private synchronized void add(String client, byte[] row) {

@@ -28,7 +28,7 @@ public record Response(
       }
       if (data instanceof Route.Document document) {
         body.write(document.bytes(), 0, document.bytes().length);
-        return new Response(status, document.contentType(), body);
+        return new Response(status, document.contentType(), body, document.headers());
       }
       if (data instanceof StreamedReply rows) {
         rows.fill(body, format);

@@ -2,6 +2,7 @@ package dev.varve.server.route;
 
 import dev.varve.server.auth.Access;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -58,5 +59,9 @@ public record Route(
   public record Unavailable(Object data) {}
 
   /** A reply that is neither JSON nor EDN. */
-  public record Document(String contentType, byte[] bytes) {}
+  public record Document(String contentType, byte[] bytes, Map<String, String> headers) {
+    public Document(String contentType, byte[] bytes) {
+      this(contentType, bytes, Map.of());
+    }
+  }
 }

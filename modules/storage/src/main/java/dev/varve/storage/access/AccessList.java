@@ -66,6 +66,11 @@ public record AccessList(
         union(revokedCertificates, other.revokedCertificates));
   }
 
+  public Set<String> revokedHashes() {
+    return revokedTokens.stream().map(AccessList::hash).collect(Collectors.toSet());
+  }
+
+  /** Knows only the tokens that have no expiry or other option. */
   public boolean isAdminToken(String secret) {
     byte[] hash = Hash.of(secret.getBytes(StandardCharsets.UTF_8)).bytes();
     String ending = " admin " + HexFormat.of().formatHex(hash);

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,6 +70,7 @@ public final class AccessWatch implements RevokedTokens {
   private volatile long heardNs;
   private volatile long confirmedVersion;
   private volatile Supplier<CompletableFuture<?>> settled = Unit::done;
+  private volatile BiPredicate<AccessList, String> adminCheck = AccessList::isAdminToken;
 
   private final Rounds refreshes = new Rounds(this::glanceBriefly);
 
@@ -128,8 +130,23 @@ public final class AccessWatch implements RevokedTokens {
   }
 
   @Override
-  public boolean isRevoked(String hash) {
-    return revokedHashes.contains(hash);
+  public boolean isRevoked(String hashes) {
+    for (String hash : hashes.split(",", -1)) {
+      if (revokedHashes.contains(hash)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public boolean isAdmin(AccessList current, String secret) {
+    return adminCheck.test(current, secret);
+  }
+
+  /** Gives {@link #isAdmin} a check that knows more kinds of token than this module does. */
+  public void checkAdminsWith(BiPredicate<AccessList, String> check) {
+    adminCheck = check;
   }
 
   @Override

@@ -9,8 +9,15 @@ public interface RevokedTokens {
   /** Those of a cluster that has no tokens. */
   RevokedTokens NONE = unused -> false;
 
-  /** Takes a token's hash in hex. */
-  boolean isRevoked(String hash);
+  /** Takes a token's hash in hex, or several between commas, of which any may be revoked. */
+  boolean isRevoked(String hashes);
+
+  /**
+   * Tells whether a list gives a token the admin role. Throws unavailable if it cannot tell yet.
+   */
+  default boolean isAdmin(AccessList list, String secret) {
+    return list.isAdminToken(secret);
+  }
 
   /** Tells whether the log group has been heard so lately that no operator can know of more. */
   default boolean isRecent() {

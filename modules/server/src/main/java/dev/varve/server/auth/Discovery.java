@@ -1,0 +1,69 @@
+package dev.varve.server.auth;
+
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jose.util.JSONObjectUtils;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import java.io.IOException;
+import java.net.URI;
+import java.text.ParseException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What an OpenID Connect provider publishes: its public keys, and where a browser signs in. */
+public record Discovery(
+    JWKSet keys, @Nullable URI authorizationEndpoint, @Nullable URI tokenEndpoint) {
+  private static final int TIMEOUT_MS = 5000;
+  private static final int MAX_BYTES = 1 << 20;
+  private static final String LOOPBACK = "localhost|127(\\.\\d+){3}|\\[::1]";
+
+  /** Asks the provider. Blocks. */
+  public static Discovery fetch(String issuer) {
+    try {
+      URI home = URI.create(issuer.replaceFirst("/$", "") + "/.well-known/openid-configuration");
+      Map<String, Object> settings = get(requireSafe(home, home));
+      if (!issuer.equals(settings.get("issuer"))) {
+        throw VarveException.invalid(
+            "the provider at %s gives its issuer as %s".formatted(issuer, settings.get("issuer")));
+      }
+      URI keys = endpoint(settings, "jwks_uri", home);
+      if (keys == null) {
+        throw VarveException.invalid(home + " has no jwks_uri");
+      }
+      return new Discovery(
+          JWKSet.parse(get(keys)),
+          endpoint(settings, "authorization_endpoint", home),
+          endpoint(settings, "token_endpoint", home));
+    } catch (IOException | ParseException | IllegalArgumentException e) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, "cannot fetch the keys of " + issuer + ": " + e, e);
+    }
+  }
+
+  private static @Nullable URI endpoint(Map<String, Object> settings, String name, URI home)
+      throws ParseException {
+    URI url = JSONObjectUtils.getURI(settings, name);
+    return url == null ? null : requireSafe(url, home);
+  }
+
+  private static URI requireSafe(URI url, URI home) {
+    boolean isLocal = "http".equals(url.getScheme()) && isLoopback(url) && isLoopback(home);
+    if (!isLocal && !("https".equals(url.getScheme()) && url.getHost() != null)) {
+      throw VarveException.invalid(
+          "a provider must use HTTPS unless it is on loopback, and " + url + " does not");
+    }
+    return url;
+  }
+
+  private static boolean isLoopback(URI url) {
+    return url.getHost() != null && url.getHost().matches(LOOPBACK);
+  }
+
+  private static Map<String, Object> get(URI url) throws IOException, ParseException {
+    return JSONObjectUtils.parse(
+        new DefaultResourceRetriever(TIMEOUT_MS, TIMEOUT_MS, MAX_BYTES)
+            .retrieveResource(url.toURL())
+            .getContent());
+  }
+}

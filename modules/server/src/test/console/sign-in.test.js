@@ -1,0 +1,158 @@
+// Signs in at a real provider in Chromium, and uses the tokens on the demo's cluster.
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { promisify } from "node:util";
+import { chromium } from "playwright-core";
+import { startProvider } from "./provider.js";
+
+const ALTER = { data: [["db/add", ":claim/reserve", "db/index", true]] };
+
+const home = mkdtempSync(join(tmpdir(), "varve-sign-in-"));
+/** @type {import("playwright-core").Browser} */
+let browser;
+/** @type {Awaited<ReturnType<typeof startProvider>>} */
+let provider;
+let peer = "";
+
+/** @param {string} words @param {string[]} more */
+async function varve(words, ...more) {
+  const args = [...words.split(" "), ...more, "--dir", join(home, "demo")];
+  return (await promisify(execFile)("../../bin/varve", args)).stdout.trim();
+}
+
+/** @param {string} roles */
+function setProvider(roles) {
+  return varve(
+    `provider set corp --issuer ${provider.issuer} --audience varve ${roles} --console-client console`,
+    "--console-scope=openid claims",
+  );
+}
+
+/** @param {string} token @param {string} path @param {object} [body] */
+async function call(token, path, body) {
+  const reply = await fetch(`${peer}/v1/${path}`, {
+    method: body ? "POST" : "GET",
+    headers: { Authorization: `Bearer ${token}` },
+    body: body && JSON.stringify({ timeoutMs: 60_000, ...body }),
+  });
+  return { status: reply.status, ...(await reply.json()) };
+}
+
+/** @param {string} name */
+async function logIn(name, place = "") {
+  const page = await browser.newPage();
+  await page.goto(`${peer}/${place}`);
+  await page.getByRole("link", { name: "Continue with corp" }).waitFor();
+  await page.screenshot({ path: "target/screenshots/providers.png", caret: "initial" });
+  await page.getByRole("link", { name: "Continue with corp" }).click();
+  await page.getByLabel("Name").fill(name);
+  await page.getByRole("button", { name: "Log in" }).click();
+  return page;
+}
+
+/** @param {string} name */
+async function tokenOf(name) {
+  const page = await logIn(name);
+  await page.getByRole("button", { name: "Sign out" }).waitFor();
+  const token = await page.evaluate(() => sessionStorage.getItem("varve.token") ?? "");
+  await page.close();
+  return token;
+}
+
+before(async () => {
+  const shown = await varve("demo --port", process.env.VARVE_TEST_PORT ?? "0");
+  peer = new URL(/http:\S+#token=/.exec(shown)?.[0] ?? "").origin;
+  provider = await startProvider(peer);
+  await setProvider("--read auditors --write adjusters --admin operators");
+  browser = await chromium.launch({
+    executablePath: process.env.CHROMIUM,
+    args: ["--disable-gpu", "--disable-quic"],
+  });
+});
+
+after(async () => {
+  await browser?.close();
+  provider?.stop();
+  await varve("down");
+  rmSync(home, { recursive: true });
+});
+
+test("an auditor signs in, and comes back to the page of the link", async () => {
+  const page = await logIn("auditors-1", "#/cluster");
+  await page.getByText("transactor-1").first().waitFor();
+  assert.equal(page.url(), `${peer}/#/cluster`);
+  await page.getByRole("link", { name: "Find", exact: true }).click();
+  await page.getByText("Repairs paid in full").first().waitFor();
+  const policy = (await fetch(peer)).headers.get("Content-Security-Policy");
+  assert.match(policy ?? "", /connect-src 'self';/);
+});
+
+test("a sign-in that fails says why", async () => {
+  await (await logIn("sales-1")).getByText("is in no group that has a role").waitFor();
+  const page = await logIn("");
+  await page.getByText("The provider refused: access_denied").waitFor();
+  await page.goto(`${peer}/console/sign-in.html?code=a&state=b`);
+  await page.getByText("was not started in this tab").waitFor();
+});
+
+test("the person is the author, and only an admin changes attributes", async () => {
+  const [adjuster, operator] = [await tokenOf("adjusters-1"), await tokenOf("operators-1")];
+  const { t } = await call(adjuster, "transact", { data: [] });
+  assert.equal((await call(adjuster, `log?from=${t}`)).result[0].author, "peer-1/corp:adjusters-1");
+  assert.equal((await call(adjuster, "transact", ALTER)).status, 403);
+  assert.equal((await call(operator, "transact", ALTER)).status, 200);
+  const reads = await call(operator, "reads", { client: "corp:adjusters-1" });
+  assert.deepEqual([reads.result[0].call, reads.missing], ["/v1/log", []]);
+});
+
+test("a person is revoked and readmitted", async () => {
+  const stolen = await tokenOf("adjusters-2");
+  await varve("token revoke corp:adjusters-2");
+  assert.equal((await call(stolen, "transact", { data: [] })).status, 401);
+  await (await logIn("adjusters-2")).getByText("has been revoked").waitFor();
+  await varve("token readmit corp:adjusters-2");
+  assert.equal((await call(await tokenOf("adjusters-2"), "transact", { data: [] })).status, 200);
+  assert.equal((await call(stolen, "token")).status, 401);
+});
+
+test("a token of Varve's own has groups, and expires", async () => {
+  const token = await varve("token add contractor --role read --expires 30d --group north");
+  assert.deepEqual((await call(token, "token")).groups, ["north"]);
+  assert.match(await varve("token list"), /contractor +read +\d{4}-\S+ +north$/);
+  const brief = await varve("token add brief --role read --expires 2s");
+  await setTimeout(2000);
+  assert.match((await call(brief, "token")).error.message, /expired at/);
+  await varve("token revoke contractor");
+  assert.equal((await call(token, "token")).status, 401);
+  assert.match(readFileSync(join(home, "demo/revoked-tokens"), "utf8"), /^contractor read \w+$/m);
+});
+
+test("mistakes in the commands change nothing", async () => {
+  const settings = await varve("provider list");
+  const rest = "--audience varve --read auditors";
+  await assert.rejects(varve(`provider set other --issuer ${provider.issuer} ${rest}`), /for good/);
+  await assert.rejects(
+    varve(`provider set other --issuer ${provider.issuer}/x ${rest}`),
+    /cannot fetch/,
+  );
+  await assert.rejects(varve("token revoke other:ann"), /no provider named other/);
+  await assert.rejects(varve("token add late --role read --expires 2030"), /such as 90d/);
+  assert.match(settings, /corp +--write +adjusters/);
+  assert.equal(await varve("provider list"), settings);
+});
+
+test("while the provider is down its tokens work, until it is changed or revoked", async () => {
+  const token = await tokenOf("adjusters-3");
+  provider.stop();
+  assert.equal((await call(token, "transact", { data: [] })).status, 200);
+  await setProvider("--read adjusters");
+  assert.equal((await call(token, "token")).role, "read");
+  await varve("provider revoke corp");
+  assert.equal((await call(token, "token")).status, 401);
+});
