@@ -12,14 +12,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SystemSharedMemoryTest {
-  private static final int BYTES = 8192;
+  private static final int BYTES = 128 << 10;
   private static final UUID DATABASE = UUID.randomUUID();
 
   private final Path root;
@@ -63,6 +65,25 @@ class SystemSharedMemoryTest {
             return reader.read(i % 256, one, 0, 1) && one[0] == (byte) i;
           };
       assertThat(IntStream.range(0, 200_000).parallel().allMatch(isRight)).isTrue();
+    }
+  }
+
+  @Test
+  void noInterruptFailsARead() throws Exception {
+    try (MappedFile file = MappedFile.Factory.in(memory).create(1, DATABASE, "relay", BYTES, null);
+        SharedMemory.Reader reader = memory.open(file.handle())) {
+      byte[] bytes = new byte[100_000];
+      assertThat(file.reserve(0, bytes.length)).isTrue();
+      file.memory().set(JAVA_BYTE, bytes.length - 1, (byte) 7);
+      FutureTask<Boolean> reads =
+          new FutureTask<>(
+              () -> IntStream.range(0, 5000).allMatch(_ -> reader.read(0, bytes, 0, bytes.length)));
+      Thread thread = Thread.ofPlatform().start(reads);
+      while (!thread.join(Duration.ofMillis(1))) {
+        thread.interrupt();
+      }
+      assertThat(reads.get()).isTrue();
+      assertThat(bytes).endsWith(0, 7);
     }
   }
 

@@ -4,7 +4,6 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.varve.runtime.SharedMemory;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
@@ -94,7 +93,7 @@ public final class SystemSharedMemory implements SharedMemory {
     return new SharedFileReader(() -> {
       requireOwned(folderOf(path), FOLDER, handle.owner());
       requireOwned(path, FILE, handle.owner());
-      return new RandomAccessFile(path.toFile(), "r");
+      return FileChannel.open(path, StandardOpenOption.READ, NOFOLLOW_LINKS);
     });
   }
 

@@ -457,10 +457,7 @@ public final class SystemHost implements TransportHost {
   }
 
   private ScheduledThreadPoolExecutor scheduler(String purpose) {
-    ScheduledThreadPoolExecutor executor =
-        new ScheduledThreadPoolExecutor(1, threads(purpose), (unused, unused2) -> {});
-    executor.setRemoveOnCancelPolicy(true);
-    executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    ScheduledThreadPoolExecutor executor = new TimerThread(threads(purpose));
     executors.add(executor);
     return executor;
   }
