@@ -77,6 +77,13 @@ def test_a_frozen_peer_is_left(cluster: Cluster, claim: Entity) -> None:
     assert [change.v for change in changes if change.added] == [100, 0, 1]
 
 
+def test_a_peer_of_an_older_release_is_passed_over(cluster: Cluster, proxy: Proxy) -> None:
+    refusal = b'{"error": {"code": "invalid", "message": "{#keyword=db/ident} is not an entity"}}'
+    proxy.faults.append(lambda _: b"HTTP/1.0 400 No\r\nContent-Type: application/json\r\n\r\n" + refusal)
+    cluster.connect(proxy.url).db()
+    assert proxy.requests == 2
+
+
 def test_a_write_that_reached_nobody_saved_nothing(cluster: Cluster) -> None:
     with Proxy("") as gone:
         gone.shutdown()

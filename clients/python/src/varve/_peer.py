@@ -97,10 +97,13 @@ class Peer:
     def _refusal(self, response: HTTPResponse) -> VarveError:
         body = response.read()
         try:
-            return from_reply(_codec.decode(body)["error"])
+            error = from_reply(_codec.decode(body)["error"])
         except (ValueError, LookupError, TypeError):
             kind = NoReplyError if response.status >= 500 or response.status in (408, 429) else InvalidError
             return kind(f"something other than a peer answered at {self._url}: {response.status} {response.reason}")
+        if isinstance(error, InvalidError) and response.getheader("Content-Type") == "application/json":
+            return UnavailableError(f"{self._url} does not know typed JSON, so it needs a newer release of Varve")
+        return error
 
 
 def _is_open(connection: HTTPConnection) -> bool:
