@@ -1,5 +1,7 @@
 # Backup and restore
 
+[Backups in object stores](object-store-backup.md) replaced the single manifest and the full reread that are described here.
+
 ## The problem
 
 A backup must cover everything acknowledged, while the indexer replaces and deletes what is being copied, and a

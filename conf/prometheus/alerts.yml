@@ -104,6 +104,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks a change to the tokens or revocations."
 
+      - alert: VarveBackupBehind
+        expr: varve_backup_lag_seconds{job="varve"} > 30
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "A restore would lose over 30 s. The log of {{ $labels.instance }} says why."
+
       - alert: VarveWritesShed
         expr: increase(varve_transactor_shed_total{job="varve"}[2m]) > 0
         for: 5m

@@ -46,6 +46,8 @@ tests:
       - { series: 'varve_access_version{job="varve",instance="p2"}', values: 1x80 }
       - { series: 'varve_indexer_lost{job="varve",instance="i1"}', values: 1x80 }
       - { series: 'varve_transactor_shed_total{job="varve",instance="t2"}', values: 0+1x80 }
+      - { series: 'varve_backup_lag_seconds{job="varve",instance="b1"}', values: 0+30x80 }
+      - { series: 'varve_backup_lag_seconds{job="varve",instance="b2"}', values: 3x80 }
       - { series: 'varve_network_refusals_total{job="varve",instance="s3"}', values: 0+1x80 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
@@ -68,5 +70,6 @@ tests:
           - { labels: '{alertname="VarveNodeBehind",instance="p2"}', value: 1 }
           - { labels: '{alertname="VarveAccessOutOfDate",instance="p2"}', value: 1 }
           - { labels: '{alertname="VarveDataLost",instance="i1"}', value: 1 }
+          - { labels: '{alertname="VarveBackupBehind",instance="b1"}', value: 1 }
           - { labels: '{alertname="VarveWritesShed",instance="t2"}', value: 1 }
           - { labels: '{alertname="VarveCallersRefused",instance="s3"}', value: 1 }

@@ -1,47 +1,44 @@
 package dev.varve.audit;
 
-import dev.varve.index.log.SealedLog;
-import dev.varve.index.log.StretchWriter;
+import dev.varve.index.log.SealedReader;
 import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.refusal.RefusalRefs;
-import dev.varve.index.refusal.RefusedKey;
 import dev.varve.index.root.Catalog;
+import dev.varve.index.root.TreeReader;
 import dev.varve.index.run.RunRef;
-import dev.varve.index.run.write.RunWriter;
-import dev.varve.model.ErrorCode;
+import dev.varve.model.Batch;
+import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.Frontier;
-import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
-import dev.varve.segments.SegmentFolder;
-import dev.varve.storage.Block;
 import dev.varve.storage.SegmentId;
-import java.io.IOException;
+import dev.varve.storage.access.AccessList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings a backup up to date. It adds files, checks them, replaces the manifest, and only then
- * deletes what the old one alone needed, so a crash at any point leaves a whole backup.
+ * Brings a backup up to date. It adds pieces, checks them, and only then adds the manifest that
+ * names them, so a crash at any point leaves a whole backup. Its methods block. One thread may
+ * {@link #update} while another {@link #shipLog ships the log}.
  */
 public final class Backup {
-  private static final int COPIES_AT_ONCE = 8;
+  private static final int SHIPPED_BYTES = 32 << 20;
+  private static final int READ_BYTES = 4 << 20;
   private static final Set<String> OWN_FILES =
-      Set.of(
-          BackupManifest.FILE, BackupManifest.FILE + ".tmp", BackupManifest.PIECES, "lost+found");
+      Set.of(BackupManifest.OLD_FILE + ".tmp", BackupPieces.FOLDER, "lost+found");
 
   /**
    * What a backup holds, and what it cost.
@@ -57,193 +54,254 @@ public final class Backup {
       int segments,
       int copied,
       long copiedBytes,
-      List<String> replaced) {}
+      List<String> replaced) {
+    /** Returns a sentence, but for its subject. */
+    public String summary() {
+      return "holds database %s up to t = %d. Copied %d of its %d segments, %,d bytes"
+          .formatted(database, end.t(), copied, segments, copiedBytes);
+    }
+  }
 
   private final DatabaseSource source;
-  private final SegmentFolder folder;
-  private final Findings findings;
-  private final Set<SegmentId> sound = ConcurrentHashMap.newKeySet();
-  private final Set<SegmentId> copied = ConcurrentHashMap.newKeySet();
-  private final AtomicLong copiedBytes = new AtomicLong();
-  private final List<KeyTable> refusals = new ArrayList<>();
 
-  private Backup(DatabaseSource source, SegmentFolder folder, Findings findings) {
+  /** The same database, for reads that must not wait behind a large copy. */
+  private final DatabaseSource urgent;
+
+  private final Host host;
+  private final BackupPieces pieces;
+  private final Turns turns;
+  private final AtomicLong ownJobs;
+
+  // These two are used in turns.
+  private final ManifestWriter manifests;
+  private @Nullable BackupTail published;
+
+  /** Becomes the one writer of a place that is empty, or has a backup of the same database. */
+  Backup(DatabaseSource source, ObjectStore target) {
+    UUID database = source.catalog().root().database().stored().id();
+    checkTarget(target);
     this.source = source;
-    this.folder = folder;
-    this.findings = findings;
+    this.urgent = source.withOwnRate();
+    this.host = source.host;
+    this.pieces = new BackupPieces(target, database);
+    this.turns = new Turns(host, "manifests");
+    this.manifests = new ManifestWriter(host, target, database);
+    // No manifest so far names these jobs, and no writer that this one has fenced uses them.
+    this.ownJobs = new AtomicLong((manifests.generation() + 1) << 32);
+    BackupContents found = manifests.contents();
+    this.published = found == null ? null : new BackupTail(found);
+    if (target.isLocked()) {
+      pieces.deleteDrafts();
+    }
   }
 
   /**
    * Copies everything that was acknowledged before this call.
    *
-   * @param target empty, or an earlier backup of the same database. Nobody else may write to it
+   * @param target empty, or an earlier backup of the same database
    */
-  public static Result run(DatabaseSource source, Disk target, Consumer<String> progress)
-      throws IOException {
-    UUID database = source.catalog().root().database().stored().id();
-    BackupManifest previous = previous(target, database);
-    Position goal = source.acknowledged();
-    Host host = source.host;
-    SegmentFolder folder = new SegmentFolder(target, BackupManifest.PIECES, database);
-    Backup backup = new Backup(source, folder, new Findings(host, progress));
-    Set<SegmentId.Job> earlier = previous == null ? Set.of() : BackupSource.jobs(previous);
-    Catalog catalog = source.outlastCollection(newest -> backup.copy(newest, earlier));
-    BackupManifest manifest =
-        backup.sealTail(catalog, goal, previous == null ? 1 : previous.generation() + 1);
-    BackupSource made = new BackupSource(host, manifest, folder);
-    backup.check(made, previous, progress);
-    manifest.write(target);
-    backup.keepOnly(BackupSource.jobs(manifest));
-    List<SegmentId> all = made.segmentsOf(catalog);
-    return new Result(
-        catalog.root().database().id(),
-        manifest.end(),
-        all.size(),
-        (int) all.stream().filter(backup.copied::contains).count(),
-        backup.copiedBytes.get(),
-        backup.findings.problems());
+  public static Result run(DatabaseSource source, ObjectStore target, Consumer<String> progress) {
+    return new Backup(source, target).update(progress);
   }
 
   /**
    * Throws if a directory that is about to get a new database has the names of a backup's files.
    */
   public static void checkNotIn(String directory, Predicate<String> has) {
-    if (has.test(BackupManifest.FILE) && has.test(BackupManifest.PIECES)) {
+    if (hasManifest(has) && has.test(BackupPieces.FOLDER)) {
       throw VarveException.invalid(
           directory + " holds a backup, which must be restored into another directory");
     }
   }
 
-  /** Throws unless a directory is empty, or holds a backup or the start of one. */
-  public static void checkTarget(Disk target) throws IOException {
+  /** Throws unless a place is empty, or holds a backup or the start of one. */
+  public static void checkTarget(ObjectStore target) {
     List<String> names = target.list("");
     List<String> others = names.stream().filter(name -> !OWN_FILES.contains(name)).toList();
-    if (!names.contains(BackupManifest.FILE) && !others.isEmpty()) {
+    boolean isBackup =
+        names.contains(BackupManifest.OLD_FILE)
+            || others.equals(List.of(BackupManifest.FOLDER))
+            || !BackupManifest.generations(target).isEmpty();
+    if (!isBackup && !others.isEmpty()) {
       throw VarveException.invalid(
-          "the directory is neither empty nor a backup: it holds \"" + others.getFirst() + "\"");
+          "that place is neither empty nor a backup: it holds \"" + others.getFirst() + "\"");
     }
   }
 
-  private static @Nullable BackupManifest previous(Disk target, UUID database) throws IOException {
-    checkTarget(target);
-    BackupManifest previous;
-    try {
-      previous = BackupManifest.read(target);
-    } catch (VarveException e) {
-      throw e.code() != ErrorCode.CORRUPT
-          ? e
-          : VarveException.corrupt(
-              e.getMessage()
-                  + ", so the log cannot be compared with the earlier backup's. Use a new directory,"
-                  + " or delete that file to keep the sound pieces");
-    }
-    if (previous != null && !previous.database().equals(database)) {
-      throw VarveException.invalid(
-          "the directory holds a backup of database "
-              + previous.database()
-              + ", and this is "
-              + database
-              + ": use another");
-    }
-    return previous;
+  private static boolean hasManifest(Predicate<String> has) {
+    return has.test(BackupManifest.FOLDER) || has.test(BackupManifest.OLD_FILE);
   }
 
-  private void keepOnly(Set<SegmentId.Job> needed) {
-    List<SegmentId.Job> held = source.host.await(folder.jobs());
-    source.host.await(folder.delete(held.stream().filter(job -> !needed.contains(job)).toList()));
-    sound.removeIf(id -> !needed.contains(id.job()));
+  /** Moves the backup to the newest catalog, and past all that has been acknowledged. */
+  Result update(Consumer<String> progress) {
+    BackupContents previous = inTurn(this::held).orElse(null);
+    Position goal = source.acknowledged();
+    PieceCopier copier = new PieceCopier(source, pieces, progress);
+    Set<SegmentId.Job> checked = previous == null ? Set.of() : previous.jobs();
+    BackupTail draft = plusLog(source.outlastCollection(_ -> copy(copier, checked)), goal);
+    BackupSource made = new BackupSource(host, draft.contents(), pieces);
+    check(made, previous, copier.copied, progress);
+    // Most of what was shipped meanwhile is added before the turn, which holds up shipping.
+    BackupTail nearly = inTurn(this::held).map(held -> plusLog(draft, held.end())).orElse(draft);
+    Position end = inTurn(() -> publish(overtake(nearly)));
+    Catalog catalog = draft.contents().catalog();
+    List<SegmentId> all = made.segmentsOf(catalog);
+    return new Result(
+        catalog.root().database().id(),
+        end,
+        all.size(),
+        (int) all.stream().filter(copier.copied::contains).count(),
+        copier.copiedBytes.get(),
+        copier.findings.problems());
   }
 
-  /** What failed attempts left goes first, unless it is of use, since it may fill the disk. */
-  private Catalog copy(Catalog catalog, Set<SegmentId.Job> earlier) {
-    Set<SegmentId.Job> needed = DatabaseSource.jobs(catalog);
-    needed.addAll(earlier);
+  /**
+   * Adds the newest transactions, and returns where the backup then ends. Returns nothing if that
+   * takes an {@link #update} first: there is no backup yet, or it is from before a recovery.
+   */
+  Optional<Position> shipLog() {
+    UUID database = source.catalog().root().database().id();
+    return inTurn(() ->
+        Optional.ofNullable(published)
+            .filter(tail -> tail.contents().catalog().root().database().id().equals(database))
+            .map(tail -> publish(plusRefs(plusNewestLog(tail)))));
+  }
+
+  private Optional<BackupContents> held() {
+    return Optional.ofNullable(published).map(BackupTail::contents);
+  }
+
+  private <T> T inTurn(Callable<T> step) {
+    return host.await(turns.take(step));
+  }
+
+  private Position publish(BackupTail tail) {
+    manifests.publish(tail.contents());
+    published = tail;
+    return tail.contents().end();
+  }
+
+  /**
+   * Deletes what nothing needs, since it may fill the disk, and then copies the newest catalog.
+   *
+   * <p>The order keeps this safe even if the process stalls and is replaced. A piece goes only if
+   * it was listed before a catalog that lacks it was read, and this writer was still the only one
+   * after that. So the catalogs that a successor reads lack it too.
+   */
+  private BackupTail copy(PieceCopier copier, Set<SegmentId.Job> checked) {
+    List<SegmentId> present = pieces.list();
+    Catalog catalog = Catalog.decode(source.newest(Catalog.REF));
     RefusalRefs.Snapshot refused = source.refusals();
+    Set<SegmentId.Job> needed = inTurn(manifests::jobsInUse);
+    needed.addAll(DatabaseSource.jobs(catalog));
     refused.tables().forEach(table -> needed.add(table.job()));
-    keepOnly(needed);
-    List<SegmentId> left =
-        Stream.concat(
-                refused.tables().stream()
-                    .sorted(Comparator.comparingLong(KeyTable::keys))
-                    .flatMap(table -> table.segments().stream()),
-                source.segmentsOf(catalog).stream())
-            .filter(id -> !sound.contains(id))
-            .toList();
-    LongConsumer done = findings.stage("Copying or rereading", left.size(), "segments");
     source.forEach(
-        left,
-        COPIES_AT_ONCE,
-        id -> {
-          List<SegmentFolder.Copy> had = folder.inspect(List.of(id));
-          if (had.isEmpty() || had.getFirst().hash() == null) {
-            had.forEach(damaged -> findings.add(damaged.damage()));
-            List<Block> blocks = source.reading(id.job(), () -> source.readAll(id));
-            source.host.await(folder.put(id, blocks));
-            copied.add(id);
-            copiedBytes.addAndGet(DatabaseSource.bytes(blocks));
-          }
-          sound.add(id);
-          done.accept(1);
+        present.stream().filter(id -> !needed.contains(id.job())).toList(),
+        PieceCopier.AT_ONCE,
+        pieces::delete);
+    List<SegmentId> wanted = new ArrayList<>(segmentsOf(refused.tables()));
+    wanted.addAll(source.segmentsOf(catalog));
+    copier.copy(wanted, Set.copyOf(present), checked);
+    return new BackupTail(BackupContents.of(catalog)).plusRefusals(source, pieces, refused);
+  }
+
+  private static List<SegmentId> segmentsOf(List<KeyTable> tables) {
+    return tables.stream()
+        .sorted(Comparator.comparingLong(KeyTable::keys))
+        .flatMap(table -> table.segments().stream())
+        .toList();
+  }
+
+  private BackupTail plusLog(BackupTail tail, Position goal) {
+    long afterT = tail.contents().end().t();
+    return tail.plusLog(
+        source, pieces, ownJob(), goal, each -> source.stored.replay(afterT, goal.t(), each));
+  }
+
+  /** Reads from the backup's last transaction on, which shows that the history is the same. */
+  private BackupTail plusNewestLog(BackupTail tail) {
+    BackupContents held = tail.contents();
+    Position end = held.end();
+    if (end.t() > 0) {
+      Frame last = new SealedReader(host, pieces).frames(held.log(), end.t() - 1, 1).getFirst();
+      urgent.stored.replay(
+          last.t() - 1,
+          last.t(),
+          frame -> requireSameHistory(Arrays.equals(frame.bytes(), last.bytes()), held));
+    }
+    List<Frame> frames = new ArrayList<>();
+    long bytes = 0;
+    long startMicros = host.wallMicros();
+    for (boolean more = true; more; ) {
+      Batch batch = host.await(urgent.stored.log(end.t(), READ_BYTES));
+      if (batch.afterT() != end.t()) {
+        break; // That copy of the log lags.
+      }
+      frames.addAll(batch.frames());
+      bytes += batch.size();
+      end = end.max(batch.end());
+      more =
+          !batch.frames().isEmpty() && bytes < SHIPPED_BYTES && end.settledMicros() < startMicros;
+    }
+    return tail.plusLog(source, pieces, ownJob(), end, frames::forEach);
+  }
+
+  /** Adds the refusals and revocations that the cluster has by now. */
+  private BackupTail plusRefs(BackupTail tail) {
+    RefusalRefs.Snapshot refused =
+        urgent.outlastCollection(_ -> {
+          RefusalRefs.Snapshot found = urgent.refusals();
+          List<KeyTable> tables = new ArrayList<>(found.tables());
+          tables.removeAll(tail.contents().refusals());
+          new PieceCopier(urgent, pieces, _ -> {}).copy(segmentsOf(tables), Set.of(), Set.of());
+          return found;
         });
-    refusals.addAll(refused.tables());
-    sealRefusals(refused.journal());
-    return catalog;
+    AccessList access = AccessList.of(urgent.newest(AccessList.REF));
+    AccessList revoked =
+        new AccessList(List.of(), access.revokedTokens(), access.revokedCertificates());
+    return tail.plusRefusals(source, pieces, refused).withRef(AccessList.REF, revoked.encode());
   }
 
-  /** Puts the refused keys that are only in refs into a table of the backup's own. */
-  private void sealRefusals(List<RefusedKey> keys) {
-    if (!keys.isEmpty()) {
-      KeyTable table = KeyTable.plan(source.host.secrets(), keys.size(), KeyTable.KEYS_PER_PART);
-      table
-          .segments()
-          .forEach(id -> source.host.await(folder.put(id, table.encode(id.part(), keys))));
-      refusals.add(table);
+  /** Extends a draft until it has all that the backup holds now. */
+  private BackupTail overtake(BackupTail draft) {
+    if (published == null) {
+      return plusRefs(draft);
+    }
+    BackupContents held = published.contents();
+    BackupTail level = plusLog(draft, held.end());
+    TreeReader tree = new TreeReader(host, new BackupSource(host, level.contents(), pieces).stored);
+    requireSameHistory(tree.root(held.end().t()).equals(held.log().tree().root()), held);
+    return plusRefs(level);
+  }
+
+  private static void requireSameHistory(boolean same, BackupContents held) {
+    if (!same) {
+      throw VarveException.corrupt(
+          "the log contradicts the earlier backup at t = " + held.end().t() + ", which stays");
     }
   }
 
-  /** Seals what the catalog lacks into the backup, so that it need not wait for an indexer. */
-  private BackupManifest sealTail(Catalog catalog, Position goal, long generation) {
-    SealedLog log = catalog.log();
-    if (goal.t() > log.lastT()) {
-      StretchWriter out =
-          new StretchWriter(
-              source.host,
-              folder,
-              StretchWriter.Sizes.defaults(),
-              RunWriter.Throttle.NONE,
-              new SegmentId.Job(0, generation),
-              log.tree());
-      Frontier[] tree = {log.tree()};
-      source.stored.replay(
-          log.lastT(),
-          goal.t(),
-          frame -> {
-            out.add(frame);
-            tree[0] = tree[0].plus(List.of(frame));
-          });
-      log =
-          new SealedLog(
-              Stream.concat(log.stretches().stream(), Stream.of(out.finish())).toList(), tree[0]);
-    }
-    return new BackupManifest(
-        generation, catalog.encode(), log, catalog.root().indexed().max(goal), refusals);
+  private SegmentId.Job ownJob() {
+    return new SegmentId.Job(0, ownJobs.getAndIncrement());
   }
 
   /** The new backup must be sound, and must start with the history of the one that it replaces. */
-  private void check(
-      BackupSource made, @Nullable BackupManifest previous, Consumer<String> progress) {
+  private static void check(
+      BackupSource made,
+      @Nullable BackupContents previous,
+      Set<SegmentId> copied,
+      Consumer<String> progress) {
     List<Checkpoint> kept = new ArrayList<>();
     Set<SegmentId.Job> trusted = new HashSet<>();
     if (previous != null) {
       Frontier tree = previous.log().tree();
-      kept.add(
-          new Checkpoint(
-              Checkpoint.origin(previous.database()), tree.size(), tree.root(), List.of()));
-      trusted.addAll(BackupSource.jobs(previous));
+      UUID database = previous.catalog().root().database().stored().id();
+      kept.add(new Checkpoint(Checkpoint.origin(database), tree.size(), tree.root(), List.of()));
+      trusted.addAll(previous.jobs());
       copied.forEach(id -> trusted.remove(id.job()));
       // A cluster that was rolled back with its disks uses old names for new contents. A run's
       // digest tells them apart, and checking a run checks the log beneath it.
-      Set<RunRef> checked = Set.copyOf(Catalog.decode(previous.catalogRef()).root().runs());
+      Set<RunRef> checked = Set.copyOf(previous.catalog().root().runs());
       made.catalog().root().runs().stream()
           .filter(run -> !checked.contains(run))
           .forEach(run -> trusted.remove(run.job()));

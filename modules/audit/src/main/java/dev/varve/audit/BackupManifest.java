@@ -3,83 +3,132 @@ package dev.varve.audit;
 import dev.varve.index.log.SealedLog;
 import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.root.Catalog;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.Codec;
 import dev.varve.model.merkle.Hash;
-import dev.varve.runtime.Disk;
-import dev.varve.storage.RefReader;
-import java.io.IOException;
-import java.nio.file.NoSuchFileException;
+import dev.varve.storage.SegmentId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one file that makes a directory a backup. It is replaced at once, and only when everything
- * that it names is synced and checked. The segments are under {@code pieces/}, as storage has them.
+ * A file that says what a backup holds. It is written once everything that it names is stored, and
+ * never changes. The one with the highest generation counts.
  *
  * <pre>
- * manifest = "VBAK" version:u8 (this record, as {@link Codec#of} writes it) sha256
+ * manifests/GENERATION = "VBAK" version:u8 (this record, as {@link Codec#of} writes it) sha256
+ * pieces/*.seg         = segments, as storage has them
  * </pre>
  *
- * @param generation counts the backups made to this directory
- * @param catalog as {@link Catalog#encode} writes it
- * @param log the catalog's sealed log, and one more stretch if some transactions were not sealed
- *     yet. Its job is (0, generation), which no indexer uses
- * @param refusals the keys that were refused. Version 1 ends before this
+ * <p>Versions 1 and 2 were one file, {@code manifest}, which each backup replaced.
+ *
+ * @param database the identity that its segments carry
+ * @param writer drawn at random by the process that wrote it
+ * @param contents null until the first backup has finished
  */
 record BackupManifest(
-    long generation, byte[] catalog, SealedLog log, Position end, List<KeyTable> refusals) {
+    long generation,
+    UUID database,
+    long writer,
+    long writtenMicros,
+    @Nullable BackupContents contents) {
+  /** Version 2 goes on with a list of {@link KeyTable}. */
   private record Version1(long generation, byte[] catalog, SealedLog log, Position end) {}
 
-  static final String FILE = "manifest";
-  static final String PIECES = "pieces";
+  private record Version2(Version1 start, List<KeyTable> refusals) {
+    BackupManifest upgraded() {
+      BackupContents contents =
+          new BackupContents(Map.of(Catalog.REF, start.catalog), start.log, start.end, refusals);
+      UUID database = contents.catalog().root().database().stored().id();
+      return new BackupManifest(0, database, 0, 0, contents);
+    }
+  }
+
+  static final String FOLDER = "manifests";
+
+  /** The file of versions 1 and 2, which counts as generation 0. */
+  static final String OLD_FILE = "manifest";
 
   private static final int MAGIC = 0x5642414B;
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+  private static final int MOST_LOOKS = 10;
   private static final Codec<BackupManifest> CODEC = Codec.of(BackupManifest.class);
 
+  static String name(long generation) {
+    return generation == 0 ? OLD_FILE : String.format(Locale.ROOT, "%s/%012d", FOLDER, generation);
+  }
+
+  /** Lists the generations after 0, oldest first. */
+  static List<Long> generations(ObjectStore store) {
+    return store.list(FOLDER).stream()
+        .filter(name -> name.matches("\\d{12}"))
+        .map(Long::valueOf)
+        .sorted()
+        .toList();
+  }
+
   /** Returns null if there is none. */
-  static @Nullable BackupManifest read(Disk disk) throws IOException {
-    byte[] file;
-    try {
-      file = disk.readAll(FILE);
-    } catch (NoSuchFileException none) {
+  static @Nullable BackupManifest newest(ObjectStore store) {
+    for (int look = 0; look < MOST_LOOKS; look++) {
+      List<Long> generations = generations(store);
+      BackupManifest found = read(store, generations.isEmpty() ? 0 : generations.getLast());
+      if (found != null || generations.isEmpty()) {
+        return found;
+      }
+    }
+    throw new VarveException(
+        ErrorCode.UNAVAILABLE, "the backup's manifests are replaced faster than they can be read");
+  }
+
+  /** Returns null if there is none. */
+  static @Nullable BackupManifest read(ObjectStore store, long generation) {
+    byte[] file = store.get(name(generation));
+    if (file == null) {
       return null;
+    }
+    if (EncryptedStore.isEncrypted(file)) {
+      throw VarveException.invalid("that backup is encrypted: give its --encryption-key");
     }
     byte[] body = Arrays.copyOf(file, Math.max(0, file.length - Hash.LENGTH));
     ByteReader in = new ByteReader(body);
-    if (!Arrays.equals(Hash.of(body).bytes(), 0, Hash.LENGTH, file, body.length, file.length)
-        || in.readInt() != MAGIC) {
-      throw VarveException.corrupt("the backup's file \"" + FILE + "\" is damaged");
+    if (Arrays.equals(Hash.of(body).bytes(), 0, Hash.LENGTH, file, body.length, file.length)
+        && in.readInt() == MAGIC) {
+      BackupManifest manifest = decode(in.readByte(), in.readRaw(in.remaining()));
+      if (manifest.generation == generation) {
+        return manifest;
+      }
     }
-    int version = in.readByte();
-    if (version == 1) {
-      Version1 old = Codec.of(Version1.class).decode(in.readRaw(in.remaining()));
-      return new BackupManifest(old.generation, old.catalog, old.log, old.end, List.of());
-    }
-    if (version != VERSION) {
-      throw VarveException.invalid(
-          "the backup has format " + version + ", and this release reads " + VERSION);
-    }
-    return CODEC.decode(in.readRaw(in.remaining()));
+    throw VarveException.corrupt("the backup's file \"" + name(generation) + "\" is damaged");
   }
 
-  void write(Disk disk) throws IOException {
+  private static BackupManifest decode(int version, byte[] bytes) {
+    return switch (version) {
+      case 1 -> new Version2(Codec.of(Version1.class).decode(bytes), List.of()).upgraded();
+      case 2 -> Codec.of(Version2.class).decode(bytes).upgraded();
+      case VERSION -> CODEC.decode(bytes);
+      default ->
+          throw VarveException.invalid(
+              "the backup has format " + version + ", and this release reads " + VERSION);
+    };
+  }
+
+  /** Returns false if its generation is taken. */
+  boolean write(ObjectStore store) {
     ByteWriter out = new ByteWriter().writeInt(MAGIC).writeByte(VERSION);
     CODEC.write(out, this);
-    disk.replace(FILE, out.writeRaw(Hash.of(out.toArray()).bytes()).toArray());
+    out.writeRaw(Hash.of(out.toArray()).bytes());
+    return store.putIfAbsent(name(generation), out.toArray());
   }
 
-  RefReader.Ref catalogRef() {
-    return new RefReader.Ref(1, catalog);
-  }
-
-  UUID database() {
-    return Catalog.decode(catalogRef()).root().database().stored().id();
+  Set<SegmentId.Job> jobs() {
+    return contents == null ? Set.of() : contents.jobs();
   }
 }

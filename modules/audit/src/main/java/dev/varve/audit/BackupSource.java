@@ -10,21 +10,21 @@ import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Frontier;
 import dev.varve.model.merkle.Hash;
-import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
 import dev.varve.segments.SegmentFolder;
 import dev.varve.storage.Block;
 import dev.varve.storage.LogTail;
 import dev.varve.storage.SegmentId;
-import java.io.IOException;
+import dev.varve.storage.access.AccessList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A backup, which is only read. */
 public final class BackupSource extends DatabaseSource {
-  private record Pieces(SegmentFolder folder, BackupManifest manifest) implements Holder {
+  private record Pieces(BackupPieces pieces, BackupContents contents) implements Holder {
     @Override
     public String name() {
       return "the backup";
@@ -43,48 +43,51 @@ public final class BackupSource extends DatabaseSource {
     /** What an interrupted backup left behind is no part of this one. */
     @Override
     public List<SegmentId> segments() {
-      Set<SegmentId.Job> jobs = jobs(manifest);
-      return folder.list().stream().filter(id -> jobs.contains(id.job())).toList();
+      Set<SegmentId.Job> jobs = contents.jobs();
+      return pieces.list().stream().filter(id -> jobs.contains(id.job())).toList();
     }
 
     @Override
     public List<SegmentFolder.Copy> inspect(List<SegmentId> ids) {
-      return folder.inspect(ids);
+      return pieces.inspect(ids);
     }
   }
 
-  final BackupManifest manifest;
-  private final SegmentFolder folder;
+  final BackupContents contents;
+  private final BackupPieces pieces;
 
-  public static BackupSource of(Host host, Disk disk) throws IOException {
-    BackupManifest manifest = BackupManifest.read(disk);
-    if (manifest == null) {
+  /** Opens the newest backup in a store. */
+  public static BackupSource of(Host host, ObjectStore store) {
+    BackupManifest newest = BackupManifest.newest(store);
+    BackupContents contents = newest == null ? null : newest.contents();
+    if (newest == null || contents == null) {
       throw VarveException.invalid(
-          "this is not a finished backup: it has no file \"" + BackupManifest.FILE + "\"");
+          "this is not a finished backup: nothing in \""
+              + BackupManifest.FOLDER
+              + "\" says that it is");
     }
-    return new BackupSource(
-        host, manifest, new SegmentFolder(disk, BackupManifest.PIECES, manifest.database()));
+    return new BackupSource(host, contents, new BackupPieces(store, newest.database()));
   }
 
-  BackupSource(Host host, BackupManifest manifest, SegmentFolder folder) {
+  BackupSource(Host host, BackupContents contents, BackupPieces pieces) {
     super(
         host,
-        tail(host, manifest, folder),
-        _ -> CompletableFuture.completedFuture(manifest.catalogRef()),
-        folder);
-    this.manifest = manifest;
-    this.folder = folder;
+        tail(host, contents, pieces),
+        name -> CompletableFuture.completedFuture(contents.ref(name)),
+        pieces);
+    this.contents = contents;
+    this.pieces = pieces;
   }
 
-  private static LogTail tail(Host host, BackupManifest manifest, SegmentFolder folder) {
-    SealedReader sealed = new SealedReader(host, folder);
-    Position end = manifest.end();
+  private static LogTail tail(Host host, BackupContents contents, BackupPieces pieces) {
+    SealedReader sealed = new SealedReader(host, pieces);
+    Position end = contents.end();
     return (afterT, maxBytes) ->
         host.spawn(() -> {
           if (afterT >= end.t()) {
             return Batch.watermark(end);
           }
-          List<Frame> frames = sealed.frames(manifest.log(), afterT, maxBytes);
+          List<Frame> frames = sealed.frames(contents.log(), afterT, maxBytes);
           Frame last = frames.getLast();
           return new Batch(
               frames,
@@ -92,41 +95,44 @@ public final class BackupSource extends DatabaseSource {
         });
   }
 
-  static Set<SegmentId.Job> jobs(BackupManifest manifest) {
-    Set<SegmentId.Job> jobs = jobs(Catalog.decode(manifest.catalogRef()));
-    manifest.log().stretches().forEach(stretch -> jobs.add(stretch.job()));
-    manifest.refusals().forEach(table -> jobs.add(table.job()));
-    return jobs;
+  /** Returns the identity in the cluster file of the database that was backed up. */
+  public UUID database() {
+    return contents.catalog().root().database().stored().id();
+  }
+
+  /** Returns the tokens and certificates that had been revoked by the backup's end. */
+  public AccessList revocations() {
+    return AccessList.of(contents.ref(AccessList.REF));
   }
 
   /** Returns text that tells this backup from any other that a restore could mix it up with. */
-  public String fingerprint() {
-    return Hash.of(manifest.catalog()) + "-" + manifest.log().tree().root();
+  String fingerprint() {
+    return Hash.of(contents.ref(Catalog.REF).bytes()) + "-" + contents.log().tree().root();
   }
 
   @Override
   List<KeyTable> refusalTables() {
-    return manifest.refusals();
+    return contents.refusals();
   }
 
   @Override
   RefusalRefs.Snapshot refusals() {
-    return new RefusalRefs.Snapshot(List.of(), manifest.refusals());
+    return new RefusalRefs.Snapshot(List.of(), contents.refusals());
   }
 
   @Override
   long lastT() {
-    return manifest.end().t();
+    return contents.end().t();
   }
 
   @Override
   Position acknowledged() {
-    return manifest.end();
+    return contents.end();
   }
 
   @Override
   List<Holder> holders() {
-    return List.of(new Pieces(folder, manifest));
+    return List.of(new Pieces(pieces, contents));
   }
 
   @Override
@@ -136,11 +142,11 @@ public final class BackupSource extends DatabaseSource {
 
   @Override
   List<Block> readAll(SegmentId id) {
-    return folder.readAll(id);
+    return pieces.readAll(id);
   }
 
   @Override
   @Nullable Frontier recordedTree() {
-    return manifest.log().tree();
+    return contents.log().tree();
   }
 }

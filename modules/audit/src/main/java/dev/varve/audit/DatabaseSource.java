@@ -115,7 +115,21 @@ public abstract sealed class DatabaseSource permits RunningSource, StoppedSource
 
   /** Returns every key whose refusal was given before this call. */
   RefusalRefs.Snapshot refusals() {
-    return RefusalRefs.snapshot(host, refs instanceof Refs quorum ? quorum::read : refs);
+    return RefusalRefs.snapshot(host, newestRefs());
+  }
+
+  /** Returns a value of a ref that was the newest at some moment during this call. */
+  RefReader.Ref newest(String name) {
+    return host.await(newestRefs().peek(name));
+  }
+
+  private RefReader newestRefs() {
+    return refs instanceof Refs quorum ? quorum::read : refs;
+  }
+
+  /** Returns the same database, read at a rate that is bounded apart from this one's. */
+  DatabaseSource withOwnRate() {
+    return this;
   }
 
   Set<SegmentId.Job> listedJobs() {

@@ -42,11 +42,13 @@ public final class Restore {
   private static final Duration PAUSE = Duration.ofMillis(100);
 
   private final BackupSource backup;
-  private final Catalog catalog;
+  private final RestorePoint point;
+  private final DatabaseInfo parent;
 
-  private Restore(BackupSource backup) {
-    this.backup = backup;
-    this.catalog = backup.catalog();
+  private Restore(RestorePoint point) {
+    this.backup = point.backup;
+    this.point = point;
+    this.parent = backup.catalog().root().database();
   }
 
   /**
@@ -54,23 +56,22 @@ public final class Restore {
    *
    * @throws VarveException corrupt, naming all the damage
    */
-  public static Restore checked(BackupSource backup, Consumer<String> progress) {
-    List<String> problems = Verifier.verify(backup, List.of(), progress).problems();
+  public static Restore checked(RestorePoint point, Consumer<String> progress) {
+    List<String> problems = Verifier.verify(point.backup, List.of(), progress).problems();
     if (!problems.isEmpty()) {
       throw VarveException.corrupt(
           "the backup is damaged, and nothing was restored:\n  " + String.join("\n  ", problems));
     }
-    return new Restore(backup);
+    return new Restore(point);
   }
 
   /** Tells whether the database comes back importing. */
   public boolean isImporting() {
-    return !backup.acknowledged().live();
+    return !point.end.live();
   }
 
   /** Takes a host with an operator's credentials, and returns the new database's identity. */
   public DatabaseInfo into(Host admin, Cluster cluster, Consumer<String> progress) {
-    DatabaseInfo parent = catalog.root().database();
     if (parent.id().equals(cluster.database()) || parent.forkFrom(cluster.database()) != null) {
       throw VarveException.invalid("a restore needs a cluster with a new identity");
     }
@@ -83,10 +84,11 @@ public final class Restore {
     if (cluster.hasZones()) {
       patiently(admin, new KeeperAdmin(admin, cluster, quorum.refs())::applyZones);
     }
-    putSegments(admin, new SegmentClient(admin, cluster, quorum.refs()), progress);
-    long restoredMicros = patiently(admin, () -> fillLog(admin, quorum));
+    Catalog catalog =
+        putSegments(admin, new SegmentClient(admin, cluster, quorum.refs()), progress);
+    long restoredMicros = patiently(admin, () -> fillLog(admin, quorum, catalog.log().lastT()));
     DatabaseInfo database =
-        parent.restoredAs(cluster.database(), backup.acknowledged(), restoredMicros);
+        parent.upTo(point.end).restoredAs(cluster.database(), point.end, restoredMicros);
     inherit(admin, quorum, progress);
     listRefusals(admin, quorum.refs());
     Root root = catalog.root();
@@ -102,8 +104,9 @@ public final class Restore {
     return database;
   }
 
+  /** Reads past the point too, since ids that were given there must not be given again. */
   private void inherit(Host admin, QuorumClient quorum, Consumer<String> progress) {
-    Inheritance found = new Inheritance(catalog.root().database());
+    Inheritance found = new Inheritance(parent);
     LongConsumer done =
         new Findings(admin, progress).stage("Reading", backup.lastT(), "transactions");
     backup.stored.replay(
@@ -138,15 +141,18 @@ public final class Restore {
   }
 
   private DatabaseInfo finishedEarlier(DatabaseInfo found) {
-    DatabaseInfo.Fork fork = found.forkFrom(catalog.root().database().id());
-    if (fork == null || fork.t() != backup.lastT()) {
+    DatabaseInfo.Fork fork = found.forkFrom(parent.id());
+    if (fork == null || fork.t() != point.end.t()) {
       throw VarveException.invalid("storage already holds the database " + found.id());
     }
     return found;
   }
 
-  private void putSegments(Host admin, SegmentStore store, Consumer<String> progress) {
-    List<SegmentId> ids = new ArrayList<>(backup.segmentsOf(catalog));
+  /** Returns the catalog that lists them. */
+  private Catalog putSegments(Host admin, SegmentStore store, Consumer<String> progress) {
+    List<SegmentId> ids = new ArrayList<>();
+    point.runs().forEach(run -> ids.addAll(backup.segmentsOf(run)));
+    point.stretches().forEach(stretch -> ids.addAll(stretch.segments()));
     backup.refusalTables().forEach(table -> ids.addAll(table.segments()));
     LongConsumer done = new Findings(admin, progress).stage("Restoring", ids.size(), "segments");
     backup.forEach(
@@ -157,6 +163,12 @@ public final class Restore {
           patiently(admin, () -> admin.await(store.put(id, blocks)));
           done.accept(1);
         });
+    Catalog catalog =
+        point.catalog((id, blocks) -> {
+          ids.add(id);
+          patiently(admin, () -> admin.await(store.put(id, blocks)));
+          return Unit.done();
+        });
     patiently(
         admin,
         () -> {
@@ -166,6 +178,7 @@ public final class Restore {
           }
           return Unit.UNIT;
         });
+    return catalog;
   }
 
   /**
@@ -173,9 +186,8 @@ public final class Restore {
    *
    * @return the last date that was lost
    */
-  private long fillLog(Host admin, QuorumClient quorum) {
-    Position end = backup.acknowledged();
-    long sealedT = catalog.log().lastT();
+  private long fillLog(Host admin, QuorumClient quorum, long sealedT) {
+    Position end = point.end;
     Frame lastSealed = sealedT == 0 ? null : read(sealedT - 1, 1).frames().getFirst();
     try (LogWriter writer = admin.await(quorum.restoreLog(lastSealed))) {
       Position reached = writer.start();
@@ -221,7 +233,10 @@ public final class Restore {
   }
 
   private Batch read(long afterT, int maxBytes) {
-    return backup.host.await(backup.stored.log(afterT, maxBytes));
+    Batch batch = backup.host.await(backup.stored.log(afterT, maxBytes));
+    return batch.end().t() < point.end.t()
+        ? batch
+        : new Batch(batch.frames().subList(0, (int) (point.end.t() - afterT)), point.end);
   }
 
   /** Storage may still be starting. Every step can be repeated. */

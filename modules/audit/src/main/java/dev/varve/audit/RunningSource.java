@@ -89,6 +89,12 @@ public final class RunningSource extends DatabaseSource {
   }
 
   @Override
+  DatabaseSource withOwnRate() {
+    return new RunningSource(
+        host, cluster, quorum, client, bytesPerSecond, new Pace(host, bytesPerSecond));
+  }
+
+  @Override
   long lastT() {
     LogStatus status = host.await(quorum.status());
     if (status.nodes().stream().allMatch(node -> node.state() == LogStatus.State.UNREACHABLE)) {

@@ -117,7 +117,7 @@ class BackupTest {
     assertThat(Rig.problems(child.running())).singleElement().asString().endsWith("is missing");
   }
 
-  private List<String> sendEach(Rig to, int keys, long attempt) {
+  static List<String> sendEach(Rig to, int keys, long attempt) {
     Sender sender = new Sender(null, null, to.peer().info().id(), Duration.ZERO, attempt);
     TxRequest request = TxRequest.of(List.of(List.of("db/add", ":made/later", "db/doc", "a")));
     List<CompletableFuture<String>> calls =
@@ -126,7 +126,57 @@ class BackupTest {
                 i -> to.peer().transactFor(sender, request.withKey("r" + i), Duration.ofMinutes(1)))
             .map(call -> call.handle((_, e) -> e == null ? "saved" : e.getMessage()))
             .toList();
-    return calls.stream().map(world::await).toList();
+    return calls.stream().map(to.world::await).toList();
+  }
+
+  @Test
+  void aRestoreEndsAtAnyTransactionAndCarriesOn() throws IOException {
+    rig.write(150);
+    rig.settle();
+    rig.stop(Role.INDEXER);
+    long lastT = rig.write(4).t();
+    backUp(rig, "b");
+    Set<Long> points = new TreeSet<>(List.of(lastT - 1, lastT));
+    rig.catalog()
+        .root()
+        .runs()
+        .forEach(run -> points.addAll(List.of(run.lastT() - 1, run.lastT())));
+    assertThat(points).hasSizeGreaterThan(5);
+    for (long t : points) {
+      Rig child = restore(RestorePoint.asOf(open("b"), t), "at" + t + "-");
+      assertSamePast(rig, child, t);
+      assertThat(child.write(30).t()).isEqualTo(t + 30);
+      child.settle();
+      assertThat(Rig.problems(child.running())).as("as of %d", t).isEmpty();
+      child.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    }
+    assertThat(restore(RestorePoint.asOf(open("b"), 0), "none-").peer().transact("[]").t()).isOne();
+    assertThatThrownBy(() -> RestorePoint.asOf(open("b"), lastT + 1))
+        .hasMessageContaining("ends at t = " + lastT);
+  }
+
+  @Test
+  void aRestoreAsOfADateBeforeAnEarlierForkLosesAllThatCameAfter() throws IOException {
+    TxResult kept = rig.write(1);
+    TxResult dropped = rig.write(1);
+    backUp(rig, "b");
+    Rig child = restore("b", "child-");
+    Instant later = child.write(3).instant();
+    backUp(child, "b2");
+    assertThat(RestorePoint.asOf(open("b2"), kept.instant()).end.t()).isEqualTo(kept.t());
+    assertThatThrownBy(() -> RestorePoint.asOf(open("b2"), later.plusSeconds(3600)))
+        .hasMessageContaining("the backup ends at");
+
+    Instant between = dropped.instant().minusNanos(1000);
+    Connection peer = restore(RestorePoint.asOf(open("b2"), between), "grandchild-").peer();
+    assertThat(peer.transact("[]").t()).isEqualTo(dropped.t());
+    assertThat(peer.db(Basis.NEWEST.asOf(between)).t()).isEqualTo(kept.t());
+    assertLost(
+        peer,
+        Basis.NEWEST.of(rig.cluster.database()).asOf(dropped.t()),
+        Basis.NEWEST.of(child.cluster.database()).asOf(dropped.t()),
+        Basis.NEWEST.asOf(dropped.instant()),
+        Basis.NEWEST.asOf(later));
   }
 
   @Test
@@ -159,11 +209,10 @@ class BackupTest {
   @Test
   void anEmptyOrImportingDatabaseComesBackAsItWas() throws IOException {
     Rig empty = Rig.created(4, true);
-    Disk disk = empty.admin.disk();
+    ObjectStore disk = new FolderStore(empty.admin.disk());
     assertThat(Backup.run(empty.running(), disk, _ -> {}).end().t()).isZero();
     Rig child = new Rig(empty.world, "child-");
-    Restore.checked(BackupSource.of(empty.admin, disk), _ -> {})
-        .into(child.admin, child.cluster, _ -> {});
+    checked(BackupSource.of(empty.admin, disk)).into(child.admin, child.cluster, _ -> {});
     child.start(Role.TRANSACTOR, Role.INDEXER);
     assertThat(
             child
@@ -178,14 +227,13 @@ class BackupTest {
     String dated = "[[:db/add \"db/tx\" :db/txInstant #inst \"%s-01-01T00:00:00Z\"]]";
     Rig parent = Rig.created(4, true);
     parent.peer().transact(dated.formatted(2001));
-    Disk disk = parent.admin.disk();
+    ObjectStore disk = new FolderStore(parent.admin.disk());
     Backup.run(parent.running(), disk, _ -> {});
     goLive(parent);
     Instant answered = parent.peer().transact("[]").instant();
     Rig child = new Rig(parent.world, "child-");
     parent.world.runFor(Duration.ofSeconds(5));
-    Restore.checked(BackupSource.of(parent.admin, disk), _ -> {})
-        .into(child.admin, child.cluster, _ -> {});
+    checked(BackupSource.of(parent.admin, disk)).into(child.admin, child.cluster, _ -> {});
     child.start(Role.TRANSACTOR, Role.INDEXER);
     Instant last = child.peer().transact(dated.formatted(2003)).instant();
     goLive(child);
@@ -201,12 +249,12 @@ class BackupTest {
   void aRestoredImportGoesLiveAfterTheDatesThatItLost() throws IOException {
     Rig parent = Rig.created(4, true);
     parent.peer().transact("[]");
-    Disk disk = parent.admin.disk();
+    ObjectStore disk = new FolderStore(parent.admin.disk());
     Backup.run(parent.running(), disk, _ -> {});
     goLive(parent);
     Instant answered = parent.peer().transact("[]").instant();
     Rig child = new Rig(parent.world, "child-");
-    Restore restore = Restore.checked(BackupSource.of(parent.admin, disk), _ -> {});
+    Restore restore = checked(BackupSource.of(parent.admin, disk));
     child.admin.jumpClock(Duration.ofMinutes(10));
     assertThatThrownBy(() -> restore.into(child.admin, child.cluster, _ -> {}))
         .hasMessageContaining("ahead of storage's");
@@ -233,7 +281,7 @@ class BackupTest {
     Instant lost = rig.write(1).instant();
     Rig child = new Rig(world, "child-");
     child.admin.jumpClock(Duration.ofMinutes(-10));
-    Restore.checked(open("b"), _ -> {}).into(child.admin, child.cluster, _ -> {});
+    checked(open("b")).into(child.admin, child.cluster, _ -> {});
     child.start(Role.TRANSACTOR, Role.INDEXER);
     assertLost(child.peer(), Basis.NEWEST.asOf(lost));
   }
@@ -251,8 +299,10 @@ class BackupTest {
     assertThat(mended.replaced()).singleElement().asString().startsWith(path);
     rig.write(60);
     rig.settle();
+    backUp(rig, "b");
+    rig.admin.jumpClock(ManifestWriter.GRACE.plusMinutes(1));
     Backup.Result later = backUp(rig, "b");
-    assertThat(world.disk("b").files()).hasSize(later.segments() + 1);
+    assertThat(folder("b").list(BackupPieces.FOLDER)).hasSize(later.segments());
     assertThat(Rig.problems(open("b"))).isEmpty();
   }
 
@@ -286,7 +336,10 @@ class BackupTest {
       SimHost host = world.host("b", Role.ADMIN);
       world.disk("b").restore(old);
       host.spawn(() ->
-          Backup.run(RunningSource.of(host, rig.cluster, Long.MAX_VALUE), host.disk(), _ -> {}));
+          Backup.run(
+              RunningSource.of(host, rig.cluster, Long.MAX_VALUE),
+              new FolderStore(host.disk()),
+              _ -> {}));
       world.runFor(Duration.ofNanos(micros * 1000));
       host.powerLoss();
       assertThat(Rig.problems(open("b"))).as("after %d us", micros).isEmpty();
@@ -308,7 +361,7 @@ class BackupTest {
     int attempts = 0;
     for (boolean done = false; !done; attempts++) {
       SimHost host = world.host("b", Role.ADMIN);
-      Restore attempt = Restore.checked(BackupSource.of(host, host.disk()), _ -> {});
+      Restore attempt = checked(BackupSource.of(host, new FolderStore(host.disk())));
       CompletableFuture<?> running = host.spawn(() -> attempt.into(host, child.cluster, _ -> {}));
       world.runFor(Duration.ofMillis(3L * attempts));
       done = running.state() == Future.State.SUCCESS;
@@ -324,7 +377,7 @@ class BackupTest {
   void aRestoreThatIsRunAgainGivesTheSameIdentity() throws IOException {
     backUp(rig, "b");
     Rig child = new Rig(world, "child-");
-    Restore restore = Restore.checked(open("b"), _ -> {});
+    Restore restore = checked(open("b"));
     DatabaseInfo first = restore.into(child.admin, child.cluster, _ -> {});
     assertThat(restore.into(child.admin, child.cluster, _ -> {})).isEqualTo(first);
   }
@@ -338,7 +391,7 @@ class BackupTest {
     backUp(rig, "b");
     Rig child = restore("b", "child-");
     Rig other = new Rig(world, "other-");
-    Restore.checked(open("b"), _ -> {}).into(other.admin, other.cluster, _ -> {});
+    checked(open("b")).into(other.admin, other.cluster, _ -> {});
     byte[] ranges = world.await(child.quorum.refs().read(IdRanges.REF)).bytes();
     long version = world.await(other.quorum.refs().read(IdRanges.REF)).version();
     world.await(other.quorum.refs().compareAndSet(IdRanges.REF, version, ranges));
@@ -366,12 +419,12 @@ class BackupTest {
     backUp(rig, "b");
     SimDisk.Image sound = world.disk("b").copy();
     for (Map.Entry<String, byte[]> file : sound.files().entrySet()) {
-      String name = file.getKey().substring(file.getKey().indexOf('/') + 1);
+      String name = file.getKey().replaceFirst("pieces/|/\\d+$", "");
       world.disk("b").restore(sound);
       world.disk("b").flipByte(file.getKey(), world.random().nextInt(file.getValue().length));
-      assertThatThrownBy(() -> Restore.checked(open("b"), _ -> {})).hasMessageContaining(name);
+      assertThatThrownBy(() -> checked(open("b"))).hasMessageContaining(name);
       world.host("b", Role.ADMIN).disk().delete(file.getKey());
-      assertThatThrownBy(() -> Restore.checked(open("b"), _ -> {})).hasMessageContaining(name);
+      assertThatThrownBy(() -> checked(open("b"))).hasMessageContaining(name);
     }
   }
 
@@ -404,18 +457,16 @@ class BackupTest {
 
     SimHost host = twin.world.host("b", Role.ADMIN);
     twin.world.disk("b").restore(world.disk("b").copy());
-    assertThatThrownBy(() -> Backup.run(twin.running(), host.disk(), _ -> {}))
+    assertThatThrownBy(() -> Backup.run(twin.running(), new FolderStore(host.disk()), _ -> {}))
         .hasMessageContaining("contradicts the earlier backup");
-    assertThat(Rig.problems(BackupSource.of(host, host.disk()))).isEmpty();
+    assertThat(Rig.problems(BackupSource.of(host, new FolderStore(host.disk())))).isEmpty();
   }
 
   @Test
   void aStoppedClusterIsBackedUpFromItsFolders() throws IOException {
     long t = rig.write(1).t();
     rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
-    assertThat(
-            Backup.run(rig.stopped(_ -> {}), world.host("b", Role.ADMIN).disk(), _ -> {}).end().t())
-        .isEqualTo(t);
+    assertThat(Backup.run(rig.stopped(_ -> {}), folder("b"), _ -> {}).end().t()).isEqualTo(t);
     rig.start(Role.STORAGE, Role.TRANSACTOR);
     assertSamePast(rig, restore("b", "child-"), t);
   }
@@ -427,7 +478,7 @@ class BackupTest {
     rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
     List<String> names = rig.cluster.nodes(Role.STORAGE).stream().map(Cluster.Node::name).toList();
     Disk empty = world.host("empty", Role.ADMIN).disk();
-    Disk target = world.host("b", Role.ADMIN).disk();
+    ObjectStore target = folder("b");
 
     DatabaseSource one =
         rig.stopped(disks -> names.subList(0, 2).forEach(name -> disks.put(name, empty)));
@@ -444,9 +495,9 @@ class BackupTest {
     rig.write(2);
     backUp(rig, "b");
     long t = rig.write(3).t();
-    world.disk("b").flipByte(BackupManifest.FILE, 9);
+    world.disk("b").flipByte(BackupManifest.name(1), 9);
     assertThatThrownBy(() -> backUp(rig, "b")).hasMessageContaining("delete that file");
-    world.host("b", Role.ADMIN).disk().delete(BackupManifest.FILE);
+    world.host("b", Role.ADMIN).disk().delete(BackupManifest.name(1));
     assertThat(backUp(rig, "b").end().t()).isEqualTo(t);
     assertThat(Rig.problems(open("b"))).isEmpty();
   }
@@ -457,7 +508,7 @@ class BackupTest {
     backUp(rig, "b");
     Disk disk = world.host("b", Role.ADMIN).disk();
     SegmentId merged = new SegmentId(new SegmentId.Job(1, 1_000_000), 0, 0);
-    disk.replace(BackupManifest.PIECES + "/" + SegmentFolder.fileName(merged), new byte[4 << 20]);
+    disk.replace(BackupPieces.FOLDER + "/" + SegmentFolder.fileName(merged), new byte[4 << 20]);
     long t = rig.write(10).t();
     rig.settle();
     world.disk("b").capacity(world.disk("b").usedBytes());
@@ -465,19 +516,31 @@ class BackupTest {
   }
 
   private Backup.Result backUp(Rig from, String disk) throws IOException {
-    return Backup.run(from.running(), world.host(disk, Role.ADMIN).disk(), _ -> {});
+    return Backup.run(from.running(), folder(disk), _ -> {});
+  }
+
+  private ObjectStore folder(String disk) {
+    return new FolderStore(world.host(disk, Role.ADMIN).disk());
+  }
+
+  private static Restore checked(BackupSource backup) {
+    return Restore.checked(RestorePoint.latest(backup), _ -> {});
+  }
+
+  private Rig restore(RestorePoint point, String name) {
+    Rig child = new Rig(world, name);
+    Restore.checked(point, _ -> {}).into(child.admin, child.cluster, _ -> {});
+    child.start(Role.TRANSACTOR, Role.INDEXER);
+    return child;
   }
 
   private BackupSource open(String disk) throws IOException {
     SimHost host = world.host(disk, Role.ADMIN);
-    return BackupSource.of(host, host.disk());
+    return BackupSource.of(host, new FolderStore(host.disk()));
   }
 
   private Rig restore(String disk, String name) throws IOException {
-    Rig child = new Rig(world, name);
-    Restore.checked(open(disk), _ -> {}).into(child.admin, child.cluster, _ -> {});
-    child.start(Role.TRANSACTOR, Role.INDEXER);
-    return child;
+    return restore(RestorePoint.latest(open(disk)), name);
   }
 
   private static void assertSamePast(Rig parent, Rig child, long lastT) {

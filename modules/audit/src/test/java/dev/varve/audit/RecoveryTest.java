@@ -188,7 +188,7 @@ class RecoveryTest {
     recoverOn(copyDisks());
     DatabaseInfo child = finish();
     restart();
-    Backup.Result result = Backup.run(rig.running(), rig.admin.disk(), _ -> {});
+    Backup.Result result = Backup.run(rig.running(), new FolderStore(rig.admin.disk()), _ -> {});
     assertThat(result.database()).isEqualTo(child.id());
   }
 

@@ -17,6 +17,7 @@ import dev.varve.segments.KeeperAdmin;
 import dev.varve.segments.SegmentFolder;
 import dev.varve.storage.Block;
 import dev.varve.storage.SegmentId;
+import dev.varve.storage.segment.SegmentFile;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -141,7 +142,10 @@ class VerifierTest {
               rest.add(new Block(rest.size(), block.firstKey(), block.lastKey(), block.payload()));
             }
           }
-          folder.put(id, rest).join();
+          new FolderStore(disk)
+              .put(
+                  SegmentFolder.OF_NODE + "/" + SegmentFolder.fileName(id),
+                  new SegmentFile(rig.cluster.database(), id).encode(rest));
         };
     assertThat(Rig.problems(rig.stopped(disks -> disks.values().forEach(dropFirstBlock))))
         .anyMatch(problem ->

@@ -4,6 +4,7 @@ import dev.varve.cli.access.Providers;
 import dev.varve.cli.access.Secrets;
 import dev.varve.cli.access.Tokens;
 import dev.varve.cli.backup.BackupCommand;
+import dev.varve.cli.backup.BackupLocation;
 import dev.varve.cli.backup.ExtractCommand;
 import dev.varve.cli.backup.RestoreCommand;
 import dev.varve.cli.backup.VerifyCommand;
@@ -126,6 +127,7 @@ public final class Main {
             .setCaseInsensitiveEnumValuesAllowed(true)
             .registerConverter(Address.class, Address::parse)
             .registerConverter(Path.class, Main::localPath)
+            .registerConverter(BackupLocation.class, BackupLocation::parse)
             .setExecutionExceptionHandler((thrown, _, _) -> report(thrown))
             .execute(args);
     if (status == 0 && System.out.checkError()) {
@@ -135,12 +137,10 @@ public final class Main {
     return status;
   }
 
-  /** Java would take s3://bucket for a folder inside one named "s3:". */
   private static Path localPath(String given) {
-    if (given.matches("(?s)\\p{Alpha}[\\p{Alnum}+.:-]*:/.*")) {
+    if (BackupLocation.isUrl(given)) {
       throw new CommandLine.TypeConversionException(
-          given
-              + " is a URL, and this takes a path on this machine. To use an object store or another machine, mount it, or copy the files with its own tool");
+          given + " is a URL, and this takes a path on this machine");
     }
     return Path.of(given);
   }

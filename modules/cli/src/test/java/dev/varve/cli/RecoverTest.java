@@ -9,6 +9,7 @@ import dev.varve.api.Database;
 import dev.varve.api.Subscription;
 import dev.varve.audit.Backup;
 import dev.varve.audit.DatabaseSource;
+import dev.varve.audit.ObjectStore;
 import dev.varve.cli.backup.RateOption;
 import dev.varve.cli.backup.Sources;
 import dev.varve.cli.client.Client;
@@ -23,7 +24,6 @@ import dev.varve.node.Embedded;
 import dev.varve.peer.Varve;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
-import dev.varve.runtime.Disk;
 import dev.varve.runtime.Role;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -116,12 +116,12 @@ class RecoverTest {
       Files.writeString(
           home.resolve("old.json"), "{\"entity\": 1, \"db\": \"%s\"}".formatted(lost.database()));
       assertThat(varve.run("history", "old.json").err()).contains("lost-history");
-      Disk spanning = sources.target(home.resolve("spanning"));
+      ObjectStore spanning = sources.target(home.resolve("spanning"));
       assertThatThrownBy(() -> Backup.run(begun, spanning, _ -> {}))
           .isInstanceOf(VarveException.class)
           // The first refusal closes its host, and either may be what it hears of.
           .hasMessageFindingMatch("has missed a recovery|has been recovered");
-      assertThat(home.resolve("spanning/manifest")).doesNotExist();
+      assertThat(home.resolve("spanning/manifests")).doesNotExist();
       Files.writeString(home.resolve("kept"), varve.ok("checkpoint").out());
       varve.ok("backup", "--to", "b");
       assertThat(Main.run("verify", "--backup", home + "/b", "--checkpoint", home + "/kept"))

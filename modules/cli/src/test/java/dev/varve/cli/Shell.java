@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -28,10 +29,16 @@ final class Shell {
   }
 
   private final Path dir;
+  private final Map<String, String> variables = new HashMap<>();
   private String database = "";
 
   Shell(Path dir) {
     this.dir = dir;
+  }
+
+  /** Sets variables for every later command. */
+  public void export(Map<String, String> more) {
+    variables.putAll(more);
   }
 
   /** Names the database for every later command. */
@@ -80,6 +87,9 @@ final class Shell {
     builder.environment().put("VARVE_JAVA_OPTS", "-XX:TieredStopAtLevel=1");
     builder.environment().remove("VARVE_TOKEN");
     builder.environment().put("VARVE_DB", database);
+    builder.environment().keySet().removeIf(name -> name.startsWith("AWS_"));
+    builder.environment().put("AWS_EC2_METADATA_DISABLED", "true");
+    builder.environment().putAll(variables);
     return builder;
   }
 }

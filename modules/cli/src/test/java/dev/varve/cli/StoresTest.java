@@ -147,10 +147,10 @@ class StoresTest {
     Shell varve = new Shell(home);
     for (Shell.Result refused :
         List.of(
-            varve.run("backup", "--to", "s3://claims/nightly"),
+            varve.run("backup", "--to", "s3:/claims/nightly"),
             varve.run("backup", "--to", "file:/backups"),
             varve.run("restore", "--from", "gs://claims/nightly"),
-            varve.run("verify", "--backup", "S3://claims/nightly"))) {
+            varve.run("verify", "--backup", "s3a://claims/nightly"))) {
       assertThat(refused.status()).isEqualTo(2);
       assertThat(refused.err()).contains("is a URL");
     }

@@ -8,6 +8,7 @@ import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.api.Fact;
 import dev.varve.audit.Backup;
+import dev.varve.audit.FolderStore;
 import dev.varve.linux.DirectoryDisk;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
@@ -218,7 +219,7 @@ class IncrementalTest {
     warehouse.transact("[{:claim/number 1}]");
     warehouse.extract(null, null);
     try (DirectoryDisk backup = DirectoryDisk.forWriting(dir.resolve("backup"))) {
-      warehouse.read(source -> Backup.run(source, backup, _ -> {}));
+      warehouse.read(source -> Backup.run(source, new FolderStore(backup), _ -> {}));
     }
     warehouse.transact("[{:claim/number 2}]");
     Extract.Request ahead =

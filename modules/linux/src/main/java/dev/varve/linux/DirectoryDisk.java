@@ -46,22 +46,26 @@ public final class DirectoryDisk implements DataDirectory {
 
   /** Makes the directory if need be, and locks it. */
   public static DirectoryDisk forWriting(Path directory) {
-    return new DirectoryDisk(directory, true);
+    return new DirectoryDisk(directory, true, true);
   }
 
   /** Keeps writers out, and changes nothing. A directory that is missing reads as empty. */
   public static DirectoryDisk forReading(Path directory) {
-    return new DirectoryDisk(directory, false);
+    return new DirectoryDisk(directory, false, Files.exists(directory.resolve(LOCK)));
   }
 
-  private DirectoryDisk(Path directory, boolean writable) {
+  /** As {@link #forReading}, for files that are safe to read while another process writes. */
+  public static DirectoryDisk withoutLock(Path directory) {
+    return new DirectoryDisk(directory, false, false);
+  }
+
+  private DirectoryDisk(Path directory, boolean writable, boolean lockable) {
     this.writable = writable;
     try {
       if (writable) {
         makeDirectories(directory.toAbsolutePath());
       }
       root = Files.exists(directory) ? directory.toRealPath() : directory.toAbsolutePath();
-      boolean lockable = writable || Files.exists(root.resolve(LOCK));
       lock = lockable ? NativeLock.take(root.resolve(LOCK), writable) : null;
       if (lockable && lock == null) {
         throw VarveException.invalid(

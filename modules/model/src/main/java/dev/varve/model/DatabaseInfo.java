@@ -47,7 +47,11 @@ public record DatabaseInfo(UUID id, List<Fork> forks) {
    */
   public DatabaseInfo recoveredAs(long era, int salt, Position end, long recoveredMicros) {
     UUID child = new UUID(heirOf(id), Long.MIN_VALUE | (long) (salt >>> 2) << 32 | era);
-    // The log may even have gone back past an earlier fork.
+    return upTo(end).restoredAs(child, end, recoveredMicros);
+  }
+
+  /** Returns this identity for a log that is cut short, perhaps even before an earlier fork. */
+  public DatabaseInfo upTo(Position end) {
     List<Fork> kept =
         forks.stream()
             .map(fork ->
@@ -57,7 +61,7 @@ public record DatabaseInfo(UUID id, List<Fork> forks) {
                     Math.min(fork.settledMicros, end.settledMicros()),
                     fork.restoredMicros))
             .toList();
-    return new DatabaseInfo(id, kept).restoredAs(child, end, recoveredMicros);
+    return new DatabaseInfo(id, kept);
   }
 
   /** Returns the era of its cluster that this database belongs to: 0 until the first recovery. */

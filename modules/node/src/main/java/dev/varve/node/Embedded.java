@@ -4,8 +4,10 @@ import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.audit.Backup;
 import dev.varve.audit.BackupSource;
+import dev.varve.audit.FolderStore;
 import dev.varve.audit.Notary;
 import dev.varve.audit.Restore;
+import dev.varve.audit.RestorePoint;
 import dev.varve.linux.DirectoryDisk;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
@@ -112,9 +114,10 @@ public final class Embedded {
     Embedded embedded = new Embedded(SteadyClock.SYSTEM);
     Path draft;
     DatabaseInfo restored;
-    try (DirectoryDisk from = DirectoryDisk.forReading(backup)) {
+    try (DirectoryDisk from = DirectoryDisk.withoutLock(backup)) {
       Host admin = embedded.host(node(Role.ADMIN), null);
-      Restore restore = Restore.checked(BackupSource.of(admin, from), _ -> {});
+      BackupSource source = BackupSource.of(admin, new FolderStore(from));
+      Restore restore = Restore.checked(RestorePoint.latest(source), _ -> {});
       Path parent = Files.createDirectories(directory.toAbsolutePath().resolveSibling("."));
       draft = Files.createTempDirectory(parent, directory.getFileName() + ".restoring");
       Host storage = embedded.host(node(Role.STORAGE), draft);

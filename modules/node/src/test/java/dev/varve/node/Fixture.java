@@ -7,6 +7,7 @@ import dev.varve.api.Fact;
 import dev.varve.api.Transaction;
 import dev.varve.audit.Backup;
 import dev.varve.audit.DatabaseSource;
+import dev.varve.audit.FolderStore;
 import dev.varve.audit.StoppedSource;
 import dev.varve.linux.DirectoryDisk;
 import dev.varve.model.Attribute;
@@ -91,7 +92,7 @@ final class Fixture {
 
   static void backUp(Path database, Path to) throws IOException {
     try (DirectoryDisk target = DirectoryDisk.forWriting(to)) {
-      stopped(database, source -> Backup.run(source, target, _ -> {}));
+      stopped(database, source -> Backup.run(source, new FolderStore(target), _ -> {}));
     }
   }
 

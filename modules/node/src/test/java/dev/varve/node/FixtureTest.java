@@ -97,6 +97,17 @@ class FixtureTest {
     assertThatThrownBy(() -> cut.checkAgainst(key, old, key)).hasMessageContaining("left out");
   }
 
+  @ParameterizedTest
+  @MethodSource("dev.varve.node.Fixture#all")
+  void anOldBackupIsBroughtUpToDate(Path fixture, @TempDir Path dir) throws IOException {
+    Fixture.copy(fixture.resolve("backup"), dir.resolve("backup"));
+    Fixture.backUp(fixture.resolve("database"), dir.resolve("backup"));
+    assertThat(dir.resolve("backup/manifest")).doesNotExist();
+
+    Embedded.restore(dir.resolve("backup"), dir.resolve("db"));
+    checkAnswers(fixture, dir.resolve("db"));
+  }
+
   private static void checkAnswers(Path fixture, Path database) throws IOException {
     long t = checkpoint(fixture).size();
     try (Connection varve = Fixture.openByName(database)) {

@@ -9,27 +9,24 @@ import dev.varve.runtime.Unit;
 import dev.varve.storage.Block;
 import dev.varve.storage.BlockRequest;
 import dev.varve.storage.SegmentId;
-import dev.varve.storage.SegmentStore;
+import dev.varve.storage.SegmentReader;
 import dev.varve.storage.segment.BlockDirectory;
 import dev.varve.storage.segment.SegmentFile;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Segment files in one directory, with no node to serve them: a stopped node's, or a backup's.
- * Thread-safe. Its calls block, and their futures are complete when they return.
+ * Segment files in one directory, with no node to serve them: a stopped node's. Thread-safe. Its
+ * calls block, and their futures are complete when they return.
  */
-public final class SegmentFolder implements SegmentStore {
+public final class SegmentFolder implements SegmentReader {
   /** The directory in which a storage node keeps its segments. */
   public static final String OF_NODE = LocalSegmentStore.DIRECTORY;
 
@@ -81,6 +78,11 @@ public final class SegmentFolder implements SegmentStore {
     return LocalSegmentStore.fileName(id);
   }
 
+  /** Returns null if a file of this name is no segment. */
+  public static @Nullable SegmentId parse(String fileName) {
+    return LocalSegmentStore.parse(fileName);
+  }
+
   public List<SegmentId> list() {
     return io(directory, () -> disk.list(directory)).stream()
         .map(LocalSegmentStore::parse)
@@ -129,51 +131,6 @@ public final class SegmentFolder implements SegmentStore {
         requests.stream()
             .map(r -> blocks(r.segment(), r.fromKey(), r.toKey(), r.firstBlock(), r.maxBytes()))
             .toList());
-  }
-
-  /** Writes a file durably, in place of any that is there. */
-  @Override
-  public CompletableFuture<Unit> put(SegmentId id, List<Block> blocks) {
-    return attempt(() ->
-        io(
-            path(id),
-            () -> {
-              disk.replace(path(id), new SegmentFile(database, id).encode(blocks));
-              return Unit.UNIT;
-            }));
-  }
-
-  @Override
-  public CompletableFuture<Boolean> fullyCopied(List<SegmentId> ids) {
-    return attempt(() -> new HashSet<>(list()).containsAll(ids));
-  }
-
-  @Override
-  public CompletableFuture<List<SegmentId>> unseen(List<SegmentId> ids) {
-    return attempt(() -> ids.stream().filter(Predicate.not(Set.copyOf(list())::contains)).toList());
-  }
-
-  @Override
-  public CompletableFuture<List<SegmentId.Job>> jobs() {
-    return attempt(() -> list().stream().map(SegmentId::job).distinct().toList());
-  }
-
-  /** Also deletes what an interrupted put left behind, so none may be under way. */
-  @Override
-  public CompletableFuture<Unit> delete(List<SegmentId.Job> jobs) {
-    Set<SegmentId.Job> doomed = new HashSet<>(jobs);
-    return attempt(() ->
-        io(
-            directory,
-            () -> {
-              for (String name : disk.list(directory)) {
-                SegmentId id = LocalSegmentStore.parse(name);
-                if (id == null ? name.endsWith(".seg.tmp") : doomed.contains(id.job())) {
-                  disk.delete(directory + "/" + name);
-                }
-              }
-              return Unit.UNIT;
-            }));
   }
 
   private BlockRequest.Reply blocks(

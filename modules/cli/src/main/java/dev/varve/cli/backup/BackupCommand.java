@@ -1,11 +1,30 @@
 package dev.varve.cli.backup;
 
 import dev.varve.audit.Backup;
+import dev.varve.audit.ContinuousBackup;
+import dev.varve.audit.RunningSource;
+import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.DirOption;
+import dev.varve.cli.directory.RevocationList;
+import dev.varve.cli.node.RunNode;
 import dev.varve.cli.output.Console;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Revocations;
+import dev.varve.runtime.Role;
+import dev.varve.server.Server;
+import dev.varve.server.auth.AcceptedTokens;
+import dev.varve.server.http.ServerConfig;
+import dev.varve.storage.access.AccessWatch;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,27 +39,79 @@ public final class BackupCommand implements Callable<Integer> {
       names = "--to",
       required = true,
       paramLabel = "B",
-      description = "A new directory, or an earlier backup of this database.")
-  private Path to = Path.of("");
+      description =
+          "A directory or s3://BUCKET/PREFIX: new, or an earlier backup of this database.")
+  private BackupLocation to = BackupLocation.parse("");
 
+  @Option(names = "--follow", description = "Keep running, and add the newest log every 2 s.")
+  private boolean follow;
+
+  @Option(
+      names = "--http",
+      paramLabel = "HOST:PORT",
+      description = "With --follow, where to serve /metrics and /health; HTTPS off loopback.")
+  private @Nullable Address http;
+
+  @Option(
+      names = "--http-credentials",
+      paramLabel = "PEM",
+      description = "For HTTPS, the credentials of any node on this machine.")
+  private @Nullable Path httpCredentials;
+
+  @Mixin private final EncryptionOption encryption = new EncryptionOption();
   @Mixin private final RateOption rate = new RateOption();
 
   @Override
   public Integer call() throws IOException {
+    if (http != null && !follow) {
+      throw VarveException.invalid("--http goes with --follow");
+    }
     try (Sources sources = new Sources()) {
+      if (follow) {
+        throw follow(dir.get(), sources);
+      }
       Backup.Result result =
-          Backup.run(sources.oneHistory(dir.get(), rate), sources.target(to), Console::note);
+          Backup.run(
+              sources.oneHistory(dir.get(), rate), sources.target(to, encryption), Console::note);
       result.replaced().forEach(damage -> Console.note("Copied again, because " + damage));
-      Console.print(
-          "%s holds database %s up to t = %d. Copied %d of its %d segments, %,d bytes"
-              .formatted(
-                  to,
-                  result.database(),
-                  result.end().t(),
-                  result.copied(),
-                  result.segments(),
-                  result.copiedBytes()));
+      Console.print(to + " " + result.summary());
     }
     return 0;
+  }
+
+  private VarveException follow(ClusterDir from, Sources sources) throws IOException {
+    try (Host admin = from.adminUntilRecovery()) {
+      ContinuousBackup backup =
+          new ContinuousBackup(
+              RunningSource.of(admin, from.cluster(), rate.bytesPerSecond()), Console::note);
+      try (Server _ = http == null ? null : serve(from, admin, http)) {
+        return backup.follow(sources.target(to, encryption));
+      }
+    }
+  }
+
+  /** Serves the metrics as a node does. */
+  private Server serve(ClusterDir from, Host admin, Address address) {
+    Cluster cluster = from.cluster();
+    AccessWatch access = AccessWatch.start(admin, cluster, Revocations.beside(from.clusterFile()));
+    return Server.start(
+        new Server.Node(
+            "backup",
+            Role.ADMIN,
+            cluster.database(),
+            admin.metrics(),
+            List::of,
+            RevocationList.served(admin, cluster)),
+        address,
+        () -> {
+          if (httpCredentials == null) {
+            throw VarveException.invalid("off loopback, --http needs --http-credentials");
+          }
+          return RunNode.tls(Credentials.load(httpCredentials));
+        },
+        new AcceptedTokens(
+            access, ChronoUnit.FOREVER.getDuration(), from.tokens(), from.revokedTokens()),
+        null,
+        ServerConfig.defaults());
   }
 }

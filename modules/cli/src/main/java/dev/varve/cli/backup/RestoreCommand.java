@@ -2,12 +2,15 @@ package dev.varve.cli.backup;
 
 import dev.varve.audit.BackupSource;
 import dev.varve.audit.Restore;
+import dev.varve.audit.RestorePoint;
 import dev.varve.cli.access.AccessSync;
 import dev.varve.cli.client.Client;
 import dev.varve.cli.client.DatabaseOption;
 import dev.varve.cli.cluster.Up;
+import dev.varve.cli.directory.AccessFiles;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.Copies;
+import dev.varve.cli.directory.KeptCredentials;
 import dev.varve.cli.node.LocalNodes;
 import dev.varve.cli.output.Console;
 import dev.varve.model.DatabaseInfo;
@@ -27,6 +30,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "restore", description = "Check a backup, and make a new cluster from it.")
@@ -36,8 +40,26 @@ public final class RestoreCommand implements Callable<Integer> {
    */
   public static final String STARTED = "restoreStarted";
 
-  @Option(names = "--from", required = true, paramLabel = "B", description = "The backup.")
-  private Path from = Path.of("");
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "B",
+      description = "The backup: a directory, or s3://BUCKET/PREFIX.")
+  private BackupLocation from = BackupLocation.parse("");
+
+  @Option(
+      names = "--as-of",
+      paramLabel = "WHEN",
+      description = "The transaction number or instant to end at. Default: the backup's end.")
+  private @Nullable String asOf;
+
+  @Option(
+      names = KeptCredentials.OPTION,
+      paramLabel = "OLD",
+      description = KeptCredentials.DESCRIPTION)
+  private @Nullable Path credentialsFrom;
+
+  @Mixin private final EncryptionOption encryption = new EncryptionOption();
 
   @Option(
       names = "--dir",
@@ -56,17 +78,25 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ClusterDir dir = new ClusterDir(root);
     try (Sources sources = new Sources()) {
-      BackupSource backup = sources.backup(from);
-      checkUnused(dir, backup);
-      Restore restore = Restore.checked(backup, Console::note);
+      BackupSource backup = sources.backup(from, encryption);
+      RestorePoint point = point(backup);
+      checkUnused(dir, point);
+      KeptCredentials kept = kept(dir, backup);
+      Restore restore = Restore.checked(point, Console::note);
       try (LocalNodes local = new LocalNodes(dir)) {
-        checkUnused(dir, backup);
-        dir.set(ClusterDir.RESTORING, backup.fingerprint());
+        checkUnused(dir, point);
+        dir.set(ClusterDir.RESTORING, point.fingerprint());
         if (!dir.exists()) {
           Up up = new Up();
           up.port = port;
           up.storage = storage;
-          up.initialise(dir);
+          up.initialise(dir, kept);
+        }
+        if (dir.setting(KeptCredentials.SETTING) != null) {
+          AccessFiles access = new AccessFiles(dir);
+          access.extend(_ -> backup.revocations());
+          access.ensureAdminToken();
+          dir.ensureAdminCredentials();
         }
         report(dir, fill(dir, local, restore), restore.isImporting());
       }
@@ -74,7 +104,32 @@ public final class RestoreCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static void checkUnused(ClusterDir dir, BackupSource backup) throws IOException {
+  private RestorePoint point(BackupSource backup) {
+    if (asOf == null) {
+      return RestorePoint.latest(backup);
+    }
+    return asOf.matches("\\d{1,18}")
+        ? RestorePoint.asOf(backup, Long.parseLong(asOf))
+        : RestorePoint.asOf(backup, Instants.parse(asOf));
+  }
+
+  private @Nullable KeptCredentials kept(ClusterDir dir, BackupSource backup) {
+    String keptFrom = dir.setting(KeptCredentials.SETTING);
+    KeptCredentials.checkAreOf(backup.database(), keptFrom);
+    if (credentialsFrom == null) {
+      return null;
+    }
+    if (dir.exists() && keptFrom == null) {
+      throw VarveException.invalid(
+          "%s has new credentials already: give %s to \"varve init\""
+              .formatted(dir.root(), KeptCredentials.OPTION));
+    }
+    ClusterDir old = new ClusterDir(credentialsFrom);
+    KeptCredentials.checkAreOf(backup.database(), old.cluster().database().toString());
+    return new KeptCredentials(old);
+  }
+
+  private static void checkUnused(ClusterDir dir, RestorePoint point) throws IOException {
     dir.checkNoRemains();
     String begun = dir.setting(ClusterDir.RESTORING);
     if (Files.exists(dir.root().resolve(Embedded.CLUSTER_FILE))
@@ -82,7 +137,7 @@ public final class RestoreCommand implements Callable<Integer> {
       throw VarveException.invalid(
           dir.root() + " already holds a database: restore into a new directory");
     }
-    if (begun != null && !begun.equals(backup.fingerprint())) {
+    if (begun != null && !begun.equals(point.fingerprint())) {
       throw VarveException.invalid(
           dir.root() + " holds part of another backup: restore into a new directory");
     }
@@ -135,7 +190,10 @@ public final class RestoreCommand implements Callable<Integer> {
                   Instants.format(Instants.ofMicros(fork.restoredMicros()))));
     }
     Console.note(DatabaseOption.advice(database));
-    Console.note("Its credentials, tokens and signing key are new.");
+    Console.note(
+        dir.setting(KeptCredentials.SETTING) == null
+            ? "Its credentials, tokens and signing key are new."
+            : "Applications keep their credentials and tokens, and need the new cluster.json. The signing key is new.");
     if (dir.nodes().stream().allMatch(node -> Server.isLoopback(node.address()))) {
       Console.note("Start it with: varve up --dir " + dir.root());
     }

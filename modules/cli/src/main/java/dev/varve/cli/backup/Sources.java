@@ -3,6 +3,8 @@ package dev.varve.cli.backup;
 import dev.varve.audit.Backup;
 import dev.varve.audit.BackupSource;
 import dev.varve.audit.DatabaseSource;
+import dev.varve.audit.FolderStore;
+import dev.varve.audit.ObjectStore;
 import dev.varve.audit.RunningSource;
 import dev.varve.audit.StoppedSource;
 import dev.varve.cli.client.Client;
@@ -65,19 +67,39 @@ public final class Sources implements AutoCloseable {
     return StoppedSource.of(host(), dir.cluster(), disks);
   }
 
-  BackupSource backup(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      throw VarveException.invalid(directory + " is not a directory");
-    }
-    return BackupSource.of(host(), read(directory));
+  /** Opens a backup, which another process may be adding to. */
+  BackupSource backup(BackupLocation from, EncryptionOption encryption) throws IOException {
+    ObjectStore store =
+        switch (from) {
+          case BackupLocation.Bucket bucket -> open(bucket);
+          case BackupLocation.Folder(Path path) when Files.isDirectory(path) ->
+              new FolderStore(keep(DirectoryDisk.withoutLock(path)));
+          case BackupLocation.Folder _ ->
+              throw VarveException.invalid(from + " is not a directory");
+        };
+    return BackupSource.of(host(), encryption.applyTo(store));
+  }
+
+  ObjectStore target(BackupLocation to, EncryptionOption encryption) throws IOException {
+    return encryption.applyTo(
+        switch (to) {
+          case BackupLocation.Bucket bucket -> open(bucket);
+          case BackupLocation.Folder(Path path) -> target(path);
+        });
   }
 
   /** Looks first, so that a directory given by mistake is not left with a lock file. */
-  public Disk target(Path directory) throws IOException {
-    try (DirectoryDisk look = DirectoryDisk.forReading(directory)) {
-      Backup.checkTarget(look);
+  public ObjectStore target(Path directory) {
+    try (DirectoryDisk look = DirectoryDisk.withoutLock(directory)) {
+      Backup.checkTarget(new FolderStore(look));
     }
-    return keep(DirectoryDisk.forWriting(directory));
+    return new FolderStore(keep(DirectoryDisk.forWriting(directory)));
+  }
+
+  private ObjectStore open(BackupLocation.Bucket bucket) {
+    S3Store store = new S3Store(bucket.name(), bucket.prefix());
+    closers.push(store::close);
+    return store;
   }
 
   private Disk read(Path directory) {

@@ -32,7 +32,9 @@ public final class VerifyCommand implements Callable<Integer> {
   private @Nullable Path dir;
 
   @Option(names = "--backup", paramLabel = "B", description = "A backup, to check in its place.")
-  private @Nullable Path backup;
+  private @Nullable BackupLocation backup;
+
+  @Mixin private final EncryptionOption encryption = new EncryptionOption();
 
   @Option(
       names = "--checkpoint",
@@ -57,7 +59,7 @@ public final class VerifyCommand implements Callable<Integer> {
     try (Sources sources = new Sources()) {
       report =
           Verifier.verify(
-              backup != null ? sources.backup(backup) : sources.database(dir(), rate),
+              backup != null ? sources.backup(backup, encryption) : sources.database(dir(), rate),
               kept,
               Console::note);
     }

@@ -5,6 +5,7 @@ import dev.varve.cli.client.Client;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.Copies;
 import dev.varve.cli.directory.DirOption;
+import dev.varve.cli.directory.KeptCredentials;
 import dev.varve.cli.directory.Layout;
 import dev.varve.cli.directory.Ports;
 import dev.varve.cli.output.Console;
@@ -19,6 +20,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.server.Server;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -122,6 +125,12 @@ public final class Deploy {
     @Option(names = "--importing", description = "As for \"varve up\".")
     private boolean importing;
 
+    @Option(
+        names = KeptCredentials.OPTION,
+        paramLabel = "OLD",
+        description = KeptCredentials.DESCRIPTION)
+    private @Nullable Path credentialsFrom;
+
     private final Map<String, Integer> nextPorts = new HashMap<>();
 
     @Override
@@ -145,7 +154,10 @@ public final class Deploy {
       segments.forEach(host -> add(nodes, Role.STORAGE, host, free, false, true));
       checkZonesAreStated(nodes);
       Zones.checkFounders(nodes);
-      dir.initialise(Layout.sorted(nodes), importing);
+      dir.initialise(
+          Layout.sorted(nodes),
+          importing,
+          credentialsFrom == null ? null : new KeptCredentials(new ClusterDir(credentialsFrom)));
       Console.note(
           "Copy cluster.json and each node's own credentials to its host, with"
               + " checkpoint.key for an indexer, and run there:");

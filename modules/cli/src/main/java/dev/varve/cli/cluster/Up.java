@@ -6,6 +6,7 @@ import dev.varve.cli.directory.AccessFiles;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.Copies;
 import dev.varve.cli.directory.DirOption;
+import dev.varve.cli.directory.KeptCredentials;
 import dev.varve.cli.directory.Layout;
 import dev.varve.cli.directory.Ports;
 import dev.varve.cli.node.LocalNodes;
@@ -102,7 +103,7 @@ public final class Up implements Callable<Integer> {
     try (LocalNodes local = new LocalNodes(dir)) {
       dir.checkNotRestoring();
       if (!dir.exists()) {
-        initialise(dir);
+        initialise(dir, null);
       }
       checkNoStrangers(dir, local);
       boolean cold = dir.cluster().nodes().stream().noneMatch(local::isRunning);
@@ -150,7 +151,7 @@ public final class Up implements Callable<Integer> {
     }
   }
 
-  public void initialise(ClusterDir dir) throws IOException {
+  public void initialise(ClusterDir dir, @Nullable KeptCredentials kept) throws IOException {
     checkPositive("--storage", storage);
     if (zones != null && zones != 1 && (zones < Zones.FEWEST || zones > stores())) {
       throw VarveException.invalid("--zones must be 1, or at least 3 with a storage node for each");
@@ -163,7 +164,7 @@ public final class Up implements Callable<Integer> {
                 ? List.of(Cluster.ONE_ZONE)
                 : IntStream.rangeClosed(1, zones).mapToObj(n -> "zone-" + n).toList());
     Zones.checkFounders(nodes);
-    dir.initialise(nodes, importing);
+    dir.initialise(nodes, importing, kept);
   }
 
   private int stores() {

@@ -239,12 +239,25 @@ public record ClusterDir(Path root) {
    * cluster.
    */
   public void initialise(List<Cluster.Node> nodes, boolean importing) throws IOException {
+    initialise(nodes, importing, null);
+  }
+
+  /** Takes the credentials to keep, or null for new ones. */
+  public void initialise(
+      List<Cluster.Node> nodes, boolean importing, @Nullable KeptCredentials kept)
+      throws IOException {
     checkNotEmbedded();
     checkNoRemains();
     UUID database = UUID.randomUUID();
     Files.createDirectories(root);
     ClusterFile.write(unfinishedClusterFile(), new Cluster(database, nodes));
-    newAuthority(nodes);
+    if (kept == null) {
+      newAuthority(nodes);
+    } else {
+      kept.copyTo(this);
+      publishAuthority();
+      nodes.forEach(this::issueUnlessHeld);
+    }
     new AccessFiles(this).ensureAdminToken();
     set(CREATE_IMPORTING, importing);
     new Copies(this).markOriginal();
@@ -263,6 +276,20 @@ public record ClusterDir(Path root) {
     authority.issue("peer", Role.PEER, credentials("peer"));
     publishAuthority();
     nodes.forEach(node -> issue(authority, node));
+  }
+
+  /** Replaces the commands' own credentials if they have been revoked. */
+  public void ensureAdminCredentials() {
+    if (isRevoked(Credentials.load(credentials(ADMIN)))) {
+      CertificateAuthority.load(credentials("authority"))
+          .issue(ADMIN, Role.ADMIN, credentials(ADMIN));
+    }
+  }
+
+  private boolean isRevoked(Credentials held) {
+    return Revocations.beside(clusterFile())
+        .serials()
+        .contains(held.certificate().getSerialNumber());
   }
 
   /** Signs every certificate here again, with the same keys, and returns how many there are. */
@@ -377,10 +404,7 @@ public record ClusterDir(Path root) {
   private void issueUnlessHeld(Cluster.Node node) {
     Path pem = credentials(node.name());
     Credentials held = Files.exists(pem) ? Credentials.load(pem) : null;
-    if (held == null
-        || Revocations.beside(clusterFile())
-            .serials()
-            .contains(held.certificate().getSerialNumber())) {
+    if (held == null || isRevoked(held)) {
       issue(CertificateAuthority.load(credentials("authority")), node);
     } else if (held.holder().role() != node.role()) {
       throw VarveException.invalid(

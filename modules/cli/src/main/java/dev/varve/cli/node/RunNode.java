@@ -504,7 +504,7 @@ public class RunNode implements Callable<Integer> {
     Runtime.getRuntime().halt(status);
   }
 
-  private static SslContext tls(Credentials credentials) {
+  public static SslContext tls(Credentials credentials) {
     try {
       return SslContextBuilder.forServer(credentials.key(), credentials.certificate()).build();
     } catch (SSLException e) {

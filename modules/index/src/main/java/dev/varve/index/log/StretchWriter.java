@@ -26,8 +26,13 @@ public final class StretchWriter {
     }
   }
 
+  /** Takes the segments, as {@link SegmentStore#put} does. */
+  public interface Output {
+    CompletableFuture<Unit> put(SegmentId id, List<Block> blocks);
+  }
+
   private final Host host;
-  private final SegmentStore store;
+  private final Output store;
   private final Sizes sizes;
   private final RunWriter.Throttle throttle;
   private final SegmentId.Job job;
@@ -45,6 +50,17 @@ public final class StretchWriter {
   public StretchWriter(
       Host host,
       SegmentStore store,
+      Sizes sizes,
+      RunWriter.Throttle throttle,
+      SegmentId.Job job,
+      Frontier before) {
+    this(host, (Output) store::put, sizes, throttle, job, before);
+  }
+
+  /** Starts one whose segments go somewhere other than a cluster's storage. */
+  public StretchWriter(
+      Host host,
+      Output store,
       Sizes sizes,
       RunWriter.Throttle throttle,
       SegmentId.Job job,
@@ -83,6 +99,11 @@ public final class StretchWriter {
     }
     host.await(storing);
     return stretch;
+  }
+
+  /** Returns the tree after the last frame, once the stretch is finished. */
+  public Frontier tree() {
+    return tree;
   }
 
   private void closeBlock() {

@@ -1,0 +1,44 @@
+package dev.varve.audit;
+
+import dev.varve.index.log.SealedLog;
+import dev.varve.index.refusal.KeyTable;
+import dev.varve.index.root.Catalog;
+import dev.varve.model.Position;
+import dev.varve.storage.RefReader;
+import dev.varve.storage.SegmentId;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The database that a backup holds.
+ *
+ * @param refs the catalog, and any other ref that is kept, as storage has them
+ * @param log the catalog's sealed log, and then the backup's own stretches of later transactions.
+ *     Their jobs have epoch 0, which no indexer uses
+ * @param refusals the keys that were refused
+ */
+record BackupContents(
+    Map<String, byte[]> refs, SealedLog log, Position end, List<KeyTable> refusals) {
+  /** Returns what a catalog alone holds. */
+  static BackupContents of(Catalog catalog) {
+    return new BackupContents(
+        Map.of(Catalog.REF, catalog.encode()), catalog.log(), catalog.root().indexed(), List.of());
+  }
+
+  RefReader.Ref ref(String name) {
+    byte[] bytes = refs.get(name);
+    return bytes == null ? new RefReader.Ref(0, new byte[0]) : new RefReader.Ref(1, bytes);
+  }
+
+  Catalog catalog() {
+    return Catalog.decode(ref(Catalog.REF));
+  }
+
+  Set<SegmentId.Job> jobs() {
+    Set<SegmentId.Job> jobs = DatabaseSource.jobs(catalog());
+    log.stretches().forEach(stretch -> jobs.add(stretch.job()));
+    refusals.forEach(table -> jobs.add(table.job()));
+    return jobs;
+  }
+}

@@ -1,0 +1,153 @@
+package dev.varve.audit;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Hash;
+import dev.varve.runtime.Unit;
+import dev.varve.segments.SegmentFolder;
+import dev.varve.storage.Block;
+import dev.varve.storage.BlockRequest;
+import dev.varve.storage.SegmentId;
+import dev.varve.storage.SegmentReader;
+import dev.varve.storage.segment.BlockDirectory;
+import dev.varve.storage.segment.SegmentFile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segments of a backup. Each is fetched whole, since a request to an object store costs as much
+ * as megabytes do. Thread-safe. Its calls block, and their futures are complete when they return.
+ */
+final class BackupPieces implements SegmentReader {
+  static final String FOLDER = "pieces";
+
+  private static final long CACHE_BYTES = Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 8);
+
+  /** A file that has been checked. */
+  private record Piece(byte[] file, SegmentFile.Head head) {}
+
+  private final ObjectStore store;
+  private final UUID database;
+
+  // Guarded by this.
+  private final LinkedHashMap<SegmentId, Piece> recent = new LinkedHashMap<>(16, 0.75f, true);
+  private long recentBytes;
+
+  BackupPieces(ObjectStore store, UUID database) {
+    this.store = store;
+    this.database = database;
+  }
+
+  List<SegmentId> list() {
+    return store.list(FOLDER).stream().map(SegmentFolder::parse).filter(Objects::nonNull).toList();
+  }
+
+  /** Deletes what interrupted puts left behind, so none may be under way. */
+  void deleteDrafts() {
+    store.list(FOLDER).stream()
+        .filter(name -> name.endsWith(".seg.tmp"))
+        .forEach(name -> store.delete(FOLDER + "/" + name));
+  }
+
+  CompletableFuture<Unit> put(SegmentId id, List<Block> blocks) {
+    forget(id);
+    store.put(path(id), new SegmentFile(database, id).encode(blocks));
+    return Unit.done();
+  }
+
+  void delete(SegmentId id) {
+    forget(id);
+    store.delete(path(id));
+  }
+
+  /** Fetches these files anew, and checks every byte. Those that are absent are left out. */
+  List<SegmentFolder.Copy> inspect(List<SegmentId> ids) {
+    List<SegmentFolder.Copy> copies = new ArrayList<>();
+    for (SegmentId id : ids) {
+      try {
+        Piece piece = fetch(id);
+        if (piece != null) {
+          copies.add(new SegmentFolder.Copy(id, piece.file.length, Hash.of(piece.file), ""));
+        }
+      } catch (VarveException e) {
+        if (e.code() != ErrorCode.CORRUPT) {
+          throw e;
+        }
+        copies.add(new SegmentFolder.Copy(id, 0, null, String.valueOf(e.getMessage())));
+      }
+    }
+    return copies;
+  }
+
+  List<Block> readAll(SegmentId id) {
+    return blocks(id, new byte[0], null, 0, Integer.MAX_VALUE).blocks();
+  }
+
+  @Override
+  public CompletableFuture<List<BlockRequest.Reply>> read(
+      List<BlockRequest> requests, Priority priority) {
+    return Unit.done()
+        .thenApply(_ ->
+            requests.stream()
+                .map(r -> blocks(r.segment(), r.fromKey(), r.toKey(), r.firstBlock(), r.maxBytes()))
+                .toList());
+  }
+
+  private BlockRequest.Reply blocks(
+      SegmentId id, byte[] fromKey, byte @Nullable [] toKey, int firstBlock, int maxBytes) {
+    Piece piece = remembered(id);
+    piece = piece != null ? piece : fetch(id);
+    if (piece == null) {
+      throw VarveException.corrupt(path(id) + " is missing");
+    }
+    BlockDirectory.Extent found =
+        piece.head.directory().select(fromKey, toKey, firstBlock, maxBytes);
+    int start = piece.head.bytes() + found.offset();
+    byte[] bytes = Arrays.copyOfRange(piece.file, start, start + found.bytes());
+    return new BlockRequest.Reply(
+        new SegmentFile(database, id).decodeBlocks(found.firstBlock(), bytes), found.more());
+  }
+
+  private @Nullable Piece fetch(SegmentId id) {
+    byte[] file = store.get(path(id));
+    if (file == null) {
+      return null;
+    }
+    try {
+      Piece piece = new Piece(file, new SegmentFile(database, id).verify(file));
+      remember(id, piece);
+      return piece;
+    } catch (VarveException e) {
+      String why = String.valueOf(e.getMessage()).replace(id + " is damaged: ", "");
+      throw new VarveException(ErrorCode.CORRUPT, path(id) + " is damaged: " + why, e);
+    }
+  }
+
+  private synchronized @Nullable Piece remembered(SegmentId id) {
+    return recent.get(id);
+  }
+
+  private synchronized void remember(SegmentId id, Piece piece) {
+    forget(id);
+    while (recentBytes > CACHE_BYTES) {
+      forget(recent.firstEntry().getKey());
+    }
+    recent.put(id, piece);
+    recentBytes += piece.file.length;
+  }
+
+  private synchronized void forget(SegmentId id) {
+    Piece dropped = recent.remove(id);
+    recentBytes -= dropped == null ? 0 : dropped.file.length;
+  }
+
+  private static String path(SegmentId id) {
+    return FOLDER + "/" + SegmentFolder.fileName(id);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.varve.audit;
+
+import dev.varve.index.log.SealedLog;
+import dev.varve.index.log.StretchWriter;
+import dev.varve.index.refusal.KeyTable;
+import dev.varve.index.refusal.RefusalRefs;
+import dev.varve.index.refusal.RefusedKey;
+import dev.varve.index.run.write.RunWriter;
+import dev.varve.model.Frame;
+import dev.varve.model.Position;
+import dev.varve.storage.SegmentId;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * A backup's contents while they grow past their catalog. What the cluster holds only in its log
+ * group is sealed into pieces of the backup's own, so that it need not wait for an indexer.
+ *
+ * @param sealedKeys the refused keys that were only in refs, and that the contents are known to
+ *     have
+ */
+record BackupTail(BackupContents contents, Set<RefusedKey> sealedKeys) {
+  BackupTail(BackupContents contents) {
+    this(contents, Set.of());
+  }
+
+  /** Adds the transactions that {@code replay} hands over, which reach {@code end}. */
+  BackupTail plusLog(
+      DatabaseSource source,
+      BackupPieces pieces,
+      SegmentId.Job job,
+      Position end,
+      Consumer<Consumer<Frame>> replay) {
+    SealedLog log = contents.log();
+    if (end.t() > log.lastT()) {
+      StretchWriter out =
+          new StretchWriter(
+              source.host,
+              pieces::put,
+              StretchWriter.Sizes.defaults(),
+              RunWriter.Throttle.NONE,
+              job,
+              log.tree());
+      replay.accept(out::add);
+      log =
+          new SealedLog(
+              Stream.concat(log.stretches().stream(), Stream.of(out.finish())).toList(),
+              out.tree());
+    }
+    return new BackupTail(
+        new BackupContents(contents.refs(), log, contents.end().max(end), contents.refusals()),
+        sealedKeys);
+  }
+
+  /** Adds refused keys, whose tables have been copied. */
+  BackupTail plusRefusals(
+      DatabaseSource source, BackupPieces pieces, RefusalRefs.Snapshot refused) {
+    Set<KeyTable> tables = new LinkedHashSet<>(contents.refusals());
+    tables.addAll(refused.tables());
+    List<RefusedKey> keys =
+        refused.journal().stream().filter(key -> !sealedKeys.contains(key)).toList();
+    if (!keys.isEmpty()) {
+      KeyTable table = KeyTable.plan(source.host.secrets(), keys.size(), KeyTable.KEYS_PER_PART);
+      table
+          .segments()
+          .forEach(id -> source.host.await(pieces.put(id, table.encode(id.part(), keys))));
+      tables.add(table);
+    }
+    return new BackupTail(
+        new BackupContents(contents.refs(), contents.log(), contents.end(), List.copyOf(tables)),
+        new HashSet<>(refused.journal()));
+  }
+
+  BackupTail withRef(String name, byte[] value) {
+    Map<String, byte[]> refs = new TreeMap<>(contents.refs());
+    refs.put(name, value);
+    return new BackupTail(
+        new BackupContents(refs, contents.log(), contents.end(), contents.refusals()), sealedKeys);
+  }
+}

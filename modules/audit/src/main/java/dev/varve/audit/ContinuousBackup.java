@@ -1,0 +1,130 @@
+package dev.varve.audit;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a backup within seconds of its database. One task ships the log. Another moves the backup
+ * to the newest catalog now and then, so that a restore has little to index. That can take an hour
+ * after a large merge, and does not hold up the first.
+ */
+public final class ContinuousBackup {
+  private static final Duration SHIP_EVERY = Duration.ofSeconds(2);
+  static final Duration UPDATE_EVERY = Duration.ofMinutes(2);
+  private static final Duration FIRST_RETRY = Duration.ofMillis(500);
+  private static final Duration MOST_LAG = Duration.ofSeconds(30);
+
+  private final DatabaseSource source;
+  private final Host host;
+  private final Consumer<String> report;
+  private final LongAdder failures;
+  private final CompletableFuture<VarveException> ended = new CompletableFuture<>();
+
+  // Guarded by this.
+  private long t;
+  private long coveredMicros;
+
+  /** Exports its metrics through the source's host, and gives {@code report} its news. */
+  public ContinuousBackup(DatabaseSource source, Consumer<String> report) {
+    this.source = source;
+    this.host = source.host;
+    this.report = report;
+    failures = host.metrics().counter("backup_failures", "Steps that failed and were tried again");
+    host.metrics().gauge("backup_t", "The last transaction in the backup", this::lastT);
+    host.metrics()
+        .gauge("backup_lag_seconds", "How much a restore would lose just now", this::lagSeconds);
+    host.metrics().watch(this::trouble);
+  }
+
+  /** Blocks until it meets what no retry can mend, such as a newer writer, and returns that. */
+  public VarveException follow(ObjectStore target) {
+    Backup backup = new Backup(source, target);
+    VarveException recovered = new VarveException(ErrorCode.FENCED, "the log has been recovered");
+    host.network().era().next().thenRun(() -> ended.complete(recovered));
+    repeat(
+        "Shipping the log",
+        SHIP_EVERY,
+        () -> {
+          long startMicros = host.wallMicros();
+          backup.shipLog().ifPresent(end -> reached(end, startMicros));
+          return SHIP_EVERY.minusNanos(1000 * Math.max(0, host.wallMicros() - startMicros));
+        });
+    repeat(
+        "Copying the indexes",
+        UPDATE_EVERY,
+        () -> {
+          long startMicros = host.wallMicros();
+          Backup.Result result = backup.update(_ -> {});
+          reached(result.end(), startMicros);
+          result.replaced().forEach(damage -> report.accept("Copied again, because " + damage));
+          report.accept("The backup " + result.summary());
+          return UPDATE_EVERY;
+        });
+    return host.await(ended);
+  }
+
+  /** Repeats a step, which says how long to rest. After failures it rests up to {@code most}. */
+  private void repeat(String what, Duration most, Supplier<Duration> step) {
+    host.spawnHeavy(
+            "backup",
+            () -> {
+              Duration retry = FIRST_RETRY;
+              while (!ended.isDone()) {
+                Duration rest = retry;
+                try {
+                  rest = step.get();
+                  retry = FIRST_RETRY;
+                } catch (VarveException e) {
+                  if (e.code() == ErrorCode.FENCED) {
+                    throw e;
+                  }
+                  failures.increment();
+                  report.accept(what + " failed, and will be tried again: " + e.getMessage());
+                  retry = Collections.min(List.of(retry.multipliedBy(2), most));
+                }
+                if (rest.isPositive()) {
+                  host.await(host.delay(rest));
+                }
+              }
+              return Unit.UNIT;
+            })
+        .exceptionally(failure -> {
+          ended.complete(VarveException.from(failure));
+          return Unit.UNIT;
+        });
+  }
+
+  /** An import's dates lie in the past, so there only having caught up shows anything. */
+  private void reached(Position end, long startMicros) {
+    long micros = end.live() ? end.settledMicros() : source.lastT() <= end.t() ? startMicros : 0;
+    synchronized (this) {
+      t = Math.max(t, end.t());
+      coveredMicros = Math.max(coveredMicros, micros);
+    }
+  }
+
+  private synchronized double lastT() {
+    return (double) t;
+  }
+
+  private synchronized double lagSeconds() {
+    return Math.max(0, host.wallMicros() - coveredMicros) / 1e6;
+  }
+
+  private @Nullable String trouble() {
+    return lagSeconds() > MOST_LAG.toSeconds()
+        ? "the backup is not within %d s of the database".formatted(MOST_LAG.toSeconds())
+        : null;
+  }
+}

@@ -1,0 +1,221 @@
+package dev.varve.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
+import dev.varve.simhost.SimWorld;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** Backups to a store that has no lock: rivals, following, faults and encryption. */
+class BackupStoreTest {
+  private final Rig rig = Rig.withClaims(3, 40);
+  private final SimWorld world = rig.world;
+  private final NavigableMap<String, byte[]> files = new TreeMap<>();
+  private final MemoryStore store = new MemoryStore(rig.admin, files);
+
+  @Test
+  void aWriterThatStallsAtAnyCallAndIsReplacedHarmsNothing() {
+    backUp(store);
+    NavigableMap<String, byte[]> start = new TreeMap<>(files);
+    int fenced = 0;
+    for (int calls = 0; ; calls += 3) {
+      files.clear();
+      files.putAll(start);
+      CompletableFuture<Unit> stalled = new CompletableFuture<>();
+      CompletableFuture<Unit> woken = new CompletableFuture<>();
+      AtomicInteger left = new AtomicInteger(calls);
+      MemoryStore slow = new MemoryStore(rig.admin, files);
+      slow.trouble =
+          what -> {
+            if (!what.matches("(get|put) pieces.*") && left.getAndDecrement() == 0) {
+              stalled.complete(Unit.UNIT);
+              rig.admin.await(woken);
+            }
+          };
+      CompletableFuture<String> old =
+          rig.admin.spawn(() -> backUp(slow)).handle((_, e) -> String.valueOf(e));
+      world.await(CompletableFuture.anyOf(stalled, old));
+      if (old.isDone()) {
+        break;
+      }
+      long t = rig.write(4).t();
+      backUp(store);
+      backUp(store);
+      backUp(store);
+      woken.complete(Unit.UNIT);
+      fenced += world.await(old).contains("another backup has begun") ? 1 : 0;
+      assertThat(Rig.problems(open())).as("stalled after %d", calls).isEmpty();
+      assertThat(open().lastT()).isEqualTo(t);
+    }
+    assertThat(fenced).isGreaterThan(4);
+  }
+
+  @Test
+  void whatARestoreHasOpenedStaysForHoursAndThenGoes() {
+    backUp(store);
+    BackupSource opened = open();
+    rig.write(80);
+    rig.settle();
+    for (int i = 0; i < 4; i++) {
+      backUp(store);
+    }
+    assertThat(open().contents.jobs().containsAll(opened.contents.jobs())).isFalse();
+    assertThat(Rig.problems(opened)).isEmpty();
+
+    rig.admin.jumpClock(ManifestWriter.GRACE.plusMinutes(1));
+    int segments = backUp(store).segments();
+    assertThat(store.list(BackupPieces.FOLDER)).hasSize(segments);
+    assertThat(Rig.problems(open())).isEmpty();
+  }
+
+  @Test
+  void withNothingNewItRereadsOnlyASample() {
+    rig.write(600);
+    rig.settle();
+    assertThat(backUp(store).segments()).isGreaterThan(90);
+    store.piecesRead = 0;
+    backUp(store);
+    assertThat(store.piecesRead).isBetween(32, 45);
+  }
+
+  @Test
+  void followingStaysWithinSecondsWhileAnUpdateIsStuck() {
+    follow(store);
+    world.runFor(Duration.ofSeconds(5));
+    rig.write(40);
+    CompletableFuture<Unit> stuck = new CompletableFuture<>();
+    CompletableFuture<Unit> freed = new CompletableFuture<>();
+    store.trouble =
+        what -> {
+          if (what.startsWith("put pieces/") && !what.matches("put pieces/0+-.*")) {
+            stuck.complete(Unit.UNIT);
+            rig.admin.await(freed);
+          }
+        };
+    world.runFor(ContinuousBackup.UPDATE_EVERY);
+    assertThat(stuck).isDone();
+    long indexedT = rig.catalog().log().lastT();
+    for (int i = 0; i < 5; i++) {
+      long t = rig.write(7).t();
+      world.runFor(Duration.ofSeconds(3));
+      assertThat(open().lastT()).isEqualTo(t);
+      assertThat(lagSeconds()).isLessThan(3);
+    }
+    assertThat(Rig.problems(open())).isEmpty();
+
+    freed.complete(Unit.UNIT);
+    long t = rig.write(7).t();
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(open().catalog().log().lastT()).isGreaterThanOrEqualTo(indexedT);
+    assertThat(open().lastT()).isEqualTo(t);
+    assertThat(Rig.problems(open())).isEmpty();
+    assertThat(store.list(BackupManifest.FOLDER)).hasSizeLessThan(7);
+  }
+
+  @Test
+  void followingOutlastsRefusalsLostRepliesAndRestartsOfTheCluster() {
+    CompletableFuture<VarveException> ended = follow(store);
+    world.runFor(Duration.ofSeconds(5));
+    fail(1);
+    world.runFor(Duration.ofSeconds(40));
+    assertThat(lagSeconds()).isGreaterThan(39);
+    assertThat(rig.admin.metrics().troubles()).singleElement().asString().contains("not within");
+    long t = 0;
+    for (int round = 0; round < 15; round++) {
+      fail(0.03);
+      t = rig.write(10).t();
+      if (round % 5 == 0) {
+        rig.stop(Role.STORAGE, Role.TRANSACTOR);
+        rig.start(Role.STORAGE, Role.TRANSACTOR);
+      }
+      world.runFor(Duration.ofSeconds(10));
+      assertThat(Rig.problems(open())).isEmpty();
+    }
+    fail(0);
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(open().lastT()).isEqualTo(t);
+    assertThat(rig.admin.metrics().troubles()).isEmpty();
+    assertThat(ended).isNotDone();
+
+    backUp(new MemoryStore(rig.admin, files));
+    assertThat(world.await(ended).code()).isEqualTo(ErrorCode.FENCED);
+  }
+
+  @Test
+  void aKeyThatWasRefusedSecondsAgoStaysRefusedAfterARestore() {
+    follow(store);
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(BackupTest.sendEach(rig, 3, 0)).allMatch(told -> told.contains("made/later"));
+    rig.peer().transact("[{:db/ident :made/later}]");
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(open().refusalTables()).hasSize(1);
+
+    Rig child = new Rig(world, "child-");
+    Restore.checked(RestorePoint.latest(open()), _ -> {}).into(child.admin, child.cluster, _ -> {});
+    child.start(Role.TRANSACTOR, Role.INDEXER);
+    assertThat(BackupTest.sendEach(child, 3, 0)).allMatch(told -> told.contains("refused before"));
+  }
+
+  @Test
+  void anEncryptedBackupOpensOnlyWithItsKeyAndShowsEveryChange() {
+    byte[] key = new byte[EncryptedStore.KEY_BYTES];
+    ObjectStore wrong = new EncryptedStore(store, key.clone(), world.random());
+    world.random().nextBytes(key);
+    ObjectStore right = new EncryptedStore(store, key, world.random());
+    backUp(right);
+    assertThat(files.values()).allMatch(EncryptedStore::isEncrypted);
+    assertThatThrownBy(() -> backUp(store)).hasMessageContaining("give its --encryption-key");
+    assertThatThrownBy(() -> backUp(wrong)).hasMessageContaining("another key");
+    assertThat(Rig.problems(BackupSource.of(rig.admin, right))).isEmpty();
+
+    String name = files.lastKey();
+    byte[] file = files.lastEntry().getValue();
+    assertThat(new String(file, StandardCharsets.ISO_8859_1)).doesNotContain("VSEG");
+    for (int at = 0; at < 60; at++) {
+      file[at] ^= 1;
+      assertThatThrownBy(() -> right.get(name)).hasMessageStartingWith(name + " is damaged");
+      file[at] ^= 1;
+    }
+    files.put(name, files.firstEntry().getValue());
+    assertThatThrownBy(() -> right.get(name)).hasMessageStartingWith(name + " is damaged");
+
+    files.clear();
+    backUp(store);
+    assertThatThrownBy(() -> backUp(right)).hasMessageContaining("is not encrypted");
+  }
+
+  private void fail(double chance) {
+    store.trouble =
+        _ -> {
+          if (world.random().nextDouble() < chance) {
+            throw new VarveException(ErrorCode.UNAVAILABLE, "slow down");
+          }
+        };
+  }
+
+  private double lagSeconds() {
+    return rig.admin.metrics().values().getOrDefault("backup_lag_seconds", Double.NaN);
+  }
+
+  private CompletableFuture<VarveException> follow(ObjectStore target) {
+    return rig.admin.spawn(() -> new ContinuousBackup(rig.running(), _ -> {}).follow(target));
+  }
+
+  private Backup.Result backUp(ObjectStore target) {
+    return Backup.run(rig.running(), target, _ -> {});
+  }
+
+  private BackupSource open() {
+    return BackupSource.of(rig.admin, new MemoryStore(rig.admin, files));
+  }
+}
