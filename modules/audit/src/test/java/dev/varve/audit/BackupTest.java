@@ -489,6 +489,30 @@ class BackupTest {
   }
 
   @Test
+  void aLoneSurvivorThatWasBehindIsSalvagedAsAFork() throws IOException {
+    long t = rig.write(3).t();
+    rig.settle();
+    world.runFor(Duration.ofSeconds(2));
+    rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    List<String> names = rig.cluster.nodes(Role.STORAGE).stream().map(Cluster.Node::name).toList();
+    SimDisk.Image behind = world.disk(names.getLast()).copy();
+    rig.start(Role.STORAGE, Role.TRANSACTOR);
+    TxResult lost = rig.write(1);
+    rig.stop(Role.STORAGE, Role.TRANSACTOR);
+    world.disk(names.getLast()).restore(behind);
+    Disk empty = world.host("empty", Role.ADMIN).disk();
+    StoppedSource survivor =
+        rig.stopped(disks -> names.subList(0, 2).forEach(name -> disks.put(name, empty)));
+
+    assertThat(survivor.salvage()).anyMatch(risk -> risk.contains("after t = " + t + " "));
+    assertThat(Backup.run(survivor, folder("b"), _ -> {}).end().t()).isEqualTo(t);
+    Rig child = restore("b", "child-");
+    rig.start(Role.STORAGE, Role.TRANSACTOR);
+    assertSamePast(rig, child, t);
+    assertLost(child.peer(), Basis.NEWEST.asOf(lost.instant()));
+  }
+
+  @Test
   void aBackupWhoseManifestIsDamagedGoesOnAsTheMessageSays() throws IOException {
     rig.settle();
     rig.stop(Role.INDEXER);

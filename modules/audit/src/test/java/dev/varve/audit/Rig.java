@@ -209,7 +209,7 @@ final class Rig {
   }
 
   /** Reads copies of the storage nodes' disks as they are now, after a change to them. */
-  DatabaseSource stopped(Consumer<Map<String, Disk>> change) throws IOException {
+  StoppedSource stopped(Consumer<Map<String, Disk>> change) throws IOException {
     Map<String, Disk> disks = new TreeMap<>();
     for (Cluster.Node node : cluster.nodes(Role.STORAGE)) {
       disks.put(node.name(), world.host("copy of " + node.name(), Role.ADMIN).disk());

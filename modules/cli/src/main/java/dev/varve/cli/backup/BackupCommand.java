@@ -2,7 +2,9 @@ package dev.varve.cli.backup;
 
 import dev.varve.audit.Backup;
 import dev.varve.audit.ContinuousBackup;
+import dev.varve.audit.DatabaseSource;
 import dev.varve.audit.RunningSource;
+import dev.varve.audit.StoppedSource;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.DirOption;
 import dev.varve.cli.directory.RevocationList;
@@ -47,6 +49,12 @@ public final class BackupCommand implements Callable<Integer> {
   private boolean follow;
 
   @Option(
+      names = "--salvage",
+      description =
+          "Most of the log group is gone for good: take what the survivors' folders in D hold.")
+  private boolean salvage;
+
+  @Option(
       names = "--http",
       paramLabel = "HOST:PORT",
       description = "With --follow, where to serve /metrics and /health; HTTPS off loopback.")
@@ -66,17 +74,29 @@ public final class BackupCommand implements Callable<Integer> {
     if (http != null && !follow) {
       throw VarveException.invalid("--http goes with --follow");
     }
+    if (salvage && follow) {
+      throw VarveException.invalid(
+          "--salvage reads a stopped cluster, so there is nothing to --follow");
+    }
     try (Sources sources = new Sources()) {
       if (follow) {
         throw follow(dir.get(), sources);
       }
       Backup.Result result =
-          Backup.run(
-              sources.oneHistory(dir.get(), rate), sources.target(to, encryption), Console::note);
+          Backup.run(source(sources), sources.target(to, encryption), Console::note);
       result.replaced().forEach(damage -> Console.note("Copied again, because " + damage));
       Console.print(to + " " + result.summary());
     }
     return 0;
+  }
+
+  private DatabaseSource source(Sources sources) throws IOException {
+    if (!salvage) {
+      return sources.oneHistory(dir.get(), rate);
+    }
+    StoppedSource survivors = sources.folders(dir.get());
+    survivors.salvage().forEach(Console::note);
+    return survivors;
   }
 
   private VarveException follow(ClusterDir from, Sources sources) throws IOException {

@@ -47,11 +47,8 @@ public final class Sources implements AutoCloseable {
 
   private DatabaseSource database(ClusterDir dir, RateOption rate, Supplier<Host> operator)
       throws IOException {
-    Map<String, Disk> disks = new TreeMap<>();
     if (dir.isEmbedded()) {
-      Cluster cluster = dir.embedded();
-      disks.put(cluster.nodes(Role.STORAGE).getFirst().name(), read(dir.root()));
-      return StoppedSource.of(host(), cluster, disks);
+      return folders(dir);
     }
     List<Cluster.Node> stores = dir.nodes(Role.STORAGE);
     if (stores.stream()
@@ -63,7 +60,17 @@ public final class Sources implements AutoCloseable {
       return RunningSource.of(admin, dir.cluster(), rate.bytesPerSecond());
     }
     Console.note("The cluster is stopped, so its files are read as they lie");
-    stores.forEach(node -> disks.put(node.name(), read(dir.data(node.name()))));
+    return folders(dir);
+  }
+
+  StoppedSource folders(ClusterDir dir) throws IOException {
+    Map<String, Disk> disks = new TreeMap<>();
+    if (dir.isEmbedded()) {
+      Cluster cluster = dir.embedded();
+      disks.put(cluster.nodes(Role.STORAGE).getFirst().name(), read(dir.root()));
+      return StoppedSource.of(host(), cluster, disks);
+    }
+    dir.nodes(Role.STORAGE).forEach(node -> disks.put(node.name(), read(dir.data(node.name()))));
     return StoppedSource.of(host(), dir.cluster(), disks);
   }
 
