@@ -19,10 +19,12 @@ import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.server.Server;
 import dev.varve.server.auth.AcceptedTokens;
+import dev.varve.server.auth.Authenticator;
 import dev.varve.server.http.ServerConfig;
 import dev.varve.storage.access.AccessWatch;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -129,8 +131,10 @@ public final class BackupCommand implements Callable<Integer> {
           }
           return RunNode.tls(Credentials.load(httpCredentials));
         },
-        new AcceptedTokens(
-            access, ChronoUnit.FOREVER.getDuration(), from.tokens(), from.revokedTokens()),
+        new Authenticator(
+            new AcceptedTokens(
+                access, ChronoUnit.FOREVER.getDuration(), from.tokens(), from.revokedTokens()),
+            InstantSource.system()),
         null,
         ServerConfig.defaults());
   }
