@@ -1,19 +1,16 @@
 package dev.varve.relay;
 
 import dev.varve.db.Db;
-import dev.varve.model.BuiltIns;
-import dev.varve.model.Datom;
-import dev.varve.model.ErrorCode;
-import dev.varve.model.Ids;
-import dev.varve.model.Instants;
-import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
-import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.LongStream;
 
 /**
  * Some of a relay's families, as it saves them or gives them to another relay. A chunk says for
@@ -45,39 +42,66 @@ record CacheChunk(
   static final Rpc<Long, CacheChunk> COPY =
       Rpc.restricted("relay.copy" + FORMAT, Long.class, CacheChunk.class, Role.RELAY);
 
+  /** Some families, from the highest down. */
+  record Picked(List<Long> families) {}
+
+  /** Asks any relay for the first of some families that it holds. */
+  static final Rpc<Picked, CacheChunk> PICK =
+      Rpc.restricted("relay.pick" + FORMAT, Picked.class, CacheChunk.class, Role.RELAY);
+
   private static final int MOST_BYTES = 1 << 20;
+
+  private static final int USUAL_HEADER_BYTES = 192;
 
   /** A small cache is cut up as a large one is. */
   private static final int LEAST_CHUNKS = 4;
 
   /** Copies the highest families below one. Blocks. */
   static CacheChunk of(RelayDb db, UUID database, long below) {
+    FamilyStore store = db.families;
+    return of(
+        db,
+        database,
+        LongStream.iterate(store.familyBelow(below), family -> family >= 0, store::familyBelow)
+            .iterator());
+  }
+
+  /** Copies the first that are held of some families, which are in falling order. Blocks. */
+  static CacheChunk of(RelayDb db, UUID database, Iterator<Long> families) {
     Db before = db.latest();
     FamilyStore store = db.families;
     int bytes = (int) Math.min(MOST_BYTES, store.usedBytes() / LEAST_CHUNKS);
-    ByteWriter out = new ByteWriter(below == 0 ? 0 : bytes + bytes / 8);
-    long lastT = before.t();
-    long family = store.familyBelow(below);
-    for (; family >= 0 && out.size() <= bytes; family = store.familyBelow(family)) {
-      FamilyRecord whole = store.read(family, FamilyStore.Held::whole);
+    List<FamilyRecord> records = new ArrayList<>();
+    int size = 0;
+    while (size <= bytes && families.hasNext()) {
+      FamilyRecord whole = store.read(families.next(), FamilyStore.Held::whole);
       if (whole != null) {
-        whole.write(out.writeVarLong(store.lastUse(family)));
-        lastT = Math.max(lastT, whole.header().lastT());
+        records.add(whole);
+        size += whole.layers().length + USUAL_HEADER_BYTES;
       }
     }
-    List<Datom> dated = db.afterAppend().facts(Ids.transaction(lastT), BuiltIns.TX_INSTANT);
-    if (lastT == 0 || dated.isEmpty()) {
-      throw new VarveException(ErrorCode.NOT_READY, "this relay lacks transaction " + lastT);
+    ByteWriter out = new ByteWriter(size);
+    long lastT = before.t();
+    for (FamilyRecord whole : records) {
+      whole.write(out.writeVarLong(store.lastUse(whole.header().family())));
+      lastT = Math.max(lastT, whole.header().lastT());
     }
-    long micros = Instants.toMicros((Instant) dated.getFirst().v());
+    long below = families.hasNext() ? families.next() + 1 : 0;
     return new CacheChunk(
-        database, before.t(), before.nextFamily(), lastT, micros, family + 1, out.toArray());
+        database,
+        before.t(),
+        before.nextFamily(),
+        lastT,
+        db.instantOf(lastT),
+        below,
+        out.toArray());
   }
 
-  void putInto(FamilyStore store) {
+  /** Gives a taker each family, with the t of its last use. */
+  void forEach(ObjLongConsumer<FamilyRecord> taker) {
     for (ByteReader in = new ByteReader(records); in.remaining() > 0; ) {
       long usedT = in.readVarLong();
-      store.put(FamilyRecord.read(in), usedT);
+      taker.accept(FamilyRecord.read(in), usedT);
     }
   }
 }

@@ -173,7 +173,7 @@ final class CacheRestore {
           coversT = chunk.coversT();
           nextFamily = chunk.nextFamily();
         }
-        chunk.putInto(store);
+        chunk.forEach(store::put);
         below = chunk.below();
       }
       long copiedNs = host.nowNs();

@@ -15,7 +15,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,9 +24,9 @@ import org.slf4j.LoggerFactory;
  * coldest open claim about once in half an hour, so filling on demand would never converge.
  *
  * <p>At a start with nothing to restore, and after a jump, it loads the families that were written
- * most recently, and the small ones that those name. After that it loads those that are written or
- * named while absent. It does so at random moments, so that all relays do not ask one storage node
- * for a family at once.
+ * most recently, and the small ones that those name. It takes what it can from its {@link
+ * Siblings}. After that it loads those that are written or named while absent. It does so at random
+ * moments, so that all relays do not ask one storage node for a family at once.
  */
 final class FamilyLoader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FamilyLoader.class);
@@ -50,6 +49,8 @@ final class FamilyLoader implements AutoCloseable {
 
   private final Host host;
   private final RelayDb db;
+  private final Siblings siblings;
+  private final LongAdder copied;
   private final BooleanSupplier isLive;
   private final int maxDatoms;
   private final Loop loop;
@@ -62,9 +63,19 @@ final class FamilyLoader implements AutoCloseable {
    *
    * @param restored whether the store began with all that a warm relay had
    */
-  FamilyLoader(Host host, RelayDb db, BooleanSupplier isLive, int maxDatoms, boolean restored) {
+  FamilyLoader(
+      Host host,
+      RelayDb db,
+      Siblings siblings,
+      BooleanSupplier isLive,
+      int maxDatoms,
+      boolean restored) {
     this.host = host;
     this.db = db;
+    this.siblings = siblings;
+    this.copied =
+        host.metrics()
+            .counter("relay_copied_families", "Families taken from other relays while loading");
     this.isLive = isLive;
     this.maxDatoms = maxDatoms;
     this.warmAfterJumps = restored ? 0 : -1;
@@ -117,15 +128,14 @@ final class FamilyLoader implements AutoCloseable {
     Runs runs = db.tiered.runs();
     long recentT = runs.indexedT() - RECENT_TRANSACTIONS;
     // The last has those of a run that began earlier, which may be years of closed claims.
-    for (RoaringBitmap families :
+    List<RoaringBitmap> byAge =
         List.of(
             runs.familiesSurelyAfter(runs.indexedT() - LATEST_TRANSACTIONS),
             runs.familiesSurelyAfter(recentT),
-            runs.familiesAfter(recentT))) {
-      new Load(families, RelayDb.Reason.RECENT, recentT).runOnAllCores();
-      new Load(db.takeWanted(), RelayDb.Reason.WRITTEN, 0).runOnAllCores();
-      new Load(db.named.take(), RelayDb.Reason.NAMED, 0).runOnAllCores();
-    }
+            runs.familiesAfter(recentT));
+    loadTogether(byAge, RelayDb.Reason.RECENT, recentT);
+    loadTogether(List.of(db.takeWanted()), RelayDb.Reason.WRITTEN, 0);
+    loadTogether(List.of(db.named.take()), RelayDb.Reason.NAMED, 0);
     warmAfterJumps = jumps;
     LOG.info(
         "Holding {} families in {} MiB, after {} ms of loading",
@@ -134,9 +144,15 @@ final class FamilyLoader implements AutoCloseable {
         (host.nowNs() - startNs) / 1_000_000);
   }
 
+  /** Loads this relay's part of some sets, by when the others may have loaded the rest. */
+  private void loadTogether(List<RoaringBitmap> sets, RelayDb.Reason reason, long recentT) {
+    sets.forEach(families -> new Load(siblings.own(families), reason, recentT).runOnAllCores());
+    sets.forEach(families -> new Load(families, reason, recentT).runOnAllCores());
+  }
+
   /** The loading of a set of families, from the highest down. Several threads may run it. */
   private final class Load {
-    private final IntIterator left;
+    private final RoaringBitmap left;
     private final RelayDb.Reason reason;
     private final long recentT;
     private final int jumps = db.jumps();
@@ -145,13 +161,13 @@ final class FamilyLoader implements AutoCloseable {
     private final AtomicInteger stale = new AtomicInteger();
 
     Load(RoaringBitmap families, RelayDb.Reason reason, long recentT) {
-      this.left = db.lacking(families).getReverseIntIterator();
+      this.left = db.lacking(families);
       this.reason = reason;
       this.recentT = recentT;
     }
 
     void runOnAllCores() {
-      if (left.hasNext()) {
+      if (!left.isEmpty()) {
         CompletableFuture<?>[] workers =
             new CompletableFuture<?>
                 [Math.clamp(
@@ -163,6 +179,9 @@ final class FamilyLoader implements AutoCloseable {
 
     Unit run() {
       for (RoaringBitmap some = next(); !some.isEmpty() && !hasEnded(); some = next()) {
+        if (!isWarm()) {
+          copy(some);
+        }
         long t = db.indexedT();
         db.tiered
             .runs()
@@ -177,6 +196,20 @@ final class FamilyLoader implements AutoCloseable {
       return Unit.UNIT;
     }
 
+    /** Takes out of some families those that their owner gives. */
+    private void copy(RoaringBitmap some) {
+      RoaringBitmap unasked = some.clone();
+      for (CacheChunk chunk; !unasked.isEmpty() && (chunk = siblings.ask(unasked)) != null; ) {
+        long coversT = chunk.coversT();
+        chunk.forEach((whole, _) -> {
+          offer(whole, Math.max(coversT, whole.header().lastT()));
+          some.remove((int) whole.header().family());
+          copied.increment();
+        });
+        unasked.remove(chunk.below(), CacheChunk.TOP);
+      }
+    }
+
     private boolean hasEnded() {
       return closed
           || db.jumps() != jumps
@@ -184,11 +217,14 @@ final class FamilyLoader implements AutoCloseable {
           || (reason == RelayDb.Reason.RECENT && db.families.isNearlyFull());
     }
 
+    /** Returns the highest that are left, of one stripe. */
     private synchronized RoaringBitmap next() {
       RoaringBitmap some = new RoaringBitmap();
-      for (int taken = 0; taken < FAMILIES_PER_FETCH && left.hasNext(); taken++) {
-        some.add(left.next());
-      }
+      left.reverseStream()
+          .limit(FAMILIES_PER_FETCH)
+          .takeWhile(family -> isWarm() || Siblings.stripe(family) == Siblings.stripe(left.last()))
+          .forEach(some::add);
+      left.andNot(some);
       return some;
     }
 
@@ -197,11 +233,14 @@ final class FamilyLoader implements AutoCloseable {
         db.markTooLarge(family, reason);
         return;
       }
-      FamilyRecord whole = FamilyRecord.of(PackedDatoms.of(datoms), db.tiered.schema());
+      offer(FamilyRecord.of(PackedDatoms.of(datoms), db.tiered.schema()), t);
+      loaded.increment();
+    }
+
+    private void offer(FamilyRecord whole, long t) {
       int step = whole.header().lastT() > recentT ? -STALE_PER_RECENT : 1;
       stale.updateAndGet(count -> Math.max(0, count + step));
       db.offer(whole, t, reason);
-      loaded.increment();
     }
   }
 }

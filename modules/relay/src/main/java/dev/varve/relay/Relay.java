@@ -153,10 +153,12 @@ public final class Relay implements AutoCloseable {
             db,
             feedConfig.forRelay(PACE, config.noveltyBytes()),
             new Downstream(db, root.root().indexed()));
+    UUID identity = CacheRestore.identity(host, root);
     FamilyLoader loader =
         new FamilyLoader(
             host,
             db,
+            new Siblings(host, cluster, db, identity),
             () -> follower.position().live(),
             config.db().maxFamilyDatoms(),
             restored.isWarm());
@@ -167,7 +169,7 @@ public final class Relay implements AutoCloseable {
       closers.push(sharer::close);
       watch(file, follower, db);
     }
-    offerCopies(db, loader, restored);
+    offerCopies(db, loader, identity, restored.savedT());
     t = () -> follower.position().t();
     isWarm = loader::isWarm;
 
@@ -207,9 +209,8 @@ public final class Relay implements AutoCloseable {
     gate.serve(RelayProtocol.OPEN, _ -> CompletableFuture.completedFuture(database));
   }
 
-  /** Gives the cache, while it is warm, to other relays and to this one's disk. */
-  private void offerCopies(RelayDb db, FamilyLoader loader, CacheRestore.Outcome restored) {
-    UUID database = CacheRestore.identity(host, restored.root());
+  /** Gives the cache to other relays and to this one's disk. It gives all of it only when warm. */
+  private void offerCopies(RelayDb db, FamilyLoader loader, UUID database, long savedT) {
     CacheRestore.Source chunks =
         below -> {
           CacheChunk chunk = loader.isWarm() ? CacheChunk.of(db, database, below) : null;
@@ -219,10 +220,14 @@ public final class Relay implements AutoCloseable {
           return chunk;
         };
     host.network().serve(CacheChunk.COPY, (_, below) -> host.spawn(() -> chunks.below(below)));
+    host.network()
+        .serve(
+            CacheChunk.PICK,
+            (_, picked) ->
+                host.spawn(() -> CacheChunk.of(db, database, picked.families().iterator())));
     if (config.saveAfter() > 0) {
       closers.push(
-          new CacheSaver(host, db, chunks, loader::isWarm, config.saveAfter(), restored.savedT())
-              ::close);
+          new CacheSaver(host, db, chunks, loader::isWarm, config.saveAfter(), savedT)::close);
     }
   }
 

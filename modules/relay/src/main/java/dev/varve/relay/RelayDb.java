@@ -9,12 +9,18 @@ import dev.varve.feed.FeedWriter;
 import dev.varve.feed.RelayProtocol.Status;
 import dev.varve.index.run.Runs;
 import dev.varve.index.run.format.PackedDatoms;
+import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
+import dev.varve.model.Instants;
 import dev.varve.model.Position;
 import dev.varve.model.Schema;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Metrics;
+import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -152,9 +158,18 @@ final class RelayDb implements LiveDb {
     }
   }
 
-  /** Returns the newest value, once the transaction that is being added is in it. */
-  synchronized Db afterAppend() {
-    return tiered.latest();
+  /** Returns a transaction's instant, or fails as not ready. Blocks. */
+  long instantOf(long t) {
+    Db newest;
+    // A family has a transaction a moment before the value does.
+    synchronized (this) {
+      newest = tiered.latest();
+    }
+    List<Datom> dated = t == 0 ? List.of() : newest.facts(Ids.transaction(t), BuiltIns.TX_INSTANT);
+    if (dated.isEmpty()) {
+      throw new VarveException(ErrorCode.NOT_READY, "this relay lacks transaction " + t);
+    }
+    return Instants.toMicros((Instant) dated.getFirst().v());
   }
 
   /** Offers a family's history up to {@code coversT}, which must not be past the newest t. */

@@ -16,6 +16,7 @@ class RelayCacheRaceTest {
   @Test
   void aRelaysLoadLandsAfterItsNoveltyWasDropped() {
     Stage.play(stage -> {
+      stage.network.drop(Stage.from("r1", "relay.copy1").or(Stage.from("r1", "relay.pick1")));
       SimNetwork.Trap late = holdALoad(stage);
       stage.world.runFor(Duration.ofMillis(20));
       late.disarm();
@@ -36,10 +37,8 @@ class RelayCacheRaceTest {
     for (int start = 0; start < 10; start++) {
       stage.rig.host("r1").kill();
       stage.world.disk("r1").wipe();
-      try (var _ = stage.network.drop(Stage.from("r1", "relay.copy1"))) {
-        stage.rig.start("r1");
-        stage.until(() -> stage.rig.figure("r1", "t") > 0);
-      }
+      stage.rig.start("r1");
+      stage.until(() -> stage.rig.figure("r1", "t") > 0);
       SimNetwork.Trap late =
           stage.network.hold(SimNetwork.replies("segments.read").and(m -> m.to().equals("r1")));
       stage.until(() -> late.caught() > 0 || stage.rig.figure("r1", "relay_warm") == 1);

@@ -70,6 +70,30 @@ class RelayRestartTest {
         });
   }
 
+  /** The few families of a simulation are one stripe, which r1 owns. */
+  @Test
+  void aRelayThatMustLoadTakesFamiliesFromTheirOwnerAndAddsWhatCameSince() {
+    Stage.play(stage -> {
+      stage.until(() -> stage.rig.figure("r1", "relay_warm") == 1);
+      stage.network.drop(Stage.from("r2", "relay.copy1").and(message -> !message.reply()));
+      stage.rig.host("r2").kill();
+      stage.world.disk("r2").wipe();
+      try (var late = stage.network.hold(SimNetwork.replies("relay.pick1"))) {
+        stage.rig.start("r2");
+        stage.until(() -> late.caught() > 0);
+        stage.changeClaims(2 * Claims.CLAIMS);
+      }
+      stage.until(() -> stage.rig.figure("r2", "relay_warm") == 1);
+      assertThat(stage.rig.figure("r2", "relay_copied_families"))
+          .isGreaterThan(Claims.CLAIMS / 2.0);
+      assertThat(stage.rig.figure("r2", "relay_loaded_families")).isZero();
+
+      start(stage, new SimDisk.Image(Map.of()));
+      assertThat(stage.rig.figure("r1", "relay_restores_from_relay")).isEqualTo(1);
+      askEveryClaim(stage);
+    });
+  }
+
   @Test
   void aDamagedOrShortFileIsPassedOver() {
     alone(stage -> {

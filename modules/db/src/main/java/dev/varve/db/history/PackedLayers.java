@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * of many families.
  */
 public final class PackedLayers {
-  /** Less would save too few bytes to pay for the reader's call of zstd. */
-  private static final int LEAST_COMPRESSED_BYTES = 1024;
+  /** A smaller layer is soon merged and rewritten, and saves too little to pay for that. */
+  private static final int LEAST_COMPRESSED_BYTES = 2560;
 
   private static final int LEVEL = 1;
 
