@@ -53,13 +53,15 @@ final class FamilyLoader implements AutoCloseable {
   private final LongAdder copied;
   private final BooleanSupplier isLive;
   private final int maxDatoms;
+  private final boolean restored;
   private final Loop loop;
   private final LongAdder loaded;
-  private volatile int warmAfterJumps;
+  private volatile int warmAfterJumps = -1;
   private volatile boolean closed;
+  private Runnable beforeWarm = () -> {};
 
   /**
-   * Starts loading once the database is live, since an import makes a relay jump all the time.
+   * Makes one that has yet to be started.
    *
    * @param restored whether the store began with all that a warm relay had
    */
@@ -78,7 +80,7 @@ final class FamilyLoader implements AutoCloseable {
             .counter("relay_copied_families", "Families taken from other relays while loading");
     this.isLive = isLive;
     this.maxDatoms = maxDatoms;
-    this.warmAfterJumps = restored ? 0 : -1;
+    this.restored = restored;
     this.loop = host.newLoop("relay-loader");
     this.loaded =
         host.metrics().counter("relay_loaded_families", "Families loaded in the background");
@@ -87,6 +89,15 @@ final class FamilyLoader implements AutoCloseable {
             "relay_warm",
             "1 once the recently written families are loaded",
             () -> isWarm() ? 1 : 0);
+  }
+
+  /**
+   * Starts loading once the database is live, since an import makes a relay jump all the time.
+   *
+   * @param lastStep runs when the store has been filled, before it counts as warm
+   */
+  void start(Runnable lastStep) {
+    beforeWarm = lastStep;
     loop.execute(this::step);
   }
 
@@ -108,7 +119,12 @@ final class FamilyLoader implements AutoCloseable {
         new Load(db.takeWanted(), RelayDb.Reason.WRITTEN, 0).run();
         new Load(db.named.take(), RelayDb.Reason.NAMED, 0).run();
       } else if (isLive.getAsBoolean()) {
-        warmUp();
+        int jumps = db.jumps();
+        if (!restored || jumps > 0) {
+          warmUp();
+        }
+        beforeWarm.run();
+        warmAfterJumps = jumps;
       }
     } catch (VarveException e) {
       LOG.info("Cannot load families for now: {}", e.getMessage());
@@ -123,7 +139,6 @@ final class FamilyLoader implements AutoCloseable {
   }
 
   private void warmUp() {
-    int jumps = db.jumps();
     long startNs = host.nowNs();
     Runs runs = db.tiered.runs();
     long recentT = runs.indexedT() - RECENT_TRANSACTIONS;
@@ -136,7 +151,6 @@ final class FamilyLoader implements AutoCloseable {
     loadTogether(byAge, RelayDb.Reason.RECENT, recentT);
     loadTogether(List.of(db.takeWanted()), RelayDb.Reason.WRITTEN, 0);
     loadTogether(List.of(db.named.take()), RelayDb.Reason.NAMED, 0);
-    warmAfterJumps = jumps;
     LOG.info(
         "Holding {} families in {} MiB, after {} ms of loading",
         db.families.size(),

@@ -207,6 +207,10 @@ public final class Relay implements AutoCloseable {
                 sharer == null ? new CacheFile.Offer(null, 0) : sharer.offer()));
     network.serve(RelayLoad.ASK, (_, goal) -> gate.report(goal));
     gate.serve(RelayProtocol.OPEN, _ -> CompletableFuture.completedFuture(database));
+    loader.start(() ->
+        cluster.nodes(Role.RELAY).stream()
+            .filter(node -> node.name().equals(host.name()))
+            .forEach(self -> WarmUpCalls.make(host, self.address(), db)));
   }
 
   /** Gives the cache to other relays and to this one's disk. It gives all of it only when warm. */
