@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -100,15 +101,24 @@ final class HedgedRead<T> implements Relays.Via {
   private final Shared shared;
   private final Host host;
   private final Relays relays;
-  private final Supplier<T> direct;
+  private final @Nullable Supplier<T> direct;
   private volatile @Nullable CompletableFuture<T> fromStorage;
 
-  /** Takes the way to read without a relay. */
-  HedgedRead(Shared shared, Supplier<T> direct) {
+  /** Takes the way to read without a relay, or null if the caller can do without an answer. */
+  HedgedRead(Shared shared, @Nullable Supplier<T> direct) {
     this.shared = shared;
     this.host = shared.host;
     this.relays = shared.relays;
     this.direct = direct;
+  }
+
+  /** Makes one call, or returns null where a read would turn to storage. */
+  <Q> @Nullable T offer(Rpc<Timed<Q>, T> rpc, Q request) {
+    try {
+      return call(rpc, request);
+    } catch (NoRelay e) {
+      return null;
+    }
   }
 
   T make(Function<Relays.Via, T> relayed) {
@@ -117,14 +127,14 @@ final class HedgedRead<T> implements Relays.Via {
         return relayed.apply(this);
       } catch (NoRelay e) {
         CompletableFuture<T> begun = fromStorage;
-        if (begun != null) {
+if (begun != null) {
           return host.await(begun);
         }
         boolean noneInUse = relays.inUse() == null;
         try (ReadLimiter.Turn turn = shared.limiter.enterStorage()) {
           // A relay may have come back during the wait for a turn.
           if (!noneInUse || relays.inUse() == null) {
-            T answer = direct.get();
+            T answer = Objects.requireNonNull(direct).get();
             turn.answeredByStorage();
             shared.budget.earn();
             return answer;
@@ -178,10 +188,12 @@ final class HedgedRead<T> implements Relays.Via {
         try {
           return answered(to, send(to));
         } catch (VarveException e) {
+          RelayLink late = to;
+          to = isHedgeAnswered() ? to : after(to, e);
           Hedge<R> copy = hedge;
           if (copy != null && succeeded(copy.reply)) {
             if (!copy.forSilence) {
-              failed.add(to);
+              failed.add(late);
             }
             return answered(copy.to, copy.reply.resultNow());
           }
@@ -234,7 +246,7 @@ final class HedgedRead<T> implements Relays.Via {
         throw failure;
       }
       boolean refused = failure.code() == ErrorCode.OVERLOADED;
-      if (succeeded(fromStorage)) {
+      if (succeeded(fromStorage) || (direct == null && isStorageDue(to))) {
         throw new NoRelay();
       }
       if (refused) {
@@ -294,7 +306,7 @@ final class HedgedRead<T> implements Relays.Via {
         return used;
       }
       for (RelayLink other : relays.inOrder()) {
-        if (failures < MOST_FAILURES
+        if (failures < (direct == null ? 1 : MOST_FAILURES)
             && !failed.contains(other)
             && (other.answers() || !relays.hasLeft(other))) {
           return other;
@@ -312,8 +324,11 @@ final class HedgedRead<T> implements Relays.Via {
       do {
         CompletableFuture<Unit> over = backoff.after(failure);
         while (!over.isDone()) {
-          if (!isWorthWaiting(to, relays.current()) && succeeded(fromStorage)) {
+          if (!isWorthWaiting(to, relays.current()) && (direct == null || succeeded(fromStorage))) {
             throw new NoRelay();
+          }
+          if (isHedgeAnswered()) {
+            return;
           }
           host.awaitAtMost(PAUSE_WATCH, over);
         }
@@ -328,8 +343,7 @@ final class HedgedRead<T> implements Relays.Via {
       if (nowNs - startNs < LATE_NS) {
         return true;
       }
-      Hedge<R> copy = hedge;
-      if ((copy != null && succeeded(copy.reply))
+      if (isHedgeAnswered()
           || succeeded(fromStorage)
           || (relays.current() != placeWhenSent && relays.hasLeft(to))) {
         return false;
@@ -339,10 +353,18 @@ final class HedgedRead<T> implements Relays.Via {
         ping.thenRun(() -> shared.limiter.overtake(nowNs));
       }
       hedgeIfDue(to, nowNs - startNs);
-      if (isStorageDue() && (behind || to.isIdle())) {
+      if (isStorageDue(to)) {
+        if (direct == null) {
+ return false;
+}
         askStorage(direct);
       }
       return true;
+    }
+
+    private boolean isHedgeAnswered() {
+      Hedge<R> copy = hedge;
+      return copy != null && succeeded(copy.reply);
     }
 
     private synchronized void hedgeIfDue(RelayLink from, long waitedNs) {
@@ -363,13 +385,13 @@ final class HedgedRead<T> implements Relays.Via {
       }
     }
 
-    private boolean isStorageDue() {
+    private boolean isStorageDue(RelayLink to) {
       long spentNs = Basis.DEFAULT_TIMEOUT.toNanos() - limitNs;
       long dueNs =
           shared.outliers.haveAllLost()
               ? WARY_NS
               : Math.max(SOONEST_STORAGE_NS, STORAGE_AFTER_NS - spentNs);
-      return host.nowNs() - startNs >= dueNs;
+      return host.nowNs() - startNs >= dueNs && (behind || to.isIdle());
     }
 
     private synchronized void askStorage(Supplier<T> read) {

@@ -52,18 +52,16 @@ public final class RelayedQueries {
     if (relays.inUse() == null || (known != null && known.callsToKeep.getAndDecrement() > 0)) {
       return Optional.empty();
     }
-    return relays.read(
-        relay -> {
-          Optional<R> reply = relay.call(rpc, request);
-          if (reply.isEmpty()) {
-            Declines now = known == null ? new Declines() : known;
-            now.callsToKeep.set((1 << Math.min(now.count.getAndIncrement(), MOST_DOUBLINGS)) - 1);
-            declined.merge(key, now, (old, newer) -> newer);
-          } else if (known != null) {
-            declined.remove(key);
-          }
-          return reply;
-        },
-        Optional::empty);
+    Optional<R> reply = relays.offer(rpc, request);
+    if (reply == null) {
+      return Optional.empty();
+    } else if (reply.isEmpty()) {
+      Declines now = known == null ? new Declines() : known;
+      now.callsToKeep.set((1 << Math.min(now.count.getAndIncrement(), MOST_DOUBLINGS)) - 1);
+      declined.merge(key, now, (old, newer) -> newer);
+    } else if (known != null) {
+      declined.remove(key);
+    }
+    return reply;
   }
 }

@@ -154,6 +154,11 @@ final class Relays {
     return Outlined.call(() -> new HedgedRead<>(reads, direct).make(relayed));
   }
 
+  /** Makes a call that only saves work, or returns null while there is time to do without it. */
+  <Q, R> @Nullable R offer(Rpc<Timed<Q>, R> rpc, Q request) {
+    return Outlined.<@Nullable R>call(() -> new HedgedRead<R>(reads, null).offer(rpc, request));
+  }
+
   /** A read's way to the relays. Any of them may answer. */
   interface Via {
     <Q, R> R call(Timed.Priority priority, Rpc<Timed<Q>, R> rpc, Q request);
