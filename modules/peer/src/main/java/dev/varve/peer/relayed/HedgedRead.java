@@ -25,8 +25,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One fetch through the relays, from its first call to its answer. Every call after the first is
- * paid for from the {@link RetryBudget}.
+ * One fetch through the relays, from its first call to its answer. A call that adds to the relays'
+ * work is paid for from the {@link RetryBudget}.
  *
  * <ul>
  *   <li>A call that is late has its relay pinged. If that is silent too, the call is hedged: sent
@@ -52,7 +52,12 @@ final class HedgedRead<T> implements Relays.Via {
   /** Takes the place of those waits while the last one proved to be in vain. */
   private static final long WARY_NS = Duration.ofMillis(50).toNanos();
 
+  /** How long a call is left to finish at a relay from which the peer has gone back to another. */
+  private static final long STRAGGLER_NS = Duration.ofMillis(500).toNanos();
+
   private static final Duration PAUSE_WATCH = Duration.ofMillis(100);
+
+  private static final Duration BUDGET_WATCH = Duration.ofMillis(200);
 
   /** If two running relays fail a read, a third would most likely fail it too. */
   private static final int MOST_FAILURES = 2;
@@ -174,6 +179,7 @@ if (begun != null) {
     private boolean retried;
     private volatile Backoff backoff = new Backoff(host);
     private volatile boolean behind;
+    private volatile boolean abandoned;
     private volatile @Nullable Hedge<R> hedge;
 
     Call(Timed.Priority priority, Rpc<Timed<Q>, R> rpc, Q request, ReadLimiter.Turn turn) {
@@ -192,6 +198,7 @@ if (begun != null) {
           to = isHedgeAnswered() ? to : after(to, e);
           Hedge<R> copy = hedge;
           if (copy != null && succeeded(copy.reply)) {
+            retried = true;
             if (!copy.forSilence) {
               failed.add(late);
             }
@@ -215,6 +222,7 @@ if (begun != null) {
     private R send(RelayLink to) {
       long sentNs = host.nowNs();
       int place = relays.current();
+      abandoned = false;
       shared.calls.increment();
       R reply =
           host.exchange(
@@ -257,13 +265,13 @@ if (begun != null) {
         }
       } else if (!backoff.left().isPositive()) {
         return afterTimeOut(to, failure);
-      } else if (relays.hasLeft(to)) {
+      } else if (abandoned) {
         failed.add(to);
       } else {
         blame(to, failure);
       }
-      // A call that reached no process made no work, so the next one costs nothing.
-      if (!Refusal.caused(failure)) {
+      // A relay that is gone, left or behind does no work for the call, so the next costs nothing.
+      if (refused || !(Refusal.caused(failure) || abandoned || failure.code() == ErrorCode.NOT_READY)) {
         next(to, refused);
         pause(to, failure);
       }
@@ -321,8 +329,8 @@ if (begun != null) {
 
     /** Blocks until the next try is due, and paid for. */
     private void pause(RelayLink to, VarveException failure) {
-      do {
-        CompletableFuture<Unit> over = backoff.after(failure);
+      CompletableFuture<Unit> over = backoff.after(failure);
+      while (true) {
         while (!over.isDone()) {
           if (!isWorthWaiting(to, relays.current()) && (direct == null || succeeded(fromStorage))) {
             throw new NoRelay();
@@ -333,8 +341,14 @@ if (begun != null) {
           host.awaitAtMost(PAUSE_WATCH, over);
         }
         host.await(over);
-      } while (!shared.budget.trySpend());
-      retried = true;
+        if (shared.budget.trySpend()) {
+          retried = true;
+          return;
+        } else if (!backoff.left().isPositive()) {
+          throw failure;
+        }
+        over = host.delay(BUDGET_WATCH);
+      }
     }
 
     /** Looks after the call while no answer comes. Any thread may ask. */
@@ -343,9 +357,8 @@ if (begun != null) {
       if (nowNs - startNs < LATE_NS) {
         return true;
       }
-      if (isHedgeAnswered()
-          || succeeded(fromStorage)
-          || (relays.current() != placeWhenSent && relays.hasLeft(to))) {
+      abandoned |= relays.current() != placeWhenSent && relays.current() != to.place && (relays.hasLeft(to) || nowNs - startNs > STRAGGLER_NS);
+      if (isHedgeAnswered() || succeeded(fromStorage) || abandoned) {
         return false;
       }
       CompletableFuture<RelayLoad> ping = turn.isHeld() || to.isQuiet() ? to.ping() : null;
