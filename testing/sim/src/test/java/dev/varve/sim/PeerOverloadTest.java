@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,23 @@ class PeerOverloadTest {
       assertThat(claim.isAnswered()).isTrue();
       assertThat(reports.stream().filter(CompletableFuture::isDone).count()).isLessThan(60);
       assertThat(load.results(reports)).allMatch(Result::isAnswered);
+    });
+  }
+
+  @Test
+  void aReadOfSeveralCallsQueuesOnlyOnce() {
+    onNarrowLink(load -> {
+      CompletableFuture<Result> several =
+          load.start(db ->
+              load.host.limited(
+                  Duration.ofSeconds(5),
+                  () -> new VarveException(ErrorCode.TIMEOUT, "late"),
+                  () -> IntStream.range(0, 6).mapToObj(i -> db.entity(Claims.claim(i))).toList()));
+      load.stage.world.runFor(Duration.ofMillis(1));
+      List<CompletableFuture<Result>> crowd = load.atOnce(1000);
+
+      assertThat(load.stage.world.await(several).took).isLessThan(Duration.ofSeconds(1));
+      assertThat(load.results(crowd)).allMatch(Result::isAnswered);
     });
   }
 

@@ -132,7 +132,7 @@ final class HedgedRead<T> implements Relays.Via {
         return relayed.apply(this);
       } catch (NoRelay e) {
         CompletableFuture<T> begun = fromStorage;
-if (begun != null) {
+        if (begun != null) {
           return host.await(begun);
         }
         boolean noneInUse = relays.inUse() == null;
@@ -204,7 +204,6 @@ if (begun != null) {
             }
             return answered(copy.to, copy.reply.resultNow());
           }
-          to = after(to, e);
         }
       }
     }
@@ -265,13 +264,12 @@ if (begun != null) {
         }
       } else if (!backoff.left().isPositive()) {
         return afterTimeOut(to, failure);
-      } else if (abandoned) {
-        failed.add(to);
-      } else {
+      } else if (!abandoned) {
         blame(to, failure);
       }
       // A relay that is gone, left or behind does no work for the call, so the next costs nothing.
-      if (refused || !(Refusal.caused(failure) || abandoned || failure.code() == ErrorCode.NOT_READY)) {
+      if (refused
+          || !(Refusal.caused(failure) || abandoned || failure.code() == ErrorCode.NOT_READY)) {
         next(to, refused);
         pause(to, failure);
       }
@@ -357,7 +355,10 @@ if (begun != null) {
       if (nowNs - startNs < LATE_NS) {
         return true;
       }
-      abandoned |= relays.current() != placeWhenSent && relays.current() != to.place && (relays.hasLeft(to) || nowNs - startNs > STRAGGLER_NS);
+      abandoned |=
+          relays.current() != placeWhenSent
+              && relays.current() != to.place
+              && (relays.hasLeft(to) || nowNs - startNs > STRAGGLER_NS);
       if (isHedgeAnswered() || succeeded(fromStorage) || abandoned) {
         return false;
       }
@@ -368,8 +369,8 @@ if (begun != null) {
       hedgeIfDue(to, nowNs - startNs);
       if (isStorageDue(to)) {
         if (direct == null) {
- return false;
-}
+          return false;
+        }
         askStorage(direct);
       }
       return true;

@@ -10,10 +10,11 @@ import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -22,8 +23,9 @@ import java.util.concurrent.atomic.LongAdder;
  *
  * <p>Claims, lists, scans and the peer's own reads of storage each have a lane, so that none waits
  * behind another kind. A fetch that finds its lane full waits here, where it costs nobody else
- * anything. One that a later call has overtaken is in no queue, but waits for something of its own,
- * so it gives its turn back.
+ * anything. The earliest deadline goes first, so a read of several fetches queues only once. One
+ * that a later call has overtaken is in no queue, but waits for something of its own, so it gives
+ * its turn back.
  *
  * <p>Only a read's first fetch is ever refused, so no work is thrown away, and what the peer has
  * cached is always answered. {@link Congestion} says when.
@@ -32,10 +34,15 @@ public final class ReadLimiter {
   /** Calls that were sent closer together than this may be answered in any order. */
   private static final long OVERTAKEN_NS = Duration.ofMillis(15).toNanos();
 
+  private static final long LONGEST_LIMIT_NS = Duration.ofSeconds(10).toNanos();
+
   private static final class Lane {
     final int width;
     final Deque<Turn> held = new ArrayDeque<>();
-    final SequencedSet<Turn> waiting = new LinkedHashSet<>();
+    final SequencedSet<Turn> waiting =
+        new TreeSet<>(
+            Comparator.<Turn>comparingLong(turn -> turn.dueNs)
+                .thenComparingLong(turn -> turn.number));
 
     Lane(int width) {
       this.width = width;
@@ -50,11 +57,14 @@ public final class ReadLimiter {
   private final List<Lane> lanes = List.of(claims, lists, scans, storage);
   private final Congestion congestion;
   private final LongAdder refusals;
+  private final long startNs;
   private int held;
   private int waiting;
+  private long queued;
 
   ReadLimiter(Host host) {
     this.host = host;
+    startNs = host.nowNs();
     congestion = new Congestion(host.nowNs(), reads(host)::sum);
     refusals = host.metrics().counter("peer_reads_shed", "Reads refused at once as overload");
     host.metrics().gauge("peer_reads_queued", "Reads that wait for a turn to fetch", this::waiting);
@@ -128,18 +138,16 @@ public final class ReadLimiter {
   private synchronized boolean join(Turn turn, boolean isNew, long leftNs) {
     Lane lane = turn.lane;
     congestion.advance(turn.sinceNs, waiting);
-    long queueNs = lane.waiting.isEmpty() ? 0 : turn.sinceNs - lane.waiting.getFirst().sinceNs;
-    congestion.waited(queueNs);
     boolean full = lane.held.size() >= lane.width;
-    if (isNew
-        && (!congestion.admits(turn.sinceNs, held + lane.waiting.size(), full)
-            || (full && queueNs > leftNs))) {
+    if (isNew && !congestion.admits(turn.sinceNs, held + lane.waiting.size(), full)) {
       return false;
     }
     if (!full) {
       hold(turn);
       turn.granted.complete(Unit.UNIT);
     } else {
+      turn.dueNs = turn.sinceNs - startNs + Math.min(leftNs, LONGEST_LIMIT_NS);
+      turn.number = queued++;
       lane.waiting.add(turn);
       waiting++;
     }
@@ -155,7 +163,10 @@ public final class ReadLimiter {
   private void release(Turn turn, List<Turn> next) {
     Lane lane = turn.lane;
     if (!turn.holds) {
-      waiting -= lane.waiting.remove(turn) ? 1 : 0;
+      if (lane.waiting.remove(turn)) {
+        waiting--;
+        congestion.waited(host.nowNs() - turn.sinceNs);
+      }
       return;
     }
     turn.holds = false;
@@ -164,6 +175,7 @@ public final class ReadLimiter {
     if (!lane.waiting.isEmpty()) {
       Turn first = lane.waiting.removeFirst();
       waiting--;
+      congestion.waited(host.nowNs() - first.sinceNs);
       first.sinceNs = host.nowNs();
       hold(first);
       next.add(first);
@@ -185,6 +197,8 @@ public final class ReadLimiter {
     private final Lane lane;
     private final CompletableFuture<Unit> granted = new CompletableFuture<>();
     private long sinceNs = host.nowNs();
+    private long dueNs;
+    private long number = -1;
     private volatile boolean holds;
     private volatile boolean closed;
     private boolean answered;
