@@ -138,10 +138,10 @@ class RelayOverloadTest {
           });
       List<CompletableFuture<?>> reads = stall.start(100, RelayOverloadTest::single);
       assertThat(asked).hasSize(100);
-      assertThat(asked.stream().filter(Heard::wantsNews)).hasSize(3);
+      assertThat(asked.stream().filter(Heard::wantsNews)).hasSize(1);
       assertThat(asked.stream().filter(heard -> heard.schemaT() <= stall.stage.rig.ledger.shownT()))
           .as("those that a change to the schema would be sent to")
-          .hasSize(3);
+          .hasSize(1);
       stall.finish(reads);
     });
   }
