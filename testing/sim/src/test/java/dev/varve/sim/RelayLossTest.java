@@ -3,6 +3,7 @@ package dev.varve.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
+import dev.varve.feed.RelayProtocol;
 import dev.varve.feed.Timed;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -160,6 +161,20 @@ class RelayLossTest {
       stage.trial.write("p1", Claims.setReserve(0, 5));
       assertThat(stage.answers("p1", Basis.NEWEST)).isTrue();
       feed.close();
+    });
+  }
+
+  @Test
+  void aRelayThatIsUpToDateButGetsNoNewsOutIsLeft() {
+    Stage.play(stage -> {
+      settle(stage).close();
+      try (var _ =
+          stage.network.drop(
+              Stage.from("p1", RelayProtocol.READ.name()).and(m -> m.to().equals("r1")))) {
+        stage.world.runFor(Duration.ofMillis(100));
+        stage.trial.write("p1", Claims.setReserve(0, 5));
+        assertThat(stage.answers("p1", Basis.NEWEST)).isTrue();
+      }
     });
   }
 

@@ -4,7 +4,6 @@ import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.Position;
 import dev.varve.runtime.Host;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +15,11 @@ final class LagDetector {
   /** How long the position may stand still before the log is asked, and then the relays. */
   private static final long PERIOD_NS = Duration.ofMillis(600).toNanos();
 
-  /** So many checks in a row must find it behind, if no other relay does better. */
-  private static final int CHECKS_BEFORE_STORAGE = 3;
+  /** How long it may stand still if no other relay does better. */
+  private static final long PATIENCE_NS = Duration.ofMillis(2300).toNanos();
+
+  /** The same, if the relay has the news and yet gets none out. */
+  private static final long LONGEST_PATIENCE_NS = Duration.ofSeconds(4).toNanos();
 
   private final Host host;
   private final StoredDatabase stored;
@@ -27,13 +29,14 @@ final class LagDetector {
   private Position lastSeen = Position.start(false);
   private int lastPlace;
   private long checkedNs;
-  private AtomicInteger checksFailed = new AtomicInteger();
+  private volatile long movedNs;
 
   LagDetector(Host host, StoredDatabase stored, Relays relays) {
     this.host = host;
     this.stored = stored;
     this.relays = relays;
     checkedNs = host.nowNs();
+    movedNs = checkedNs;
   }
 
   /** Returns what the log had when a relay last stood still. A fit relay has it too. */
@@ -48,14 +51,14 @@ final class LagDetector {
       lastPlace = place;
       lastSeen = now;
       logged = null;
-      checksFailed = new AtomicInteger();
+      movedNs = nowNs;
       checkedNs = nowNs;
     } else if (nowNs - checkedNs > PERIOD_NS) {
       checkedNs = nowNs;
       Position end = logged;
       if (end != null) {
         missed = missed.max(end);
-        leaveIfBehind(place, checksFailed);
+        leaveIfBehind(place, end.isAfter(now));
       }
       if (end == null || !end.isAfter(now)) {
         stored.log(now.t(), 1).thenAccept(batch -> logged = batch.end());
@@ -63,14 +66,15 @@ final class LagDetector {
     }
   }
 
-  private void leaveIfBehind(int place, AtomicInteger failed) {
+  private void leaveIfBehind(int place, boolean peerIsBehind) {
+    long sinceNs = movedNs;
+    long stillNs = host.nowNs() - sinceNs;
     relays
         .ask(place)
         .thenAccept(load -> {
-          if (load.upToDate()) {
-            failed.set(0);
-          } else {
-            leave(place, failed.incrementAndGet() >= CHECKS_BEFORE_STORAGE);
+          boolean behind = !load.upToDate() || (peerIsBehind && stillNs > LONGEST_PATIENCE_NS);
+          if (behind && movedNs == sinceNs) {
+            leave(place, stillNs > PATIENCE_NS);
           }
         });
   }
