@@ -1,0 +1,59 @@
+# Overload makes less work, never more
+
+## The problem
+
+On 220 cores, `8a3900f3` answered 44,000 of 80,000 reads a second, and a claim took 27 s. [On one machine](read-baseline.md#the-collapse), 106 of 15,687 answers a second came within 50 ms.
+Nothing was refused, since relays bounded only memory. Peers left slow relays for storage, where every read cost more. [C161](bugs/C161-reads-while-relays-fail.md) had the same roots.
+
+[The read path](../docs/read-path.md#overload) describes what was built. This entry says why.
+
+## Choices
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| When to hedge | When a ping is unanswered too | After a fixed delay. A cold claim is slow at every relay, so that would double the dearest calls. Not built |
+| How a relay knows its queue | The peer stamps each call on the relay's clock | The event loop's lag, which misses what waits in sockets, and is zero in the simulation. Not built |
+| Where a peer refuses | At a read's first fetch | At the start of each read, which would refuse cached ones. Not built |
+| How a stalled fetch frees its turn | When a later call is answered | Never. Reads that wait for storage would then block those in the relay's memory |
+| Who gets the next turn | The earliest deadline | First come, first served. That was built first, and made a read of several fetches queue for each |
+| How a peer finds its zone | The cluster's file, or else the round trip | A setting in each application |
+
+## What failed
+
+| Try | What happened | Change |
+| --- | --- | --- |
+| Shed after any 10 s of slow calls, down to what finishes in 15 ms (`0723f8c2`) | On starved cores, calls are slow however few there are. A peer that was offered 225 reads a second answered about 50 fetches. The fault run failed 37,351 reads at a known basis, mostly by refusal | Shed only a surge or a backlog, and always let the usual rate in |
+| Measure a surge in fetches | In that run peers shed again and again at a constant load. The guess is lost shared files and catching up after stalls | Count all reads, and allow for those that stayed away |
+| A relay refuses every claim that has queued for 250 ms | Behind a narrow link, 180 reads timed out in the simulation. Refusals do not shorten that queue | 1 s, and one in four is served anyway |
+| Calls count as slow from 40 ms | No peer shed in the first benchmark below. Its 960 threads at 24,000 reads/s make about 40 ms a read, and the rest queued in the driver | 20 ms |
+| Storage's retries use the budget too | A backlog of 2,000 reads failed. Those refusals come from the client's own queue, and cost keepers nothing | They back off, with no budget |
+| Following a peer's move uses the budget | Twice, over 300 reads timed out after a relay was cut off. That they waited for budget is a guess | It is free |
+| A relay is behind only if it says so | Simulation seed 120: a relay that was cut off from storage answered for its load, but no poll | It is left after 4 s without news |
+
+A peer cannot tell 32 threads in a loop from a pool of 32 with a queue in front. So a small pool hides overload from it.
+
+## Measurements
+
+`70bf51ef` and `0723f8c2` ran in turn, three times each, on an otherwise idle 32-core machine. No answer was wrong.
+
+```sh
+bin/bench run overload quick --peers 32 --reads 6000 --warmup 50 --ramp 15 --seconds 46 --overload 4:14:8 \
+  --fault relay-1:halve:28:6 --fault relay-2:pause:35:4 --fault relay-3:kill:41:4
+```
+
+| Runs 1, 2, 3 | Before | After |
+| --- | --- | --- |
+| Claim p99, ms, with no fault | 10.8, 5.3, 4.9 | 6.0, 5.6, 6.3 |
+| A relay at half its cores | 15.5, 6.5, 6.3 | 7.2, 6.3, 6.8 |
+| A relay paused | 506, 569, 299 | **13.4, 7.4, 6.8** |
+| A relay killed | 113, 168, 154 | **9.0, 7.8, 10.2** |
+| Answered of 48,000 a second | 18,521, 23,346, 24,766 | 22,143, 24,611, 22,800 |
+| Of those, within 50 ms | 1,600, 1,871, 2,133 | 2,104, 2,239, 2,166 |
+| Peer, µs a read | 917, 741, 694 | 842, 713, 756 |
+
+The first run's host was disturbed. No read failed during a fault, in either version. Since no peer shed, this shows what hedging and the choice of relays gain by themselves.
+
+In the simulation (`PeerOverloadTest`), a peer that is offered three times its link's rate answers over nine tenths of that rate within 50 ms, refuses the rest at once, and is normal within 2 s.
+That holds from the fifth second on. The reads of the first second are all let in, and have to drain.
+
+The smaller room of a loading relay was not timed.
