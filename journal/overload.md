@@ -28,7 +28,8 @@ Nothing was refused, since relays bounded only memory. Peers left slow relays fo
 | Calls count as slow from 40 ms | No peer shed in the first benchmark below. Its 960 threads at 24,000 reads/s make about 40 ms a read, and the rest queued in the driver | 20 ms |
 | Storage's retries use the budget too | A backlog of 2,000 reads failed. Those refusals come from the client's own queue, and cost keepers nothing | They back off, with no budget |
 | Following a peer's move uses the budget | Twice, over 300 reads timed out after a relay was cut off. That they waited for budget is a guess | It is free |
-| A relay is behind only if it says so | Simulation seed 120: a relay that was cut off from storage answered for its load, but no poll | It is left after 4 s without news |
+| A relay is behind only if it says so | Simulation seed 120: a relay that was cut off from storage answered for its load, but no poll | It is left after 3 s without news |
+| A peer returns from storage to any relay that is up to date | On three full cores, relays came back with no files, and 747 of 2,500 reads failed (C172) | Storage takes what a loading relay leaves for 50 ms |
 
 A peer cannot tell 32 threads in a loop from a pool of 32 with a queue in front. So a small pool hides overload from it.
 

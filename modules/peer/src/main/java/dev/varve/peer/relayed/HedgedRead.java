@@ -141,6 +141,7 @@ final class HedgedRead<T> implements Relays.Via {
           if (!noneInUse || relays.inUse() == null) {
             T answer = Objects.requireNonNull(direct).get();
             turn.answeredByStorage();
+            shared.outliers.allLost();
             shared.budget.earn();
             return answer;
           }
@@ -400,12 +401,14 @@ final class HedgedRead<T> implements Relays.Via {
     }
 
     private boolean isStorageDue(RelayLink to) {
+      long waitedNs = host.nowNs() - startNs;
+      if (shared.outliers.haveAllLost()) {
+        // The way to storage is open and warm, so it takes what a loading relay cannot.
+        return waitedNs >= WARY_NS && (behind || to.isIdle() || to.isCold());
+      }
       long spentNs = Basis.DEFAULT_TIMEOUT.toNanos() - limitNs;
-      long dueNs =
-          shared.outliers.haveAllLost()
-              ? WARY_NS
-              : Math.max(SOONEST_STORAGE_NS, STORAGE_AFTER_NS - spentNs);
-      return host.nowNs() - startNs >= dueNs && (behind || to.isIdle());
+      return waitedNs >= Math.max(SOONEST_STORAGE_NS, STORAGE_AFTER_NS - spentNs)
+          && (behind || to.isIdle());
     }
 
     private synchronized void askStorage(Supplier<T> read) {
@@ -417,6 +420,7 @@ final class HedgedRead<T> implements Relays.Via {
                 own.answeredByStorage();
                 if (!turn.isClosed()) {
                   shared.outliers.allLost();
+                  shared.budget.refund();
                 }
                 return answer;
               }

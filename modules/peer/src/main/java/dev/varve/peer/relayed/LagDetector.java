@@ -4,6 +4,8 @@ import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.Position;
 import dev.varve.runtime.Host;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,9 @@ final class LagDetector {
   private static final long PATIENCE_NS = Duration.ofMillis(2300).toNanos();
 
   /** The same, if the relay has the news and yet gets none out. */
-  private static final long LONGEST_PATIENCE_NS = Duration.ofSeconds(4).toNanos();
+  private static final long LONGEST_PATIENCE_NS = Duration.ofSeconds(3).toNanos();
+
+  private static final Duration TICK = Duration.ofMillis(200);
 
   private final Host host;
   private final StoredDatabase stored;
@@ -44,16 +48,27 @@ final class LagDetector {
     return missed;
   }
 
-  /** Takes the peer's position, after news from the relay at a place. For one thread. */
-  void check(int place, Position now) {
+  /** Watches the peer's position on a timer, since the polls that move it may hang. */
+  void watch(Supplier<Position> position, BooleanSupplier closed) {
+    host.scheduleSurely(
+        TICK,
+        () -> {
+          if (!closed.getAsBoolean()) {
+            check(relays.current(), position.get());
+            watch(position, closed);
+          }
+        });
+  }
+
+  private void check(int place, Position now) {
     long nowNs = host.nowNs();
-    if (now.isAfter(lastSeen) || place != lastPlace) {
+    if (now.isAfter(lastSeen) || place != lastPlace || place == relays.size()) {
       lastPlace = place;
       lastSeen = now;
       logged = null;
       movedNs = nowNs;
       checkedNs = nowNs;
-    } else if (nowNs - checkedNs > PERIOD_NS) {
+    } else if (nowNs - checkedNs >= PERIOD_NS) {
       checkedNs = nowNs;
       Position end = logged;
       if (end != null) {

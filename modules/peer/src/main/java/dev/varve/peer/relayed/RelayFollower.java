@@ -95,6 +95,7 @@ public final class RelayFollower implements Following {
       Host host, Cluster cluster, StoredDatabase stored, DbConfig dbConfig, FeedConfig config) {
     RelayFollower follower = new RelayFollower(host, cluster, stored, dbConfig, config);
     follower.relays.watchdog().start();
+    follower.lag.watch(() -> follower.db.state().view().position(), () -> follower.closed);
     follower.loop.repeat(follower::step);
     return follower;
   }
@@ -249,7 +250,6 @@ public final class RelayFollower implements Following {
         }
       }
     }
-    lag.check(place, position());
     direct.closeIfIdle();
   }
 
