@@ -1,5 +1,5 @@
 # C161: reads at a known basis fail while only relays and the writer are hurt
-Status: open. Three bugs that the trace found are fixed.
+Status: open. The causes in the peer's logic are fixed, but the run still fails on full cores.
 
 ## How it showed
 
@@ -45,16 +45,16 @@ Each fails in the simulation, where no core is short. The tests are in `RelayLos
 | A read waited for a relay that lacked its t for up to 4.4 s, whatever its own limit | In the simulation, a read with a limit of 3 s failed while storage was idle | With under 3 s left, and after 1 s, it asks elsewhere |
 | With every relay cut off, a peer never came to storage. A probe asked only for the peer's own position, which stood as still as the relays', so the peer went back to the first before it had given up the last | In the simulation, a peer could not read its own write for 60 s | A probe also asks for what the log had when the peer left |
 
-## Causes that are left
+## Further causes
 
-They belong to the redesign of the read path.
+The [work on overload](../overload.md) answers the first three. A peer makes 32 reads of storage at a time, only three failed reads move it, and its patience with a relay that is behind is fixed.
 
 1. **A peer's first turn to storage overloads it.** In E, 844 of the 862 failures came in two bursts of 7 and 10 s, each on one peer, around a first turn to storage.
    In the second burst, the other embedded peer turned to storage in the same second and the same process, and failed no read. Its own way there was still open and warm from the first burst.
    So it is not the cores alone. Every read in flight moves at once to an empty cache, and nothing bounds them. Whether they then queue in the peer's lanes or in the keepers was not traced.
 2. **One read moves the whole peer.** The first burst came when storage answered one read before a relay that had no fault. In D, peers also did so seconds after returning to a relay that had restarted.
 3. **Patience outgrows the read's limit.** A timer that is 250 ms late makes a peer give each relay two periods of 2 s to move on. A read has 5 s.
-   A peer whose write was acknowledged knows that this t exists, and does not use that. `aPeerThatWasLateReadsItsOwnWriteWhileItsRelaysAreBehind` shows it, and is expected to fail.
+   A peer whose write was acknowledged knows that this t exists, and does not use that. `aPeerThatWasLateReadsItsOwnWriteWhileItsRelaysAreBehind` showed it.
 4. **The cores are full, as in C24.** In E's first minute none was idle, compilers took about 38% of them, and the clients' carriers waited about seven times as long as they ran.
    All of E's failures came in its first 50 s. The three later rounds had the same faults and up to 22% idle. They failed no read, though the slowest took 4.9 s.
    B's cores were about as full as A's, and it passed.
@@ -62,9 +62,21 @@ They belong to the redesign of the read path.
 The harness adds a fault of its own. A relay's calls pass through virtual threads of the clients' process. In A a new virtual thread waited up to 5 s for a carrier, and the peers stood at one t for over 5 s.
 C, with those links on platform threads, had 7 `not-ready` failures for A's 207, but about as many failures in all. So the guess that the links explain C161 was wrong. The harness is unchanged.
 
+## After the work on overload
+
+The whole command ran on six cores of a crowded machine, where it is meant for ten. Each run was made once, and the old build was not run beside them.
+
+| Build | Rounds | Failed reads at a known basis |
+| --- | --- | --- |
+| `0723f8c2`, which shed too much | 4 | 37,351 |
+| `d28c206e` | 4 | 787 |
+| A little later, with logging, while a full test run shared the cores | 1 | 5,394 |
+
+In the last, peers had no relay for 54 s, and most failed reads were waiting for a turn at storage. Turns have since been given by deadline. That has not been run.
+
 ## Cost
 
-A second opinion makes one more small call, at the same time as its read. A patient peer whose relay is over 2 s behind a read now leaves it sooner, perhaps for storage.
+A hedge makes one more call, at the same time as its read. A patient peer whose relay is over 2 s behind a read now leaves it sooner, perhaps for storage.
 A read that its relay answers does no more work than before.
 
 ## Tests

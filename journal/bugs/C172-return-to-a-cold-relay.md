@@ -1,0 +1,11 @@
+# C172: reads fail when a peer returns from storage to a cold relay
+Status: fixed in the simulation. It was never released.
+
+**How it showed.** On three full cores, both relays were killed, and came back with no files. The peer had read storage without a failure. After its return, 747 of 2,500 reads failed.
+
+**Likely cause.** The peer gave a loading relay all its reads, and tried storage only for a relay that was idle. This was not traced.
+
+**Fix.** While storage keeps answering first, a call that a loading relay has left for 50 ms is made there too.
+`PeerOverloadTest.aPeerThatReturnsFromStorageGivesARelayOnlyWhatItServes` covers the return, though its relays are stuck rather than loading.
+
+**Cost.** Up to eight reads at a time are made twice.
