@@ -16,6 +16,7 @@ import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.runtime.Unit;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * the runs. For one thread.
  */
 final class QueryBackend implements Backend {
-  private static final int QUICK_BYTES = 1 << 20;
-  private static final int MOST_BYTES = 8 << 20;
+  static final int QUICK_BYTES = 1 << 20;
+  private static final int MOST_BYTES = 4 << 20;
 
   private final RelayDb db;
   private final TieredDb tiered;
@@ -52,10 +53,12 @@ final class QueryBackend implements Backend {
 
   @Override
   public @Nullable History peek(Key key, long t) {
-    History held = key.kind() == Key.Kind.FAMILY ? held(families, key.id(), Ids.NONE) : null;
+    History held = held(key);
     History history = held != null ? held : tiered.peek(key, t);
     if (history != null && history.isGiant()) {
       beforeGiant();
+    } else if (history != null && history.heapBytes() > QUICK_BYTES) {
+      NonBlockingAttempt.beforeSlowWork();
     }
     return history;
   }
@@ -65,6 +68,10 @@ final class QueryBackend implements Backend {
     long e = Ids.of(db.families.likelyHolder(value), 0);
     History first = peekEntity(e);
     return first == null ? null : first.holding(e, value, t, schema);
+  }
+
+  private @Nullable History held(Key key) {
+    return key.kind() == Key.Kind.FAMILY ? held(families, key.id(), Ids.NONE) : null;
   }
 
   private @Nullable History held(LongObjectHashMap<History> copies, long family, long e) {
@@ -95,7 +102,16 @@ final class QueryBackend implements Backend {
   @Override
   public CompletableFuture<Unit> load(
       Collection<Key> keys, long t, BiPredicate<Key, History> taker) {
-    return tiered.load(keys, t, taker);
+    List<Key> absent = new ArrayList<>();
+    for (Key key : keys) {
+      History held = held(key);
+      if (held == null) {
+        absent.add(key);
+      } else if (!taker.test(key, held)) {
+        return Unit.done();
+      }
+    }
+    return tiered.load(absent, t, taker);
   }
 
   /** Unlike a history's, this fetch could not be joined by a second attempt. */

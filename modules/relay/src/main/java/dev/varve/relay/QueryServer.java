@@ -141,7 +141,7 @@ final class QueryServer {
           Optional<R> quick = NonBlockingAttempt.attempt(work);
           return quick != null
               ? CompletableFuture.completedFuture(quick)
-              : gate.lists.spawn(call, Gate.TASK_BYTES, work::get);
+              : gate.lists.spawn(call, QueryBackend.QUICK_BYTES, work::get);
         });
   }
 

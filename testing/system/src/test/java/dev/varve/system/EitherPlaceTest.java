@@ -226,6 +226,26 @@ class EitherPlaceTest {
             now.asOf(instants.get(50)).history(HistoryRequest.of(List.of("c/number", 3))).changes())
         .isNotEmpty();
     assertThat(count(Role.PEER, "peer_relay_calls") - before).isEqualTo(2);
+    assertThat(hosts.get(Role.PEER).metrics().values())
+        .as("no engine has started")
+        .doesNotContainKey("query_waiting");
+  }
+
+  @Test
+  void aRelayFetchesNoFamilyThatItHolds() {
+    world.runFor(Duration.ofMinutes(2));
+    Database now = relayed.db();
+    assertThat(relayed.status().indexedT()).isEqualTo(now.t());
+    String query = "[:find (pull ?c pattern) :in $ pattern :where [?c :c/status :open]]";
+    now.query("[:find ?o :where [?c :c/status :open] [?c :c/title] [?c :c/above ?o]]");
+    long before = count(Role.RELAY, "db_fetched_keys");
+
+    List<?> claims = (List<?>) now.query(query, "[* {:c/_above [:c/number]}]");
+
+    assertThat(count(Role.RELAY, "db_fetched_keys") - before)
+        .as("the refs to each")
+        .isBetween(1L, (long) claims.size());
+    assertThat(count(Role.RELAY, "db_searched_entities")).isZero();
   }
 
   @Test

@@ -57,9 +57,6 @@ public final class Budget implements AutoCloseable {
   /** Small enough to be admitted while other large reads hold most of a peer's memory. */
   private static final long FRUGAL_BYTES = 8 << 20;
 
-  /** Some tens of milliseconds of work. */
-  private static final int MOST_SHORT_STEPS = 1 << 17;
-
   private static final long MOST_SHORT_BYTES = 4 << 20;
 
   /**
@@ -304,8 +301,8 @@ public final class Budget implements AutoCloseable {
     if (steps >= STEPS_BEFORE_QUEUEING) {
       NonBlockingAttempt.beforeSlowWork();
     }
-    requireShort(steps <= MOST_SHORT_STEPS);
-    if (steps >= STEPS_PER_TURN && !shared.onlyShort()) {
+    requireShort(steps < STEPS_PER_TURN);
+    if (steps >= STEPS_PER_TURN) {
       restIfOwed();
     }
     if (inLane && shared.lanes().isWantedByLighter(steps - STEPS_PER_TURN)) {
