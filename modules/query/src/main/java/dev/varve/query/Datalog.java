@@ -36,6 +36,7 @@ import dev.varve.query.typing.TypedQuery;
 import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Term;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.NonBlockingAttempt;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,6 +112,10 @@ public final class Datalog {
    * [?x ...]}.
    */
   public List<String> inputs(Object query) {
+    if (shared.onlyShort() && query instanceof String text && inputs.getIfPresent(text) == null) {
+      // A first run parses, types and loads classes, which would hold up a relay's network thread.
+      NonBlockingAttempt.beforeSlowWork();
+    }
     return query instanceof String text ? inputs.get(text, Datalog::readInputs) : readInputs(query);
   }
 
