@@ -8,6 +8,7 @@ import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.db.history.Sieve;
 import dev.varve.db.memory.ReadMemory;
+import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
@@ -32,15 +33,21 @@ final class QueryBackend implements Backend {
   static final int QUICK_BYTES = 1 << 20;
   private static final int MOST_BYTES = 4 << 20;
 
+  /** A shorter list is likely to read more of its entities anyway. */
+  private static final int LONG_LIST = 8;
+
   private final RelayDb db;
+  private final ListedValues listed;
   private final TieredDb tiered;
   private final boolean countsSteps;
   private final LongObjectHashMap<History> families = new LongObjectHashMap<>();
   private final LongObjectHashMap<History> firstMembers = new LongObjectHashMap<>();
   private long copiedBytes;
+  private int valuesAsked;
 
   /** Takes whether the reader bounds its own work. If not, it is refused all that is giant. */
-  QueryBackend(RelayDb db, boolean countsSteps) {
+  QueryBackend(RelayDb db, ListedValues listed, boolean countsSteps) {
+    this.listed = listed;
     this.db = db;
     this.tiered = db.tiered;
     this.countsSteps = countsSteps;
@@ -49,6 +56,22 @@ final class QueryBackend implements Backend {
   @Override
   public @Nullable History peekEntity(long e) {
     return Ids.member(e) == 0 && Ids.isOrdinary(e) ? held(firstMembers, Ids.family(e), e) : null;
+  }
+
+  @Override
+  public @Nullable Datom peekValue(long e, int a, long t) {
+    if (Ids.member(e) != 0 || !Ids.isOrdinary(e) || firstMembers.containsKey(Ids.family(e))) {
+      return null;
+    }
+    Attribute attribute = schema().attribute(a);
+    if (attribute == null || attribute.everMany()) {
+      return null;
+    }
+    Datom known = listed.get(e, a, t);
+    if (++valuesAsked > LONG_LIST && known == null) {
+      keep(firstMembers, Ids.family(e), listed.read(e, a));
+    }
+    return known;
   }
 
   @Override
@@ -76,7 +99,12 @@ final class QueryBackend implements Backend {
 
   private @Nullable History held(LongObjectHashMap<History> copies, long family, long e) {
     History copy = copies.get(family);
-    if (copy == null && (copy = db.families.read(family, e)) != null) {
+    return copy != null ? copy : keep(copies, family, db.families.read(family, e));
+  }
+
+  private @Nullable History keep(
+      LongObjectHashMap<History> copies, long family, @Nullable History copy) {
+    if (copy != null) {
       copies.put(family, copy);
       copiedBytes += copy.heapBytes();
       if (copiedBytes > MOST_BYTES) {

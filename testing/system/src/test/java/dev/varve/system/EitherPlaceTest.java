@@ -39,6 +39,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -246,6 +247,27 @@ class EitherPlaceTest {
         .as("the refs to each")
         .isBetween(1L, (long) claims.size());
     assertThat(count(Role.RELAY, "db_searched_entities")).isZero();
+  }
+
+  @Test
+  void aListFollowsEveryChangeToItsValues() {
+    Query list =
+        Query.of(
+            "[:find ?c ?r :in $ [?n ...] :where [?c :c/number ?n] [?c :c/reserve ?r]]",
+            LongStream.range(0, CLAIMS).boxed().toList());
+    for (int i = 0; i < 150; i++) {
+      String claim = "[:c/number " + random.nextInt(CLAIMS - 1) + "] :c/reserve ";
+      transact(
+          i == 100
+              ? "[[:db/add :c/reserve :db/cardinality :db.cardinality/many]]"
+              : any(List.of("[[:db/add ", "[[:db/retract "))
+                  + claim
+                  + random.nextInt(6)
+                  + ".50M]]");
+      for (int basis = 0; basis < 3; basis++) {
+        same(i, db -> spell(db.query(list).value()));
+      }
+    }
   }
 
   @Test
