@@ -24,6 +24,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Imports that guess nothing](explicit-imports.md) | Keys as the only identity, the check before saving, and the spool |
 | [Keeping refusals for good](refusals-for-good.md) | Refused keys in tables of segments, and erasing replies by deleting their keys |
 | [The type `date`](date-type.md) | Adding a value type without changing past answers, and what older nodes do with it |
+| [Replacing a slow writer](slow-writer.md) | A standby tries once, and both remember the result |
 | [The feed](feed.md) | Why peers pull new transactions |
 
 ## Storing
@@ -62,6 +63,11 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Reports](reports.md) | One sorter that spills, joins that follow families, four threads, and rules without tables |
 | [Slow is not dead](slow-relays.md) | When a peer leaves its relay, deadlines without a common clock, and a backlog of news that every read paid for |
 | [Lists](lists.md) | Worklists at full size: bitmaps and spans of common values, single values, stopping at a full page, and lists made by the relay |
+| [Overload](overload.md) | Hedging, shedding and spreading reads, and the limiter that choked starved peers |
+| [Queries in the relay](queries-in-relays.md) | One call for a short query or a history, and the call that had to stay |
+| [The new read path, measured](read-path-measured.md) | The steps together against the baseline, and small changes to the transport |
+| [Finding records](finding-records.md) | The console's lists, and `starts-with?` as a range |
+| [Parquet extracts](parquet-extract.md) | The library, one rename for exactly once, decimal types and speed |
 | [Types in queries](query-types.md) | Typing a query before it runs, and how its answers compare with the last release's |
 
 ## Auditing and operating
@@ -75,6 +81,10 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Schema rights](schema-rights.md) | Why the transactor checks an admin's token itself, and only when it is needed |
 | [The read log](read-log.md) | Where to record who read what, and what that costs a read |
 | [Backup and restore](backup.md) | What to copy, and why a restored database is a new one |
+| [Backups in object stores](object-store-backup.md) | A chain of manifests that fences writers, and shipping the log apart from the indexes |
+| [The peer on Java 21](java-21.md) | Three ways to read the relay's file, and a deadlock that only 21 has |
+| [The Python client](python-client.md) | JSON that names its types, and why the client dropped urllib3 |
+| [Sign-in](sign-in.md) | Providers in the access list, revoking a person, and keys fetched in the background |
 | [The HTTP server](http-server.md) | Whole replies and bounded memory on a small heap |
 | [What a read over HTTP costs](http-speed.md) | The floor under a round trip, and ten remedies with their figures |
 | [Streaming an answer](streaming.md) | Lines that cannot end by accident, and sorted answers larger than memory |
@@ -98,6 +108,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [The same of 9a72bac0](record-9a72bac0.md) | Seven groups of faults, trials of functions and exports, and a table of the promises |
 | [The same of 040b7af7](record-040b7af7.md) | Faults of writers and storage, and a second reading of the changed checks |
 | [Runs repeated](reruns.md) | Four fault runs that had failed, and the checks of every known bug |
+| [Dividing the large packages](packages.md) | How the classes were moved, and their old names |
 | [Running the tests in lanes](test-lanes.md) | Why CI idled, the build folders, and each lane's time |
 | [Three checks that had been loosened](loosened-checks.md) | Reads by date, the plant that never syncs, repeated conflicts, and reads that fail between faults |
 | [Failures that nobody has explained](unexplained-failures.md) | Rare sightings with no proved cause |

@@ -1,0 +1,47 @@
+# The new read path, measured
+
+[Shedding and hedging](overload.md), packed families and [queries in the relay](queries-in-relays.md) each have an entry with their own figures, mostly from crowded cores.
+This one times them together on an otherwise idle 32-core AMD EPYC virtual machine. The two builds ran in turn, three times each, and each with its own driver.
+Every run had 3,000 tx/s. No answer was wrong, and every audit passed.
+
+The store is `quick`: 20 million facts and 50,000 open claims. It fits the relays, so **these figures say nothing of cold claims.**
+
+## 75 peers at 9,000 reads a second
+
+```sh
+bin/bench run full quick --reads 9000 --warmup 100 --ramp 55 --seconds 30
+```
+
+| Runs 1, 2, 3 | Before, `0c157f71` | After, `d0ee893b` |
+| --- | --- | --- |
+| Whole claim p50, ms | 512, 17.0, 8.3 | 1.0, 0.94, 0.97 |
+| Whole claim p99 | 19,005, 3,424, 121 | 10.8, 9.4, 9.9 |
+| Datalog p99 | 19,137, 3,637, 174 | 11.0, 9.9, 10.4 |
+| Commit p99 | 25.1, 27.4, 14.1 | 13.7, 11.6, 12.5 |
+| Commits refused in the warm-up | 4,263, 1,622, 3,892 | None |
+| Peers' cores, of 14 | 13.9, 13.7, 14.0 | 9.2, 8.3, 8.6 |
+| Peer, µs a read | 1,271, 1,382, 1,423 | 921, 812, 858 |
+| Of that, in the call | 686, 763, 644 | 365, 356, 369 |
+| Of that, compiling | 428, 436, 656 | 440, 353, 386 |
+| µs in a claim's call; in Datalog's | 500, 527, 445; 2,544, 2,452, 2,043 | 369, 362, 376; 319, 302, 302 |
+| Calls a read | 1.13, 1.15, 1.14 | 0.86, 0.86, 0.87 |
+| KB received a read | 7.9, 8.5, 8.9 | 4.3, 4.4, 4.8 |
+| Relay, µs a read | 333, 357, 349 | 347, 320, 339 |
+| Cores that the host took | 1.0, 2.8, 0.1 | 0.5, 0.3, 0.2 |
+
+The old peers filled their cores and were still working off the warm-up's backlog, so their waits show a collapse and not a ratio. Their compilers were starved too.
+
+**Two aims are missed by far.** A relay was to serve four times the reads, and serves the same: what claims saved, totals and histories now spend.
+A peer was to take a third of the time, and takes about 60%. Compiling is its largest part, and has not fallen, although the query engine is no longer loaded.
+
+## Small changes to the transport
+
+| Change | Its own gain |
+| --- | --- |
+| A calling thread times its own wait. A timer used to look at every wait 40 to 125 times a second | None that showed. [`CallCost`](experiments/timed-waits/CallCost.java), in turn on crowded cores, gave 390, 365 and 358 µs a call before, and 373, 448 and 363 after. It stays because it deletes the timer |
+| A relay has a network thread for each core, where it had at most four | Not timed. It matters only to a relay with over two cores, and those of one machine have two |
+| One fetch at a time asks for the news, where three did | Not timed |
+
+The guess was that the timer cost 30 µs a read. In that program, the other threads took about 50 µs a call with or without it.
+
+The deadline is still in the relay's calls, and not in the wire's header. An idle peer still asks for the news every 30 ms.
