@@ -1,5 +1,6 @@
 package dev.varve.transactor;
 
+import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
 import dev.varve.index.run.Runs;
@@ -24,7 +25,9 @@ import dev.varve.tx.rules.Stamp;
 import dev.varve.tx.rules.TxRules;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -69,7 +72,7 @@ final class Applier implements AutoCloseable {
 
   private final Host host;
   private final DatabaseInfo database;
-  private final LiveDb live;
+  private final CurrentValueCache live;
   private final TxRules rules;
   private final Committer committer;
   private final Retries retries;
@@ -96,7 +99,7 @@ final class Applier implements AutoCloseable {
   Applier(
       Host host,
       DatabaseInfo database,
-      LiveDb live,
+      CurrentValueCache live,
       TxRules rules,
       Committer committer,
       Retries retries,
@@ -340,6 +343,7 @@ final class Applier implements AutoCloseable {
    */
   private Group apply(ImportSession.Slice slice, Group open, long turnNs) {
     Group group = open;
+    prefetch(slice.attempts);
     while (!slice.attempts.isEmpty()) {
       if (isOver(turnNs)) {
         return group;
@@ -388,6 +392,17 @@ final class Applier implements AutoCloseable {
       group.onConfirm.add(_ -> once(call.binding.get(), call::answer, call.reply));
     }
     return group;
+  }
+
+  private void prefetch(List<Attempt> attempts) {
+    List<Draft> drafts = new ArrayList<>(attempts.size());
+    for (Attempt attempt : attempts) {
+      Draft draft = attempt.plan == null ? attempt.draft : attempt.plan.draft();
+      if (draft != null) {
+        drafts.add(draft);
+      }
+    }
+    Draft.prefetch(drafts, recent, live);
   }
 
   /**

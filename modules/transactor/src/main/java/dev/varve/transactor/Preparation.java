@@ -33,6 +33,9 @@ final class Preparation {
   /** A request of this size is planned again quickly, if its draft is spoilt. */
   private static final int LIGHT_BYTES = 8 << 10;
 
+  /** So many plans still fit a core's own caches. */
+  private static final int PLANNED_TOGETHER = 8;
+
   private final Host host;
   private final Supplier<Db> latest;
   private final TxRules rules;
@@ -165,9 +168,13 @@ final class Preparation {
   void draft(List<Attempt> attempts) {
     Db db = latest.get();
     List<Attempt> cold = new ArrayList<>();
-    for (Attempt attempt : attempts) {
-      if (attempt.request.body().length > LIGHT_BYTES || !draft(attempt, db)) {
-        cold.add(attempt);
+    for (int at = 0; at < attempts.size(); at += PLANNED_TOGETHER) {
+      List<Attempt> some = attempts.subList(at, Math.min(attempts.size(), at + PLANNED_TOGETHER));
+      rules.prefetch(planLight(some, db));
+      for (Attempt attempt : some) {
+        if (!draft(attempt, db)) {
+          cold.add(attempt);
+        }
       }
     }
     if (!cold.isEmpty()) {
@@ -175,12 +182,29 @@ final class Preparation {
     }
   }
 
+  private List<Plan> planLight(List<Attempt> attempts, Db db) {
+    List<Plan> plans = new ArrayList<>(attempts.size());
+    for (Attempt attempt : attempts) {
+      if (attempt.request.body().length <= LIGHT_BYTES) {
+        tentatively(attempt, () -> attempt.plan = rules.plan(db, attempt.request));
+      }
+      if (attempt.plan != null) {
+        plans.add(attempt.plan);
+      }
+    }
+    return plans;
+  }
+
   /** Returns false if there may be something to fetch. */
   private boolean draft(Attempt attempt, Db db) {
+    Plan plan = attempt.plan;
+    if (plan == null) {
+      return false;
+    }
+    attempt.plan = null;
     tentatively(
         attempt,
         () -> {
-          Plan plan = rules.plan(db, attempt.request);
           if (rules.firstReads(db, plan).isEmpty() && rules.secondReads(db, plan).isEmpty()) {
             attempt.plan = plan;
             rules.rehearse(db, plan, recent);

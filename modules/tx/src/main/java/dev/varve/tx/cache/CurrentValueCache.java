@@ -294,6 +294,33 @@ public final class CurrentValueCache implements LiveDb {
     return summary.hints.capacity();
   }
 
+  /**
+   * Brings what it knows of some unique values into this core's caches. One
+   * look-up is a chain of misses, and taking each step for many values together overlaps them.
+   *
+   * @param values their {@link ValueHash}es
+   */
+  public void prefetchValues(LongArrayList values, boolean withHints) {
+    Summary now = summary;
+    Table.use((withHints ? now.hints.touch(values) : 0) + now.seen.touch(values));
+  }
+
+  /** As {@link #prefetchValues}, and for the facts of those who probably hold them. */
+  public void prefetchHolders(LongArrayList values) {
+    HolderHints hints = summary.hints;
+    Table.use(hints.touch(values));
+    LongArrayList guessed = new LongArrayList(values.size());
+    for (int i = 0; i < values.size(); i++) {
+      guessed.add(hints.guess(values.get(i)));
+    }
+    prefetchEntities(guessed);
+  }
+
+  /** As {@link #prefetchValues}, for the facts of some entities. */
+  public void prefetchEntities(LongArrayList entities) {
+    Table.use(summary.families.touch(entities));
+  }
+
   /** Returns an entity whose family is not kept and that may hold a value, or {@link Ids#NONE}. */
   public long suspect(int a, Object v) {
     Summary now = summary;

@@ -1,5 +1,6 @@
 package dev.varve.tx.cache;
 
+import com.carrotsearch.hppc.LongArrayList;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import java.util.ArrayList;
@@ -47,6 +48,24 @@ final class Families implements Iterable<Family> {
       family = family.next;
     }
     return family;
+  }
+
+  /** Reads a little of where some entities probably are, and returns its sum. */
+  long touch(LongArrayList entities) {
+    @Nullable Family[] found = new Family[entities.size()];
+    for (int i = 0; i < found.length; i++) {
+      found[i] = chains.get(chain(Ids.family(entities.get(i))));
+    }
+    for (int i = 0; i < found.length; i++) {
+      Family first = found[i];
+      found[i] = first == null || first.id == Ids.family(entities.get(i)) ? first : first.next;
+    }
+    long sum = 0;
+    for (int i = 0; i < found.length; i++) {
+      Family family = found[i];
+      sum += family == null ? 0 : family.touch(Ids.member(entities.get(i)));
+    }
+    return sum;
   }
 
   /** Is cheaper than {@link #get}, and may be wrong. */

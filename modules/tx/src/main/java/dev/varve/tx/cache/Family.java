@@ -299,6 +299,14 @@ final class Family {
             : bytes.length + Integer.BYTES * ends.length);
   }
 
+  /** Reads a byte of a member's record without the lock, so the result means nothing. */
+  int touch(int member) {
+    int[] lastEnds = ends;
+    byte[] lastBytes = bytes;
+    int at = member < lastEnds.length ? lastEnds[member] : 0;
+    return at > 0 && at <= lastBytes.length ? lastBytes[at - 1] : 0;
+  }
+
   private int start(int member) {
     return member == 0 ? 0 : ends[member - 1];
   }

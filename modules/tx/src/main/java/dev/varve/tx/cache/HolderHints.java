@@ -1,5 +1,6 @@
 package dev.varve.tx.cache;
 
+import com.carrotsearch.hppc.LongArrayList;
 import dev.varve.model.Ids;
 import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
@@ -73,6 +74,17 @@ final class HolderHints {
 
   private static int bucket(Table table, long hash) {
     return (int) Math.unsignedMultiplyHigh(hash << 12, table.cells() / BUCKET) * BUCKET;
+  }
+
+  /** Reads the cells of some hashes, and returns their sum. */
+  long touch(LongArrayList hashes) {
+    long sum = 0;
+    for (Table table : tables.newestFirst()) {
+      for (int i = 0; i < hashes.size(); i++) {
+        sum += table.get(bucket(table, hashes.get(i)));
+      }
+    }
+    return sum;
   }
 
   long bytes() {

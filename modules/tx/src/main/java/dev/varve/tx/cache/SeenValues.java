@@ -1,5 +1,6 @@
 package dev.varve.tx.cache;
 
+import com.carrotsearch.hppc.LongArrayList;
 import java.util.concurrent.Executor;
 
 /**
@@ -47,6 +48,17 @@ final class SeenValues {
       bits |= 1L << (hash >>> (6 * i));
     }
     return bits;
+  }
+
+  /** Reads the cells of some hashes, and returns their sum. */
+  long touch(LongArrayList hashes) {
+    long sum = 0;
+    for (Table table : tables.newestFirst()) {
+      for (int i = 0; i < hashes.size(); i++) {
+        sum += table.get(word(table, hashes.get(i)));
+      }
+    }
+    return sum;
   }
 
   long bytes() {

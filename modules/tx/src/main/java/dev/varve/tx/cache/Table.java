@@ -19,6 +19,13 @@ final class Table {
     }
   }
 
+  /** Keeps the compiler from dropping the reads that led to a number. Java has no prefetch. */
+  static void use(long sum) {
+    if (sum == Long.MIN_VALUE) {
+      Thread.onSpinWait();
+    }
+  }
+
   int cells() {
     return cells;
   }

@@ -1,5 +1,10 @@
 package dev.varve.tx.rules;
 
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.IntArrayList;
+import dev.varve.db.history.ValueHash;
+import dev.varve.model.BuiltIns;
+import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.Frame;
@@ -17,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * collector.
  */
 public final class Draft {
+  private static final int MOST_PREFETCHED = 32;
+
   /** The transaction that it was rehearsed after. */
   private final long basisT;
 
@@ -27,6 +34,10 @@ public final class Draft {
   private final int[] read;
 
   private final int[] written;
+  /** What appending it will look for: its new unique values' hashes, and its first entity. */
+  private final long[] values;
+
+  private final long firstE;
   private final FrameTemplate frame;
   private final Plan.@Nullable ExplicitInstant instant;
 
@@ -40,8 +51,40 @@ public final class Draft {
     this.rulesBasisT = plan.basisT;
     this.read = plan.notes.hashes();
     this.written = RecentChanges.hashes(changes, plan.key, db.nextFamily());
+    this.values = newValues(changes, plan.key);
+    this.firstE = changes.isEmpty() ? 0 : changes.getFirst().e();
     this.frame = frame;
     this.instant = plan.instant;
+  }
+
+  private static long[] newValues(List<Change> changes, @Nullable String key) {
+    LongArrayList hashes = new LongArrayList(8);
+    for (Change change : changes) {
+      if (change.added() && change.attribute().isUnique() && hashes.size() < MOST_PREFETCHED) {
+        hashes.add(ValueHash.of(change.a(), change.v()));
+      }
+    }
+    if (key != null) {
+      hashes.add(ValueHash.of(BuiltIns.TX_KEY, key));
+    }
+    return hashes.toArray();
+  }
+
+  /** Overlaps the cache misses that applying some drafts would take one after another. */
+  public static void prefetch(List<Draft> drafts, RecentChanges recent, CurrentValueCache cache) {
+    IntArrayList cells = new IntArrayList(16 * drafts.size());
+    LongArrayList values = new LongArrayList(8 * drafts.size());
+    LongArrayList entities = new LongArrayList(drafts.size());
+    for (Draft draft : drafts) {
+      entities.add(draft.firstE);
+    }
+    for (Draft draft : drafts) {
+      cells.add(draft.read, 0, Math.min(MOST_PREFETCHED, draft.read.length));
+      values.add(draft.values, 0, draft.values.length);
+    }
+    recent.prefetch(cells);
+    cache.prefetchValues(values, true);
+    cache.prefetchEntities(entities);
   }
 
   /** Takes the last transaction that changed the rules. */

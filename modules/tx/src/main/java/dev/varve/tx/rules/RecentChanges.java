@@ -1,5 +1,6 @@
 package dev.varve.tx.rules;
 
+import com.carrotsearch.hppc.IntArrayList;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Ids;
 import dev.varve.tx.UniqueValue;
@@ -81,6 +82,13 @@ public final class RecentChanges {
   long lastT(int hash) {
     long newest = (long) CELLS.getAcquire(cells, cell(hash));
     return matches(newest, hash) ? newest & T_MASK : cells[cell(hash) + 1];
+  }
+
+  /** Brings some hashes' cells into this core's caches. No compiler drops an opaque read. */
+  void prefetch(IntArrayList hashes) {
+    for (int i = 0; i < hashes.size(); i++) {
+      long unused = (long) CELLS.getOpaque(cells, cell(hashes.get(i)));
+    }
   }
 
   private int cell(int hash) {

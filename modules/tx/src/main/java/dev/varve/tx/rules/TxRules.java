@@ -1,5 +1,7 @@
 package dev.varve.tx.rules;
 
+import com.carrotsearch.hppc.LongArrayList;
+import dev.varve.db.history.ValueHash;
 import dev.varve.db.Db;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
@@ -183,6 +185,31 @@ public final class TxRules {
    */
   public List<Scan> firstReads(Db db, Plan plan) {
     return new Needs(db, plan, present).first();
+  }
+
+  /** Overlaps the cache misses that some plans' {@link #firstReads} would take one by one. */
+  public void prefetch(List<Plan> plans) {
+    LongArrayList held = new LongArrayList(4 * plans.size());
+    LongArrayList fresh = new LongArrayList(8 * plans.size());
+    for (Plan plan : plans) {
+      for (Ref ref : plan.refs) {
+        if (ref instanceof Ref.Lookup lookup && Ref.within(lookup.value()).isEmpty()) {
+          held.add(ValueHash.of(lookup.attribute().id(), lookup.value()));
+        }
+      }
+      for (Plan.Assert unique : plan.uniques) {
+        if (unique.plain()) {
+          fresh.add(ValueHash.of(unique.attribute().id(), unique.value()));
+        }
+      }
+      if (plan.key != null) {
+        fresh.add(ValueHash.of(BuiltIns.TX_KEY, plan.key));
+      }
+    }
+    if (present != null) {
+      present.prefetchValues(fresh, false);
+      present.prefetchHolders(held);
+    }
   }
 
   /** Returns the entities that a plan reads. Call it once its {@link #firstReads} are cached. */
