@@ -264,6 +264,19 @@ class ImportTest {
   }
 
   @Test
+  void turnsToTheSuccessorOfAPausedWriterWithinSeconds() {
+    CompletableFuture<Import.Progress> done = start(rig, rig.peer, job(story(3000)));
+    rig.world.runUntil(() -> rig.a.figure("t") > 1);
+    rig.a.host.pause();
+    rig.failOver();
+
+    rig.run(3000);
+
+    assertThat(done).isCompleted();
+    assertHoldsExactly(rig, 3000);
+  }
+
+  @Test
   void survivesCrashesOfTheImporterAndTheWriter() {
     for (int seed = 0; seed < 6; seed++) {
       Random random = new Random(seed);

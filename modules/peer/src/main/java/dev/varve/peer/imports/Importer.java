@@ -55,6 +55,7 @@ public final class Importer {
   private static final int WINDOW_CALLS = 128;
   private static final Duration CALL_LIMIT = Duration.ofSeconds(20);
   private static final Duration PROMPT = CALL_LIMIT.dividedBy(5);
+  private static final Duration SUSPICION = Duration.ofSeconds(1);
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
@@ -139,7 +140,8 @@ public final class Importer {
     for (long startNs = host.nowNs(); ; host.await(host.delay(PAUSE))) {
       int asked = writer;
       try {
-        return host.await(host.network().call(transactors.get(asked), rpc, question, CALL_LIMIT));
+        return awaitUnlessReplaced(
+            asked, host.network().call(transactors.get(asked), rpc, question, CALL_LIMIT));
       } catch (VarveException e) {
         turnFrom(asked, e);
         checkPatience(startNs, e);
@@ -235,7 +237,7 @@ public final class Importer {
     Sent oldest = inFlight.element();
     TxProtocol.Loaded loaded;
     try {
-      loaded = host.await(oldest.reply());
+      loaded = awaitUnlessReplaced(writer, oldest.reply());
     } catch (VarveException e) {
       turnFrom(writer, e);
       startAgain(0, e);
@@ -262,6 +264,23 @@ public final class Importer {
                   : place);
     }
     startAgain(loaded.saved(), refusal);
+  }
+
+  /** A writer that is paused or cut off would keep a call for all of its long limit. */
+  private <R> R awaitUnlessReplaced(int asked, CompletableFuture<R> reply) {
+    while (!reply.isDone()) {
+      host.awaitAtMost(SUSPICION, reply);
+      for (int other = 0; other < transactors.size() && !reply.isDone(); other++) {
+        if (other != asked) {
+          host.network()
+              .call(transactors.get(other), TxProtocol.SYNC, Unit.UNIT, SUSPICION)
+              .thenRun(() ->
+                  reply.completeExceptionally(
+                      new VarveException(ErrorCode.FENCED, "another transactor has taken over")));
+        }
+      }
+    }
+    return host.await(reply);
   }
 
   private void grow(Sent answered) {

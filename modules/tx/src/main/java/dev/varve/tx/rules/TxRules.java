@@ -1,8 +1,8 @@
 package dev.varve.tx.rules;
 
 import com.carrotsearch.hppc.LongArrayList;
-import dev.varve.db.history.ValueHash;
 import dev.varve.db.Db;
+import dev.varve.db.history.ValueHash;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
