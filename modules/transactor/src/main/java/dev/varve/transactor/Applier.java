@@ -1,8 +1,6 @@
 package dev.varve.transactor;
 
-import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.db.Db;
-import dev.varve.db.LiveDb;
 import dev.varve.index.run.Runs;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
@@ -16,6 +14,7 @@ import dev.varve.runtime.Loop;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.access.RevokedTokens;
 import dev.varve.tx.Verdicts;
+import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.tx.functions.StillRunning;
 import dev.varve.tx.rules.Draft;
 import dev.varve.tx.rules.KeyIsSaved;

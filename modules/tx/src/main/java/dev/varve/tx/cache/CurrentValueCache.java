@@ -295,8 +295,8 @@ public final class CurrentValueCache implements LiveDb {
   }
 
   /**
-   * Brings what it knows of some unique values into this core's caches. One
-   * look-up is a chain of misses, and taking each step for many values together overlaps them.
+   * Brings what it knows of some unique values into this core's caches. One look-up is a chain of
+   * misses, and taking each step for many values together overlaps them.
    *
    * @param values their {@link ValueHash}es
    */

@@ -1,17 +1,17 @@
 package dev.varve.tx.rules;
 
-import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.IntArrayList;
-import dev.varve.db.history.ValueHash;
-import dev.varve.model.BuiltIns;
-import dev.varve.tx.cache.CurrentValueCache;
+import com.carrotsearch.hppc.LongArrayList;
 import dev.varve.db.Db;
+import dev.varve.db.history.ValueHash;
 import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
 import dev.varve.model.Frame;
 import dev.varve.model.FrameTemplate;
 import dev.varve.model.Ids;
 import dev.varve.model.ValueType;
 import dev.varve.tx.Limits;
+import dev.varve.tx.cache.CurrentValueCache;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +34,7 @@ public final class Draft {
   private final int[] read;
 
   private final int[] written;
+
   /** What appending it will look for: its new unique values' hashes, and its first entity. */
   private final long[] values;
 
