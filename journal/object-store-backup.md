@@ -50,3 +50,31 @@ The ids to skip still come from the whole backup, since applications have seen t
 
 ## Figures
 
+One run of each, with [drill.sh](experiments/backup-drill/drill.sh): the standard load, encrypted, to SeaweedFS on loopback. Every node, the driver and the store shared three cores.
+
+### Following
+
+The driver offered 3,000 transactions a second for 140 s, and about that many committed. Then every node and the follower were killed.
+
+| | |
+| --- | --- |
+| Lost by the restore | 1.5 s |
+| Lag after the follower's first 45 s | Median 2.2 s. **Two of 141 samples were over 5 s**, and the worst was 8.6 s |
+| Lag in those first 45 s | Nothing was shipped for over 15 s, and then it was up to 9.1 s |
+| The follower's processor time | 27 s |
+| The restore, with 358,000 transactions not indexed | 28 s. The new cluster took a write 105 s after `up` began |
+
+So the aim of 5 s was missed at times. The cause was not found: the cores were crowded, and it has not been tried with cores to spare.
+
+### Restoring
+
+| Facts | Bytes | First backup | Restore | The restore's user time |
+| --- | --- | --- | --- | --- |
+| 1.8 million | 38 MB | 7.4 s | 14.7 s | 35 s |
+| 17.8 million | 392 MB | 27.9 s | 48.1 s | 98 s |
+
+Checking took about 30 of those 48 s. The slope is 2.1 µs a fact, which makes **2.9 hours for 5 billion facts on three cores**, against an aim of 30 minutes.
+
+The rest is arithmetic. Five billion facts are 110 GB. A restore fetches that a little over twice, and sends three copies, which takes a 10 Gbit/s link about 5 minutes.
+Each of 38 keepers writes 9 GB, which takes under a minute. The processor time would fill 32 cores for 10 minutes.
+But one run is checked on only four threads, and one of 3.2 billion facts would keep them busy for about 40 minutes. Meeting the aim takes checking a run by ranges.
