@@ -35,11 +35,11 @@ import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -251,10 +251,9 @@ class EitherPlaceTest {
 
   @Test
   void aListFollowsEveryChangeToItsValues() {
-    Query list =
-        Query.of(
-            "[:find ?c ?r :in $ [?n ...] :where [?c :c/number ?n] [?c :c/reserve ?r]]",
-            LongStream.range(0, CLAIMS).boxed().toList());
+    Object claims =
+        Objects.requireNonNull(alone.db().query("[:find [?c ...] :where [?c :c/number]]"));
+    Query list = Query.of("[:find ?c ?r :in $ [?c ...] :where [?c :c/reserve ?r]]", claims);
     for (int i = 0; i < 150; i++) {
       String claim = "[:c/number " + random.nextInt(CLAIMS - 1) + "] :c/reserve ";
       transact(
