@@ -58,3 +58,18 @@ In the simulation (`PeerOverloadTest`), a peer that is offered three times its l
 That holds from the fifth second on. The reads of the first second are all let in, and have to drain.
 
 The smaller room of a loading relay was not timed.
+
+## The aim is not met on real processes yet
+
+`464be6fb` ran on six cores of a crowded machine, with C1 alone: `overload tiny --writes 50 --workers 256`, and about 20,000 reads a second offered to two peers. Each row is one run.
+
+| The driver's turns | Peers shed | Answered a second | Within 50 ms | Normal after |
+| --- | --- | --- | --- | --- |
+| A fair semaphore, as it is | No | 3,815 | 36 | Not within 8 s |
+| An unfair one, for this run only | Yes | 6,008 | 24 | 2 s |
+
+In a repeat of the first, a dump showed all 256 workers waiting at the driver's own semaphore in `Reads`, which wakes them one by one. The peer saw only prompt calls.
+That may also be why no peer shed in the benchmark above. The unfair semaphore may starve reads of own writes, so it was not kept.
+At 225 µs a read, the driver alone needed most of these cores. The next step is a driver with no such queue, on 32 quiet cores.
+
+A peer whose reads are nearly all cached also makes too few calls to notice that its own cores are full.
