@@ -7,6 +7,6 @@ Status: fixed. It was never released.
 
 **Fix.** While storage keeps answering first, a call that a loading relay has left for 50 ms is made there too.
 `PeerOverloadTest.aPeerThatReturnsFromStorageGivesARelayOnlyWhatItServes` covers the return, though its relays are stuck rather than loading.
-On real processes, one repeat of the run failed none of 4,000 reads.
+On real processes, two repeats failed none of 4,000 reads, and the slowest took 0.8 s. But three repeats without the fix, on freer cores, also failed none. Their slowest took 1.8 to 4.2 s.
 
 **Cost.** Up to eight reads at a time are made twice.
