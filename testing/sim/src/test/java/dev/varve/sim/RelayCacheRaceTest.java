@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Database;
+import dev.varve.feed.RelayProtocol.Found;
+import dev.varve.feed.RelayProtocol.Reply;
+import dev.varve.feed.Timed;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimNetwork;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -84,6 +88,52 @@ class RelayCacheRaceTest {
           assertThat(db.pull("[*]", Claims.claim(0))).isNotNull();
           assertThat(stage.rig.figure("p1", "peer_cache_bytes")).isBetween(1.0, 9999.0);
           assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(0))).isTrue();
+        });
+  }
+
+  @Test
+  void aLongClaimComesByItsNumberInOneCallWithOnlyWhatTheReadLacks() {
+    Stage.play(
+        1,
+        stage -> {
+          long[] times = new long[100];
+          for (int i = 0; i < times.length; i++) {
+            Object note =
+                Map.of(
+                    "db/id",
+                    "note",
+                    "note/id",
+                    70_000L + i,
+                    "note/body",
+                    ("Note " + i).repeat(100));
+            stage.trial.write(
+                "p3",
+                List.of(
+                    Map.of(
+                        "db/id", "claim", "claim/number", "C-77", "claim/notes", List.of(note))));
+            times[i] = stage.rig.ledger.shownT();
+          }
+          Rig.Client client = stage.restart("p1");
+          Database db = client.peer().db(Basis.NEWEST.synced());
+          List<Found> sent = new ArrayList<>();
+          stage.network.watch(
+              Timed.READ.name(),
+              (_, _, reply) -> {
+                if (reply instanceof Reply answer) {
+                  sent.addAll(answer.found());
+                }
+              });
+
+          for (int i : new int[] {20, 10, 99, 60}) {
+            stage.trial.readers.check(client, db.asOf(times[i]), Question.claim(77));
+          }
+
+          assertThat(sent).hasSize(2);
+          assertThat(sent.getFirst().coversT()).isBetween(times[20], times[35]);
+          assertThat(sent.getLast().afterT()).isEqualTo(sent.getFirst().history().lastT());
+          assertThat(sent.getLast().packed())
+              .hasSizeLessThan(sent.getLast().history().heapBytes() / 4);
+          assertThat(db.asOf(times[0] - 1).pull("[*]", Claims.claim(77))).isNull();
         });
   }
 
