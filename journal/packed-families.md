@@ -63,6 +63,10 @@ These claims are a third of the full size, so **4 KB a read is not shown** at fu
 
 ## What it costs, and what is left
 
+**A mixed read is no cheaper for the relay.** With 75 peers at 9,000 reads/s, three runs of `d0ee893b` took 320 to 347 µs a read, against the baseline's 333 to 357. Bytes fell from 8.5 to 4.4 KB.
+That build also runs queries in the relay. In one profile at a far lower rate, copying held claims was 1% of the process. Compiling was 23%, sockets and TLS about 22%,
+following 15%, queries 11%, fetching from runs 6% and collecting 5%.
+
 - **Following is no cheaper, and may be dearer.** At 1,000 tx/s on those cores, the feed's thread took 73 to 86 µs a transaction. The old one took 34, in one run that was overloaded and so had larger batches.
 - A family of 30 KB lies in 5.3 runs of pages, where it was under 4. A peer that reads the shared file makes a system call for each.
 - Closed claims, authors and the refs to a party still go through the heap's cache and the runs. In a profile of mixed reads they were most of what `Multiget` did.
