@@ -70,6 +70,6 @@ The smaller room of a loading relay was not timed.
 
 In a repeat of the first, a dump showed all 256 workers waiting at the driver's own semaphore in `Reads`, which wakes them one by one. The peer saw only prompt calls.
 That may also be why no peer shed in the benchmark above. The unfair semaphore may starve reads of own writes, so it was not kept.
-At 225 µs a read, the driver alone needed most of these cores. The next step is a driver with no such queue, on 32 quiet cores.
+At 225 µs a read, the driver alone needed most of these cores. That semaphore has since been deleted, since the threads bound the reads anyway.
 
 A peer whose reads are nearly all cached also makes too few calls to notice that its own cores are full.

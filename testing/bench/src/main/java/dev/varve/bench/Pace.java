@@ -56,7 +56,7 @@ final class Pace {
   @Option(
       names = "--workers",
       paramLabel = "N",
-      description = "How many reads a driver makes at once. The wait for a turn counts.")
+      description = "How many reads a driver makes at once, apart from own writes.")
   int workers = 32;
 
   @Option(

@@ -12,7 +12,6 @@ import dev.varve.oracle.load.Write;
 import java.lang.management.ManagementFactory;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -40,9 +39,6 @@ final class Reads {
   private final Arrivals arrivals;
   private final Calls ownWrites = new Calls(Runnable::run);
 
-  /** As in an application server, only so many reads run at once. The wait for a turn counts. */
-  private final Semaphore turns;
-
   private final BitSet seen = new BitSet(SEEN_BITS);
 
   /** The highest t of any answer from the newest basis. */
@@ -59,7 +55,6 @@ final class Reads {
     readers = plan.uniformClosed() ? seat.load().readers().uniformClosed() : seat.load().readers();
     route = readers.route(Math.max(0, seat.index() - plan.writers()), plan.readers());
     arrivals = new Arrivals(plan, seat.index(), route.share());
-    turns = new Semaphore(plan.workers(), true);
   }
 
   /** Reads one whole claim at once, whenever the plan starts, to time this process's start. */
@@ -106,7 +101,6 @@ final class Reads {
       Basis basis = Basis.NEWEST.atLeast(t);
       markSeen(write.claim());
       Target.Pulled answer = null;
-      turns.acquireUninterruptibly();
       try {
         DriverMeter.Stopwatch stopwatch = seat.meter().start();
         try {
@@ -128,8 +122,6 @@ final class Reads {
         } else {
           seat.tally().failed(seat.clock().nowNs(), e);
         }
-      } finally {
-        turns.release();
       }
     });
   }
@@ -219,7 +211,6 @@ final class Reads {
 
     @Override
     public void run() {
-      turns.acquireUninterruptibly();
       try {
         if (seat.clock().nowNs() > hopelessNs) {
           throw new VarveException(
@@ -245,8 +236,6 @@ final class Reads {
         seat.tally().waited(intendedNs, doneNs, measures);
       } catch (RuntimeException e) {
         seat.tally().failed(intendedNs, e, measures);
-      } finally {
-        turns.release();
       }
     }
   }

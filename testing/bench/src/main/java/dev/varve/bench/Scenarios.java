@@ -19,7 +19,7 @@ final class Scenarios {
           Map.entry("steady", APART),
           Map.entry("full", APART + "--reads 12000"),
           Map.entry("rate", APART + "--reads 4000 --seconds 10 --find-rate 20"),
-          Map.entry("overload", APART + "--seconds 70 --overload 10:20:6"),
+          Map.entry("overload", APART + "--seconds 70 --overload 10:20:6 --workers 256"),
           Map.entry("cold-peers", APART + "--warmup 60 --seconds 90 --cold-peers"),
           Map.entry("cold-relays", APART + "--seconds 200 --fault relays:wipe:10:0"),
           Map.entry(

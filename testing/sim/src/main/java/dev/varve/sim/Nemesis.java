@@ -42,6 +42,7 @@ final class Nemesis {
           "relay.fetch",
           "relay.fetchAt",
           "relay.queryAt",
+          "relay.valuesAt",
           "tx.offer",
           "tx.forwardedOffer",
           "tx.sync",
