@@ -43,6 +43,7 @@ final class Nemesis {
           "relay.fetchAt",
           "relay.queryAt",
           "relay.valuesAt",
+          "relay.historyAt",
           "tx.offer",
           "tx.forwardedOffer",
           "tx.sync",
