@@ -64,6 +64,8 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Slow is not dead](slow-relays.md) | When a peer leaves its relay, deadlines without a common clock, and a backlog of news that every read paid for |
 | [Lists](lists.md) | Worklists at full size: bitmaps and spans of common values, single values, stopping at a full page, and lists made by the relay |
 | [Overload](overload.md) | Hedging, shedding and spreading reads, and the limiter that choked starved peers |
+| [A family that is ready to send](packed-families.md) | How a relay cuts, compresses and finds a family |
+| [Restarting a relay](relay-restart.md) | From its file, another relay or the runs |
 | [Queries in the relay](queries-in-relays.md) | One call for a short query or a history, and the call that had to stay |
 | [The new read path, measured](read-path-measured.md) | The steps together against the baseline, and small changes to the transport |
 | [Finding records](finding-records.md) | The console's lists, and `starts-with?` as a range |

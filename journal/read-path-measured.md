@@ -1,6 +1,6 @@
 # The new read path, measured
 
-[Shedding and hedging](overload.md), packed families and [queries in the relay](queries-in-relays.md) each have an entry with their own figures, mostly from crowded cores.
+[Shedding and hedging](overload.md), [packed families](packed-families.md) and [queries in the relay](queries-in-relays.md) each have an entry with their own figures, mostly from crowded cores.
 This one times them together on an otherwise idle 32-core AMD EPYC virtual machine. The two builds ran in turn, three times each, and each with its own driver.
 Every run had 3,000 tx/s. No answer was wrong, and every audit passed.
 
