@@ -3,28 +3,29 @@ package dev.varve.extract;
 import dev.varve.model.Attribute;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
  * Names tables and columns so that SQL, which ignores case, and file systems can tell them apart.
- * The older attribute keeps a contested name, so a new one never moves a column.
+ * Whatever first took a name keeps it for good, even after it is renamed, because a warehouse would
+ * convert the values of a second attribute to the type of the first.
  */
 final class SqlNames {
   private static final int MAX_LENGTH = 60;
 
   record Place(String table, String column) {}
 
-  private final Set<String> taken = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+  private record Taken(String name, Object owner) {}
+
+  private final Map<String, Taken> taken = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   private SqlNames(String... reserved) {
-    taken.addAll(List.of(reserved));
+    for (String name : reserved) {
+      taken.put(name, new Taken(name, name));
+    }
   }
 
   /** Returns the place of each attribute, by its id. */
@@ -33,16 +34,16 @@ final class SqlNames {
     SqlNames tables = new SqlNames();
     Map<String, String> tableOf = new HashMap<>();
     Map<String, SqlNames> columnsOf = new HashMap<>();
-    for (Attribute attribute :
-        schema.attributes().stream().sorted(Comparator.comparingInt(Attribute::id)).toList()) {
+    for (Attribute attribute : schema.attributeHistory()) {
       int id = attribute.id();
       if (attribute.many()) {
-        places.put(id, new Place(tables.take(attribute.ident().text(), id), "value"));
+        places.put(id, new Place(tables.take(attribute.ident().text(), id, id), "value"));
       } else {
-        String table = tableOf.computeIfAbsent(group(attribute), name -> tables.take(name, id));
+        String table =
+            tableOf.computeIfAbsent(group(attribute), name -> tables.take(name, name, id));
         SqlNames columns =
             columnsOf.computeIfAbsent(table, _ -> new SqlNames(Table.ID, Table.T, Table.DELETED));
-        places.put(id, new Place(table, columns.take(attribute.ident().name(), id)));
+        places.put(id, new Place(table, columns.take(attribute.ident().name(), id, id)));
       }
     }
     return places;
@@ -57,14 +58,18 @@ final class SqlNames {
     return ident.namespace().isEmpty() ? "no namespace" : ident.namespace();
   }
 
-  private String take(String wanted, int attributeId) {
+  /** The owner is an attribute's id or, for a table that attributes share, their group. */
+  private String take(String wanted, Object owner, int attributeId) {
     String name =
         wanted
             .substring(0, Math.min(wanted.length(), MAX_LENGTH))
             .replaceAll("[^\\p{L}\\p{Nd}]", "_");
-    while (!taken.add(name)) {
+    while (true) {
+      Taken first = taken.computeIfAbsent(name, free -> new Taken(free, owner));
+      if (first.owner().equals(owner)) {
+        return first.name();
+      }
       name += "_" + attributeId;
     }
-    return name;
   }
 }

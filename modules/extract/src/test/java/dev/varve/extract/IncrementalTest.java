@@ -175,6 +175,26 @@ class IncrementalTest {
         .containsExactlyInAnyOrder("db_tx 1", "claim_tags 2", "review 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", MANY})
+  void aColumnNeverPassesToAnotherAttribute(String cardinality) throws Exception {
+    warehouse.transact(
+        "[" + attribute("claim/paid-total", "double", cardinality) + "]",
+        "[[:db/add \"c\" :claim/paid-total 1.5]]");
+    warehouse.extract(null, Extract.LAST);
+    warehouse.transact("[[:db/add :claim/paid-total :db/ident :legacy/paid]]");
+    warehouse.extract(null, Extract.LAST);
+    warehouse.transact(
+        "[" + attribute("claim/paid_total", "bigdec", cardinality) + "]",
+        "[[:db/add \"c\" :claim/paid_total 12345678901234567.890000001M]]");
+    Manifest manifest = warehouse.extract(null, Extract.LAST).manifest();
+    Set<String> tables = new TreeSet<>();
+    manifest.tables().forEach(table -> tables.add(table.name()));
+    tables.removeIf(name -> name.startsWith("db"));
+    List<String> expected = warehouse.open(connection -> facts(connection.db()));
+    assertThat(loaded(manifest, tables)).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
   @Test
   void aFolderTakesOnlyTheExtractThatComesNext() throws Exception {
     warehouse.transact("[{:claim/number 1}]", "[{:claim/number 2}]", "[{:claim/number 3}]");

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -76,6 +77,18 @@ final class Definitions {
       }
     }
     return Collections.unmodifiableList(all);
+  }
+
+  /** Returns every definition up to t, by transaction and then by id. */
+  List<Attribute> history(long t) {
+    List<Definition> all = new ArrayList<>();
+    for (Attribute attribute : attributes(t)) {
+      for (Definition each = get(attribute.id(), t); each != null; each = each.before) {
+        all.add(each);
+      }
+    }
+    all.sort(Comparator.comparingLong(each -> each.t));
+    return all.stream().map(each -> each.attribute).toList();
   }
 
   /** Adds the definitions of one transaction, which is later than all here. */

@@ -170,6 +170,11 @@ public class Schema {
     return all;
   }
 
+  /** Returns every version that each attribute has had, oldest first. */
+  public List<Attribute> attributeHistory() {
+    return definitions.history(t);
+  }
+
   /** Returns the entity that has or once had this ident, or {@link Ids#NONE}. */
   public long entity(Keyword ident) {
     return idents.entity(ident, t);

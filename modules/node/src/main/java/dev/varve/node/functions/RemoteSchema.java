@@ -76,6 +76,11 @@ final class RemoteSchema extends Schema {
     throw new UnsupportedOperationException("a function can only look names and ids up");
   }
 
+  @Override
+  public List<Attribute> attributeHistory() {
+    throw new UnsupportedOperationException("a function can only look names and ids up");
+  }
+
   private Wire.Body ask(SchemaMethod method, Object argument) {
     return node.apply(new Wire.OfSchema(asOf, method, argument));
   }
