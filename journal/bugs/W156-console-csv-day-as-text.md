@@ -5,4 +5,7 @@ columns that function makes, and the console's did not.
 
 **Fix.** The console finds those columns in the query, as it does columns of entities. Test: `browser.test.js`.
 
-**Cost.** None. A day that is made inside a rule still gets the apostrophe, since the console does not read rules.
+That first fix missed a day that is made inside a rule. So did the server's CSV, if the rule had several bodies. Both now follow rules: a parameter holds
+days if every body makes one for it. Tests: `logic.test.js`, `CsvTest`.
+
+**Cost.** The check is written twice, in `DayColumns` and `shape.js`, since a reply does not say what its columns hold.

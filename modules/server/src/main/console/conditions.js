@@ -38,8 +38,8 @@ export function searchFor(attribute, condition, typed) {
     case "contains":
       return byValue(
         attribute,
-        "[(clojure.string/lower-case ?v) ?text] [(clojure.string/includes? ?text ?part)]",
-        { "?part": typed.toLowerCase() },
+        `${fold("?v")} ${fold("?part")} [(clojure.string/includes? ?v-folded ?part-folded)]`,
+        { "?part": typed },
       );
   }
   const value = typedAs(type, type === "string" ? typed : typed.trim());
@@ -55,6 +55,16 @@ export function searchFor(attribute, condition, typed) {
         ? byValue(attribute, "[(>= ?v ?first)] [(<= ?v ?last)]", { "?first": first, "?last": last })
         : byValue(attribute, "", { "?v": value });
   }
+}
+
+/**
+ * Makes clauses that take the case from a text. Small letters alone would not do: Σ has two, İ
+ * gains a dot, and ß is SS in capitals.
+ * @param {string} text a variable
+ */
+function fold(text) {
+  return `[(.replace ${text} "İ" "i") ${text}-plain] [(.toLowerCase ${text}-plain) ${text}-small]
+    [(.toUpperCase ${text}-small) ${text}-folded]`;
 }
 
 /** @param {string} type */

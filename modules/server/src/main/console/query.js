@@ -122,7 +122,7 @@ async function run({ q, args = "", at, db }, newest) {
           : await allRows(request, options.instant);
         const all = tabulate(shape, answer).rows.map(withRefs);
         const named = await namesIn(all);
-        const days = shape.columns.map((column) => holdsDays(q, column));
+        const days = shape.columns.map((column) => holdsDays(q, column, request.args));
         return csv([
           [...columns, ...entities.map((i) => `${columns[i]} id`)],
           ...all.map((row) => [

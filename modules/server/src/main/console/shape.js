@@ -50,12 +50,11 @@ function part(query, keyword) {
 /**
  * Tells what a variable is in every row, by the clauses that bind it.
  * @template T
- * @param {string} query one that the peer has accepted
+ * @param {Form[]} clauses
  * @param {string} variable
- * @param {(attribute: string, place: "e" | "v") => T | undefined} kind what one pattern says of it
- * @param {(name: string) => T | undefined} made what a function that binds it says of it
+ * @param {(items: Form[]) => T | undefined} ofPlain what a clause with no branches says of it
  */
-export function kindOf(query, variable, kind, made = () => undefined) {
+function kindIn(clauses, variable, ofPlain) {
   /** @param {Form[]} clauses */
   const ofAll = (clauses) => clauses.map(ofClause).find((found) => found !== undefined);
   /** @param {Form[]} branches */
@@ -76,31 +75,63 @@ export function kindOf(query, variable, kind, made = () => undefined) {
       case "or-join":
         return names(rest[0]) ? ofAny(rest.slice(1)) : undefined;
     }
-    if (head?.text.startsWith("(")) {
-      return rest[0]?.text === variable ? made(head.items[0].text) : undefined;
-    }
+    return ofPlain(items);
+  }
+  return ofAll(clauses);
+}
+
+/**
+ * Tells what a variable is in every row, by the data patterns that bind it.
+ * @template T
+ * @param {string} query one that the peer has accepted
+ * @param {string} variable
+ * @param {(attribute: string, place: "e" | "v") => T | undefined} kind what one pattern says of it
+ */
+export function kindOf(query, variable, kind) {
+  return kindIn(part(query, ":where"), variable, (items) => {
     // A rule's name is no entity, and in another source a keyword is no attribute.
-    const [a, v] = rest;
+    const [head, a, v] = items[0]?.text === "$" ? items.slice(1) : items;
     if (!a?.text.startsWith(":") || !/^([?:[\d"]|_$)/.test(head.text)) {
       return undefined;
     }
     const place = head.text === variable ? "e" : v?.text === variable && "v";
     return place ? kind(a.text.slice(1), place) : undefined;
-  }
-  return ofAll(part(query, ":where"));
+  });
 }
 
-/** Tells whether a column's texts were made by the function `date`. @param {string} query @param {string} column */
-export function holdsDays(query, column) {
+/**
+ * Tells whether a column's texts were made by the function `date`.
+ * @param {string} query @param {string} column @param {unknown[]} args the query's arguments
+ */
+export function holdsDays(query, column, args) {
+  const inputs = part(query, ":in").filter(({ text }) => text !== "$");
+  const rules = args[inputs.findIndex(({ text }) => text === "%")];
+  const parameters = (typeof rules === "string" ? forms(rules)[0].items : []).flatMap((rule) => {
+    const [head, ...body] = rule.items;
+    const [name, ...variables] = head.items.flatMap((item) => (item.items[0] ? item.items : item));
+    return variables.map(({ text }, i) => ({ key: `${name.text} ${i}`, variable: text, body }));
+  });
+  const days = new Set(parameters.map(({ key }) => key));
+  /** @param {Form[]} clauses @param {string} variable */
+  const makesDays = (clauses, variable) =>
+    kindIn(clauses, variable, (items) => {
+      const [head, ...rest] = items[0].text.startsWith("$") ? items.slice(1) : items;
+      const made = head.text.startsWith("(")
+        ? head.items[0].text === "date" && rest[0]?.text === variable
+        : rest.some(({ text }, i) => text === variable && days.has(`${head.text} ${i}`));
+      return made || undefined;
+    }) ?? false;
+  // Rules may be recursive, so a parameter counts until one of its bodies makes no day for it.
+  for (let before = -1; days.size !== before; ) {
+    before = days.size;
+    for (const { key, variable, body } of parameters) {
+      if (!makesDays(body, variable)) {
+        days.delete(key);
+      }
+    }
+  }
   const [, variable = column] = /^\( ?(?:min|max) (\S+) ?\)$/.exec(column) ?? [];
-  return (
-    kindOf(
-      query,
-      variable,
-      () => undefined,
-      (name) => name === "date" || undefined,
-    ) ?? false
-  );
+  return makesDays(part(query, ":where"), variable);
 }
 
 /** @param {string} query one that the peer has accepted @returns {Shape} */

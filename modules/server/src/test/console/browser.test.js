@@ -771,6 +771,26 @@ test("a day that a query makes is a date in its CSV, and a text like one stays t
   assert.equal(lines[1], `"2024-05-13","'2024-03-01"`);
 });
 
+test("a day that a rule makes is a date in the CSV", async () => {
+  const rules = '[[(lost ?c ?d) [?c :claim/lossDate ?at] [(date ?at "UTC") ?d]]]';
+  const params = new URLSearchParams({
+    q: "[:find ?day :in $ ?n % :where [?c :claim/number ?n] (lost ?c ?day)]",
+    args: `"C-1001", ${JSON.stringify(rules)}`,
+  });
+  await turn(() => page.goto(`${start.origin}/#/query?${params}`));
+  const lines = readFileSync(await saved("All rows as CSV"), "utf8").split("\r\n");
+  assert.equal(lines[1], '"2024-05-13"');
+});
+
+test("a text is found in any case, in letters that have no single partner", async () => {
+  const names = { ΚΩΣ: "ΚΩΣΤΑΣ", STRASSE: "Am Straßeneck", izmir: "İzmir Sigorta", groß: "GROẞ" };
+  await transact({ data: Object.values(names).map((name) => ({ "party/name": name })) });
+  for (const [typed, name] of Object.entries(names)) {
+    await list("party/name", "contains, in any case", typed);
+    assert.deepEqual(await texts("tbody td:last-child"), [name], typed);
+  }
+});
+
 test("a long list keeps its moment from page to page, and its CSV is whole", async () => {
   const numbers = Array.from({ length: 230 }, (_, i) => `L-${1000 + i}`);
   const claims = numbers.map((number) => ({ "claim/number": number, "claim/adjuster": "desk" }));

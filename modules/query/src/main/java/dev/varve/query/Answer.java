@@ -5,7 +5,6 @@ import dev.varve.db.pull.Pull;
 import dev.varve.db.pull.PullPattern;
 import dev.varve.model.KeyedRow;
 import dev.varve.model.Keyword;
-import dev.varve.query.ast.Binding;
 import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Find;
 import dev.varve.query.budget.Budget;
@@ -13,6 +12,7 @@ import dev.varve.query.builtin.Builtins;
 import dev.varve.query.exec.Stage;
 import dev.varve.query.rows.Rows;
 import dev.varve.query.rows.Slice;
+import dev.varve.query.typing.DayColumns;
 import dev.varve.query.typing.EntityColumns;
 import dev.varve.query.typing.Program;
 import dev.varve.query.value.Inputs;
@@ -89,12 +89,7 @@ public final class Answer implements Iterable<@Nullable Object> {
 
   /** Tells whether the texts in a column were made by the function {@code date}. */
   public boolean holdsDates(int column) {
-    Binding own = new Binding.Scalar(find.columns().get(column).variable());
-    return query.flat().clauses().stream()
-        .anyMatch(clause ->
-            clause instanceof Clause.Call call
-                && call.function().name().equals("date")
-                && own.equals(call.binding()));
+    return DayColumns.holdsDays(query.flat(), find.columns().get(column).variable());
   }
 
   /** Tells whether another version of Java, or other time-zone rules, might give another answer. */
