@@ -15,6 +15,7 @@ import { entityLink, idOf, names, text, valueNode } from "./values.js";
  */
 
 const PAGE_ROWS = 100;
+const TUPLE_SLOTS = 8;
 
 /**
  * Finds an attribute's facts, in the order of their values.
@@ -36,18 +37,41 @@ export function byValue(attribute, clauses, given) {
   };
 }
 
-/** Finds the facts that refer to a record. @param {number} target @param {Basis} basis @returns {Search} */
-export function byTarget(target, basis) {
+/** Finds the facts that refer to a record. @param {number} target @param {Basis} basis @returns {Promise<Search>} */
+export async function byTarget(target, basis) {
   const refs = [...basis.attributes.values()].filter(({ type }) => type === "ref");
+  const direct = `(and [(ground [${refs.map(({ id }) => id)}]) [?a ...]] [?e ?a ?target])`;
+  const inTuples = (await refSlots(basis)).map(
+    ([a, slots]) => `(and [(ground ${a}) ?a] [?e ${a} ?tuple]
+      [(ground [${slots}]) [?slot ...]] [(get ?tuple ?slot) ?target])`,
+  );
   return {
-    query: "[:find ?a ?e :in $ [?a ...] ?target :where [?e ?a ?target]]",
-    args: [refs.map(({ id }) => id), target],
+    query: `[:find ?a ?e :in $ ?target
+      :where (or-join [?a ?e ?target] ${direct} ${inTuples.join(" ")})]`,
+    args: [target],
     match: ([a, e]) => ({
       e: idOf(e),
       attribute: /** @type {Attribute} */ (attributeById(basis, idOf(a))),
       v: target,
     }),
   };
+}
+
+/**
+ * Lists the tuple attributes that hold refs, with the places of those. A composite is left out, since
+ * it only repeats other facts.
+ * @param {Basis} basis @returns {Promise<[number, number[]][]>}
+ */
+async function refSlots({ t, db }) {
+  const query =
+    "[:find ?a ?types :where (or [?a :db/tupleTypes ?types] [?a :db/tupleType ?types])]";
+  /** @type {{result: [number, string | string[]][]}} */
+  const { result } = await call("v1/query", { query, asOf: t, db });
+  return result.flatMap(([a, types]) => {
+    const each = Array.isArray(types) ? types : Array(TUPLE_SLOTS).fill(types);
+    const slots = each.flatMap((type, slot) => (type === "db.type/ref" ? [slot] : []));
+    return slots.length > 0 ? [[a, slots]] : [];
+  });
 }
 
 /**

@@ -20,6 +20,6 @@ export const referrers = {
 
   async body({ story, newest, name }, params) {
     const moment = await resolve(params.at, newest, params.db);
-    return matchesSection(byTarget(story.e, moment), moment, `${name}-referrers`);
+    return matchesSection(await byTarget(story.e, moment), moment, `${name}-referrers`);
   },
 };

@@ -791,6 +791,27 @@ test("a text is found in any case, in letters that have no single partner", asyn
   }
 });
 
+test("what refers to a record includes the refs in tuples", async () => {
+  const tuple = { "db/valueType": "tuple", "db/cardinality": "one" };
+  await transact({
+    data: [
+      { ...tuple, "db/ident": "treaty/share", "db/tupleTypes": ["ref", "long"] },
+      { ...tuple, "db/ident": "treaty/panel", "db/tupleType": "ref" },
+    ],
+  });
+  const { re } = (await transact({ data: [{ "db/id": "re", "party/name": "Re" }] })).tempids;
+  await transact({
+    data: [
+      { "claim/number": "TR-1", "claim/adjuster": re },
+      { "claim/number": "TR-2", "treaty/share": [re, 25] },
+      { "claim/number": "TR-3", "treaty/panel": [null, null, re, re] },
+      { "claim/number": "TR-4", "treaty/share": [null, re] },
+    ],
+  });
+  await turn(() => page.goto(`${start.origin}/#/referrers?e=${re}`));
+  assert.deepEqual(await texts("tbody td:first-child"), ["TR-1", "TR-2", "TR-3"]);
+});
+
 test("a long list keeps its moment from page to page, and its CSV is whole", async () => {
   const numbers = Array.from({ length: 230 }, (_, i) => `L-${1000 + i}`);
   const claims = numbers.map((number) => ({ "claim/number": number, "claim/adjuster": "desk" }));
