@@ -32,7 +32,31 @@ bin/bench run full quick --reads 9000 --warmup 100 --ramp 55 --seconds 30
 The old peers filled their cores and were still working off the warm-up's backlog, so their waits show a collapse and not a ratio. Their compilers were starved too.
 
 **Two aims are missed by far.** A relay was to serve four times the reads, and serves the same: what claims saved, totals and histories now spend.
-A peer was to take a third of the time, and takes about 60%. Compiling is its largest part, and has not fallen, although the query engine is no longer loaded.
+A peer was to take a third of the time, and takes about 60%. Compiling is still its largest part, although the query engine is no longer loaded.
+
+## 40 peers at 5,000 reads a second, and then 30,000
+
+```sh
+bin/bench run overload quick --peers 42 --cores peers=10 --reads 5000 --warmup 75 --ramp 35 --seconds 50
+```
+
+| Runs 1, 2, 3 | Before, `0c157f71` | After, `a7f63b9b` |
+| --- | --- | --- |
+| Whole claim p99 before the overload, ms | 35.3, 8.3, 8.0 | 5.2, 8.7, 5.8 |
+| Datalog p50 | 7.1, 3.9, 3.6 | 1.2, 1.3, 1.4 |
+| Peer, µs a read | 2,052, 1,730, 1,652 | 786, 821, 917 |
+| µs in a claim's call | 305, 293, 274 | 330, 360, 352 |
+| A peer's compiling by second 85, s | 14.4, 14.3, 14.1 | 9.3, 9.3, 9.5 |
+| Relay, µs a read | 455, 470, 480 | 434, 602, 478 |
+| Answered a second in the overload | 15,396, 14,666, 15,357 | 22,714, 24,526, 20,259 |
+| Of those, within 50 ms | 579, 447, 606 | 607, 1,987, 704 |
+| Failed | 191,086, 210,154, 187,747 | 24,006, 11,352, 75,074 |
+| Normal after, s | 9, 9, 9 | 7, 5, 8 |
+
+With cores to spare for the old compilers, compiling has fallen by a third. **A claim's own call is a fifth dearer.** It now unpacks, and takes a turn, but the cause was not traced.
+
+**The aim for overload is missed:** few answers were prompt. Both drivers still had 32 threads, so the queue formed in them, where a peer cannot see it.
+The scenario now has 256, and has not been run that way on 32 cores.
 
 ## Small changes to the transport
 
