@@ -6,6 +6,7 @@ import dev.varve.model.VarveException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -14,14 +15,17 @@ import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Reads and writes a {@link Cluster} as JSON. */
+/**
+ * Reads and writes a {@link Cluster} as JSON. It is read token by token, since a mapper would be a
+ * large part of what it costs an application to connect.
+ */
 public final class ClusterFile {
-  private static final JsonMapper JSON =
-      JsonMapper.builder().enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
-
   private record Content(@Nullable UUID database, @Nullable List<Entry> nodes) {}
 
   /** A storage node keeps both the log and segments unless it says otherwise. */
@@ -39,8 +43,7 @@ public final class ClusterFile {
 
   public static Cluster read(Path file) {
     try {
-      Content content =
-          required(JSON.readValue(Files.readAllBytes(file), Content.class), "the content");
+      Content content = parse(Files.readAllBytes(file));
       List<Cluster.Node> nodes =
           required(content.nodes(), "\"nodes\"").stream().map(ClusterFile::node).toList();
       Set<String> names = new HashSet<>();
@@ -64,10 +67,104 @@ public final class ClusterFile {
         new Content(cluster.database(), cluster.nodes().stream().map(ClusterFile::entry).toList());
     try {
       SmallFiles.publish(
-          file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(content) + "\n");
+          file, JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(content) + "\n");
     } catch (IOException e) {
       throw new VarveException(ErrorCode.INVALID, "cannot write the cluster file: " + e, e);
     }
+  }
+
+  private static Content parse(byte[] bytes) {
+    try (JsonParser json = new JsonFactory().createParser(ObjectReadContext.empty(), bytes)) {
+      json.nextToken();
+      expect(json, json.isExpectedStartObjectToken(), "the content must be an object");
+      UUID database = null;
+      List<Entry> nodes = null;
+      while (json.nextValue() != JsonToken.END_OBJECT) {
+        switch (json.currentName()) {
+          case "database" -> database = uuid(json);
+          case "nodes" -> nodes = entries(json);
+          default -> throw unknownField(json, "database or nodes");
+        }
+      }
+      expect(json, json.nextToken() == null, "nothing may follow the content");
+      return new Content(database, nodes);
+    }
+  }
+
+  private static List<Entry> entries(JsonParser json) {
+    expect(json, json.isExpectedStartArrayToken(), "\"nodes\" must be a list");
+    List<Entry> entries = new ArrayList<>();
+    while (json.nextToken() != JsonToken.END_ARRAY) {
+      entries.add(parseEntry(json));
+    }
+    return entries;
+  }
+
+  private static Entry parseEntry(JsonParser json) {
+    expect(json, json.isExpectedStartObjectToken(), "a node must be an object");
+    String name = null;
+    String role = null;
+    String zone = null;
+    String address = null;
+    String http = null;
+    Boolean log = null;
+    Boolean segments = null;
+    while (json.nextValue() != JsonToken.END_OBJECT) {
+      switch (json.currentName()) {
+        case "name" -> name = text(json);
+        case "role" -> role = text(json);
+        case "zone" -> zone = text(json);
+        case "address" -> address = text(json);
+        case "http" -> http = text(json);
+        case "log" -> log = flag(json);
+        case "segments" -> segments = flag(json);
+        default -> throw unknownField(json, "name, role, zone, address, http, log or segments");
+      }
+    }
+    return new Entry(name, role, zone, address, http, log, segments);
+  }
+
+  private static @Nullable String text(JsonParser json) {
+    if (json.currentToken().isStructStart()) {
+      throw mistake(json, "\"" + json.currentName() + "\" must be a single value");
+    }
+    return json.hasToken(JsonToken.VALUE_NULL) ? null : json.getString();
+  }
+
+  private static @Nullable Boolean flag(JsonParser json) {
+    if (json.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+      return json.getLongValue() != 0;
+    }
+    return switch (Objects.requireNonNullElse(text(json), "").trim()) {
+      case "true", "True", "TRUE" -> Boolean.TRUE;
+      case "false", "False", "FALSE" -> Boolean.FALSE;
+      case "", "null" -> null;
+      default -> throw mistake(json, "\"" + json.currentName() + "\" must be true or false");
+    };
+  }
+
+  private static UUID uuid(JsonParser json) {
+    String text = required(text(json), "\"database\"").trim();
+    // UUID.fromString would take one that has lost a digit.
+    expect(
+        json,
+        text.matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}"),
+        "\"database\" must be a UUID");
+    return UUID.fromString(text);
+  }
+
+  private static void expect(JsonParser json, boolean holds, String rule) {
+    if (!holds) {
+      throw mistake(json, rule);
+    }
+  }
+
+  private static VarveException unknownField(JsonParser json, String known) {
+    return mistake(json, "a field is named \"" + json.currentName() + "\", not " + known);
+  }
+
+  private static VarveException mistake(JsonParser json, String what) {
+    return VarveException.invalid("on line " + json.currentLocation().getLineNr() + ", " + what);
   }
 
   private static Cluster.Node node(Entry entry) {
