@@ -1,9 +1,8 @@
 package dev.varve.peer;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.varve.db.pull.PullPattern;
 import dev.varve.model.Keyword;
+import dev.varve.runtime.flow.FifoCache;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +12,10 @@ final class Patterns {
   private static final int MAX_CHARACTERS = 1 << 18;
   private static final int MAX_SPELLED_DEPTH = 32;
 
-  private final Cache<String, PullPattern> parsed = cache();
-  private final Cache<String, PullPattern> spelled = cache();
+  private record Known(PullPattern pattern, int characters) {}
+
+  private final FifoCache<String, Known> parsed = cache();
+  private final FifoCache<String, Known> spelled = cache();
 
   /** A pattern that cannot change, so that it is known by its identity. */
   private record Constant(Object data, PullPattern parsed) {}
@@ -25,7 +26,7 @@ final class Patterns {
   @SuppressWarnings("ReferenceEquality")
   PullPattern parse(Object pattern) {
     if (pattern instanceof String edn) {
-      return parsed.get(edn, PullPattern::parse);
+      return remembered(parsed, edn, edn);
     }
     Constant known = last;
     if (known != null && known.data == pattern) {
@@ -35,7 +36,7 @@ final class Patterns {
     if (!spell(pattern, key, 0)) {
       return PullPattern.parse(pattern);
     }
-    PullPattern result = spelled.get(key.toString(), unused -> PullPattern.parse(pattern));
+    PullPattern result = remembered(spelled, key.toString(), pattern);
     if (isConstant(pattern)) {
       last = new Constant(pattern, result);
     }
@@ -93,11 +94,17 @@ final class Patterns {
     return true;
   }
 
-  private static Cache<String, PullPattern> cache() {
-    return Caffeine.newBuilder()
-        .executor(Runnable::run)
-        .maximumWeight(MAX_CHARACTERS)
-        .<String, PullPattern>weigher((text, unused) -> text.length())
-        .build();
+  private static PullPattern remembered(FifoCache<String, Known> cache, String key, Object pattern) {
+    Known known = cache.get(key);
+    if (known == null) {
+      known = new Known(PullPattern.parse(pattern), key.length());
+      cache.merge(key, known, (old, unused) -> old);
+    }
+    return known.pattern();
+  }
+
+  /** Not Caffeine's, which a peer that reads through relays would load for this alone. */
+  private static FifoCache<String, Known> cache() {
+    return new FifoCache<>(MAX_CHARACTERS, Known::characters, (key, known) -> {});
   }
 }
