@@ -94,7 +94,8 @@ final class Patterns {
     return true;
   }
 
-  private static PullPattern remembered(FifoCache<String, Known> cache, String key, Object pattern) {
+  private static PullPattern remembered(
+      FifoCache<String, Known> cache, String key, Object pattern) {
     Known known = cache.get(key);
     if (known == null) {
       known = new Known(PullPattern.parse(pattern), key.length());

@@ -67,7 +67,8 @@ public final class ClusterFile {
         new Content(cluster.database(), cluster.nodes().stream().map(ClusterFile::entry).toList());
     try {
       SmallFiles.publish(
-          file, JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(content) + "\n");
+          file,
+          JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(content) + "\n");
     } catch (IOException e) {
       throw new VarveException(ErrorCode.INVALID, "cannot write the cluster file: " + e, e);
     }
