@@ -4,14 +4,26 @@ import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Free pages, as runs of consecutive ones. A peer makes one system call for each run that a family
  * lies in, so neighbours are joined, and a request gets the shortest run that fits. For one thread.
  */
 final class FreePages {
-  /** Each run as its length and then its first page. */
-  private final NavigableSet<Long> byLength = new TreeSet<>();
+  /** Nearly every write takes and frees runs that are shorter than this. */
+  private static final int LONG_RUN = Long.SIZE;
+
+  /** For each shorter length, the first pages of its runs. */
+  private final RoaringBitmap[] shortRuns =
+      Stream.generate(RoaringBitmap::new).limit(LONG_RUN).toArray(RoaringBitmap[]::new);
+
+  /** A bit for each of those that is not empty. */
+  private long shortLengths;
+
+  /** Each long run as its length and then its first page. */
+  private final NavigableSet<Long> longRuns = new TreeSet<>();
 
   private final IntIntHashMap endByFirst = new IntIntHashMap();
   private final IntIntHashMap firstByEnd = new IntIntHashMap();
@@ -22,7 +34,7 @@ final class FreePages {
   }
 
   boolean hasRun(int length) {
-    return byLength.ceiling(run(0, length)) != null;
+    return shortLengthsFrom(length) != 0 || longRuns.ceiling(run(0, length)) != null;
   }
 
   /** Adds the pages from {@code first} to just before {@code end}. */
@@ -40,8 +52,7 @@ final class FreePages {
     size -= count;
     IntArrayList runs = new IntArrayList(2);
     for (int left = count; left > 0; ) {
-      Long fitting = byLength.ceiling(run(0, left));
-      int first = (fitting != null ? fitting : byLength.last()).intValue();
+      int first = bestFor(left);
       int end = endByFirst.get(first);
       int taken = Math.min(left, end - first);
       unlist(first, end);
@@ -52,9 +63,30 @@ final class FreePages {
     return runs.toArray();
   }
 
+  /** Returns the first page of the shortest run that fits, or else of the longest. */
+  private int bestFor(int length) {
+    long fitting = shortLengthsFrom(length);
+    if (fitting != 0) {
+      return shortRuns[Long.numberOfTrailingZeros(fitting)].first();
+    } else if (longRuns.isEmpty()) {
+      return shortRuns[Long.SIZE - 1 - Long.numberOfLeadingZeros(shortLengths)].last();
+    }
+    Long run = longRuns.ceiling(run(0, length));
+    return (run != null ? run : longRuns.last()).intValue();
+  }
+
+  private long shortLengthsFrom(int length) {
+    return length < LONG_RUN ? shortLengths & (-1L << length) : 0;
+  }
+
   private void list(int first, int end) {
     if (first < end) {
-      byLength.add(run(first, end));
+      if (end - first < LONG_RUN) {
+        shortRuns[end - first].add(first);
+        shortLengths |= 1L << (end - first);
+      } else {
+        longRuns.add(run(first, end));
+      }
       endByFirst.put(first, end);
       firstByEnd.put(end, first);
     }
@@ -62,7 +94,14 @@ final class FreePages {
 
   private void unlist(int first, int end) {
     if (first < end) {
-      byLength.remove(run(first, end));
+      if (end - first < LONG_RUN) {
+        shortRuns[end - first].remove(first);
+        if (shortRuns[end - first].isEmpty()) {
+          shortLengths &= ~(1L << (end - first));
+        }
+      } else {
+        longRuns.remove(run(first, end));
+      }
       endByFirst.remove(first);
       firstByEnd.remove(end);
     }
