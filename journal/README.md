@@ -70,6 +70,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Restarting a relay](relay-restart.md) | From its file, another relay or the runs |
 | [Queries in the relay](queries-in-relays.md) | One call for a short query or a history, and the call that had to stay |
 | [The new read path, measured](read-path-measured.md) | The steps together against the baseline, and small changes to the transport |
+| [A peer's start](peer-start.md) | What a peer loads before its first answer, and four remedies that gained nothing |
 | [Finding records](finding-records.md) | The console's lists, and `starts-with?` as a range |
 | [Parquet extracts](parquet-extract.md) | The library, one rename for exactly once, decimal types and speed |
 | [Types in queries](query-types.md) | Typing a query before it runs, and how its answers compare with the last release's |

@@ -13,3 +13,4 @@ and no test shows any of them. One that is seen again gets a bug's number of its
 | A write of 31 MB failed on a slow link, on a loaded machine | Not reproduced. At 5672bfd0 the check `slow_link_reader` held on two cores beside six busy loops: the write was saved, and the far peer was past it in 19 s. C13 is the likely cause |
 | 130 MiB of a peer's resident memory | Not reproduced, and peers stayed within 768 MiB with it. On two cores, after twelve exports of 33 MB, a peer at 5672bfd0 held 468 MiB. About 45 lay outside the JVM's accounts: 24 in the code of native libraries, and the rest in native allocations, of which a trim gave back 5 |
 | A writer with a heap of 1 GB ran out of memory just after a takeover, once | Not reproduced. Two transactors of 1 GB went through four pauses of the writer, under 200 clients that changed 200 claims of 2 MB or 6,000 notes, and neither ran out. Its cause was never traced, and may have been C1's |
+| `NemesisTest` waited two minutes in vain for storage to recover, after two disks were emptied in turn | Once, at 1012f7b3. Its cores were shared with three other loads, at a load average near 190, and it took 18 minutes. The code that repairs had not changed since it last passed |
