@@ -71,6 +71,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Queries in the relay](queries-in-relays.md) | One call for a short query or a history, and the call that had to stay |
 | [The new read path, measured](read-path-measured.md) | The steps together against the baseline, and small changes to the transport |
 | [A peer's start](peer-start.md) | What a peer loads before its first answer, and four remedies that gained nothing |
+| [What a relay's read costs](relay-cost.md) | The profile of a mixed read, one small gain, and the changes that showed none |
 | [Finding records](finding-records.md) | The console's lists, and `starts-with?` as a range |
 | [Parquet extracts](parquet-extract.md) | The library, one rename for exactly once, decimal types and speed |
 | [Types in queries](query-types.md) | Typing a query before it runs, and how its answers compare with the last release's |
