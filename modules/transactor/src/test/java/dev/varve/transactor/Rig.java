@@ -24,6 +24,7 @@ import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
+import dev.varve.storage.SegmentReader;
 import dev.varve.storage.access.RevokedTokens;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
@@ -85,10 +86,14 @@ final class Rig {
     private final Address address;
 
     Node(String name) {
+      this(name, segments, RunConfig.defaults());
+    }
+
+    Node(String name, SegmentReader reader, RunConfig runs) {
       address = cluster.node(name).address();
       host = world.host(cluster.node(name));
       link = new DistantLog(host, peer, log);
-      StoredReader stored = new StoredReader(host, log, refs, segments, RunConfig.defaults());
+      StoredReader stored = new StoredReader(host, log, refs, reader, runs);
       transactor = Transactor.start(host, cluster, link, refs, segments, stored, tokens, config);
     }
 
@@ -222,6 +227,11 @@ final class Rig {
 
   Node restart(String name) {
     return new Node(name);
+  }
+
+  /** It caches no blocks, so the reader sees every fetch. */
+  Node restart(String name, SegmentReader reader) {
+    return new Node(name, reader, RunConfig.defaults().withCaches(0, 0));
   }
 
   SimHost startIndexer() {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a transactor that has followed none of the log has loaded before its first request. */
@@ -45,6 +46,36 @@ class WarmUpTest {
 
     assertThat(fresh.figure("db_fetched_keys")).isLessThan(CLAIMS / 4);
     assertThat(fresh.figure("run_fetches")).isLessThan(CLAIMS / 4);
+  }
+
+  /** These heaps have 24 and 48 MiB for current values. */
+  @ParameterizedTest
+  @CsvSource({"64, 24", "128, 48"})
+  void withASmallHeapItLoadsFewFamiliesAtATime(int heapMib, int mostFamilies) {
+    Rig rig = written(false, TransactorConfig.forHeap(heapMib << 20));
+    for (int i = 0; i < 1100; i++) {
+      rig.a.commit("other " + i, "");
+    }
+    rig.run(5000);
+    DistantSegments storage = new DistantSegments(rig.peer, rig.segments);
+    Rig.Node fresh = restartAndOpenRuns(rig, storage);
+
+    for (long loaded = 0; loaded < CLAIMS; loaded = fresh.figure("present_loads")) {
+      long before = loaded;
+      rig.world.runUntil(() -> fresh.figure("present_loads") > before);
+      assertThat(fresh.figure("present_loads") - before).isLessThanOrEqualTo(mostFamilies);
+    }
+    assertThat(storage.mostUnderWay).as("fetches at once").isEqualTo(1);
+  }
+
+  @Test
+  void withASmallHeapItFetchesForOnePlayedTransactionAtATime() {
+    Rig rig = written(false, TransactorConfig.forHeap(128 << 20));
+    DistantSegments storage = new DistantSegments(rig.peer, rig.segments);
+    Rig.Node fresh = restartAndOpenRuns(rig, storage);
+
+    rig.world.runUntil(() -> fresh.figure("present_families") == CLAIMS);
+    assertThat(storage.mostUnderWay).as("fetches at once").isEqualTo(1);
   }
 
   @Test
@@ -169,6 +200,13 @@ class WarmUpTest {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static Rig.Node restartAndOpenRuns(Rig rig, DistantSegments storage) {
+    Rig.Node fresh = rig.restart("b", storage);
+    rig.world.runUntil(() -> fresh.host.metrics().values().containsKey("present_loads"));
+    storage.mostUnderWay = 0;
+    return fresh;
   }
 
   /** Starts a transactor afresh, and makes it the writer once it is warm. */

@@ -1,0 +1,37 @@
+package dev.varve.transactor;
+
+import dev.varve.runtime.Host;
+import dev.varve.storage.BlockRequest;
+import dev.varve.storage.SegmentReader;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Segments whose answers take a while, so that reads can be seen to overlap. */
+final class DistantSegments implements SegmentReader {
+  private static final Duration ROUND_TRIP = Duration.ofMillis(10);
+
+  private final Host host;
+  private final SegmentReader near;
+  private int underWay;
+  int mostUnderWay;
+
+  DistantSegments(Host host, SegmentReader near) {
+    this.host = host;
+    this.near = near;
+  }
+
+  @Override
+  public CompletableFuture<List<BlockRequest.Reply>> read(
+      List<BlockRequest> requests, Priority priority) {
+    mostUnderWay = Math.max(mostUnderWay, ++underWay);
+    CompletableFuture<SegmentReader> reached = new CompletableFuture<>();
+    host.schedule(
+        ROUND_TRIP,
+        () -> {
+          underWay--;
+          reached.complete(near);
+        });
+    return reached.thenCompose(reader -> reader.read(requests, priority));
+  }
+}
