@@ -5,6 +5,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -30,7 +31,19 @@ public final class Backoff {
 
   /** Returns a reader that tries again whatever storage refuses as overload. */
   public static SegmentReader around(Host host, SegmentReader storage) {
-    return (requests, priority) -> new Backoff(host).retry(() -> storage.read(requests, priority));
+    return new SegmentReader() {
+      @Override
+      public CompletableFuture<List<BlockRequest.Reply>> read(
+          List<BlockRequest> requests, Priority priority) {
+        return new Backoff(host).retry(() -> storage.read(requests, priority));
+      }
+
+      @Override
+      public CompletableFuture<List<BlockRequest.Reply>> read(
+          List<BlockRequest> requests, Priority priority, ReplyFilter filter) {
+        return new Backoff(host).retry(() -> storage.read(requests, priority, filter));
+      }
+    };
   }
 
   /** Returns how much of the read's time is left. */

@@ -2,6 +2,7 @@ package dev.varve.storage;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Reads segments, from whichever good copy answers first. Thread-safe. */
 public interface SegmentReader {
@@ -20,4 +21,17 @@ public interface SegmentReader {
    *     too much is waiting already. A missing block is never an empty reply
    */
   CompletableFuture<List<BlockRequest.Reply>> read(List<BlockRequest> requests, Priority priority);
+
+  /** Decides what to keep of the reply to a batch's request. Must not block. */
+  interface ReplyFilter {
+    BlockRequest.Reply keep(int request, BlockRequest.Reply reply);
+  }
+
+  /** Filters each reply as it lands, so that the batch need not hold them all. */
+  default CompletableFuture<List<BlockRequest.Reply>> read(
+      List<BlockRequest> requests, Priority priority, ReplyFilter filter) {
+    return read(requests, priority)
+        .thenApply(all ->
+            IntStream.range(0, all.size()).mapToObj(i -> filter.keep(i, all.get(i))).toList());
+  }
 }

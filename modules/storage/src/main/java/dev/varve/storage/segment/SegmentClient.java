@@ -61,11 +61,27 @@ public final class SegmentClient implements SegmentStore {
   @Override
   public CompletableFuture<List<BlockRequest.Reply>> read(
       List<BlockRequest> requests, Priority priority) {
+    return collect(fetch(requests, priority));
+  }
+
+  @Override
+  public CompletableFuture<List<BlockRequest.Reply>> read(
+      List<BlockRequest> requests, Priority priority, ReplyFilter filter) {
+    List<CompletableFuture<BlockRequest.Reply>> kept = new ArrayList<>(requests.size());
+    for (CompletableFuture<BlockRequest.Reply> fetched : fetch(requests, priority)) {
+      int request = kept.size();
+      kept.add(fetched.thenApply(reply -> filter.keep(request, reply)));
+    }
+    return collect(kept);
+  }
+
+  private List<CompletableFuture<BlockRequest.Reply>> fetch(
+      List<BlockRequest> requests, Priority priority) {
     List<Range> ranges = new ArrayList<>(requests.size());
     for (BlockRequest r : requests) {
       ranges.add(new Range(r.segment(), r.fromKey(), r.toKey(), r.firstBlock(), r.maxBytes()));
     }
-    return collect(fetcher.fetch(ranges, priority));
+    return fetcher.fetch(ranges, priority);
   }
 
   /** Reads every block of a segment as a scan, each from any copy in which it is sound. */

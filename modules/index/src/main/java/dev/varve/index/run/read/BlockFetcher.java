@@ -74,10 +74,10 @@ public final class BlockFetcher {
 
   /** Keeps the blocks of short reads. A scan's are not kept, so it evicts nothing. */
   CompletableFuture<List<BlockRequest.Reply>> read(
-      List<BlockRequest> batch, SegmentReader.Priority priority) {
+      List<BlockRequest> batch, SegmentReader.Priority priority, SegmentReader.ReplyFilter filter) {
     requests.increment();
     return reader
-        .read(batch, priority)
+        .read(batch, priority, filter)
         .thenApply(replies -> {
           for (int i = 0; i < batch.size(); i++) {
             for (Block block : replies.get(i).blocks()) {

@@ -16,9 +16,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,9 @@ public final class BlockStream {
   private static final int REMEMBERED_BLOCKS = 128;
   private static final int UNKNOWN = -1;
 
+  /** Stands for a first reply that showed large blocks which nobody had counted. */
+  private static final BlockRequest.Reply PUT_OFF = new BlockRequest.Reply(List.of(), true);
+
   private final BlockFetcher fetcher;
   private final SegmentId.Job job;
   private final List<Extent> extents;
@@ -50,6 +55,12 @@ public final class BlockStream {
 
   /** Set if its first block may be very large. */
   @Nullable LargeBlocks large;
+
+  /** Hears of large blocks that only the first reply shows, before they are fetched again. */
+  LongConsumer room = unused -> {};
+
+  private @Nullable Map<Extent, LargeBlocks> largeInRun;
+  private boolean isPutOff;
 
   private @Nullable CompletableFuture<BlockRequest.Reply> pending;
 
@@ -76,11 +87,17 @@ public final class BlockStream {
       List<BlockStream> streams, int firstReadBytes, SegmentReader.Priority priority) {
     List<CompletableFuture<BlockRequest.Reply>> waits = new ArrayList<>();
     List<BlockRequest> requests = new ArrayList<>();
+    List<BlockStream> asking = new ArrayList<>();
     for (BlockStream stream : streams) {
+      if (stream.isPutOff) {
+        stream.isPutOff = false;
+        stream.pending = null;
+      }
       stream.readBytes = firstReadBytes;
       if (stream.takeCached() < firstReadBytes && !stream.isFetched()) {
         stream.pending = new CompletableFuture<>();
         waits.add(stream.pending);
+        asking.add(stream);
         requests.add(stream.firstRequest());
       }
     }
@@ -90,7 +107,7 @@ public final class BlockStream {
     return streams
         .getFirst()
         .fetcher
-        .read(requests, priority)
+        .read(requests, priority, (i, reply) -> asking.get(i).keep(requests.get(i), reply))
         .handle((replies, failure) -> {
           for (int i = 0; i < waits.size(); i++) {
             if (failure == null) {
@@ -101,6 +118,28 @@ public final class BlockStream {
           }
           return Unit.UNIT;
         });
+  }
+
+  /** Takes the extents of its run that are known to have large blocks, and may add to them. */
+  BlockStream knowing(Map<Extent, LargeBlocks> known) {
+    largeInRun = known;
+    large = known.isEmpty() || extents.isEmpty() ? null : known.get(extents.getFirst());
+    return this;
+  }
+
+  private BlockRequest.Reply keep(BlockRequest request, BlockRequest.Reply reply) {
+    if (large != null || largeInRun == null || !LargeBlocks.areShownBy(request, reply)) {
+      return reply;
+    }
+    large = LargeBlocks.shown();
+    largeInRun.put(extents.getFirst(), large);
+    isPutOff = true;
+    return PUT_OFF;
+  }
+
+  /** Tells whether it let go of its first reply. It asks again when it is read. */
+  boolean isPutOff() {
+    return isPutOff;
   }
 
   /** Lets a short read use what is kept for those like it, and add to that. */
@@ -149,6 +188,12 @@ public final class BlockStream {
   /** Returns the next block, or null at the end. May block. */
   public @Nullable Block next() {
     while (ready.isEmpty() && !isFetched()) {
+      if (pending == null && isPutOff) {
+        LargeBlocks.Tally tally = new LargeBlocks.Tally();
+        tally.add(this);
+        tally.report(room);
+        isPutOff = false;
+      }
       readAhead();
       BlockRequest.Reply reply = fetcher.host.await(Objects.requireNonNull(pending));
       pending = null;
@@ -213,7 +258,9 @@ public final class BlockStream {
     if (pending == null && !isFetched()) {
       readBytes = Math.min(readBytes * 2, LARGEST_READ_BYTES);
       pending =
-          fetcher.read(List.of(request()), SegmentReader.Priority.SCAN).thenApply(List::getFirst);
+          fetcher
+              .read(List.of(request()), SegmentReader.Priority.SCAN, (unused, reply) -> reply)
+              .thenApply(List::getFirst);
     }
   }
 
@@ -273,6 +320,9 @@ public final class BlockStream {
   }
 
   private void accept(BlockRequest.Reply reply) {
+    if (isPutOff) {
+      return;
+    }
     int asked = current;
     for (Block block : reply.blocks()) {
       if (current == asked) {

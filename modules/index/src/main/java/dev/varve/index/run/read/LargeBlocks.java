@@ -3,6 +3,8 @@ package dev.varve.index.run.read;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.format.Extent;
 import dev.varve.index.run.format.Order;
+import dev.varve.storage.Block;
+import dev.varve.storage.BlockRequest;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -27,6 +29,11 @@ public record LargeBlocks(long bytes, boolean isEach) {
   private static final int FEW_ROWS = 16;
   private static final int COPIES_IN_SCAN = 4;
 
+  /** An extent in which a reply has shown one large block may be full of them. */
+  static LargeBlocks shown() {
+    return new LargeBlocks(USUAL_SEGMENT_BYTES, false);
+  }
+
   /** Finds the extents with very few rows to a block, and the full segments with too few blocks. */
   static IdentityHashMap<Extent, LargeBlocks> find(RunRef run, List<Extent> extents) {
     IdentityHashMap<Extent, LargeBlocks> found = new IdentityHashMap<>();
@@ -50,12 +57,24 @@ public record LargeBlocks(long bytes, boolean isEach) {
 
   /**
    * EAVT is also cut where a shard ends, however little that shard has. So few blocks there mean
-   * large ones only in a run that is mostly large values.
+   * large ones only in a run that is mostly large values. In any other, {@link #areShownBy} finds
+   * them.
    */
   private static boolean isFull(Extent extent, Extent next, RunRef run) {
     boolean endsShard = extent.section() == Order.EAVT.live() && next.shard() != extent.shard();
     return next.section() == extent.section()
         && (!endsShard || run.bytes() > run.datoms() * MOST_USUAL_DATOM_BYTES);
+  }
+
+  /** Tells whether a reply starts with a large block, or stops well short of its limit for one. */
+  static boolean areShownBy(BlockRequest request, BlockRequest.Reply reply) {
+    List<Block> blocks = reply.blocks();
+    if (!blocks.isEmpty() && blocks.getFirst().payload().length >= LEAST_BYTES) {
+      return true;
+    }
+    return reply.more()
+        && request.maxBytes() - blocks.stream().mapToLong(Block::bytes).sum()
+            > Math.max(2 * USUAL_BLOCK_BYTES, request.maxBytes() / 4);
   }
 
   /** Adds up what the first replies to some streams are likely to take. */

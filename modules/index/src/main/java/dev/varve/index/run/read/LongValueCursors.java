@@ -138,6 +138,7 @@ public final class LongValueCursors {
       tally.add(streams.getLast());
     }
     tally.report(room);
+    streams.forEach(stream -> stream.room = room);
     BlockStream.start(streams, tally.share(BlockStream.FIRST_READ_BYTES));
   }
 

@@ -19,9 +19,10 @@ import dev.varve.model.Search;
 import dev.varve.model.Values;
 import dev.varve.storage.Block;
 import java.nio.ByteBuffer;
-import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,7 @@ public final class OpenRun implements RunInput, FilteredRun {
   public volatile SchemaDatoms schemaDatoms;
 
   final BlockFetcher fetcher;
-  private final IdentityHashMap<Extent, LargeBlocks> large;
+  private final Map<Extent, LargeBlocks> large;
   private final List<AttributeStats> attributes;
   private final IntObjectHashMap<AttributeStats> attributesById = new IntObjectHashMap<>();
   private final IntObjectHashMap<Zone> zonesById = new IntObjectHashMap<>();
@@ -57,7 +58,7 @@ public final class OpenRun implements RunInput, FilteredRun {
     this.lastInstantMicros = manifest.lastInstantMicros();
     this.schemaDatoms = manifest.schemaDatoms();
     this.extents = manifest.extents();
-    this.large = LargeBlocks.find(ref, extents);
+    this.large = new ConcurrentHashMap<>(LargeBlocks.find(ref, extents));
     this.families =
         new ImmutableRoaringBitmap(ByteBuffer.wrap(manifest.families())).toRoaringBitmap();
     this.attributes = manifest.attributes();
@@ -161,11 +162,7 @@ public final class OpenRun implements RunInput, FilteredRun {
   }
 
   private BlockStream blocks(byte[] from, byte[] to) {
-    List<Extent> overlapping = extents(from, to);
-    BlockStream stream = new BlockStream(fetcher, ref.job(), overlapping, from, to);
-    stream.large =
-        large.isEmpty() || overlapping.isEmpty() ? null : large.get(overlapping.getFirst());
-    return stream;
+    return new BlockStream(fetcher, ref.job(), extents(from, to), from, to).knowing(large);
   }
 
   /**
@@ -181,8 +178,7 @@ public final class OpenRun implements RunInput, FilteredRun {
     }
     byte[] last = Key.min(key, extent.lastKey());
     BlockStream stream = new BlockStream(fetcher, ref.job(), List.of(extent), last, last);
-    stream.large = large.get(extent);
-    return stream.as(new Lookup(this, fetcher.cache, scan));
+    return stream.knowing(large).as(new Lookup(this, fetcher.cache, scan));
   }
 
   private @Nullable Extent floor(byte[] key) {

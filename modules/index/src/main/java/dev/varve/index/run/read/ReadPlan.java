@@ -43,6 +43,7 @@ public final class ReadPlan {
     LargeBlocks.Tally tally = new LargeBlocks.Tally();
     streams.forEach(tally::add);
     tally.report(room);
+    streams.forEach(stream -> stream.room = room);
     start(BlockStream.FIRST_READ_BYTES);
     return cursor;
   }

@@ -258,7 +258,9 @@ final class TiledRuns implements Runs {
               });
     }
     CompletableFuture<?> answered = plan.start(firstReadBytes);
-    return plan.fetchesLater() ? host.spawn(work::get) : finish(answered, plan.streams(), work);
+    return plan.fetchesLater()
+        ? host.spawn(work::get)
+        : finish(answered, plan.streams(), work, () -> fetch(reads, maxDatoms));
   }
 
   /** Lets go of each cursor once it has been read, since it holds a decoded block. */
@@ -398,7 +400,11 @@ final class TiledRuns implements Runs {
                 return work.get();
               });
     }
-    return finish(BlockStream.start(seeks, BlockStream.FIRST_READ_BYTES), seeks, work);
+    return finish(
+        BlockStream.start(seeks, BlockStream.FIRST_READ_BYTES),
+        seeks,
+        work,
+        () -> lastOf(seeks, test));
   }
 
   @Override
@@ -413,14 +419,24 @@ final class TiledRuns implements Runs {
     return new ReadPlan(runs, schema, filters, config.sortBytes());
   }
 
-  /** Does work that reads some streams, once their first requests have been answered. */
+  /**
+   * Does work that reads some streams, once their first requests have been answered. If those show
+   * large blocks, it starts again, to count them.
+   */
   private <T> CompletableFuture<T> finish(
-      CompletableFuture<?> answered, List<BlockStream> streams, Supplier<T> work) {
+      CompletableFuture<?> answered,
+      List<BlockStream> streams,
+      Supplier<T> work,
+      Supplier<CompletableFuture<T>> again) {
     boolean inMemory = streams.stream().allMatch(BlockStream::isFetched);
-    return answered.thenCompose(unused ->
-        inMemory || isQuick(streams)
-            ? Unit.done().thenApply(unused2 -> work.get())
-            : host.spawn(work::get));
+    return answered.thenCompose(unused -> {
+      if (streams.stream().anyMatch(BlockStream::isPutOff)) {
+        return again.get();
+      }
+      return inMemory || isQuick(streams)
+          ? Unit.done().thenApply(unused2 -> work.get())
+          : host.spawn(work::get);
+    });
   }
 
   private static boolean isQuick(List<BlockStream> streams) {

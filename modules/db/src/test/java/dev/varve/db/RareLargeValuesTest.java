@@ -1,0 +1,89 @@
+package dev.varve.db;
+
+import static dev.varve.db.Ledger.BODY;
+import static dev.varve.db.Ledger.TAGS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.index.run.RunConfig;
+import dev.varve.index.run.Runs;
+import dev.varve.index.run.read.LargeBlocks;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.model.Index;
+import dev.varve.model.Scan;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimWorld;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each shard has one document among many small facts, so the run's directory does not show it. */
+class RareLargeValuesTest {
+  private static final int DOCUMENTS = 50;
+  private static final int DOCUMENT_BYTES = 512 << 10;
+  private static final int SMALL_FACTS = 1000;
+
+  private final Host host = new SimWorld(1).host("peer", Role.PEER);
+  private final Ledger ledger = new Ledger();
+  private final List<Runs.Read> families = new ArrayList<>();
+
+  @Test
+  void aBatchKeepsNoMoreThanMayStartTogether() {
+    Runs runs = write(true);
+    for (int done = 0; done < DOCUMENTS; ) {
+      long before = figure("run_fetched_bytes");
+      for (Runs.Fetched found : host.await(fetch(runs, families.subList(done, DOCUMENTS)))) {
+        assertThat(found.datoms().equals(expected(families.get(done++)))).isTrue();
+      }
+      assertThat(figure("run_fetched_bytes") - before).isLessThan(LargeBlocks.TOGETHER_BYTES);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aScanAsksForRoomBeforeItTakesADocument(boolean startsItsFamily) {
+    Runs runs = write(startsItsFamily);
+    AtomicLong room = new AtomicLong();
+    Runs.Read family = families.get(DOCUMENTS / 2);
+
+    assertThat(Ledger.list(runs.scan(family, room::set)).equals(expected(family))).isTrue();
+    assertThat(room.get()).isGreaterThan(DOCUMENT_BYTES);
+  }
+
+  private Runs write(boolean documentStartsItsFamily) {
+    Random random = new Random(1);
+    byte[] body = new byte[DOCUMENT_BYTES];
+    RunConfig config = RunConfig.defaults();
+    for (long shard = 0; shard < DOCUMENTS; shard++) {
+      long family = shard * config.familiesPerShard() + 2;
+      long document = Ids.of(family, documentStartsItsFamily ? 0 : 2);
+      for (long tag = 0; tag < SMALL_FACTS; tag++) {
+        ledger.set(Ids.of(family, 1), TAGS, tag);
+      }
+      random.nextBytes(body);
+      ledger.set(document, BODY, Base64.getEncoder().encodeToString(body)).commit();
+      Scan scan = Scan.all(Index.EAVT).entities(Ids.of(family, 0), Ids.of(family + 1, 0) - 1);
+      families.add(new Runs.Read(scan, 0, ledger.t(), false));
+    }
+    return new RealStorage(host, config).flush(ledger.frames, ledger.schema(ledger.t()));
+  }
+
+  private static CompletableFuture<List<Runs.Fetched>> fetch(Runs runs, List<Runs.Read> reads) {
+    return runs.fetch(reads, 1 << 15);
+  }
+
+  private List<Datom> expected(Runs.Read read) {
+    return ledger.history(read.scan(), 0, read.upToT());
+  }
+
+  private long figure(String name) {
+    return host.metrics().values().get(name).longValue();
+  }
+}
