@@ -22,4 +22,4 @@ A transactor with a small heap takes more round trips to warm up. Not measured.
 
 ## Tests
 
-None now. Since [C158](C158-cold-writer.md) the warm-up keeps no histories, and makes one fetch at a time for each 32 MiB of that memory. No test holds it to that bound.
+`WarmUpTest`. Since [C158](C158-cold-writer.md) the warm-up keeps no histories, and makes one fetch at a time for each 32 MiB of that memory, and loads one family at a time for each MiB.
