@@ -23,12 +23,14 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each shard has one document among many small facts, so the run's directory does not show it. */
 class RareLargeValuesTest {
   private static final int DOCUMENTS = 50;
   private static final int DOCUMENT_BYTES = 512 << 10;
   private static final int SMALL_FACTS = 1000;
+  private static final int MANY_SMALL_FACTS = 30_000;
 
   private final Host host = new SimWorld(1).host("peer", Role.PEER);
   private final Ledger ledger = new Ledger();
@@ -36,7 +38,7 @@ class RareLargeValuesTest {
 
   @Test
   void aBatchKeepsNoMoreThanMayStartTogether() {
-    Runs runs = write(true);
+    Runs runs = write(true, SMALL_FACTS);
     for (int done = 0; done < DOCUMENTS; ) {
       long before = figure("run_fetched_bytes");
       for (Runs.Fetched found : host.await(fetch(runs, families.subList(done, DOCUMENTS)))) {
@@ -49,7 +51,7 @@ class RareLargeValuesTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aScanAsksForRoomBeforeItTakesADocument(boolean startsItsFamily) {
-    Runs runs = write(startsItsFamily);
+    Runs runs = write(startsItsFamily, SMALL_FACTS);
     AtomicLong room = new AtomicLong();
     Runs.Read family = families.get(DOCUMENTS / 2);
 
@@ -57,15 +59,39 @@ class RareLargeValuesTest {
     assertThat(room.get()).isGreaterThan(DOCUMENT_BYTES);
   }
 
-  private Runs write(boolean documentStartsItsFamily) {
+  @ParameterizedTest
+  @ValueSource(ints = {SMALL_FACTS, MANY_SMALL_FACTS})
+  void aBatchIsWholeWhenDocumentsEndTheirFamilies(int smallFacts) {
+    Runs runs = write(false, smallFacts);
+
+    for (int done = 0; done < DOCUMENTS; ) {
+      for (Runs.Fetched found : host.await(fetch(runs, families.subList(done, DOCUMENTS)))) {
+        assertThat(found.datoms().equals(expected(families.get(done++)))).isTrue();
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C175: a large block past a full first reply is not counted",
+      withExceptions = AssertionError.class)
+  void aScanAsksForRoomBeforeADocumentThatFollowsManyFacts() {
+    Runs runs = write(false, MANY_SMALL_FACTS);
+    AtomicLong room = new AtomicLong();
+
+    assertThat(Ledger.list(runs.scan(families.get(DOCUMENTS / 2), room::set))).isNotEmpty();
+    assertThat(room.get()).isGreaterThan(DOCUMENT_BYTES);
+  }
+
+  private Runs write(boolean documentStartsItsFamily, int smallFacts) {
     Random random = new Random(1);
     byte[] body = new byte[DOCUMENT_BYTES];
     RunConfig config = RunConfig.defaults();
     for (long shard = 0; shard < DOCUMENTS; shard++) {
       long family = shard * config.familiesPerShard() + 2;
       long document = Ids.of(family, documentStartsItsFamily ? 0 : 2);
-      for (long tag = 0; tag < SMALL_FACTS; tag++) {
-        ledger.set(Ids.of(family, 1), TAGS, tag);
+      for (long tag = 0; tag < smallFacts; tag++) {
+        ledger.set(Ids.of(family, 1), TAGS, smallFacts == SMALL_FACTS ? tag : random.nextLong());
       }
       random.nextBytes(body);
       ledger.set(document, BODY, Base64.getEncoder().encodeToString(body)).commit();
