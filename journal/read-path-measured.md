@@ -58,6 +58,28 @@ With cores to spare for the old compilers, compiling has fallen by a third. **A 
 **The aim for overload is missed:** few answers were prompt. Both drivers still had 32 threads, so the queue formed in them, where a peer cannot see it.
 The scenario now has 256, and has not been run that way on 32 cores.
 
+## 75 peers at 12,000 reads a second, and then cold relays
+
+That is these peers' whole share of the full load. Both builds have the new path. The later one keeps lists' values, and divides the loading between relays.
+
+```sh
+bin/bench run full quick --warmup 110 --ramp 55 --seconds 65 --fault relays:wipe:30:0
+```
+
+| Runs 1, 2, 3 | `d0ee893b` | `c24bc84c` |
+| --- | --- | --- |
+| Whole claim p99 before the fault, ms | 158, 6,226, 32.0 | 50.7, 58.4, 22.5 |
+| Reads that failed in those 30 s | 5, 18, 10 | 17, 144, 3 |
+| Peers' cores, of 14 | 13.6, 14.0, 12.8 | 14.0, 14.0, 9.0 |
+| Peer, µs a read | 1,032, 1,034, 966 | 1,060, 1,067, 654 |
+| Of that, compiling | 525, 418, 498 | 590, 601, 216 |
+| Relay, µs a read | 301, 331, 302 | 271, 261, 281 |
+| Answered a second once all relays were wiped | 1,227, 2,201, 1,372 | 2,693, 3,859, 2,350 |
+| Failed | 186,657, 131,872, 139,109 | 99,299, 47,459, 128,128 |
+
+**One machine does not hold this load within 5 ms,** so no cluster was tried. Two minutes after their start, compiling still filled the peers' cores in five runs of six.
+A longer warm-up was not tried. In no run were the relays warm within the 35 s that were left, so C157 stays open.
+
 ## Small changes to the transport
 
 | Change | Its own gain |
