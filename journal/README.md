@@ -113,6 +113,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [The same of 5672bfd0](record-5672bfd0.md) | All nine groups of faults, and a table of the promises |
 | [The same of 9a72bac0](record-9a72bac0.md) | Seven groups of faults, trials of functions and exports, and a table of the promises |
 | [The same of 040b7af7](record-040b7af7.md) | Faults of writers and storage, and a second reading of the changed checks |
+| [The same of 53c627b0](record-53c627b0.md) | Faults of relays, writers and storage on the new read path, and the checks that changed |
 | [Runs repeated](reruns.md) | Four fault runs that had failed, and the checks of every known bug |
 | [Dividing the large packages](packages.md) | How the classes were moved, and their old names |
 | [Running the tests in lanes](test-lanes.md) | Why CI idled, the build folders, and each lane's time |

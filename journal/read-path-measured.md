@@ -91,3 +91,7 @@ A longer warm-up was not tried. In no run were the relays warm within the 35 s t
 The guess was that the timer cost 30 µs a read. In that program, the other threads took about 50 µs a call with or without it.
 
 The deadline is still in the relay's calls, and not in the wire's header. An idle peer still asks for the news every 30 ms.
+
+## The simulation
+
+Seeds 1 to 2,000 broke no invariant at `1012f7b3`. The full 10,000 were not run.
