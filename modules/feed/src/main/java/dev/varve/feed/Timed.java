@@ -20,8 +20,9 @@ import java.util.List;
  * @param sentNs is on the relay's own {@link RelayLoad#clockNs clock}, so the relay can tell how
  *     long the request has queued, wherever that was. It is {@link #UNKNOWN} if the caller has yet
  *     to read that clock
+ * @param patienceNs how long its caller waits, from then
  */
-public record Timed<Q>(long sentNs, Priority priority, Q request) {
+public record Timed<Q>(long sentNs, long patienceNs, Priority priority, Q request) {
   public static final long UNKNOWN = Long.MAX_VALUE;
 
   /** The kinds of call. The last is shed first. */
@@ -59,6 +60,11 @@ public record Timed<Q>(long sentNs, Priority priority, Q request) {
   public static final Rpc<Timed<Values>, Datoms> VALUES = of(RelayProtocol.VALUES);
   public static final Rpc<Timed<Scan>, Long> ESTIMATE = of(RelayProtocol.ESTIMATE);
 
+  /** Marks the request of a caller that waits as long as any does. */
+  public Timed(long sentNs, Priority priority, Q request) {
+    this(sentNs, Backoff.READ_TIMEOUT.toNanos(), priority, request);
+  }
+
   /** Returns the form of a call that can be shed. */
   public static <Q, R> Rpc<Timed<Q>, R> of(Rpc<Q, R> rpc) {
     Codec<Q> request = rpc.request();
@@ -68,9 +74,11 @@ public record Timed<Q>(long sentNs, Priority priority, Q request) {
         Codec.of(
             (out, timed) ->
                 request.write(
-                    out.writeLong(timed.sentNs).writeByte(Priority.ALL.indexOf(timed.priority)),
+                    out.writeLong(timed.sentNs)
+                        .writeSigned(timed.patienceNs)
+                        .writeByte(Priority.ALL.indexOf(timed.priority)),
                     timed.request),
-            in -> new Timed<>(in.readLong(), Priority.read(in), request.read(in))),
+            in -> new Timed<>(in.readLong(), in.readSigned(), Priority.read(in), request.read(in))),
         rpc.reply());
   }
 
@@ -79,8 +87,8 @@ public record Timed<Q>(long sentNs, Priority priority, Q request) {
     return sentNs == UNKNOWN ? 0 : Math.max(0, nowNs - sentNs);
   }
 
-  /** Tells whether even the most patient caller has given up. */
+  /** Tells whether its caller has given up. */
   public boolean hasExpired(long nowNs) {
-    return waitedNs(nowNs) > Backoff.READ_TIMEOUT.toNanos();
+    return waitedNs(nowNs) > patienceNs;
   }
 }

@@ -9,7 +9,6 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimWorld;
-import dev.varve.storage.Backoff;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
@@ -40,9 +39,8 @@ class AdmissionTest {
 
   @Test
   void expiredWorkIsNotStarted() {
-    Timed<Unit> late =
-        new Timed<>(
-            host.nowNs() - Backoff.READ_TIMEOUT.toNanos() - 1, Timed.Priority.CLAIM, Unit.UNIT);
+    Timed<Unit> sent = new Timed<>(host.nowNs() - 1001, 1000, Timed.Priority.CLAIM, Unit.UNIT);
+    Timed<Unit> late = Timed.OPEN.request().decode(Timed.OPEN.request().encode(sent));
     assertThat(failure(room.admit(late, 1, Unit::done))).isEqualTo(ErrorCode.TIMEOUT);
   }
 

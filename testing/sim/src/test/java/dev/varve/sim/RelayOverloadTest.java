@@ -132,7 +132,7 @@ class RelayOverloadTest {
           (message, request, _) -> {
             if (message.from().equals("p1")
                 && !message.reply()
-                && request instanceof Timed<?>(long _, _, Read read)) {
+                && request instanceof Timed<?>(_, long _, _, Read read)) {
               asked.add(read.heard());
             }
           });

@@ -228,7 +228,7 @@ final class HedgedRead<T> implements Relays.Via {
           host.exchange(
               to.address,
               rpc,
-              to.stamp(priority, request),
+              to.stamp(priority, request, backoff.left()),
               backoff.left(),
               () -> isWorthWaiting(to, place));
       relays.heard(to);
@@ -391,7 +391,8 @@ final class HedgedRead<T> implements Relays.Via {
         shared.hedges.increment();
         long sentNs = host.nowNs();
         CompletableFuture<R> reply =
-            host.network().call(to.address, rpc, to.stamp(priority, request), backoff.left());
+            host.network()
+                .call(to.address, rpc, to.stamp(priority, request, backoff.left()), backoff.left());
         reply.thenRun(() -> {
           to.heard();
           shared.limiter.overtake(sentNs);

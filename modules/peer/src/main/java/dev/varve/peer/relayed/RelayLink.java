@@ -7,6 +7,7 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Host;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What a peer knows of one relay: its distance, its load, and whether it answers. Thread-safe. */
@@ -59,8 +60,10 @@ final class RelayLink {
   }
 
   /** Marks a request with the present moment, on the relay's clock. */
-  <Q> Timed<Q> stamp(Timed.Priority priority, Q request) {
-    return new Timed<>(load == null ? Timed.UNKNOWN : host.nowNs() + leadNs, priority, request);
+  <Q> Timed<Q> stamp(Timed.Priority priority, Q request, Duration patience) {
+    long patienceNs = Math.min(TimeUnit.NANOSECONDS.convert(patience), host.timeLeftNs());
+    return new Timed<>(
+        load == null ? Timed.UNKNOWN : host.nowNs() + leadNs, patienceNs, priority, request);
   }
 
   /** Asks for its load, and whether it has reached a position. */
