@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A cold writer would otherwise share storage among every request that it holds, so that all of
  * them outlast their senders' patience, and none commits.
  *
- * <p>A queue that is three seconds long and still growing is overload. It is then kept short until
- * it empties, so that what is let through is answered soon. Any other is only a backlog, as after a
- * failover, and refusing from it would just have the same requests sent again.
+ * <p>A queue is overload if it is three seconds long and still growing, or if for a second it has
+ * grown so fast that senders will soon give up. It is then kept short until it empties, so that
+ * what is let through is answered soon. Any other is only a backlog, as after a failover, and
+ * refusing from it would just have the same requests sent again.
  */
 final class PreparationLimiter {
   private static final long BACKLOG_NS = Duration.ofSeconds(3).toNanos();
@@ -24,6 +25,12 @@ final class PreparationLimiter {
 
   /** By then a sender with the default timeout is about to give up. */
   static final long ABANDONED_NS = Duration.ofSeconds(4).toNanos();
+
+  /** Growth is judged over stretches of this length. A burst or a stall spoils only one. */
+  private static final long STRETCH_NS = Duration.ofMillis(500).toNanos();
+
+  private static final int STEEP_STRETCHES = 2;
+  private static final long FORESIGHT_NS = Duration.ofSeconds(2).toNanos();
 
   /** Work that does not block, and that holds its place until its future completes. */
   interface Work {
@@ -45,6 +52,13 @@ final class PreparationLimiter {
 
   private long grewNs;
   private volatile boolean overloaded;
+
+  /** When the present stretch began, the queue's length then, and how many have left it since. */
+  private long stretchNs;
+
+  private int lengthBefore;
+  private int passed;
+  private int steepStretches;
 
   /** When it was last seen to be paused. Waits count from then. */
   private long pausedNs;
@@ -69,6 +83,8 @@ final class PreparationLimiter {
       if (waiting.isEmpty()) {
         longest = 0;
         overloaded = false;
+        steepStretches = 0;
+        startStretch(waiter.sinceNs);
       }
       waiting.add(waiter);
       if (waiting.size() > longest) {
@@ -102,15 +118,34 @@ final class PreparationLimiter {
 
   private synchronized @Nullable Waiter next() {
     boolean paused = isPaused.getAsBoolean();
+    long nowNs = clockNs.getAsLong();
     if (paused) {
-      pausedNs = clockNs.getAsLong();
+      pausedNs = nowNs;
     }
-    overloaded = !paused && (overloaded || isLongAndGrowing());
+    if (paused || nowNs - stretchNs >= STRETCH_NS) {
+      steepStretches = !paused && isSteep(nowNs - stretchNs) ? steepStretches + 1 : 0;
+      startStretch(nowNs);
+    }
+    overloaded = !paused && (overloaded || steepStretches >= STEEP_STRETCHES || isLongAndGrowing());
     if (waiting.isEmpty() || taken >= (paused ? placesWhilePaused : places)) {
       return null;
     }
     taken++;
+    passed++;
     return waiting.remove();
+  }
+
+  private void startStretch(long nowNs) {
+    stretchNs = nowNs;
+    lengthBefore = waiting.size();
+    passed = 0;
+  }
+
+  /** Tells whether, at this stretch's rates, a request that comes soon would be abandoned. */
+  private boolean isSteep(long lastedNs) {
+    double growth = waiting.size() - lengthBefore;
+    double soon = waiting.size() + growth * FORESIGHT_NS / lastedNs;
+    return growth > 0 && soon * lastedNs > (double) passed * ABANDONED_NS;
   }
 
   private boolean isLongAndGrowing() {

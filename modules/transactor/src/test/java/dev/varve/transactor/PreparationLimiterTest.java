@@ -49,13 +49,26 @@ class PreparationLimiterTest {
   }
 
   @Test
+  void aBacklogAfterAStallIsNotRefused() {
+    for (int i = 0; i < 600; i++) {
+      arrive(i % 2);
+      if (i < 100 || i >= 300) {
+        running.complete(Unit.UNIT);
+      }
+    }
+
+    assertThat(refused).isZero();
+    assertThat(waitsMs).hasSize(300).anyMatch(ms -> ms > 1900);
+  }
+
+  @Test
   void lastingOverloadKeepsTheFullRateAndAShortQueue() {
     for (int i = 0; i < 1000; i++) {
       step(3);
     }
 
     assertThat(waitsMs).hasSize(1001);
-    assertThat(waitsMs.subList(460, 1001)).allMatch(ms -> ms <= 200);
+    assertThat(waitsMs.subList(110, 1001)).allMatch(ms -> ms <= 200);
     assertThat(refused).isBetween(1900, 2000);
   }
 
@@ -84,6 +97,11 @@ class PreparationLimiterTest {
   }
 
   private void step(int arrivals) {
+    arrive(arrivals);
+    running.complete(Unit.UNIT);
+  }
+
+  private void arrive(int arrivals) {
     long arrivedMs = nowMs;
     for (int i = 0; i < arrivals; i++) {
       turnstile.enter(late -> {
@@ -97,6 +115,5 @@ class PreparationLimiterTest {
       });
     }
     nowMs += 10;
-    running.complete(Unit.UNIT);
   }
 }
