@@ -252,6 +252,12 @@
         <artifactId>lz4-java</artifactId>
         <version>1.14.1</version>
       </dependency>
+      <!-- Past answers depend on its Unicode tables. TokenizerTest fails with any others. -->
+      <dependency>
+        <groupId>com.ibm.icu</groupId>
+        <artifactId>icu4j</artifactId>
+        <version>78.1</version>
+      </dependency>
       <dependency>
         <groupId>joda-time</groupId>
         <artifactId>joda-time</artifactId>

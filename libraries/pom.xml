@@ -53,6 +53,18 @@
                   <exclude>META-INF/services/**</exclude>
                 </excludes>
               </filter>
+              <!-- The tokenizer needs the properties of characters, and no locale's data. -->
+              <filter>
+                <artifact>com.ibm.icu:icu4j</artifact>
+                <includes>
+                  <include>LICENSE</include>
+                  <include>**/*.class</include>
+                  <include>**/ICUConfig.properties</include>
+                  <include>**/nfc.nrm</include>
+                  <include>**/nfkc_cf.nrm</include>
+                  <include>**/uprops.icu</include>
+                </includes>
+              </filter>
             </filters>
             <relocations>
               <relocation>
@@ -70,6 +82,10 @@
               <relocation>
                 <pattern>com.github.benmanes</pattern>
                 <shadedPattern>dev.varve.shaded.com.github.benmanes</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>com.ibm.icu</pattern>
+                <shadedPattern>dev.varve.shaded.com.ibm.icu</shadedPattern>
               </relocation>
               <relocation>
                 <pattern>io.netty</pattern>

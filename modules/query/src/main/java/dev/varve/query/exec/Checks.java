@@ -1,5 +1,6 @@
 package dev.varve.query.exec;
 
+import dev.varve.query.builtin.FullText;
 import dev.varve.db.Db;
 import dev.varve.db.Lookups;
 import dev.varve.db.Names;
@@ -108,6 +109,8 @@ public final class Checks {
               ? call.args().size()
               : Math.min(3, call.args().size());
       call.args().subList(2, end).forEach(arg -> values(arg).forEach(name -> db.attribute(name)));
+    } else if (call.function().name().equals(FullText.NAME)) {
+      checkSearch(call);
     } else if (COMPARISONS.contains(call.function().name())) {
       for (Term side : call.args()) {
         Typed typed = types.get(side);
@@ -118,6 +121,21 @@ public final class Checks {
       }
     }
     return Unit.UNIT;
+  }
+
+  private void checkSearch(Clause.Call call) {
+    if (!(context.source(call.source()) instanceof Source.Facts)) {
+      throw VarveException.invalid("fulltext searches a database, not a list of tuples");
+    }
+    Typed searched = types.get(call.args().getFirst());
+    if (searched != null && searched.attribute().type() != ValueType.STRING) {
+      throw VarveException.invalid(
+          "fulltext searches strings, and "
+              + searched.attribute().ident()
+              + " has the type "
+              + searched.attribute().type().ident());
+    }
+    values(call.args().getLast()).forEach(typed -> FullText.search(Nil.unwrap(typed)));
   }
 
   private static void checkComparable(Typed typed, Object value) {

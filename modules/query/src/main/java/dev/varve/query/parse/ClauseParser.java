@@ -1,5 +1,6 @@
 package dev.varve.query.parse;
 
+import dev.varve.query.builtin.FullText;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
@@ -94,11 +95,16 @@ final class ClauseParser {
         boolean named = Syntax.isSource(list.getFirst()) && list.size() > 1;
         List<?> rest = named ? list.subList(1, list.size()) : list;
         if (Syntax.is(rest.getFirst(), "not") == negations) {
-          clauses.add(
-              clause(
-                  list,
-                  named ? (Symbol) Objects.requireNonNull(list.getFirst()) : defaultSource,
-                  rest));
+          Symbol source = named ? (Symbol) Objects.requireNonNull(list.getFirst()) : defaultSource;
+          if (rest.getFirst() instanceof List<?> call
+              && !call.isEmpty()
+              && Syntax.is(call.getFirst(), "fulltext")) {
+            String text = Edn.print(list);
+            clauses.addAll(
+                Syntax.at(text, () -> fullText(text, source, call, rest.subList(1, rest.size()))));
+          } else {
+            clauses.add(clause(list, source, rest));
+          }
         }
       }
     }
@@ -198,6 +204,38 @@ final class ClauseParser {
         function,
         List.copyOf(terms),
         binding.isEmpty() ? null : binding(binding.getFirst()));
+  }
+
+  /** Makes a data pattern of {@code (fulltext $ attribute search)}, and a test of its value. */
+  private List<Clause> fullText(String text, Symbol source, List<?> call, List<?> binding) {
+    if (call.size() != 4
+        || !Syntax.isSource(call.get(1))
+        || call.stream().skip(2).anyMatch(arg -> Syntax.is(arg, "_") || arg instanceof EdnList)
+        || binding.size() != 1
+        || !(binding(binding.getFirst()) instanceof Binding.Each(Binding.Tuple found))
+        || !found.parts().stream().allMatch(Binding.Scalar.class::isInstance)) {
+      throw VarveException.invalid(
+          "fulltext takes a source, an attribute and a search, and binds a relation, as in"
+              + " [(fulltext $ :note/body \"hail\") [[?note ?text]]]");
+    }
+    List<Term> columns = found.terms();
+    if (columns.stream().skip(3).anyMatch(Term.Variable.class::isInstance)) {
+      throw VarveException.invalid(
+          "fulltext gives an entity, a text and a transaction, and no score: use :order-by");
+    }
+    Term value =
+        columns.size() > 1 && columns.get(1) instanceof Term.Variable own
+            ? own
+            : variable(new Symbol("?text " + variables.size()));
+    List<Term> terms = new ArrayList<>(List.of(columns.getFirst(), term(call.get(2)), value));
+    columns.stream().skip(2).filter(Term.Variable.class::isInstance).forEach(terms::add);
+    Symbol read =
+        Syntax.DEFAULT_SOURCE.equals(call.get(1))
+            ? source
+            : (Symbol) Objects.requireNonNull(call.get(1));
+    return List.of(
+        new Clause.Pattern(text, read, List.copyOf(terms)),
+        new Clause.Call(text, read, FullText.MATCHES, List.of(value, term(call.get(3))), null));
   }
 
   private Clause nameless(
