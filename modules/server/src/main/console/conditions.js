@@ -2,7 +2,7 @@
 
 /** @import { Attribute } from "./api.js" */
 import { parseToSend } from "./api.js";
-import { byValue } from "./matches.js";
+import { byValue, byWords } from "./matches.js";
 import { parseSpan } from "./moments.js";
 import { zone } from "./place.js";
 
@@ -10,6 +10,7 @@ import { zone } from "./place.js";
 export const CONDITIONS = {
   is: "is",
   starts: "starts with",
+  words: "has the words",
   contains: "contains, in any case",
   least: "is at least",
   most: "is at most",
@@ -35,6 +36,8 @@ export function searchFor(attribute, condition, typed) {
       return byValue(attribute, "", {});
     case "starts":
       return byValue(attribute, "[(clojure.string/starts-with? ?v ?start)]", { "?start": typed });
+    case "words":
+      return byWords(attribute, typed);
     case "contains":
       return byValue(
         attribute,

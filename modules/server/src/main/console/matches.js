@@ -37,6 +37,15 @@ export function byValue(attribute, clauses, given) {
   };
 }
 
+/** Finds an attribute's texts that match a full-text search. @param {Attribute} attribute @param {string} words @returns {Search} */
+export function byWords(attribute, words) {
+  return {
+    query: `[:find ?v ?e :in $ ?words :where [(fulltext $ ${attribute.id} ?words) [[?e ?v]]]]`,
+    args: [words],
+    match: ([v, e]) => ({ e: idOf(e), attribute, v }),
+  };
+}
+
 /** Finds the facts that refer to a record. @param {number} target @param {Basis} basis @returns {Promise<Search>} */
 export async function byTarget(target, basis) {
   const refs = [...basis.attributes.values()].filter(({ type }) => type === "ref");

@@ -10,6 +10,9 @@ import { entityLink, isDeclared, names, text } from "./values.js";
 
 const RECORDS_SHOWN = 5;
 
+/** @type {Record<string, string>} */
+const CONDITION_OF_TYPE = { string: "starts", keyword: "is" };
+
 /** An index knows capitals from small letters, so it is asked for each usual way to write a text. @param {string} typed */
 function spellings(typed) {
   const small = typed.toLowerCase();
@@ -23,20 +26,26 @@ function spellings(typed) {
 /** Returns a table of where a text was found, or nothing. @param {string} typed @param {Basis} basis */
 export async function suggestions(typed, basis) {
   const { t, db, attributes } = basis;
-  const query = "[:find [?a ...] :where [?a :db/index true]]";
-  const { result: indexed } = await call("v1/query", { query, asOf: t, db });
+  const query = "[:find [?a ...] :in $ ?flag :where [?a ?flag true]]";
+  const [{ result: indexed }, { result: worded }] = await Promise.all(
+    ["db/index", "db/fulltext"].map((flag) =>
+      call("v1/query", { query, args: [flag], asOf: t, db }),
+    ),
+  );
   const found = [];
-  for (const attribute of attributes.values()) {
+  for (const attribute of [...attributes.values()].filter(isDeclared)) {
     const { id, type, unique } = attribute;
-    const condition = type === "string" ? "starts" : type === "keyword" && "is";
-    if (condition && isDeclared(attribute) && (unique || indexed.includes(id))) {
-      const searches = spellings(typed).map(async (v) => {
-        const search = searchFor(attribute, condition, v);
-        const { matches } = await someMatches(search, basis, RECORDS_SHOWN).catch(unlessNoKeyword);
-        return { attribute, condition, v, records: matches.map(({ e }) => e) };
-      });
-      found.push(...(await Promise.all(searches)).filter(({ records }) => records.length > 0));
+    const byStart = (unique || indexed.includes(id)) && CONDITION_OF_TYPE[type];
+    const tries = byStart ? spellings(typed).map((v) => [byStart, v]) : [];
+    if (type === "string" && worded.includes(id)) {
+      tries.push(["words", typed]);
     }
+    const searches = tries.map(async ([condition, v]) => {
+      const search = searchFor(attribute, condition, v);
+      const { matches } = await someMatches(search, basis, RECORDS_SHOWN).catch(unlessUnfit);
+      return { attribute, condition, v, records: matches.map(({ e }) => e) };
+    });
+    found.push(...(await Promise.all(searches)).filter(({ records }) => records.length > 0));
   }
   const known = await names(
     found.flatMap(({ records }) => records),
@@ -68,8 +77,8 @@ export async function suggestions(typed, basis) {
   );
 }
 
-/** Not every text can be a keyword. @param {unknown} error */
-function unlessNoKeyword(error) {
+/** Not every text can be a keyword, or a search for words. @param {unknown} error */
+function unlessUnfit(error) {
   if (error instanceof Refusal && error.code === "invalid") {
     return { matches: [] };
   }

@@ -791,6 +791,23 @@ test("a text is found in any case, in letters that have no single partner", asyn
   }
 });
 
+test("words are found in a list on any date, and by Find if they have an index", async () => {
+  const memo = { "db/valueType": "string", "db/cardinality": "one", "db/fulltext": true };
+  await transact({ data: [{ ...memo, "db/ident": "memo/text" }] });
+  const first = "Zoë saw the gutter overflow";
+  const { t, tempids } = await transact({ data: [{ "db/id": "m", "memo/text": first }] });
+  await transact({ data: [{ "db/id": tempids.m, "memo/text": "The gutters were blocked" }] });
+  await list("memo/text", "has the words", "gutter zoe", `t${t}`);
+  assert.deepEqual(await texts("tbody td:last-child"), [first]);
+  assert.deepEqual(await list("memo/text", "has the words", "gutter zoe"), []);
+  await list("memo/text", "has the words", '"gutter');
+  await see("has a quote that is not closed");
+  await turn(() => page.goto(`${start.origin}/#/find?q=blocked+gutter*`));
+  await see("memo/text has the words blocked gutter*");
+  await follow("List all");
+  assert.deepEqual(await texts("tbody td:last-child"), ["The gutters were blocked"]);
+});
+
 test("what refers to a record includes the refs in tuples", async () => {
   const tuple = { "db/valueType": "tuple", "db/cardinality": "one" };
   await transact({

@@ -153,6 +153,21 @@ class CommandsTest {
     assertThat(varve.ok("pull", place, pattern, "--as-of", String.valueOf(t - 1)).out())
         .contains("Beacon Hill Blog")
         .doesNotContain("nbeaconhillneighbors");
+    String named = "[:find ?n :where [(fulltext $ :community/name \"Wallingford\") [[?e ?n]]]]";
+    String then = String.valueOf(t - 1);
+    assertThat(varve.ok("query", named, "--as-of", then).at("result"))
+        .isEqualTo(List.of(List.of("KOMO Communities - Wallingford")));
+    String ofType =
+        """
+        [:find ?name ?cat :in $ ?type ?search
+         :where [?c :community/name ?name] [?c :community/type ?type]
+                [(fulltext $ :community/category ?search) [[?c ?cat]]]]
+        """;
+    assertThat(varve.ok("query", ofType, "community.type/website", "food", "--as-of", then).at("result"))
+        .isEqualTo(
+            List.of(
+                List.of("Community Harvest of Southwest Seattle", "sustainable food"),
+                List.of("InBallard", "food")));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.varve.db;
 
+import dev.varve.index.run.TextRead;
 import dev.varve.db.history.Sieve;
 import dev.varve.db.memory.Allowance;
 import dev.varve.model.Attribute;
@@ -95,6 +96,16 @@ public interface Db {
    */
   default Sieve sieve(int a, Object v, int candidates) {
     return Sieve.OPEN;
+  }
+
+  /**
+   * Lists, in order, every entity that has had a matching text up to t, and perhaps others. The
+   * caller must read and test their texts.
+   *
+   * @return null if there are too many or there is no index, so that the caller has to scan
+   */
+  default long @Nullable [] candidates(TextRead read) {
+    return null;
   }
 
   /** Streams every assertion and retraction in ({@code afterT}, t], in history order. */

@@ -1,5 +1,6 @@
 package dev.varve.db;
 
+import dev.varve.index.run.TextRead;
 import dev.varve.db.history.Datoms;
 import dev.varve.db.history.Field;
 import dev.varve.db.history.HeapSize;
@@ -347,6 +348,12 @@ public final class Snapshot implements Db {
     return spansAttributes(scan)
         ? Datoms.concat(byAttribute(scan), one -> resumable(one, open))
         : new Resumable(source, scan, open);
+  }
+
+  @Override
+  public long @Nullable [] candidates(TextRead read) {
+    return TextCandidates.of(
+        source.tiered(baseT), read, baseT, speculative.select(Scan.attribute(read.a()), baseT));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.varve.db;
 
+import dev.varve.index.run.TextRead;
 import dev.varve.db.memory.Allowance;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
@@ -109,6 +110,11 @@ public record ViewDb(Db whole, long afterT, boolean isHistory) implements Db {
   @Override
   public Iterator<Datom> history(Scan scan, long alsoAfterT) {
     return whole.history(scan, Math.max(afterT, alsoAfterT));
+  }
+
+  @Override
+  public long @Nullable [] candidates(TextRead read) {
+    return whole.candidates(read);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.varve.indexer;
 
+import dev.varve.model.BuiltIns;
+import dev.varve.index.run.read.OpenRun;
 import dev.varve.index.log.SealedLog;
 import dev.varve.index.log.SealedReader;
 import dev.varve.index.log.Stretch;
@@ -45,7 +47,7 @@ final class TaskRunner {
   private final RunOpener opener;
   private final SealedReader sealed;
 
-  /** For each run, the t of a schema whose indexes it is known to have. */
+  /** For each run, the version of the schema whose indexes it is known to have. */
   private final Map<RunRef, Long> complete = new ConcurrentHashMap<>();
 
   TaskRunner(Host host, LogTail tail, SegmentStore store, IndexerConfig config) {
@@ -117,7 +119,19 @@ final class TaskRunner {
 
   /** Reads what the runs that are new here say of the schema. It alone does not block. */
   CompletableFuture<Schema> learnSchema(List<RunRef> indexed) {
-    return opener.schema(indexed);
+    return opener.schema(indexed, this::learnFullText);
+  }
+
+  /** A flag that cannot be read now is met again in the search for runs that lack an index. */
+  private CompletableFuture<OpenRun> learnFullText(OpenRun run) {
+    if (run.stats(BuiltIns.FULLTEXT) == null) {
+      return CompletableFuture.completedFuture(run);
+    }
+    return host.spawn(() -> {
+          writer.fullText.see(run);
+          return run;
+        })
+        .exceptionally(_ -> run);
   }
 
   /** Learns the schema from its copy in refs, which spares it the runs that the copy covers. */
@@ -129,12 +143,17 @@ final class TaskRunner {
   Optional<RunRef> lackingAnIndex(Root root) {
     Schema schema = schema(root.runs());
     complete.keySet().retainAll(root.runs());
-    for (RunRef run : root.runs()) {
-      if (complete.getOrDefault(run, -1L) != schema.t()
-          && host.await(opener.needsIndexing(run, schema))) {
-        return Optional.of(run);
+    // The newest run has the last word on which attributes get a full-text index.
+    for (RunRef run : root.runs().reversed()) {
+      long version = schema.t() + writer.fullText.version();
+      if (complete.getOrDefault(run, -1L) != version) {
+        OpenRun open = opener.openOne(run);
+        writer.fullText.see(open);
+        if (RunOpener.needsIndexing(open, schema) || writer.fullText.isLackedBy(open, schema)) {
+          return Optional.of(run);
+        }
       }
-      complete.put(run, schema.t());
+      complete.put(run, version);
     }
     return Optional.empty();
   }

@@ -49,7 +49,8 @@ final class Desk {
   private final RunConfig config = RunConfig.defaults().withSizes(512, 1 << 16);
   private final TxRules rules = new TxRules();
   private final List<Frame> unindexed = new ArrayList<>();
-  private final List<RunRef> runs = new ArrayList<>();
+  final List<RunRef> runs = new ArrayList<>();
+  private long jobs;
   TieredDb live;
 
   Desk(long seed, DbConfig dbConfig) {
@@ -78,13 +79,23 @@ final class Desk {
   }
 
   void index() {
+    index(new RunWriter(host, segments, config));
+  }
+
+  void index(RunWriter writer) {
     runs.add(
-        new RunWriter(host, segments, config)
-            .write(
-                new SegmentId.Job(1, runs.size() + 1),
-                List.copyOf(unindexed),
-                live.latest().schema()));
+        writer.write(new SegmentId.Job(1, ++jobs), List.copyOf(unindexed), live.latest().schema()));
     unindexed.clear();
+    live.adopt(open());
+  }
+
+  void merge(RunWriter writer, int from, int to) {
+    List<RunRef> merged = runs.subList(from, to);
+    RunRef run =
+        writer.merge(
+            new SegmentId.Job(1, ++jobs), merged, live.latest().schema(), RunWriter.Throttle.NONE);
+    merged.clear();
+    runs.add(from, run);
     live.adopt(open());
   }
 

@@ -1,5 +1,6 @@
 package dev.varve.db.scan;
 
+import org.jspecify.annotations.Nullable;
 import dev.varve.index.run.Runs;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -51,6 +52,18 @@ public final class NewestRuns {
   /** Makes a read, again on newer runs while it finds them collected. */
   public <T> CompletableFuture<T> read(Function<Runs, CompletableFuture<T>> read) {
     return read(read, 0);
+  }
+
+  /** As {@link #read}, for a read that blocks its thread. */
+  public <T> @Nullable T readBlocking(Function<Runs, @Nullable T> read) {
+    for (int attempt = 0; ; attempt++) {
+      Runs runs = get();
+      try {
+        return read.apply(runs);
+      } catch (VarveException failure) {
+        host.await(recover(runs, failure, attempt));
+      }
+    }
   }
 
   private <T> CompletableFuture<T> read(Function<Runs, CompletableFuture<T>> read, int attempt) {

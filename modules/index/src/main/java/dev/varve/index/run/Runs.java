@@ -122,6 +122,15 @@ public interface Runs {
   /** Fetches the last indexed transaction at or before an instant, or 0 if there is none. */
   CompletableFuture<Long> tAt(long instantMicros);
 
+  /**
+   * Searches the full-text indexes of the runs that start before t. Blocks.
+   *
+   * @return null if a scan of the attribute would serve better
+   */
+  default TextRead.@Nullable Proposal propose(TextRead read, long upToT) {
+    return null;
+  }
+
   /** Estimates, from memory, how many datoms a read returns. */
   long estimate(Read read);
 

@@ -13,6 +13,8 @@ public interface Steering {
     WALK,
     /** Narrow a scan by the comparisons of its value. */
     RANGE,
+    /** Read only the entities that the full-text index proposes. */
+    TEXT_INDEX,
     /** Drop the entities that cannot have a common value, before reading them. */
     SIEVE,
     /** Leap over those entities inside a scan. */

@@ -1,5 +1,6 @@
 package dev.varve.query.exec;
 
+import dev.varve.query.builtin.FullText;
 import dev.varve.db.Db;
 import dev.varve.db.history.Sieve;
 import dev.varve.model.Attribute;
@@ -38,6 +39,8 @@ final class Hints {
   /** The patterns that ask the same entity for a known value of a known attribute. */
   private final List<Clause.Pattern> tests = new ArrayList<>(0);
 
+  private @Nullable Term search;
+
   Hints(Db db, Clause.Pattern pattern, List<Clause> left, BitSet bound) {
     this.db = db;
     this.pattern = pattern;
@@ -51,6 +54,11 @@ final class Hints {
           && call.binding() == null
           && call.function().name().equals(STARTS_WITH)) {
         addPrefix(pattern.at(Probe.V), call, bound);
+      } else if (clause instanceof Clause.Call call
+          && call.function().name().equals(FullText.NAME)
+          && call.args().getFirst().equals(pattern.at(Probe.V))
+          && call.args().getLast().isBound(bound)) {
+        search = call.args().getLast();
       } else if (clause instanceof Clause.Pattern other
           && other.at(Probe.E) instanceof Term.Variable entity
           && pattern.at(Probe.E) instanceof Term.Variable own
@@ -65,7 +73,12 @@ final class Hints {
   }
 
   boolean limitsValue() {
-    return !limits.isEmpty();
+    return !limits.isEmpty() || search != null;
+  }
+
+  /** Returns a full-text search that is known already, and that the value must match. */
+  @Nullable Term search() {
+    return search;
   }
 
   /**

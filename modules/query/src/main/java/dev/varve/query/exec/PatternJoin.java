@@ -70,6 +70,7 @@ final class PatternJoin implements Step {
   private final Stage.Plan plan;
   private final Misfits misfits;
   private @Nullable Hints hints;
+  private @Nullable TextJoin text;
   private @Nullable Scan firstSought;
   private @Nullable Scan firstWalked;
   private boolean sieved;
@@ -134,6 +135,9 @@ final class PatternJoin implements Step {
                     : attribute.many() || history ? 3 : ONE_VALUE.rows();
       } else if (attribute != null && attribute.isUnique() && probe.v() != null) {
         rows += 1;
+      } else if (candidates(probe, TextJoin.MOST_TO_PLAN) instanceof long[] entities) {
+        rows += entities.length;
+        work += (double) entities.length * SEEK_COST;
       } else {
         Scan scan = scan(probe);
         long walked = db.estimate(scan);
@@ -197,12 +201,47 @@ final class PatternJoin implements Step {
     return hints;
   }
 
+  /** Returns null unless a probe would scan for texts that a search will then test. */
+  private @Nullable TextJoin textJoin(Probe probe) {
+    Term search = probe.e() == Ids.NONE && probe.v() == null ? hints().search() : null;
+    if (search == null || !steering.uses(Steering.Method.TEXT_INDEX, true)) {
+      return null;
+    }
+    if (text == null) {
+      text = new TextJoin(db, budget, pattern.at(Probe.E), search);
+    }
+    return text;
+  }
+
+  /** As {@link TextJoin#candidates}. */
+  long @Nullable [] candidates(Probe probe, int most) {
+    TextJoin join = textJoin(probe);
+    return join == null ? null : join.candidates(probe, most);
+  }
+
+  /** Joins the probes that the full-text index can serve, and returns the others. */
+  private List<Probe> joinByText(List<Probe> probes, Rows.Out out) {
+    TextJoin join = probes.isEmpty() ? null : textJoin(probes.getFirst());
+    if (join == null) {
+      return probes;
+    }
+    List<Probe> others = new ArrayList<>();
+    for (Probe probe : probes) {
+      if (join.join(probe, batch -> seek(batch, Sieve.OPEN, out))) {
+        ran("full-text index");
+      } else {
+        others.add(probe);
+      }
+    }
+    return others;
+  }
+
   List<Probe> probes(List<@Nullable Object[]> rows) {
     return Syntax.at(pattern.text(), () -> Probe.of(db, pattern, rows, misfits, budget));
   }
 
   private void join(List<@Nullable Object[]> rows, Rows.Out out) {
-    List<Probe> probes = probes(rows);
+    List<Probe> probes = joinByText(probes(rows), out);
     if (probes.isEmpty()) {
       return;
     }
@@ -274,7 +313,7 @@ final class PatternJoin implements Step {
     };
   }
 
-  /** Notes a method of the bulk join, for the plan. */
+  /** Notes a method of the bulk join or of the text join, for the plan. */
   void ran(String method) {
     if (!bulkMethods.contains(method)) {
       bulkMethods = new LinkedHashSet<>(bulkMethods);

@@ -92,6 +92,7 @@ public final class Split {
     Scan scan = join.scan(probes.getFirst());
     boolean byEntity = scan.index() == Index.AEVT || probes.getFirst().v() != null;
     if (!byEntity
+        || join.candidates(probes.getFirst(), TextJoin.MOST_TO_JOIN) != null
         || !plan.context()
             .steering()
             .uses(Steering.Method.SPLIT, join.estimate(scan) >= LEAST_DATOMS)) {

@@ -124,6 +124,12 @@ public final class Key {
     return this;
   }
 
+  /** Appends bytes as they are, for a caller that ends the part itself. */
+  Key raw(byte[] bytes) {
+    out.writeRaw(bytes);
+    return this;
+  }
+
   public Key value(@Nullable Object value) {
     switch (value) {
       case null -> out.writeByte(1);

@@ -9,7 +9,8 @@
  * 2, 3  AEVT   live, retired      long values are pointers into EAVT (LongValues)
  * 4, 5  AVET   live, retired      the attributes that were indexed when it was written
  * 6, 7  VAET   live, retired
- * 8     who holds each CommonValue, and a filter for each unique attribute (ValueFilter)
+ * 8     who holds each CommonValue, a filter for each unique attribute (ValueFilter), and the
+ *       words of each attribute with db/fulltext (TextPartition)
  * 9     the Manifest: directory, bitmap of families, schema datoms, statistics and Zones
  * </pre>
  *

@@ -1,5 +1,6 @@
 package dev.varve.index.run.read;
 
+import java.util.function.Function;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.Runs;
@@ -78,8 +79,11 @@ public final class RunOpener {
   /**
    * Returns the schema after runs that tile (0, t]. It opens only those that end later than any
    * that this opener has seen, so an old run may be out of reach.
+   *
+   * @param reader is given each run that is opened, and gives it back
    */
-  public CompletableFuture<Schema> schema(List<RunRef> runs) {
+  public CompletableFuture<Schema> schema(
+      List<RunRef> runs, Function<OpenRun, CompletableFuture<OpenRun>> reader) {
     RunRef.checkTiling(0, runs);
     long knownT;
     synchronized (this) {
@@ -88,7 +92,7 @@ public final class RunOpener {
     List<CompletableFuture<OpenRun>> opening =
         runs.stream()
             .filter(run -> run.lastT() > knownT)
-            .map(run -> OpenRun.open(fetcher, run))
+            .map(run -> OpenRun.open(fetcher, run).thenCompose(reader))
             .toList();
     return CompletableFuture.allOf(opening.toArray(CompletableFuture<?>[]::new))
         .thenApply(
@@ -123,11 +127,9 @@ public final class RunOpener {
    * Tells whether a run lacks an index or a filter that a schema asks for. Reads of that attribute
    * are slow until the run is merged, which it can be alone.
    */
-  public CompletableFuture<Boolean> needsIndexing(RunRef run, Schema schema) {
-    return Manifest.fetch(fetcher.reader, run)
-        .thenApply(manifest ->
-            manifest.attributes().stream()
-                .anyMatch(stats -> stats.lacksIndexOf(schema.attributeOf(stats.a()))));
+  public static boolean needsIndexing(OpenRun run, Schema schema) {
+    return run.attributes().stream()
+        .anyMatch(stats -> stats.lacksIndexOf(schema.attributeOf(stats.a())));
   }
 
   /**

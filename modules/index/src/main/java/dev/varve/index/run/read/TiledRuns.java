@@ -1,5 +1,6 @@
 package dev.varve.index.run.read;
 
+import dev.varve.index.run.TextRead;
 import dev.varve.index.run.Holding;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.Runs;
@@ -405,6 +406,11 @@ final class TiledRuns implements Runs {
         seeks,
         work,
         () -> lastOf(seeks, test));
+  }
+
+  @Override
+  public TextRead.@Nullable Proposal propose(TextRead read, long upToT) {
+    return new TextLookup(read).propose(runs, upToT);
   }
 
   @Override

@@ -86,6 +86,7 @@ public final class RunVerifier {
     }
     all.audit.check(run.ref.job(), run.ref.datoms(), run.ref.digest());
     all.checkManifest();
+    TextIndexCheck.verify(run);
     OrderCheck strongest = all.keyed == null ? all.audit : all.keyed;
     strongest.check(run.ref.job(), run.ref.datoms(), strongest.digestOfEavt());
     return strongest.digestOfEavt();

@@ -65,10 +65,14 @@ public final class RunBuilder {
         new FilterWriter(schema, counts, (long) FILTER_SORTS * output.config.sortBytes());
   }
 
-  RunRef build(SegmentId.Job job, Span span, int workers) {
+  /** Takes the attributes that get a full-text index. */
+  RunRef build(SegmentId.Job job, Span span, List<Integer> fullText, int workers) {
     int segmentBytes = output.config.segmentBytes();
     long rowsPerTask = Math.clamp(span.datoms() / workers, segmentBytes / 16, segmentBytes * 2L);
     List<Supplier<Unit>> tasks = new ArrayList<>();
+    if (!fullText.isEmpty()) {
+      tasks.add(() -> TextIndexWriter.write(fullText, sources, output));
+    }
     for (Order order : Order.values()) {
       byte[] start = Key.LOWEST;
       for (byte[] end : cuts(order, rowsPerTask)) {

@@ -33,6 +33,8 @@ public final class RunWriter {
 
   private static final int MOST_CHUNK_BYTES = 2 << 20;
 
+  public final FullTextFlags fullText = new FullTextFlags();
+
   private final Host host;
   private final SegmentStore store;
   private final RunConfig config;
@@ -65,6 +67,7 @@ public final class RunWriter {
    * a second copy of the frames.
    */
   public RunRef write(SegmentId.Job job, List<Frame> frames, Schema schemaAfter) {
+    frames.forEach(fullText::see);
     Layout layout = Layout.of(schemaAfter);
     AtomicLong digest = new AtomicLong();
     List<Supplier<SortedRows>> sorts = new ArrayList<>();
@@ -86,7 +89,7 @@ public final class RunWriter {
             frames.getFirst().instantMicros(),
             frames.getLast().instantMicros());
     RunOutput output = new RunOutput(host, store, config, job, span.datoms(), Throttle.NONE);
-    return new RunBuilder(output, schemaAfter, sorted, counts).build(job, span, host.cores());
+    return new RunBuilder(output, schemaAfter, sorted, counts).build(job, span, fullText.among(counts.keySet(), schemaAfter, List.of()), host.cores());
   }
 
   private List<List<Frame>> chunks(List<Frame> frames) {
@@ -124,6 +127,7 @@ public final class RunWriter {
             .toList();
     Map<Integer, Long> counts = new TreeMap<>();
     for (OpenRun run : runs) {
+      fullText.see(run);
       run.attributes().forEach(stats -> counts.merge(stats.a(), stats.datoms(), Long::sum));
     }
     List<RunInput> sources = new ArrayList<>(runs);
@@ -138,6 +142,6 @@ public final class RunWriter {
             runs.getLast().lastInstantMicros);
     RunOutput output = new RunOutput(host, store, config, job, span.datoms(), throttle);
     return new RunBuilder(output, schema, sources, counts)
-        .build(job, span, throttle.share(host.cores()));
+        .build(job, span, fullText.among(counts.keySet(), schema, runs), throttle.share(host.cores()));
   }
 }

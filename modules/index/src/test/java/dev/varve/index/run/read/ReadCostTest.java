@@ -419,14 +419,14 @@ final class ReadCostTest {
             cost(() -> assertThat(shelf.fetch(slow, read)).hasSize(10).isEqualTo(expected))
                 .blocks())
         .isGreaterThan(8);
-    assertThat(shelf.host.await(shelf.opener(SMALL).needsIndexing(before, history.schema)))
+    assertThat(RunOpener.needsIndexing(shelf.opener(SMALL).openOne(before), history.schema))
         .isTrue();
 
     RunRef after = shelf.merge(0, 1, history.schema);
     Runs fast = shelf.open(SMALL);
     assertThat(cost(() -> assertThat(shelf.fetch(fast, read)).isEqualTo(expected)))
         .isEqualTo(new Cost(1, 1));
-    assertThat(shelf.host.await(shelf.opener(SMALL).needsIndexing(after, history.schema)))
+    assertThat(RunOpener.needsIndexing(shelf.opener(SMALL).openOne(after), history.schema))
         .isFalse();
   }
 
@@ -440,10 +440,10 @@ final class ReadCostTest {
     history.commit();
     RunRef after = shelf.merge(0, 1, history.schema);
 
-    assertThat(shelf.opener(SMALL).needsIndexing(before, history.schema))
-        .isCompletedWithValue(true);
-    assertThat(shelf.opener(SMALL).needsIndexing(after, history.schema))
-        .isCompletedWithValue(false);
+    assertThat(RunOpener.needsIndexing(shelf.opener(SMALL).openOne(before), history.schema))
+        .isTrue();
+    assertThat(RunOpener.needsIndexing(shelf.opener(SMALL).openOne(after), history.schema))
+        .isFalse();
   }
 
   @Test

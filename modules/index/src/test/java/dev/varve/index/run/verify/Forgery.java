@@ -1,5 +1,7 @@
 package dev.varve.index.run.verify;
 
+import dev.varve.index.run.format.PageSink;
+import java.util.function.Consumer;
 import dev.varve.index.run.Holding;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.RunRef;
@@ -96,6 +98,10 @@ final class Forgery {
   /** Gives an attribute a filter that lets no value through. */
   void addEmptyFilter(int a) {
     extras.add(() -> ValueFilter.sizedFor(1).write(a, new ExtentWriter(output)));
+  }
+
+  void addPages(Consumer<PageSink> writer) {
+    extras.add(() -> writer.accept(new ExtentWriter(output)));
   }
 
   /** Stores the run, and returns an opener that finds it in the place of the true one. */
