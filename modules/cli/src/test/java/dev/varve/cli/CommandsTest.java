@@ -163,7 +163,10 @@ class CommandsTest {
          :where [?c :community/name ?name] [?c :community/type ?type]
                 [(fulltext $ :community/category ?search) [[?c ?cat]]]]
         """;
-    assertThat(varve.ok("query", ofType, "community.type/website", "food", "--as-of", then).at("result"))
+    assertThat(
+            varve
+                .ok("query", ofType, "community.type/website", "food", "--as-of", then)
+                .at("result"))
         .isEqualTo(
             List.of(
                 List.of("Community Harvest of Southwest Seattle", "sustainable food"),

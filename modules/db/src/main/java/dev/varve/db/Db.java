@@ -1,8 +1,8 @@
 package dev.varve.db;
 
-import dev.varve.index.run.TextRead;
 import dev.varve.db.history.Sieve;
 import dev.varve.db.memory.Allowance;
+import dev.varve.index.run.TextRead;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;

@@ -1,6 +1,5 @@
 package dev.varve.db;
 
-import dev.varve.index.run.TextRead;
 import dev.varve.db.history.Datoms;
 import dev.varve.db.history.Field;
 import dev.varve.db.history.HeapSize;
@@ -13,6 +12,7 @@ import dev.varve.db.memory.Hold;
 import dev.varve.db.novelty.Views;
 import dev.varve.db.scan.Scanner;
 import dev.varve.index.run.Runs;
+import dev.varve.index.run.TextRead;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
 import dev.varve.model.Datom;

@@ -1,7 +1,7 @@
 package dev.varve.db;
 
-import dev.varve.index.run.TextRead;
 import dev.varve.db.memory.Allowance;
+import dev.varve.index.run.TextRead;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;

@@ -1,15 +1,15 @@
 package dev.varve.indexer;
 
-import dev.varve.model.BuiltIns;
-import dev.varve.index.run.read.OpenRun;
 import dev.varve.index.log.SealedLog;
 import dev.varve.index.log.SealedReader;
 import dev.varve.index.log.Stretch;
 import dev.varve.index.log.StretchWriter;
 import dev.varve.index.root.Root;
 import dev.varve.index.run.RunRef;
+import dev.varve.index.run.read.OpenRun;
 import dev.varve.index.run.read.RunOpener;
 import dev.varve.index.run.write.RunWriter;
+import dev.varve.model.BuiltIns;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Schema;
@@ -127,10 +127,11 @@ final class TaskRunner {
     if (run.stats(BuiltIns.FULLTEXT) == null) {
       return CompletableFuture.completedFuture(run);
     }
-    return host.spawn(() -> {
-          writer.fullText.see(run);
-          return run;
-        })
+    return host.spawn(
+            () -> {
+              writer.fullText.see(run);
+              return run;
+            })
         .exceptionally(_ -> run);
   }
 

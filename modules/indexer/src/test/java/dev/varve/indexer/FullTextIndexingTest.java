@@ -30,9 +30,12 @@ class FullTextIndexingTest {
     commit(
         BODY,
         Map.of(
-            BuiltIns.IDENT, new Keyword("note/body"),
-            BuiltIns.VALUE_TYPE, BuiltIns.typeId(ValueType.STRING),
-            BuiltIns.CARDINALITY, BuiltIns.CARDINALITY_ONE));
+            BuiltIns.IDENT,
+            new Keyword("note/body"),
+            BuiltIns.VALUE_TYPE,
+            BuiltIns.typeId(ValueType.STRING),
+            BuiltIns.CARDINALITY,
+            BuiltIns.CARDINALITY_ONE));
     for (int i = 0; i < 7; i++) {
       writeNote();
     }

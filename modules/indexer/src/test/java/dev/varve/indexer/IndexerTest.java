@@ -91,7 +91,8 @@ class IndexerTest {
     rig.settleAndCheck();
     Schema schema = world.await(rig.reader.newest()).runs().schema();
     RunOpener opener = new RunOpener(host, rig.segments, rig.config.runs());
-    assertThat(RunOpener.needsIndexing(opener.openOne(rig.catalog().root().runs().getFirst()), schema))
+    assertThat(
+            RunOpener.needsIndexing(opener.openOne(rig.catalog().root().runs().getFirst()), schema))
         .isFalse();
     assertThat(rig.catalog().root().runs().getFirst().job()).isNotEqualTo(before.job());
   }

@@ -31,7 +31,9 @@ class FullTextTest {
   private static final String SEARCH =
       "[:find ?e ?v ?tx :in $ ?a ?words :where [(fulltext $ ?a ?words) [[?e ?v ?tx]]]]";
 
-  /** Means the same for two phrases of plain words, and uses neither the tokenizer nor the index. */
+  /**
+   * Means the same for two phrases of plain words, and uses neither the tokenizer nor the index.
+   */
   private static final String BY_REGEX =
       """
       [:find ?e ?v ?tx :in $ ?a ?one ?other
@@ -115,7 +117,8 @@ class FullTextTest {
         };
     boolean history = random.nextInt(4) == 0;
     long since = random.nextInt(4) == 0 ? random.nextLong(db.t() + 1) : -1;
-    Source source = new Source.Facts(history || since >= 0 ? new ViewDb(db, since, history) : db, history);
+    Source source =
+        new Source.Facts(history || since >= 0 ? new ViewDb(db, since, history) : db, history);
     String a = random.nextBoolean() ? "note/body" : "note/lines";
     String one = phrase(random);
     String other = random.nextBoolean() ? one : phrase(random);
@@ -169,11 +172,16 @@ class FullTextTest {
     desk.index();
     String hail = "[(fulltext $ :note/body \"hail\") [[?e]]]";
     Map.of(
-            hail + "(not [(fulltext $ :note/body \"wind\") [[?e _ _ _]]])", List.of(1L),
-            hail + "[(fulltext $ :note/body \"wind\") [[?e] ...]]", List.of(2L),
-            "(or " + hail + "[(fulltext $ :note/body \"fire\") [[?e]]])", List.of(1L, 2L, 3L),
-            "[?a :db/fulltext true] [(fulltext $ ?a \"wind\") [[?e]]]", List.of(2L, 3L),
-            "[_ :note/lines ?w] [(fulltext $ :note/body ?w) [[?e]]]", List.of(2L))
+            hail + "(not [(fulltext $ :note/body \"wind\") [[?e _ _ _]]])",
+            List.of(1L),
+            hail + "[(fulltext $ :note/body \"wind\") [[?e] ...]]",
+            List.of(2L),
+            "(or " + hail + "[(fulltext $ :note/body \"fire\") [[?e]]])",
+            List.of(1L, 2L, 3L),
+            "[?a :db/fulltext true] [(fulltext $ ?a \"wind\") [[?e]]]",
+            List.of(2L, 3L),
+            "[_ :note/lines ?w] [(fulltext $ :note/body ?w) [[?e]]]",
+            List.of(2L))
         .forEach((clauses, numbers) ->
             assertThat(ask("[:find [?n ...] :where [?e :claim/number ?n] " + clauses + "]"))
                 .as(clauses)

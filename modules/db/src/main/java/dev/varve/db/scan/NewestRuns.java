@@ -1,6 +1,5 @@
 package dev.varve.db.scan;
 
-import org.jspecify.annotations.Nullable;
 import dev.varve.index.run.Runs;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -13,6 +12,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

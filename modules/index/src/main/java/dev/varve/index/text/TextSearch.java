@@ -16,7 +16,8 @@ public record TextSearch(List<List<Word>> phrases) {
   private static final int MOST_WORDS = 64;
   private static final Pattern QUOTE = Pattern.compile("[\"“”„]");
   private static final Pattern SPACES =
-      Pattern.compile("[\\s\\x{85}\\x{A0}\\x{2000}-\\x{200A}\\x{2028}\\x{2029}\\x{202F}\\x{3000}]+");
+      Pattern.compile(
+          "[\\s\\x{85}\\x{A0}\\x{2000}-\\x{200A}\\x{2028}\\x{2029}\\x{202F}\\x{3000}]+");
 
   /** What other systems take for an operator. As a plain word it would give a misleading answer. */
   private static final Pattern OPERATOR =

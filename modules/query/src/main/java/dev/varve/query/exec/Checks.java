@@ -1,6 +1,5 @@
 package dev.varve.query.exec;
 
-import dev.varve.query.builtin.FullText;
 import dev.varve.db.Db;
 import dev.varve.db.Lookups;
 import dev.varve.db.Names;
@@ -15,6 +14,7 @@ import dev.varve.query.ast.Probe;
 import dev.varve.query.ast.Rule;
 import dev.varve.query.ast.Source;
 import dev.varve.query.ast.Syntax;
+import dev.varve.query.builtin.FullText;
 import dev.varve.query.typing.Program;
 import dev.varve.query.value.Nil;
 import dev.varve.query.value.Term;

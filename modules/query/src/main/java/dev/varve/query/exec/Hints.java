@@ -1,6 +1,5 @@
 package dev.varve.query.exec;
 
-import dev.varve.query.builtin.FullText;
 import dev.varve.db.Db;
 import dev.varve.db.history.Sieve;
 import dev.varve.model.Attribute;
@@ -8,6 +7,7 @@ import dev.varve.model.Scan;
 import dev.varve.model.Values;
 import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Probe;
+import dev.varve.query.builtin.FullText;
 import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Numbers;
 import dev.varve.query.value.Term;

@@ -1,17 +1,16 @@
 package dev.varve.query.exec;
 
-import dev.varve.query.rows.Rows;
 import dev.varve.db.Db;
 import dev.varve.db.memory.Hold;
 import dev.varve.index.run.TextRead;
 import dev.varve.index.text.TextSearch;
 import dev.varve.model.Attribute;
-import dev.varve.model.ErrorCode;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.query.ast.Probe;
 import dev.varve.query.budget.Budget;
 import dev.varve.query.builtin.FullText;
+import dev.varve.query.rows.Rows;
 import dev.varve.query.value.Term;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.varve.query.parse;
 
-import dev.varve.query.builtin.FullText;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
@@ -14,6 +13,7 @@ import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Rule;
 import dev.varve.query.ast.Syntax;
 import dev.varve.query.builtin.Builtins;
+import dev.varve.query.builtin.FullText;
 import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Term;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.varve.index.run.read;
 
-import java.util.function.Function;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.Runs;
@@ -22,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**

@@ -132,7 +132,8 @@ public final class TextLookup {
       return null;
     }
     for (int from = 0; from < places.size(); from += PARTITIONS_TOGETHER) {
-      if (!search(places.subList(from, Math.min(places.size(), from + PARTITIONS_TOGETHER)), most)) {
+      if (!search(
+          places.subList(from, Math.min(places.size(), from + PARTITIONS_TOGETHER)), most)) {
         return null;
       }
     }

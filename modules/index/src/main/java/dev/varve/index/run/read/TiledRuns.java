@@ -1,9 +1,9 @@
 package dev.varve.index.run.read;
 
-import dev.varve.index.run.TextRead;
 import dev.varve.index.run.Holding;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.Runs;
+import dev.varve.index.run.TextRead;
 import dev.varve.index.run.cache.FilterCache;
 import dev.varve.index.run.cache.FilterSlot;
 import dev.varve.index.run.format.BlockDecoder;

@@ -88,7 +88,8 @@ final class TextIndexCheck {
     byte[] first = keyOf(stored.getFirst());
     byte[] last = keyOf(stored.getLast());
     check(Arrays.equals(first, block.firstKey()) && Key.compare(last, block.lastKey()) <= 0);
-    check(Arrays.equals(first, block.number() == extent.firstBlock() ? extent.firstKey() : nextKey));
+    check(
+        Arrays.equals(first, block.number() == extent.firstBlock() ? extent.firstKey() : nextKey));
     nextKey = block.lastKey();
     if (block.number() == extent.lastBlock()) {
       check(Arrays.equals(last, nextKey) && Arrays.equals(last, extents.remove().lastKey()));

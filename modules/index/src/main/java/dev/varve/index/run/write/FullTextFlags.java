@@ -1,9 +1,9 @@
 package dev.varve.index.run.write;
 
-import dev.varve.index.run.read.Cursor;
-import dev.varve.index.run.read.OpenRun;
 import dev.varve.index.run.format.Key;
 import dev.varve.index.run.format.Order;
+import dev.varve.index.run.read.Cursor;
+import dev.varve.index.run.read.OpenRun;
 import dev.varve.index.run.read.TextLookup;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
@@ -21,8 +21,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * Thread-safe.
  *
  * <p>The schema cannot say, since stored manifests leave those facts out of it. A writer that has
- * missed one only makes a run without an index, which searches scan until it is written again. So no
- * flush has to wait for an old run.
+ * missed one only makes a run without an index, which searches scan until it is written again. So
+ * no flush has to wait for an old run.
  */
 public final class FullTextFlags {
   private final Map<Long, Datom> last = new ConcurrentHashMap<>();
@@ -62,7 +62,9 @@ public final class FullTextFlags {
         .anyMatch(stats -> isOn(stats.a(), schema) && !TextLookup.isIndexed(run, stats.a()));
   }
 
-  /** Returns those of some attributes to index. One that is unheard of keeps an index that it has. */
+  /**
+   * Returns those of some attributes to index. One that is unheard of keeps an index that it has.
+   */
   List<Integer> among(Collection<Integer> attributes, Schema schema, List<OpenRun> sources) {
     return attributes.stream()
         .filter(a ->

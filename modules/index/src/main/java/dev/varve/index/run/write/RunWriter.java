@@ -89,7 +89,8 @@ public final class RunWriter {
             frames.getFirst().instantMicros(),
             frames.getLast().instantMicros());
     RunOutput output = new RunOutput(host, store, config, job, span.datoms(), Throttle.NONE);
-    return new RunBuilder(output, schemaAfter, sorted, counts).build(job, span, fullText.among(counts.keySet(), schemaAfter, List.of()), host.cores());
+    return new RunBuilder(output, schemaAfter, sorted, counts)
+        .build(job, span, fullText.among(counts.keySet(), schemaAfter, List.of()), host.cores());
   }
 
   private List<List<Frame>> chunks(List<Frame> frames) {
@@ -142,6 +143,7 @@ public final class RunWriter {
             runs.getLast().lastInstantMicros);
     RunOutput output = new RunOutput(host, store, config, job, span.datoms(), throttle);
     return new RunBuilder(output, schema, sources, counts)
-        .build(job, span, fullText.among(counts.keySet(), schema, runs), throttle.share(host.cores()));
+        .build(
+            job, span, fullText.among(counts.keySet(), schema, runs), throttle.share(host.cores()));
   }
 }

@@ -67,7 +67,8 @@ class ForgedTextIndexTest {
     RunRef run = shelf.flush(history);
     Forgery forgery = new Forgery(shelf, config, run);
     forgery.addPages(pages -> {
-      try (PostingWriter out = new PostingWriter(new TextPartition(a, 0), 4096, keys.apply(pages))) {
+      try (PostingWriter out =
+          new PostingWriter(new TextPartition(a, 0), 4096, keys.apply(pages))) {
         inverter.forEach(out::add);
         out.finish();
       }

@@ -1,7 +1,5 @@
 package dev.varve.index.run.verify;
 
-import dev.varve.index.run.format.PageSink;
-import java.util.function.Consumer;
 import dev.varve.index.run.Holding;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.RunRef;
@@ -15,6 +13,7 @@ import dev.varve.index.run.format.Key;
 import dev.varve.index.run.format.Layout;
 import dev.varve.index.run.format.Manifest;
 import dev.varve.index.run.format.Order;
+import dev.varve.index.run.format.PageSink;
 import dev.varve.index.run.format.ValueFilter;
 import dev.varve.index.run.read.BlockFetcher;
 import dev.varve.index.run.read.Cursor;
@@ -32,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
