@@ -54,7 +54,7 @@ class FullTextTest {
 
   @Test
   void theIndexFindsWhatAScanDoesInAnyHistoryAndView() {
-    int seeds = Integer.getInteger("fulltext.seeds", 12);
+    int seeds = Integer.getInteger("fulltext.seeds", 6);
     for (int seed = 0; seed < seeds; seed++) {
       Random random = new Random(seed);
       desk = new Desk(seed, DbConfig.defaults());

@@ -33,6 +33,6 @@ class TokenizerTest {
       String words = String.join(" ", Tokenizer.words(alone + " a" + alone + "b"));
       digest.update((words + "\n").getBytes(StandardCharsets.UTF_8));
     }
-    assertThat(digest.getValue()).isEqualTo(0L);
+    assertThat(digest.getValue()).isEqualTo(3822777599L);
   }
 }

@@ -73,7 +73,7 @@ final class Hints {
   }
 
   boolean limitsValue() {
-    return !limits.isEmpty() || search != null;
+    return !limits.isEmpty();
   }
 
   /** Returns a full-text search that is known already, and that the value must match. */

@@ -125,6 +125,7 @@ final class PatternJoin implements Step {
     boolean whole = false;
     for (Probe probe : probes(sample)) {
       Attribute attribute = probe.attribute();
+      long[] entities = candidates(probe, TextJoin.MOST_TO_PLAN);
       work += SEEK_COST;
       if (probe.e() != Ids.NONE) {
         rows +=
@@ -135,7 +136,7 @@ final class PatternJoin implements Step {
                     : attribute.many() || history ? 3 : ONE_VALUE.rows();
       } else if (attribute != null && attribute.isUnique() && probe.v() != null) {
         rows += 1;
-      } else if (candidates(probe, TextJoin.MOST_TO_PLAN) instanceof long[] entities) {
+      } else if (entities != null) {
         rows += entities.length;
         work += (double) entities.length * SEEK_COST;
       } else {
@@ -145,7 +146,7 @@ final class PatternJoin implements Step {
             probe.v() != null || hints().limitsValue() || pattern.at(Probe.TX).isBound(bound);
         rows += selects && scan.index() == Index.AEVT ? walked / GUESSED_VALUES : walked;
         work += walked;
-        whole |= !selects;
+        whole |= !selects && hints().search() == null;
       }
     }
     return new Estimate(rows / sample.size(), work / sample.size(), whole);
