@@ -73,16 +73,12 @@ def make(folder: Path, notes: int) -> None:
 
 
 def varve(*args: object) -> str:
-    return subprocess.run(
-        [VARVE, *map(str, args)], check=True, stdout=subprocess.PIPE, text=True
-    ).stdout
+    return subprocess.run([VARVE, *map(str, args)], check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
 def psql(script: str) -> str:
     command = ["psql", "--quiet", "--no-align", "--tuples-only", "--set", "ON_ERROR_STOP=1"]
-    return subprocess.run(
-        command, input="\\timing on\n" + script, check=True, stdout=subprocess.PIPE, text=True
-    ).stdout
+    return subprocess.run(command, input="\\timing on\n" + script, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
 def load(folder: Path, cluster: Path, indexed: bool) -> None:
