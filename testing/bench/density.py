@@ -25,6 +25,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import typing
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -53,6 +54,13 @@ ROWS = {
 }
 
 
+class Loss(typing.NamedTuple):
+    """A zone that is gone from a timed second to the end of the run."""
+
+    zone: str
+    second: int
+
+
 class Host:
     """This machine's place in the bundle's list of hosts."""
 
@@ -62,7 +70,9 @@ class Host:
         self.work = Path(os.environ["VARVE_WORK"])
         self.folder = self.work / "results" / run
         self.log = self.work / "logs" / f"{run}.log"
-        self.listed = [line.split()[:2] for line in (HERE / "hosts").read_text().splitlines() if line.split()]
+        lines = [line.split() for line in (HERE / "hosts").read_text().splitlines() if line.split()]
+        self.listed = [words[:2] for words in lines]
+        self.zones = {words[0]: words[2] for words in lines if words[2:]}
         self.roles = [role for host, role in self.listed if host == address]
         if not self.roles:
             sys.exit(f"{address} is not in {HERE / 'hosts'}")
@@ -185,6 +195,18 @@ def inflict(host: Host, fault: str, timed_from: float, seconds: int) -> None:
         first += every
 
 
+def vanish(host: Host, moment: float, until: float) -> None:
+    """Silences this host's nodes and drivers. They are killed only after the run, since that would close sockets."""
+    sleep_until(moment - 1)
+    pids = [int(process.split()[1]) for process in process_seconds(host)]
+    for when, action in ((moment, signal.SIGSTOP), (until, signal.SIGKILL)):
+        sleep_until(when)
+        for pid in pids:
+            os.kill(pid, action)
+    for node in host.nodes:
+        shutil.rmtree(host.work / node["name"], ignore_errors=True)
+
+
 def perform(host: Host, options: argparse.Namespace, plan_options: list[str]) -> None:
     remote = options.peers if options.remote_peers is None else options.remote_peers
     os.environ["VARVE_REMOTE_PEERS"] = str(remote)
@@ -204,6 +226,10 @@ def perform(host: Host, options: argparse.Namespace, plan_options: list[str]) ->
         )
         driving = subprocess.Popen([HERE / "hosts.sh", host.address, "drive", host.run])
     timed_from = epoch_seconds(options.start_at) + options.warmup
+    if options.lose_zone and host.zones.get(host.address) == options.lose_zone.zone:
+        vanish(host, timed_from + options.lose_zone.second, timed_from + seconds)
+        (host.folder / "vanished").touch()
+        return
     inflicting = concurrent.futures.ThreadPoolExecutor(len(options.fault) + 1)
     faults = [inflicting.submit(inflict, host, fault, timed_from, seconds) for fault in options.fault]
     machine = {
@@ -213,6 +239,7 @@ def perform(host: Host, options: argparse.Namespace, plan_options: list[str]) ->
         "drivers": drivers,
         "readersPerRelayed": readers / max(1, beside),
         "samples": [],
+        "zoneLostAt": options.lose_zone and options.lose_zone.second,
     }
     for second in [*range(-(options.warmup // WINDOW_S) * WINDOW_S, seconds, WINDOW_S), seconds]:
         # Drivers exit as the run ends, and their processor time goes with them.
@@ -221,6 +248,9 @@ def perform(host: Host, options: argparse.Namespace, plan_options: list[str]) ->
     (host.folder / "machine.json").write_text(json.dumps(machine))
     if driving:
         driving.wait()
+        if options.lose_zone:
+            host.step("summarize", host.run, "--into", host.folder, "--window", 1)
+            (host.folder / "drivers.summary.gz").rename(host.folder / "seconds.gz")
         host.step("summarize", host.run, "--into", host.folder)
     if host.with_role("writers")[:1] == [host.address]:
         host.step("complete")
@@ -240,6 +270,13 @@ def run(host: Host, options: argparse.Namespace, plan_options: list[str]) -> Non
     if epoch_seconds(options.start_at) < time.time() + LEAST_LEAD_S:
         now = datetime.datetime.now(datetime.UTC)
         sys.exit(f"--start-at must be at least {LEAST_LEAD_S} s away, and it is {now:%FT%TZ} here")
+    if options.lose_zone:
+        zone, second = options.lose_zone
+        writers = [host.zones.get(address) for address in host.with_role("writers")]
+        if zone not in host.zones.values() or not writers or zone in writers:
+            sys.exit("--lose-zone needs a zone of the list of hosts, and writers that are outside it")
+        if not 0 < second <= options.seconds - WINDOW_S:
+            sys.exit(f"--lose-zone needs a timed second before the loss, and {WINDOW_S} after it")
     host.folder.mkdir(parents=True)
     if os.fork():
         return
@@ -325,6 +362,12 @@ def merged(folders: list[Path], first: int, last: int) -> dict:
         sys.exit(f"bench report failed: {done.stderr[:500]}")
 
 
+def zone_loss_lines(folders: list[Path], second: int, end: int) -> str:
+    summaries = [folder / "seconds.gz" for folder in folders]
+    command = [HERE / "bin/bench", "zone-loss", f"--at={second}", f"--for={end - second}", *summaries]
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout.rstrip()
+
+
 def describe(title: str, folders: list[Path], options: argparse.Namespace) -> bool:
     """Prints the report of some hosts together. Returns whether every driver ended with no wrong answer."""
     machines = [json.loads((folder / "machine.json").read_text()) for folder in folders]
@@ -364,6 +407,8 @@ def describe(title: str, folders: list[Path], options: argparse.Namespace) -> bo
         lines.append(storage_reads_line(machines, first, last))
     if writes:
         lines += outage_lines(report["outages"])
+    if lost_at := machines[0].get("zoneLostAt"):
+        lines.append(zone_loss_lines(folders, options.lose_zone.second if options.lose_zone else lost_at, seconds[-1]))
     if report["problems"]:
         lines.append("; ".join(f"{count} {kind}" for kind, count in report["problems"].items()))
     lines.append(
@@ -385,7 +430,11 @@ def report_host(host: Host, options: argparse.Namespace) -> bool:
             print(f"{host.run} is still running. Wait for it with: hosts.sh {host.address} report {host.run}")
             return True
         time.sleep(0.5)
-    kept = [file for file in (host.folder / "machine.json", host.folder / "drivers.summary.gz") if file.exists()]
+    if (host.folder / "vanished").exists():
+        print(f"{host.address} was lost with its zone. The step start brings its nodes back, empty.")
+        return True
+    files = [host.folder / name for name in ("machine.json", "drivers.summary.gz", "seconds.gz")]
+    kept = [file for file in files if file.exists()]
     if options.into:
         (options.into / host.run).mkdir(parents=True, exist_ok=True)
         for file in [*kept, host.log]:
@@ -415,6 +464,11 @@ def fault(text: str) -> str:
     return text
 
 
+def loss(text: str) -> Loss:
+    zone, second = text.split(":")
+    return Loss(zone, int(second))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.allow_abbrev = False
@@ -442,6 +496,12 @@ def main() -> None:
         default=[],
         metavar="NODE:kill|wipe|pause|halve:AT:FOR[:EVERY]",
         help="in timed seconds. NODE is a name, writer, transactors or relays. For halve it is a host's address",
+    )
+    parser.add_argument(
+        "--lose-zone",
+        type=loss,
+        metavar="ZONE:AT",
+        help="its nodes and drivers fall silent at that timed second, and lose their disks",
     )
     parser.add_argument(
         "--then",

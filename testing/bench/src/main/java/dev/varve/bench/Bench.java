@@ -17,6 +17,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** The {@code bench} command. */
 @Command(
@@ -190,6 +191,23 @@ public final class Bench {
     Summary summary = out.folder().summary(windows.seconds);
     Files.createDirectories(into);
     summary.save(into.resolve("drivers" + Summary.SUFFIX));
+  }
+
+  @Command(
+      name = "zone-loss",
+      description = "Say how reads and writes fared while a zone was gone.")
+  void zoneLoss(
+      @Option(names = "--at", required = true, description = "The timed second of the loss.")
+          int at,
+      @Option(names = "--for", required = true, description = "How many seconds it lasted.")
+          int lasting,
+      @Parameters(
+              arity = "1..*",
+              paramLabel = "SUMMARY",
+              description = "From `summarize --window 1`.")
+          List<Path> summaries) {
+    System.out.print(
+        new ZoneLoss(at, lasting).describe(summaries.stream().map(Summary::load).toList()));
   }
 
   @Command(

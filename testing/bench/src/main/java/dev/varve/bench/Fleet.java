@@ -215,12 +215,12 @@ final class Fleet implements AutoCloseable {
     }
   }
 
-  void signal(Node node, String signal) throws IOException, InterruptedException {
-    if (new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process(node).pid())
-            .start()
-            .waitFor()
-        != 0) {
-      throw new IOException(node.name() + " has ended: see " + log(node.name()));
+  void signal(List<Node> victims, String signal) throws IOException, InterruptedException {
+    String pids =
+        victims.stream().map(node -> " " + process(node).pid()).collect(Collectors.joining());
+    if (new ProcessBuilder("sh", "-c", "kill -" + signal + pids).start().waitFor() != 0) {
+      throw new IOException(
+          "a node has ended: see " + victims.stream().map(node -> log(node.name())).toList());
     }
   }
 

@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -43,6 +42,8 @@ final class Layout {
     }
   }
 
+  private static final int ZONES = 3;
+
   @Option(names = "--peers", description = "Driver processes, each with a peer.")
   int peers = 8;
 
@@ -61,6 +62,14 @@ final class Layout {
       names = "--apart",
       description = "Give peers no relay's file, and each kind of process cores of its own.")
   boolean apart;
+
+  @Option(names = "--zones", description = "Deal the nodes of a new store round three zones.")
+  boolean zones;
+
+  @Option(
+      names = "--keepers",
+      description = "Keepers of a new store. With 0, the log's three members keep the segments.")
+  int keepers;
 
   @Option(
       names = "--cores",
@@ -120,12 +129,19 @@ final class Layout {
    */
   String[] initFlags() {
     List<String> flags = new ArrayList<>(List.of("--importing", "--port=" + port));
-    flags.addAll(Collections.nCopies(3, "--storage=127.0.0.1"));
-    flags.addAll(Collections.nCopies(2, "--transactors=127.0.0.1"));
-    flags.addAll(Collections.nCopies(2, "--indexers=127.0.0.1"));
-    flags.addAll(Collections.nCopies(relays, apart ? "--relays=127.0.1.2" : "--relays=127.0.0.1"));
-    flags.addAll(Collections.nCopies(http ? peers : apart ? 0 : 1, "--peers=127.0.0.1"));
+    flags.addAll(hosts(ZONES, "--storage=127.0.0.1"));
+    flags.addAll(hosts(keepers, "--segments=127.0.0.1"));
+    flags.addAll(hosts(2, "--transactors=127.0.0.1"));
+    flags.addAll(hosts(2, "--indexers=127.0.0.1"));
+    flags.addAll(hosts(relays, apart ? "--relays=127.0.1.2" : "--relays=127.0.0.1"));
+    flags.addAll(hosts(http ? peers : apart ? 0 : 1, "--peers=127.0.0.1"));
     return flags.toArray(String[]::new);
+  }
+
+  private List<String> hosts(int count, String flag) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> zones ? flag + "@zone-" + (i % ZONES + 1) : flag)
+        .toList();
   }
 
   /** Returns cores as {@code taskset} takes them. */

@@ -43,8 +43,9 @@ final class LocalRun implements Callable<Integer> {
 
   @Option(
       names = "--fault",
-      paramLabel = "NODE:halve|pause|kill|wipe:AT:FOR",
-      description = "In timed seconds. NODE is a name, writer, transactors or relays.")
+      paramLabel = "NODE:halve|pause|kill|wipe|vanish:AT:FOR",
+      description =
+          "In timed seconds. NODE is a name, a zone, writer, writer-zone, transactors or relays.")
   List<String> faults = new ArrayList<>();
 
   @Option(
@@ -91,7 +92,9 @@ final class LocalRun implements Callable<Integer> {
       boolean right;
       try {
         audit =
-            pace.floor ? "This is the floor: nothing is checked\n" : audit(cluster, fleet, folder);
+            pace.floor
+                ? "This is the floor: nothing is checked\n"
+                : audit(cluster, fleet, folder, planned);
       } finally {
         right = trial.print(pace, (dead.isEmpty() ? "" : "NODES DIED: " + dead + "\n") + audit);
       }
@@ -152,7 +155,8 @@ final class LocalRun implements Callable<Integer> {
     }
   }
 
-  private static String audit(LocalCluster cluster, Fleet fleet, RunFolder folder)
+  private static String audit(
+      LocalCluster cluster, Fleet fleet, RunFolder folder, List<Fault> faults)
       throws IOException, InterruptedException {
     fleet.start(fleet.nodes());
     try (Connection connection = Varve.connect(cluster.dir())) {
@@ -160,8 +164,16 @@ final class LocalRun implements Callable<Integer> {
         fleet.pin(node, fleet.layout().allowed);
       }
       System.out.println(folder.audit(connection, new Audit.Share()));
+    }
+    if (faults.stream().allMatch(fault -> fault.zoneLoss(fleet.nodes()).isEmpty())) {
       return "Audit passed\n";
     }
+    // The audit reads only what the run wrote, and a zone had a copy of everything.
+    for (String zone : fleet.nodes().stream().map(Node::zone).distinct().toList()) {
+      cluster.varve("can-lose", "--zone", zone, "--wait");
+    }
+    System.out.print(cluster.varve("verify", "--rate", "10000"));
+    return "Nothing is lost: the audit passed, and so did varve verify once the zone was refilled\n";
   }
 
   /** Counts up from the nodes' ports, which are below those that outgoing connections take. */

@@ -42,10 +42,11 @@ final class LocalStore {
     if (relays.size() != layout.relays
         || relays.stream()
             .anyMatch(relay -> relay.address().startsWith("127.0.0.1:") == layout.apart)
+        || (layout.zones && nodes().getFirst().zone().isEmpty())
         || (layout.http
             && nodes().stream().noneMatch(node -> node.group() == Layout.Group.PEERS))) {
       throw VarveException.invalid(
-          dir + " was made with other --relays, --apart or --http: give another --dir");
+          dir + " was made with other --relays, --apart, --zones or --http: give another --dir");
     }
   }
 

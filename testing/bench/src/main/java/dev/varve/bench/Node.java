@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** An entry of a cluster file, read without the product's classes so that any release's will do. */
-record Node(String name, String role, String address, String http) {
+record Node(String name, String role, String address, String http, String zone) {
   static List<Node> listedIn(Path clusterFile) {
     return Json.MAPPER.readTree(clusterFile).required("nodes").values().stream()
         .map(node ->
@@ -13,7 +13,8 @@ record Node(String name, String role, String address, String http) {
                 node.required("name").asString(),
                 node.required("role").asString(),
                 node.required("address").asString(),
-                node.required("http").asString()))
+                node.required("http").asString(),
+                node.path("zone").asString("")))
         .toList();
   }
 

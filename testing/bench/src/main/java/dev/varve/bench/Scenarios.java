@@ -7,11 +7,13 @@ import java.util.Map;
 /** Names for sets of {@code run}'s flags. Later flags and names override earlier ones. */
 final class Scenarios {
   static final String NAMES =
-      "store, steady, full, rate, overload, cold-peers, cold-relays, cold-writer, relay-faults, losses, delay, floor";
+      "store, steady, full, rate, overload, cold-peers, cold-relays, cold-writer, relay-faults, losses, zone-loss, zone-silence, delay, floor";
 
   private static final String APART =
       "--apart --peers 77 --writers 2 --relays 3 --facts 200000000 --open-claims 500000"
           + " --uniform-closed --retell 16 --reads 6000 --warmup 150 --ramp 90 --seconds 40 ";
+
+  private static final String ZONES = APART + "--zones --keepers 6 --seconds 100 ";
 
   private static final Map<String, String> FLAGS =
       Map.ofEntries(
@@ -36,6 +38,8 @@ final class Scenarios {
                   + "--seconds 70 --fault storage-1:pause:12:4 --fault relay-1:pause:22:4"
                   + " --fault writer:pause:32:4 --fault storage-1:kill:42:28"
                   + " --fault writer:kill:52:18 --fault relay-1:kill:62:8"),
+          Map.entry("zone-loss", ZONES + "--fault writer-zone:wipe:20:40"),
+          Map.entry("zone-silence", ZONES + "--fault writer-zone:vanish:20:40"),
           Map.entry("delay", APART + "--round-trip 2"),
           Map.entry("floor", APART + "--floor --reads 12000 --warmup 60 --ramp 20"),
           Map.entry("quick", "--facts 20000000 --open-claims 50000"),

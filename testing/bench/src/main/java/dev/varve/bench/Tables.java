@@ -173,7 +173,7 @@ final class Tables {
     return out.toString();
   }
 
-  private static String after(@Nullable Double seconds) {
+  static String after(@Nullable Double seconds) {
     return seconds == null ? "never" : String.format(Locale.ROOT, "after %.2f s", seconds);
   }
 

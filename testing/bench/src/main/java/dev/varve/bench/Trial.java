@@ -26,7 +26,7 @@ final class Trial {
   private final RunClock clock;
   private final NodeMeter meter;
   private final List<Process> drivers = new ArrayList<>();
-  private final Map<Fault, Future<OptionalDouble>> faults = new LinkedHashMap<>();
+  private final Map<Fault, Future<Fault.Outcome>> faults = new LinkedHashMap<>();
 
   /** A search stops its drivers early, and what follows its last step is left out. */
   private final Report.Range played = new Report.Range();
@@ -80,7 +80,8 @@ final class Trial {
   boolean print(Pace pace, String audit) throws IOException {
     RateSearch search = pace.search();
     Report report = folder.report(played, Summary.WINDOW_SECONDS);
-    Digest digest = new Digest(folder.summary(1));
+    Summary seconds = folder.summary(1);
+    Digest digest = new Digest(seconds);
     Report.Stretch judged = undisturbed(pace).orElse(report.whole());
     if (search == null) {
       digest.course(report.windows());
@@ -100,7 +101,7 @@ final class Trial {
       digest.disturbance("Overload", overload.at(), overload.lasting(), "");
     }
     faults.forEach((fault, outcome) -> {
-      OptionalDouble warm = outcome.resultNow();
+      OptionalDouble warm = outcome.resultNow().warmSeconds();
       String warmth =
           warm.isEmpty() ? "; never warm" : "; warm after " + Math.round(warm.getAsDouble()) + " s";
       digest.disturbance(
@@ -118,6 +119,14 @@ final class Trial {
           report.outages().size(), report.whole().of(Measure.COMMIT).failed());
     }
     digest.costs(judged, meter.during(judged), fleet.layout());
+    faults.forEach((fault, outcome) ->
+        fault
+            .zoneLoss(fleet.nodes())
+            .ifPresent(loss ->
+                digest.line(
+                    "%s  it had %s (* at work)",
+                    loss.describe(List.of(seconds)),
+                    String.join(" ", outcome.resultNow().victims()))));
     System.out.println(Tables.waits(report) + digest + audit + Tables.verdict(report));
     return report.wrongAnswers() == 0 && report.ended() == drivers.size();
   }

@@ -60,6 +60,8 @@ class LayoutTest {
             "relay-1:kill:50:20",
             "relay-1:halve:1:1",
             "storage:wipe:1:1",
+            "storage-1:vanish:1:1",
+            "zone-4:wipe:10:20",
             "relay-1:slow")) {
       assertThatThrownBy(() -> Fault.parse(fault).check(NODES, layout, 60))
           .isInstanceOf(VarveException.class);
@@ -78,6 +80,6 @@ class LayoutTest {
   }
 
   private static Node node(String role, int number) {
-    return new Node(role + "-" + number, role, "", "");
+    return new Node(role + "-" + number, role, "", "", "zone-" + number);
   }
 }
