@@ -91,6 +91,65 @@ class TlsNetworkTest {
   }
 
   @Test
+  @Timeout(120)
+  void largeAndSmallCallsOfManyThreadsShareAConnection() {
+    Host peer = client(Role.PEER);
+    List<CompletableFuture<Boolean>> callers = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      Random random = new Random(i);
+      callers.add(
+          peer.spawnHeavy(
+              "caller",
+              () -> {
+                boolean right = true;
+                for (int call = 0; call < 200; call++) {
+                  byte[] bytes = new byte[random.nextInt(1 << random.nextInt(22))];
+                  random.nextBytes(bytes);
+                  right &= Arrays.equals(call(peer, ECHO, bytes), bytes);
+                }
+                return right;
+              }));
+    }
+    assertThat(callers).allMatch(peer::await);
+  }
+
+  @Test
+  @Timeout(120)
+  void aServerThatStopsReadingHoldsUpNoCallerAndNoTimeOut() {
+    Host peer = client(Role.PEER);
+    CompletableFuture<Unit> resumed = new CompletableFuture<>();
+    server
+        .network()
+        .serve(
+            HANG,
+            (_, _) -> {
+              hanging.complete(Unit.UNIT);
+              return CompletableFuture.completedFuture(resumed.join());
+            });
+    peer.network().call(address, HANG, Unit.UNIT, Duration.ofDays(1));
+    peer.await(hanging);
+
+    CompletableFuture<byte[]> large =
+        peer.network().call(address, ECHO, new byte[30 << 20], Duration.ofDays(1));
+    assertFails(
+        () -> peer.await(peer.network().call(address, WHO, "", Duration.ofMillis(20))),
+        ErrorCode.UNKNOWN_OUTCOME,
+        "nothing came within 20 ms");
+    resumed.complete(Unit.UNIT);
+    assertThat(peer.await(large).length).isEqualTo(30 << 20);
+  }
+
+  @Test
+  void anInterruptedCallerBreaksNoConnection() {
+    Host peer = client(Role.PEER);
+    call(peer, WHO, "");
+    Thread.currentThread().interrupt();
+    CompletableFuture<String> sent = peer.network().call(address, WHO, "", PATIENT);
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(peer.await(sent)).isEqualTo(" client PEER");
+  }
+
+  @Test
   void aPeerMayNotMakeATransactorsCall() {
     assertThat(call(client(Role.TRANSACTOR), APPEND, Unit.UNIT)).isEqualTo(Unit.UNIT);
     assertFails(

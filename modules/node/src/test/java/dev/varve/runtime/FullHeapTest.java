@@ -2,14 +2,11 @@ package dev.varve.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.model.codec.Codec;
 import dev.varve.node.CertificateAuthority;
 import dev.varve.runtime.flow.Polling;
-import dev.varve.runtime.net.Greeting;
-import dev.varve.runtime.net.Outbound;
 import dev.varve.runtime.system.LocalNetwork;
 import dev.varve.runtime.system.SystemHost;
-import dev.varve.simhost.SimWorld;
-import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.nio.NioIoOps;
 import io.netty.channel.nio.NioSelectableChannelIoHandle;
@@ -50,15 +47,32 @@ class FullHeapTest {
     Credentials calling = authority.issue("client", Role.PEER, List.of());
     try (Host server = SystemHost.start("server", cluster, address, null, serving);
         Host client = SystemHost.start("client", cluster, null, null, calling)) {
-      CompletableFuture<String> answer = new CompletableFuture<>();
-      server.network().serve(ASK, (_, _) -> answer);
       CompletableFuture<EventExecutor> loop = new CompletableFuture<>();
-      client
+      server
           .network()
-          .call(address, ASK, Unit.UNIT, PATIENT)
-          .thenRun(() -> loop.complete(ThreadExecutorMap.currentExecutor()));
-      answer.complete("here");
+          .serve(
+              ASK,
+              (_, _) -> {
+                loop.complete(ThreadExecutorMap.currentExecutor());
+                return CompletableFuture.completedFuture("here");
+              });
+      Codec<String> tooLarge =
+          Codec.of(
+              ASK.reply()::write,
+              _ -> {
+                throw new OutOfMemoryError() {
+                  @Override
+                  public String getMessage() {
+                    throw this;
+                  }
+                };
+              });
+      Rpc<Unit, String> askTooMuch = new Rpc<>(ASK.name(), ASK.callers(), ASK.request(), tooLarge);
 
+      assertThat(client.network().call(address, askTooMuch, Unit.UNIT, Duration.ofDays(1)))
+          .failsWithin(PATIENT)
+          .withThrowableThat()
+          .withMessageContaining("the heap was full");
       failOnce((IoEventLoop) client.await(loop));
 
       for (int i = 0; i < 3; i++) {
@@ -66,30 +80,6 @@ class FullHeapTest {
             .succeedsWithin(PATIENT)
             .isEqualTo("here");
       }
-    }
-  }
-
-  @Test
-  void aConnectionWhoseOpeningWasLostIsGivenUp() {
-    DefaultEventLoop loop = new DefaultEventLoop();
-    try {
-      Outbound lost =
-          new Outbound(
-              new Greeting(cluster.database(), Era.ANY),
-              Revocations.NONE,
-              new Metrics(),
-              new Dispatcher("peer", AccessVersion.of(new SimWorld(1).host("peer", Role.PEER))),
-              () -> 0,
-              NOWHERE,
-              loop,
-              System.nanoTime() - Duration.ofMinutes(1).toNanos());
-      CompletableFuture<String> reply = new CompletableFuture<>();
-      loop.execute(() -> lost.call(ASK, new byte[0], Duration.ZERO, reply));
-
-      assertThat(reply).failsWithin(PATIENT);
-      assertThat(CompletableFuture.supplyAsync(lost::hasEnded, loop).join()).isTrue();
-    } finally {
-      loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.varve.runtime.net;
 
+import dev.varve.runtime.Address;
 import dev.varve.runtime.Host;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -21,14 +21,9 @@ final class BlockingPool implements AutoCloseable {
   private static final int MOST_CONNECTIONS = 8;
   private static final long PAUSE_NS = Duration.ofMillis(200).toNanos();
 
-  /** Connects a new connection. Blocks. */
-  interface Opener {
-    void open(BlockingConnection connection) throws IOException;
-  }
-
   private final Host host;
-  private final SslContext tls;
-  private final Opener opener;
+  private final Connector connector;
+  private final Address address;
 
   /** Every connection that is opening, idle or in use. */
   private final List<BlockingConnection> all = new CopyOnWriteArrayList<>();
@@ -42,10 +37,10 @@ final class BlockingPool implements AutoCloseable {
   private long nextOpeningNs;
   private boolean closed;
 
-  BlockingPool(Host host, SslContext tls, Opener opener) {
-    this.tls = tls;
+  BlockingPool(Host host, Connector connector, Address address) {
     this.host = host;
-    this.opener = opener;
+    this.connector = connector;
+    this.address = address;
     this.nextOpeningNs = host.nowNs();
   }
 
@@ -94,10 +89,10 @@ final class BlockingPool implements AutoCloseable {
   }
 
   private BlockingConnection open() throws IOException {
-    BlockingConnection connection = new BlockingConnection(tls);
+    BlockingConnection connection = new BlockingConnection(connector, address);
     try {
       add(connection);
-      opener.open(connection);
+      connection.open();
       return connection;
     } catch (IOException | RuntimeException | Error e) {
       all.remove(connection);
@@ -117,7 +112,6 @@ final class BlockingPool implements AutoCloseable {
     opening = false;
     nextOpeningNs = host.nowNs() + PAUSE_NS;
     if (failure == null) {
-
       giveBack(connection);
     } else {
       LOG.debug("Cannot open a connection for reads: {}", Wire.reason(failure));

@@ -3,83 +3,83 @@ package dev.varve.runtime.net;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
 import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Address;
-import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Dispatcher;
-import dev.varve.runtime.Metrics;
-import dev.varve.runtime.Network;
 import dev.varve.runtime.Refusal;
-import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Rpc;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ConnectTimeoutException;
-import io.netty.channel.EventLoop;
-import java.net.ConnectException;
-import java.net.SocketException;
-import java.nio.channels.ClosedChannelException;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calling end of one connection, from the attempt to connect until it ends. All its state
- * belongs to one event loop.
+ * A connection that carries many calls at once, from the attempt to connect until it ends.
+ * Thread-safe.
+ *
+ * <p>A caller writes its own request. The thread that {@linkplain #run runs} the connection does
+ * the rest, and completes the calls with no lock held.
  */
-public final class Outbound extends Wire {
+final class Outbound implements Runnable {
+  static final Duration CONNECT_TIMEOUT = Duration.ofMillis(900);
+
   /**
    * A connection this silent is replaced when a call on it times out. After a partition heals, TCP
    * could otherwise back off for as long as the partition lasted.
    */
   private static final long SILENCE_NS = Duration.ofSeconds(2).toNanos();
 
-  /** So is one that is not ready after this, which is longer than a handshake may take. */
-  private static final long OPENING_NS = Duration.ofSeconds(30).toNanos();
-
   /** The seconds for which a call may outlast its time, behind a large reply that is moving. */
   private static final int MOST_EXTENSIONS = 120;
 
-  private final class Call<R> {
+  private static final long EXTENSION_NS = Duration.ofSeconds(1).toNanos();
+  private static final long FOREVER_NS = Long.MAX_VALUE / 4;
+  private static final long MOST_UNSENT_BYTES = 128 << 20;
+
+  /** Replies that have come are read before any call is timed out, up to so many buffers. */
+  private static final int READS_IN_A_ROW = 16;
+
+  private static final class Call<R> {
+    final long id;
     final Rpc<?, R> rpc;
+    final Duration timeout;
     final CompletableFuture<R> reply;
-    Future<?> timeout;
+    long dueNs;
+    int extensions;
     byte @Nullable [] unsent;
 
-    Call(Rpc<?, R> rpc, byte[] request, CompletableFuture<R> reply, Future<?> timeout) {
+    Call(long id, Rpc<?, R> rpc, byte[] request, Duration timeout, CompletableFuture<R> reply) {
+      this.id = id;
       this.rpc = rpc;
       this.unsent = request;
-      this.reply = reply;
       this.timeout = timeout;
+      this.reply = reply;
+      dueNs = System.nanoTime() + Math.clamp(TimeUnit.NANOSECONDS.convert(timeout), 0, FOREVER_NS);
     }
 
-    void complete(ByteReader outcome) {
+    void complete(Dispatcher dispatcher, ByteReader outcome) {
       dispatcher.complete(reply, rpc, outcome);
-      timeout.cancel(false);
-    }
-
-    void fail(String reason) {
-      timeout.cancel(false);
-      reply.completeExceptionally(
-          unsent == null ? Dispatcher.noReply(address, rpc, reason) : unreachable(reason));
     }
   }
 
+  private final Connector connector;
   private final Dispatcher dispatcher;
   private final LongSupplier accessVersion;
   private final Address address;
-  private final EventLoop loop;
-  private final long openedNs;
+  private final Executor refuser;
+
+  // Guarded by this.
   private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
-  private @Nullable Channel ready;
+  private @Nullable TlsChannel channel;
+  private boolean ready;
   private @Nullable String endedBecause;
   private boolean refused;
   private boolean retired;
@@ -89,179 +89,256 @@ public final class Outbound extends Wire {
   private boolean expecting;
   private long expectingSinceNs;
 
-  public Outbound(
-      Greeting greeting,
-      Revocations revoked,
-      Metrics metrics,
+  /** No call is due before this. It is changed under the lock. */
+  private volatile long checkAtNs = System.nanoTime() + FOREVER_NS;
+
+  Outbound(
+      Connector connector,
       Dispatcher dispatcher,
       LongSupplier accessVersion,
       Address address,
-      EventLoop loop,
-      long openedNs) {
-    super(greeting, revoked, metrics);
+      Executor refuser) {
+    this.connector = connector;
     this.dispatcher = dispatcher;
     this.accessVersion = accessVersion;
     this.address = address;
-    this.loop = loop;
-    this.openedNs = openedNs;
+    this.refuser = refuser;
   }
 
   /** Tells whether this connection has ended, and long enough ago for another attempt. */
-  boolean replaceable(long pauseNs) {
-    return endedBecause != null && (ready != null || System.nanoTime() - endedNs >= pauseNs);
+  synchronized boolean replaceable(long pauseNs) {
+    return endedBecause != null && (ready || System.nanoTime() - endedNs >= pauseNs);
   }
 
-  boolean isReady() {
-    return ready != null && endedBecause == null;
+  synchronized boolean isReady() {
+    return ready && endedBecause == null;
   }
 
-  /** Hangs up once the calls in progress have ended. No more may be made. */
-  void retire() {
-    retired = true;
-    closeIfDrained();
-  }
-
-  public boolean hasEnded() {
+  synchronized boolean hasEnded() {
     return endedBecause != null;
   }
 
-  public <R> void call(
+  synchronized long carriedBytes() {
+    return channel == null ? 0 : channel.carriedBytes();
+  }
+
+  /** Hangs up once the calls in progress have ended. No more may be made. */
+  synchronized void retire() {
+    retired = true;
+    endIfDrained();
+  }
+
+  /** Starts a call. It is never completed on this thread, which may hold locks. */
+  synchronized <R> void call(
       Rpc<?, R> rpc, byte[] request, Duration timeout, CompletableFuture<R> reply) {
-    long id = nextId++;
-    Call<R> call =
-        new Call<>(
-            rpc,
-            request,
-            reply,
-            loop.schedule(
-                () -> expire(id, timeout, MOST_EXTENSIONS),
-                TimeUnit.NANOSECONDS.convert(timeout),
-                TimeUnit.NANOSECONDS));
+    Call<R> call = new Call<>(nextId++, rpc, request, timeout, reply);
     if (endedBecause != null) {
-      call.fail(endedBecause);
-    } else if (ready != null && !ready.isWritable()) {
-      call.fail("too much is waiting to be sent to it");
-      dropIfSilent();
+      failSoon(call, endedBecause);
+    } else if (channel != null && channel.unsentBytes() > MOST_UNSENT_BYTES) {
+      failSoon(call, "too much is waiting to be sent to it");
+      endIfSilent(channel);
     } else {
-      calls.put(id, call);
-      if (ready != null) {
-        transmit(ready, id, call);
+      calls.put(call.id, call);
+      if (ready) {
+        transmit(call);
+      }
+      if (call.dueNs - checkAtNs < 0) {
+        checkAtNs = call.dueNs;
+        if (channel != null) {
+          channel.wake();
+        }
       }
     }
   }
 
-  /** Ends this connection, which was never made. */
-  void notConnected(Throwable failure) {
-    end(
-        reason(failure),
-        failure instanceof ConnectException && !(failure instanceof ConnectTimeoutException));
-  }
-
-  void end(String reason, boolean byOtherEnd) {
+  /** Has the connection's thread hang up and fail its calls. This takes no memory. */
+  synchronized void end(String reason, boolean isRefusal) {
     if (endedBecause == null) {
       endedBecause = reason;
-      refused = byOtherEnd && ready == null;
+      refused = isRefusal;
       endedNs = System.nanoTime();
-      List<Call<?>> pending = List.copyOf(calls.values());
-      calls.clear();
-      pending.forEach(call -> call.fail(reason));
+      if (channel != null) {
+        channel.abort();
+      }
     }
   }
 
   @Override
-  void greeted(Channel channel, Network.Caller who) {
-    Credentials.checkServer(address, who);
-    if (hasEnded()) {
-      channel.close();
-      return;
+  public void run() {
+    try {
+      carryCalls();
+    } catch (OutOfMemoryError ignored) {
+      // There was no room even to say what went wrong.
     }
-    ready = channel;
-    new LinkedHashMap<>(calls).forEach((id, call) -> transmit(channel, id, call));
+    // The application around a peer may outlast its full heap, and no call may be left waiting.
+    while (true) {
+      try {
+        end("the heap was full", false);
+        failAll();
+        return;
+      } catch (OutOfMemoryError ignored) {
+        // Each try waits for a collection.
+      }
+    }
   }
 
-  @Override
-  void received(Channel channel, Network.Caller from, long id, ByteReader body) {
+  private void carryCalls() {
+    try (TlsChannel own = new TlsChannel(connector, address, CONNECT_TIMEOUT)) {
+      try {
+        adopt(own);
+        while (!own.open()) {
+          pause(own);
+        }
+        transmitWaiting();
+        while (true) {
+          pause(own);
+          receive(own);
+        }
+      } catch (IOException | RuntimeException | Error e) {
+        end(Wire.reason(e), own.isRefusal(e));
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      end(Wire.reason(e), false);
+    }
+  }
+
+  private synchronized void adopt(TlsChannel own) {
+    channel = own;
+    if (endedBecause != null) {
+      own.abort();
+    }
+  }
+
+  private synchronized void transmitWaiting() {
+    for (Call<?> call : calls.values()) {
+      if (endedBecause == null) {
+        transmit(call);
+      }
+    }
+    ready = true;
+  }
+
+  private void pause(TlsChannel own) throws IOException {
+    if (System.nanoTime() - checkAtNs >= 0) {
+      for (Call<?> call : overdue(own)) {
+        fail(call, "nothing came within " + call.timeout.toMillis() + " ms");
+      }
+    }
+    own.await(checkAtNs - System.nanoTime());
+  }
+
+  private void receive(TlsChannel own) throws IOException {
+    boolean more = true;
+    for (int reads = 0; more && reads < READS_IN_A_ROW; reads++) {
+      more = own.fill();
+      for (byte[] message; (message = own.next()) != null; ) {
+        ByteReader reply = new ByteReader(message);
+        Call<?> call = answered(reply.readVarLong());
+        if (call != null) {
+          // If the reply does not fit in the heap, the call is still here to fail with the rest.
+          call.complete(dispatcher, reply);
+          forget(call);
+        }
+      }
+    }
+  }
+
+  private synchronized @Nullable Call<?> answered(long id) {
     expecting = false;
-    Call<?> call = calls.get(id);
-    if (call != null) {
-      // If the reply does not fit in the heap, the call is still here to fail with the connection.
-      call.complete(body);
-      calls.remove(id);
-      closeIfDrained();
+    return calls.get(id);
+  }
+
+  private synchronized void forget(Call<?> call) {
+    calls.remove(call.id);
+    endIfDrained();
+  }
+
+  private synchronized List<Call<?>> overdue(TlsChannel own) {
+    List<Call<?>> overdue = new ArrayList<>();
+    long nowNs = System.nanoTime();
+    long soonestNs = FOREVER_NS;
+    for (Call<?> call : calls.values()) {
+      if (call.dueNs - nowNs <= 0
+          && own.isReceivingLargeMessage()
+          && call.extensions++ < MOST_EXTENSIONS) {
+        call.dueNs = nowNs + EXTENSION_NS;
+      }
+      if (call.dueNs - nowNs <= 0) {
+        overdue.add(call);
+      } else {
+        soonestNs = Math.min(soonestNs, call.dueNs - nowNs);
+      }
     }
+    checkAtNs = nowNs + soonestNs;
+    if (!overdue.isEmpty()) {
+      endIfSilent(own);
+    }
+    return overdue;
   }
 
-  @Override
-  void handshakeFailed(Throwable failure) {
-    end(reason(failure), failure instanceof ClosedChannelException);
-  }
-
-  @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    end("the connection closed", true);
-  }
-
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-    end(reason(failure), failure instanceof SocketException);
-    context.close();
-  }
-
-  private VarveException unreachable(String reason) {
-    String message = "cannot reach " + address + ": " + reason;
-    return refused ? Refusal.failure(message) : new VarveException(ErrorCode.UNAVAILABLE, message);
-  }
-
-  private void transmit(Channel channel, long id, Call<?> call) {
+  private void transmit(Call<?> call) {
+    TlsChannel open = Objects.requireNonNull(channel);
     byte[] request = Objects.requireNonNull(call.unsent);
     call.unsent = null;
     if (!expecting) {
       expecting = true;
       expectingSinceNs = System.nanoTime();
     }
-    long version = accessVersion.getAsLong();
-    if (version > toldAccessVersion) {
-      // The other end takes this in before it reads the next request. Nobody awaits its reply.
-      request(channel, nextId++, AccessVersion.TELL, AccessVersion.TELL.request().encode(version));
-      toldAccessVersion = version;
-    }
-    request(channel, id, call.rpc, request);
-  }
-
-  private void request(Channel channel, long id, Rpc<?, ?> rpc, byte[] arguments) {
-    send(channel, new ByteWriter(48).writeVarLong(id).writeString(rpc.name()), arguments);
-  }
-
-  private void expire(long id, Duration timeout, int extensions) {
-    Call<?> call = calls.get(id);
-    if (call != null && extensions > 0 && isReceivingLargeMessage()) {
-      call.timeout = loop.schedule(() -> expire(id, timeout, extensions - 1), 1, TimeUnit.SECONDS);
-    } else if (call != null) {
-      calls.remove(id);
-      call.fail("nothing came within " + timeout.toMillis() + " ms");
-      dropIfSilent();
-      closeIfDrained();
-    }
-  }
-
-  private void closeIfDrained() {
-    if (retired && calls.isEmpty() && ready != null) {
-      ready.close();
-    }
-  }
-
-  private void dropIfSilent() {
-    if (ready == null) {
-      if (System.nanoTime() - openedNs > OPENING_NS) {
-        end("the connection was never made", false);
+    try {
+      long version = accessVersion.getAsLong();
+      if (version > toldAccessVersion) {
+        // The other end takes this in before it reads the next request. Nobody awaits its reply.
+        open.request(
+            nextId++, AccessVersion.TELL.name(), AccessVersion.TELL.request().encode(version));
+        toldAccessVersion = version;
       }
-    } else if (!ready.isOpen()) {
-      end("the connection closed", true);
-    } else if (expecting
-        && !isReceivingLargeMessage()
+      open.request(call.id, call.rpc.name(), request);
+    } catch (IOException e) {
+      end(Wire.reason(e), false);
+    }
+  }
+
+  private void failAll() {
+    List<Call<?>> pending;
+    String reason;
+    synchronized (this) {
+      pending = List.copyOf(calls.values());
+      reason = Objects.requireNonNull(endedBecause);
+    }
+    for (Call<?> call : pending) {
+      fail(call, reason);
+    }
+  }
+
+  private void failSoon(Call<?> call, String reason) {
+    VarveException failure = failure(call, reason);
+    refuser.execute(() -> call.reply.completeExceptionally(failure));
+  }
+
+  private void fail(Call<?> call, String reason) {
+    call.reply.completeExceptionally(failure(call, reason));
+    forget(call);
+  }
+
+  private synchronized VarveException failure(Call<?> call, String reason) {
+    if (call.unsent == null) {
+      return Dispatcher.noReply(address, call.rpc, reason);
+    }
+    String message = "cannot reach " + address + ": " + reason;
+    return refused ? Refusal.failure(message) : new VarveException(ErrorCode.UNAVAILABLE, message);
+  }
+
+  private void endIfDrained() {
+    if (retired && calls.isEmpty()) {
+      end("the connection closed", false);
+    }
+  }
+
+  private void endIfSilent(TlsChannel open) {
+    if (expecting
+        && !open.isReceivingLargeMessage()
         && System.nanoTime() - expectingSinceNs > SILENCE_NS) {
       end("the connection went silent", false);
-      ready.close();
     }
   }
 }

@@ -46,35 +46,9 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int GATHERED_BYTES = 128 << 10;
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
 
-  /** Cuts messages out of the stream, and notes when part of a large one last came. */
-  private static final class Frames extends LengthFieldBasedFrameDecoder {
-    private boolean arriving;
-    private long arrivedNs;
-
-    Frames() {
-      super(MAX_FRAME, 0, 4, 0, 4);
-    }
-
-    @Override
-    protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf in) throws Exception {
-      Object frame = super.decode(context, in);
-      if (frame == null
-          && in.readableBytes() >= 4
-          && in.getInt(in.readerIndex()) > Network.LARGE_MESSAGE) {
-        arriving = true;
-        arrivedNs = System.nanoTime();
-      }
-      return frame;
-    }
-  }
-
-  private static final long STALLED_NS = Duration.ofSeconds(2).toNanos();
-
-  private final Frames frames = new Frames();
   private final Greeting greeting;
   private final LongAdder sentBytes;
   private final LongAdder receivedBytes;
-  private long carriedBytes;
   private final Revocations revoked;
   private Network.@Nullable Caller other;
   private BigInteger serial = BigInteger.ZERO;
@@ -97,31 +71,23 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   /** Called once the other end has proved who it is and that it belongs to this database. */
   abstract void greeted(Channel channel, Network.Caller who);
 
-  /** Called before the connection closes for a handshake that failed or timed out. */
-  void handshakeFailed(Throwable failure) {}
-
   abstract void received(Channel channel, Network.Caller from, long id, ByteReader body);
 
   final void install(Channel channel, SslHandler tls) {
     tls.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT.toMillis());
     tls.setCloseNotifyFlushTimeoutMillis(1);
-    channel.pipeline().addLast(tls, new FlushConsolidationHandler(256, true), frames, this);
-  }
-
-  /** Tells whether a large message is coming in, or has just done so. Others wait behind it. */
-  final boolean isReceivingLargeMessage() {
-    return frames.arriving && System.nanoTime() - frames.arrivedNs < STALLED_NS;
-  }
-
-  /** Returns how much has passed under this connection's keys, both ways. */
-  final long carriedBytes() {
-    return carriedBytes;
+    channel
+        .pipeline()
+        .addLast(
+            tls,
+            new FlushConsolidationHandler(256, true),
+            new LengthFieldBasedFrameDecoder(MAX_FRAME, 0, 4, 0, 4),
+            this);
   }
 
   final void send(Channel channel, ByteWriter header, byte[] body) {
     int length = header.size() + body.length;
     sentBytes.add(length);
-    carriedBytes += length;
     // TLS would gather the parts in one direct buffer anyway. A large body it takes piece by piece.
     boolean gathered = body.length <= GATHERED_BYTES;
     ByteBuf message =
@@ -143,7 +109,6 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
       throws SSLPeerUnverifiedException {
     if (event instanceof SslHandshakeCompletionEvent handshake) {
       if (!handshake.isSuccess()) {
-        handshakeFailed(handshake.cause());
         return;
       }
       serial = certificate(context).getSerialNumber();
@@ -166,7 +131,6 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
               + " have been revoked");
     }
     receivedBytes.add(message.readableBytes());
-    carriedBytes += message.readableBytes();
     ByteReader in = new ByteReader(ByteBufUtil.getBytes(message));
     if (other != null) {
       received(context.channel(), other, in.readVarLong(), in);
