@@ -106,8 +106,7 @@ public final class Pull {
 
   /** A lone root has nothing to be fetched beside it, unless refs to it are read. */
   private @Nullable Row root(Trail trail) {
-    Object tree =
-        snapshot == null || trail.plan().readsRefs ? entity(trail, History.EMPTY) : fetched(trail);
+    Object tree = snapshot == null || trail.plan().readsRefs ? rootOrHole(trail) : fetched(trail);
     fillHoles(0);
     return holes.isEmpty() ? (Row) tree : Hole.finishRow(tree);
   }
@@ -115,8 +114,7 @@ public final class Pull {
   private List<@Nullable Map<Keyword, Object>> roots(PullPlan plan, long[] entities) {
     @Nullable Object[] trees = new Object[entities.length];
     for (int i = 0; i < trees.length; i++) {
-      trees[i] =
-          entities[i] == Ids.NONE ? null : entity(Trail.root(entities[i], plan), History.EMPTY);
+      trees[i] = entities[i] == Ids.NONE ? null : rootOrHole(Trail.root(entities[i], plan));
     }
     fillHoles(0);
     List<@Nullable Map<Keyword, Object>> results = new ArrayList<>(trees.length);
@@ -142,37 +140,12 @@ public final class Pull {
     }
   }
 
-  /**
-   * Returns a row or a hole, or null for a root that has no facts.
-   *
-   * @param near the parent's history. If that has the entity at all, it has all of it
-   */
-  @SuppressWarnings("ReferenceEquality")
-  private @Nullable Object entity(Trail trail, History near) {
+  /** Returns a row or a hole, or null for a root that has no facts. */
+  private @Nullable Object rootOrHole(Trail trail) {
     enter(trail);
-    long e = trail.e();
-    PullPlan plan = trail.plan();
-    if (plan.readsRefs && !hasRefs(trail)) {
-      return hole(trail);
-    }
-    Trail parent = trail.parent();
-    if (parent != null && Ids.family(e) == Ids.family(parent.e()) && rows.open(near, e)) {
-      return row(trail, near);
-    }
-    int slot = BitMixer.mixPhi(e + plan.mark) & (SHARED_ROWS - 1);
-    Shared known = shared[slot];
-    if (known != null && known.e == e && known.plan == plan) {
-      charge(known.bytes);
-      return known.row;
-    }
-    if (readsFacts(trail) && !batches.has(e)) {
-      return hole(trail);
-    }
-    Row row = fetched(trail);
-    if (plan.isFlat && parent != null && row != null) {
-      shared[slot] = new Shared(e, plan, row, rows.valueBytes);
-    }
-    return row;
+    return (!trail.plan().readsRefs || hasRefs(trail)) && batches.has(trail.e())
+        ? fetched(trail)
+        : hole(trail);
   }
 
   private void enter(Trail trail) {
@@ -231,19 +204,24 @@ public final class Pull {
 
   /** Builds the row of an entity whose history is still to be found, which may take a fetch. */
   private @Nullable Row fetched(Trail trail) {
+    return row(trail, open(trail));
+  }
+
+  /** Finds an entity's history, as {@link #row} takes it. */
+  private History open(Trail trail) {
     PullPlan plan = trail.plan();
     long e = trail.e();
     if (snapshot == null
         || !plan.readsFacts
         || (!plan.wildcard && snapshot.pinnedField(e, plan.selected[0]) != null)) {
-      return row(trail, History.GIANT);
+      return History.GIANT;
     }
     History history = snapshot.historyOf(e);
     if (trail.parent() == null && plan.descends && Ids.member(e) == 0) {
       history.prefetch();
     }
     rows.open(history, e);
-    return row(trail, history);
+    return history;
   }
 
   /** Takes the history in which the entity is open, or a giant one to ask the database instead. */
@@ -475,16 +453,24 @@ public final class Pull {
     holes.subList(firstHole, holes.size()).clear();
   }
 
-  /** Returns the row or the hole at the other end of a ref, or null if it matches nothing. */
+  /**
+   * Returns the row or the hole at the other end of a ref, or null if it matches nothing.
+   *
+   * <p>Keep this one method. The walk recurses only here, and the compiler copies no method of over
+   * 325 bytes into its callers. Split up, it took seconds to compile: see journal/thin-peer.md.
+   *
+   * @param near the parent's history. If that has the entity at all, it has all of it
+   */
+  @SuppressWarnings("ReferenceEquality")
   private @Nullable Object nested(
-      long e, Attribute attribute, PullPlan.@Nullable Step step, Trail trail, History history) {
+      long e, Attribute attribute, PullPlan.@Nullable Step step, Trail parent, History near) {
     PullPlan plan = step == null ? null : step.nested();
     if (plan == null) {
       if (step != null && step.selection().recursion() > 0) {
-        plan = trail.hasExhausted(step) ? null : trail.plan();
+        plan = parent.hasExhausted(step) ? null : parent.plan();
       } else if ((step == null || !step.reverse())
           && attribute.component()
-          && !trail.isInsideWhole(e)) {
+          && !parent.isInsideWhole(e)) {
         plan = PullPlan.EVERYTHING;
       }
     }
@@ -492,8 +478,27 @@ public final class Pull {
       charge(ROW_BYTES);
       return new Row(null, PullPattern.ID, e);
     }
-    Object nested = entity(trail.down(e, plan, step), history);
-    return nested instanceof Row row && row.pairs.length == 0 ? null : nested;
+    Trail trail = parent.down(e, plan, step);
+    enter(trail);
+    if (plan.readsRefs && !hasRefs(trail)) {
+      return hole(trail);
+    }
+    boolean isNear = Ids.family(e) == Ids.family(parent.e()) && rows.open(near, e);
+    int slot = BitMixer.mixPhi(e + plan.mark) & (SHARED_ROWS - 1);
+    Shared known = isNear ? null : shared[slot];
+    Row row;
+    if (known != null && known.e == e && known.plan == plan) {
+      charge(known.bytes);
+      row = known.row;
+    } else if (!isNear && plan.readsFacts && !batches.has(e)) {
+      return hole(trail);
+    } else {
+      row = Objects.requireNonNull(row(trail, isNear ? near : open(trail)));
+      if (!isNear && plan.isFlat) {
+        shared[slot] = new Shared(e, plan, row, rows.valueBytes);
+      }
+    }
+    return row.pairs.length == 0 ? null : row;
   }
 
   private void charge(int bytes) {
