@@ -160,7 +160,9 @@ public interface Host extends AutoCloseable {
     long timeoutNs = TimeUnit.NANOSECONDS.convert(timeout);
     long patienceNs = Math.min(timeoutNs, timeLeftNs());
     long startNs = nowNs();
-    BooleanSupplier waits = () -> nowNs() - startNs < patienceNs && stillWanted.getAsBoolean();
+    // What a late call does is compiled apart from the usual way.
+    BooleanSupplier waits =
+        () -> nowNs() - startNs < patienceNs && Outlined.call(stillWanted::getAsBoolean);
     R reply;
     try {
       reply = Outlined.<@Nullable R>call(() -> network().tryExchange(to, rpc, request, waits));
@@ -171,11 +173,17 @@ public interface Host extends AutoCloseable {
     if (reply != null) {
       return reply;
     }
-    checkDeadline();
     long leftNs = timeoutNs - (nowNs() - startNs);
+    return Outlined.call(() -> callAndWait(to, rpc, request, leftNs, stillWanted));
+  }
+
+  private <Q, R> R callAndWait(
+      Address to, Rpc<Q, R> rpc, Q request, long leftNs, BooleanSupplier stillWanted) {
+    checkDeadline();
     if (leftNs <= 0) {
       throw Dispatcher.noReply(to, rpc, "nothing came in time");
     }
+    long startNs = nowNs();
     CompletableFuture<R> call = network().call(to, rpc, request, Duration.ofNanos(leftNs));
     while (!call.isDone()) {
       // It asks less and less often, or a backlog of callers would keep a slow machine busy.
