@@ -28,15 +28,16 @@ public final class Names {
 
   /** Finds an attribute in a schema by name or id, or returns null. */
   static @Nullable Attribute attribute(Schema schema, Object name) {
-    return switch (name) {
-      case Keyword keyword -> schema.attribute(keyword);
-      case String text ->
-          schema.attribute(new Keyword(text.startsWith(":") ? text.substring(1) : text));
-      case Number id -> schema.attribute((Long) Coercion.to(ValueType.REF, id));
-      default ->
-          throw VarveException.invalid(
-              Coercion.describe(name) + " is not an attribute: give its name or id");
-    };
+    // Every look-up comes here, and these tests are less code than a switch of types.
+    if (name instanceof Keyword keyword) {
+      return schema.attribute(keyword);
+    } else if (name instanceof String text) {
+      return schema.attribute(new Keyword(text.startsWith(":") ? text.substring(1) : text));
+    } else if (name instanceof Number id) {
+      return schema.attribute((Long) Coercion.to(ValueType.REF, id));
+    }
+    throw VarveException.invalid(
+        Coercion.describe(name) + " is not an attribute: give its name or id");
   }
 
   /** Does {@link Db#resolve} by way of the value's own {@link Db#lookup}. */
@@ -87,12 +88,16 @@ public final class Names {
 
   /** As {@link Db#resolve}. */
   public long resolve(Object entity) {
+    if (entity instanceof List<?> ref
+        && ref.size() == 2
+        && ref.get(0) != null
+        && ref.get(1) != null) {
+      return lookup(ref.get(0), ref.get(1));
+    }
     return switch (entity) {
       case Number number -> id(number);
       case Keyword ident -> idents.applyAsLong(ident);
       case String text when text.startsWith(":") -> idents.applyAsLong(Keyword.of(text));
-      case List<?> ref when ref.size() == 2 && ref.get(0) != null && ref.get(1) != null ->
-          lookup(ref.get(0), ref.get(1));
       default ->
           throw VarveException.invalid(
               Coercion.describe(entity)

@@ -201,7 +201,11 @@ public final class Snapshot implements Db {
 
   @Override
   public long lookup(int a, Object v) {
-    Iterator<Datom> holders = scan(Scan.value(a, v));
+    Datom sole = soleHolding(a, v, pins == null);
+    if (sole != null) {
+      return sole.e();
+    }
+    Iterator<Datom> holders = fromHistory(Scan.value(a, v), Sieve.OPEN);
     return holders.hasNext() ? holders.next().e() : Ids.NONE;
   }
 
@@ -296,9 +300,10 @@ public final class Snapshot implements Db {
       return Datoms.concat(byAttribute(scan), this::scan);
     }
     Datom sole = soleHolding(scan, pins == null);
-    if (sole != null) {
-      return List.of(sole).iterator();
-    }
+    return sole != null ? List.of(sole).iterator() : fromHistory(scan, sieve);
+  }
+
+  private Iterator<Datom> fromHistory(Scan scan, Sieve sieve) {
     History history = Objects.requireNonNull(historyOf(scan, true));
     if (history.isGiant()) {
       return scanner().facts(scan, baseT, speculative.select(scan, baseT), pinsAllowance());
@@ -515,15 +520,18 @@ public final class Snapshot implements Db {
 
   /** Returns all that holds for a scan of a unique value, if the backend knows a holder of it. */
   private @Nullable Datom soleHolding(Scan scan, boolean fetch) {
-    Attribute attribute = scan.index() == Index.AVET ? schema.attribute(scan.a()) : null;
-    Object value = attribute != null && attribute.isUnique() ? scan.soleValue() : null;
-    if (value == null || t != baseT) {
+    Object value = scan.index() == Index.AVET ? scan.soleValue() : null;
+    Datom holding = value == null ? null : soleHolding(scan.a(), value, fetch);
+    return holding != null && scan.contains(holding) ? holding : null;
+  }
+
+  private @Nullable Datom soleHolding(int a, Object value, boolean fetch) {
+    Attribute attribute = schema.attribute(a);
+    if (attribute == null || !attribute.isUnique() || t != baseT) {
       return null;
     }
-    Key key = Key.value(scan.a(), value);
-    Datom holding =
-        fetch ? source.fetchHolding(key, t, schema) : source.knownHolding(key, t, schema);
-    return holding != null && scan.contains(holding) ? holding : null;
+    Key key = Key.value(a, value);
+    return fetch ? source.fetchHolding(key, t, schema) : source.knownHolding(key, t, schema);
   }
 
   /** Returns the history that holds an entity, which may be giant. */

@@ -33,6 +33,9 @@ public final class Values {
     if (left instanceof Long a && right instanceof Long b) {
       return Long.compare(a, b);
     }
+    if (left instanceof String a && right instanceof String b) {
+      return compareText(a, b);
+    }
     int byKind = Integer.compare(rank(left), rank(right));
     if (byKind != 0 || left == null || right == null) {
       return byKind;

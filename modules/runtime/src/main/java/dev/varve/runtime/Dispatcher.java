@@ -101,24 +101,31 @@ public final class Dispatcher {
   /** Completes a caller's future with an outcome that {@link #dispatch} encoded. */
   public <R> void complete(CompletableFuture<R> call, Rpc<?, R> rpc, ByteReader in) {
     try {
+      call.complete(reply(rpc, in));
+    } catch (VarveException e) {
+      call.completeExceptionally(e);
+    }
+  }
+
+  /** Returns the reply in an outcome that {@link #dispatch} encoded, or throws its failure. */
+  public <R> R reply(Rpc<?, R> rpc, ByteReader in) {
+    Failure failure;
+    try {
       if (in.readByte() == OK) {
         R reply = rpc.reply().read(in);
         if (in.remaining() > 0) {
           access.hear(in.readVarLong());
         }
-        call.complete(reply);
-        return;
+        return reply;
       }
-      Failure failure = FAILURE.read(in);
-      call.completeExceptionally(
-          failure.conflict() == null
-              ? new VarveException(failure.code(), failure.message())
-              : new ConflictException(failure.message(), failure.conflict()));
+      failure = FAILURE.read(in);
     } catch (RuntimeException e) {
-      call.completeExceptionally(
-          new VarveException(
-              ErrorCode.UNKNOWN_OUTCOME, "the reply to " + rpc.name() + " does not parse", e));
+      throw new VarveException(
+          ErrorCode.UNKNOWN_OUTCOME, "the reply to " + rpc.name() + " does not parse", e);
     }
+    throw failure.conflict() == null
+        ? new VarveException(failure.code(), failure.message())
+        : new ConflictException(failure.message(), failure.conflict());
   }
 
   public static VarveException noReply(Address from, Rpc<?, ?> rpc, String reason) {

@@ -8,6 +8,7 @@ import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.Search;
+import dev.varve.model.Values;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import java.util.ArrayList;
@@ -221,7 +222,7 @@ public final class History {
   /** Returns the datom by which an entity holds a {@link Key#value value} at t, or null. */
   public @Nullable Datom holding(long e, Key value, long t, Schema schema) {
     for (Datom fact : facts(e, (int) value.id(), t, schema)) {
-      if (Key.value(fact.a(), fact.v()).equals(value)) {
+      if (Values.compare(fact.v(), value.value()) == 0) {
         return fact;
       }
     }

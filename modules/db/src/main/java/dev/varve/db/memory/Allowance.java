@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One read's share of the heap that all reads of a database draw on. For one thread. */
@@ -65,10 +64,12 @@ public final class Allowance implements AutoCloseable {
   }
 
   long bytesBeside(Hold own) {
-    return Stream.concat(holds.stream(), Stream.ofNullable(ofScans))
-        .filter(hold -> !hold.equals(own))
-        .mapToLong(Hold::bytes)
-        .sum();
+    Hold scans = ofScans;
+    long bytes = scans == null || scans.equals(own) ? 0 : scans.bytes();
+    for (Hold hold : holds) {
+      bytes += hold.equals(own) ? 0 : hold.bytes();
+    }
+    return bytes;
   }
 
   /**

@@ -134,7 +134,11 @@ public final class Hold implements AutoCloseable {
     }
     layers.addAll(more);
     otherBytes += moreBytes;
-    countedBytes = countedBytes + moreBytes + more.stream().mapToLong(Layer::heapBytes).sum();
+    long bytes = countedBytes + moreBytes;
+    for (Layer layer : more) {
+      bytes += layer.heapBytes();
+    }
+    countedBytes = bytes;
     if (!isSmallWith(0)) {
       all.noteLarge();
     }

@@ -140,7 +140,7 @@ final class PullPlan {
     int slot = (int) schema.t() & (KEPT - 1);
     Resolved known = pattern.resolved[slot];
     // Every database shares its first schema, and each has names of its own after that.
-    if (known == null || !known.schema().refersTo(schema) || schema == Schema.BUILT_IN) {
+    if (known == null || known.schema().get() != schema || schema == Schema.BUILT_IN) {
       List<Keyword> laterNames = new ArrayList<>(0);
       known =
           new Resolved(new WeakReference<>(schema), resolve(db, pattern, laterNames), laterNames);

@@ -35,7 +35,6 @@ import dev.varve.peer.relayed.PeerCache.Held;
 import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.Outlined;
 import dev.varve.runtime.Unit;
 import dev.varve.runtime.flow.FifoCache;
 import java.time.Duration;
@@ -272,8 +271,8 @@ final class RelayedDb implements Backend {
         }
         // One who lacks only the newest part goes on alone.
         if (shared == null || (shared.coversT() >= 0 && held.coversT() < t)) {
-          History history = fetchSome(Map.of(key, held), t).get(key);
-          held = new Held(Objects.requireNonNull(history), history.isGiant() ? Long.MAX_VALUE : t);
+          History history = fetchOne(key, held, t, false).history;
+          held = new Held(history, history.isGiant() ? Long.MAX_VALUE : t);
         }
       }
       return held.history();
@@ -289,13 +288,27 @@ final class RelayedDb implements Backend {
     Map<Key, Held> asked = new LinkedHashMap<>(missing);
     Map<Key, History> some =
         relays.read(
-            relay -> fetch(relay, asked, t, null, false).histories,
+            relay -> keepAll(ask(relay, wants(asked, t, null), t, null), asked, t),
             () -> fetchDirectly(asked.keySet(), t));
     if (Collections.disjoint(some.keySet(), asked.keySet())) {
-      throw new VarveException(
-          ErrorCode.INTERNAL, "a reply has none of the histories that were asked for");
+      throw unanswered();
     }
     return some;
+  }
+
+  private static VarveException unanswered() {
+    return new VarveException(
+        ErrorCode.INTERNAL, "a reply has none of the histories that were asked for");
+  }
+
+  /** The history of the key that was asked for, or of its likely holder. */
+  private record Fetched(Key key, History history) {}
+
+  private Fetched fetchOne(Key key, Held held, long t, boolean holderWillDo) {
+    Want want = want(key, held, t, null, holderWillDo);
+    return relays.read(
+        relay -> keepOne(ask(relay, List.of(want), t, null), want, held, t),
+        () -> new Fetched(key, Objects.requireNonNull(fetchDirectly(List.of(key), t).get(key))));
   }
 
   private Map<Key, History> fetchDirectly(Collection<Key> keys, long t) {
@@ -321,18 +334,34 @@ final class RelayedDb implements Backend {
     if (recent >= 0) {
       return CompletableFuture.completedFuture(recent);
     }
-    Map<Key, Held> missing = new LinkedHashMap<>();
-    for (Key key : alongside) {
-      long e = key.kind() == Key.Kind.VALUE ? holders.get(key) : Ids.NONE;
-      Key next = e == Ids.NONE ? key : Key.holding(e);
-      missing.put(next, cache.get(next));
-    }
-    boolean holderWillDo =
-        missing.size() == 1 && missing.keySet().iterator().next().isUniqueValue(schema());
+    Date date = new Date(instantMicros, t);
     return CompletableFuture.completedFuture(
         relays.read(
-            relay -> fetch(relay, missing, t, new Date(instantMicros, t), holderWillDo).dateT,
+            relay -> askForDate(relay, date, alongside),
             () -> await(direct.reaching(t).tAt(instantMicros, t, alongside))));
+  }
+
+  private long askForDate(Relays.Via relay, Date date, Collection<Key> alongside) {
+    long t = date.upToT();
+    Reply reply;
+    if (alongside.size() == 1) {
+      Key key = orLikelyHolder(alongside.iterator().next());
+      Held held = cache.get(key);
+      Want want = want(key, held, t, date, key.isUniqueValue(schema()));
+      reply = ask(relay, List.of(want), t, date);
+      var unused = keepOne(reply, want, held, t);
+    } else {
+      Map<Key, Held> missing = new LinkedHashMap<>();
+      alongside.forEach(key -> missing.computeIfAbsent(orLikelyHolder(key), cache::get));
+      reply = ask(relay, wants(missing, t, date), t, date);
+      var unused = keepAll(reply, missing, t);
+    }
+    return reply.dateT();
+  }
+
+  private Key orLikelyHolder(Key key) {
+    long e = key.kind() == Key.Kind.VALUE ? holders.get(key) : Ids.NONE;
+    return e == Ids.NONE ? key : Key.holding(e);
   }
 
   /** Follows a hint, and checks it against the family, which is about to be read anyway. */
@@ -348,17 +377,15 @@ final class RelayedDb implements Backend {
     long e = likelyHolder(value);
     History family = e == Ids.NONE ? null : withoutCall(Key.holding(e), t);
     if (family == null && relays.current() < relays.size() && cache.get(value).coversT() < 0) {
-      Map<Key, History> sent =
-          e == Ids.NONE ? Outlined.call(() -> askForHolder(value, t)) : Map.of();
-      History holdings = sent.get(value);
-      if (holdings != null) {
-        Iterator<Datom> facts = holdings.facts(value.scan(), Sieve.OPEN, t, schema);
+      Fetched sent = e == Ids.NONE ? askForHolder(value, t) : null;
+      if (sent != null && sent.key.kind() == Key.Kind.VALUE) {
+        Iterator<Datom> facts = sent.history.facts(value.scan(), Sieve.OPEN, t, schema);
         return facts.hasNext() ? facts.next() : null;
       }
       e = likelyHolder(value);
       if (e != Ids.NONE) {
         Key key = Key.holding(e);
-        family = sent.containsKey(key) ? sent.get(key) : Outlined.call(() -> loadOne(key, t));
+        family = sent != null && sent.key.equals(key) ? sent.history : loadOne(key, t);
       }
     }
     return family == null ? null : family.holding(e, value, t, schema);
@@ -371,18 +398,15 @@ final class RelayedDb implements Backend {
   }
 
   /** Brings a value's likely holder or else its history, unless another thread is doing so. */
-  private Map<Key, History> askForHolder(Key value, long t) {
+  private @Nullable Fetched askForHolder(Key value, long t) {
     CompletableFuture<Held> own = new CompletableFuture<>();
     CompletableFuture<Held> other = underWay.putIfAbsent(value, own);
     try {
       if (other != null) {
         host.await(other);
-        return Map.of();
+        return null;
       }
-      Map<Key, Held> missing = Map.of(value, Held.NOTHING);
-      return relays.read(
-          relay -> fetch(relay, missing, t, null, true).histories,
-          () -> fetchDirectly(missing.keySet(), t));
+      return fetchOne(value, Held.NOTHING, t, true);
     } finally {
       underWay.remove(value, own);
       own.complete(Held.NOTHING);
@@ -501,18 +525,21 @@ final class RelayedDb implements Backend {
     return history;
   }
 
-  private record Fetched(Map<Key, History> histories, long dateT) {}
-
-  /** Asks a relay for what follows the held histories, and joins and caches what it sends. */
-  private Fetched fetch(
-      Relays.Via relay, Map<Key, Held> missing, long t, @Nullable Date date, boolean holderWillDo) {
-    List<Want> wants = new ArrayList<>(missing.size());
+  private Want want(Key key, Held held, long t, @Nullable Date date, boolean holderWillDo) {
     long upToT =
         date != null ? Want.DATE : t < state().view().db().t() - NEARLY_NEWEST ? t : Want.ALL;
     // A key that is wanted a second time is likely to be wanted again, so all of it is fetched.
-    missing.forEach((key, held) ->
-        wants.add(
-            new Want(key, held.coversT(), held.coversT() < 0 ? upToT : Want.ALL, holderWillDo)));
+    return new Want(key, held.coversT(), held.coversT() < 0 ? upToT : Want.ALL, holderWillDo);
+  }
+
+  private List<Want> wants(Map<Key, Held> missing, long t, @Nullable Date date) {
+    List<Want> wants = new ArrayList<>(missing.size());
+    missing.forEach((key, held) -> wants.add(want(key, held, t, date, false)));
+    return wants;
+  }
+
+  /** Asks a relay for what follows some held histories, and takes the news from its reply. */
+  private Reply ask(Relays.Via relay, List<Want> wants, long t, @Nullable Date date) {
     Wait until = new Wait(new Position(t, Position.NEVER, false), 0, true);
     Heard heard = cache.heard(wants);
     boolean asks = askingForNews.tryAcquire();
@@ -526,19 +553,43 @@ final class RelayedDb implements Backend {
     } finally {
       askingForNews.release(asks ? 1 : 0);
     }
+    return reply;
+  }
+
+  /** Caches the reply to a lone want, which comes first in it. */
+  private Fetched keepOne(Reply reply, Want want, Held held, long t) {
+    List<Found> all = reply.found();
+    Found first = all.get(0);
+    if (want.holderWillDo() && first.key().kind() == Key.Kind.FAMILY && first.afterT() < 0) {
+      holders.put(want.key(), first.key().id());
+    } else if (!first.key().equals(want.key())) {
+      throw unanswered();
+    }
+    History history = keep(first, held);
+    for (int i = 1; i < all.size(); i++) {
+      keepUnasked(all.get(i), t);
+    }
+    return new Fetched(first.key(), history);
+  }
+
+  /** Caches a reply, and returns those of the missing histories that it brought. */
+  private Map<Key, History> keepAll(Reply reply, Map<Key, Held> missing, long t) {
     Map<Key, History> histories = new HashMap<>();
-    if (holderWillDo && reply.found().getFirst().key().kind() == Key.Kind.FAMILY) {
-      holders.put(wants.getFirst().key(), reply.found().getFirst().key().id());
-    }
     for (Found found : reply.found()) {
-      if (!missing.containsKey(found.key()) && cache.get(found.key()).coversT() >= t) {
-        continue;
+      Held held = missing.get(found.key());
+      if (held == null) {
+        keepUnasked(found, t);
+      } else {
+        histories.put(found.key(), keep(found, held));
       }
-      Held held =
-          found.afterT() < 0 ? Held.NOTHING : Objects.requireNonNull(missing.get(found.key()));
-      histories.put(found.key(), keep(found, held));
     }
-    return new Fetched(histories, reply.dateT());
+    return histories;
+  }
+
+  private void keepUnasked(Found found, long t) {
+    if (found.afterT() < 0 && cache.get(found.key()).coversT() < t) {
+      keep(found, Held.NOTHING);
+    }
   }
 
   private static Map<Field, List<Datom>> byField(List<Field> fields, List<Datom> datoms) {

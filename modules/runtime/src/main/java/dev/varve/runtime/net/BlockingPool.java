@@ -21,9 +21,9 @@ final class BlockingPool implements AutoCloseable {
   private static final int MOST_CONNECTIONS = 8;
   private static final long PAUSE_NS = Duration.ofMillis(200).toNanos();
 
+  final Address address;
   private final Host host;
   private final Connector connector;
-  private final Address address;
 
   /** Every connection that is opening, idle or in use. */
   private final List<BlockingConnection> all = new CopyOnWriteArrayList<>();

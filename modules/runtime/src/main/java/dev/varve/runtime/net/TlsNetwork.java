@@ -65,6 +65,7 @@ public final class TlsNetwork implements Transport {
   private final Map<Address, Route> routes = new ConcurrentHashMap<>();
   private final Map<Address, Route> sideRoutes = new ConcurrentHashMap<>();
   private final Map<Address, BlockingPool> pools = new ConcurrentHashMap<>();
+  private volatile @Nullable BlockingPool lastPool;
   private volatile boolean closed;
 
   public TlsNetwork(
@@ -137,7 +138,7 @@ public final class TlsNetwork implements Transport {
     if (closed || bytes.length > BlockingConnection.MAX_REQUEST_BYTES) {
       return null;
     }
-    BlockingPool pool = pools.computeIfAbsent(to, unused -> new BlockingPool(host, connector, to));
+    BlockingPool pool = pool(to);
     BlockingConnection connection = pool.take();
     if (connection == null) {
       return null;
@@ -161,12 +162,17 @@ public final class TlsNetwork implements Transport {
         pool.giveBack(connection);
       }
     }
-    if (outcome == null) {
-      return null;
+    return outcome == null ? null : dispatcher.reply(rpc, outcome);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A peer calls the same relay again and again.
+  private BlockingPool pool(Address to) {
+    BlockingPool pool = lastPool;
+    if (pool == null || pool.address != to) {
+      pool = pools.computeIfAbsent(to, unused -> new BlockingPool(host, connector, to));
+      lastPool = pool;
     }
-    CompletableFuture<R> reply = new CompletableFuture<>();
-    dispatcher.complete(reply, rpc, outcome);
-    return host.await(reply);
+    return pool;
   }
 
   @Override
