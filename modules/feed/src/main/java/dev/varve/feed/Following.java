@@ -11,6 +11,12 @@ public interface Following extends AutoCloseable {
   /** Returns the newest value with its position. */
   Follower.View view();
 
+  /**
+   * Has {@link #view} brought up to date, if this follows only on demand. It waits for that only
+   * briefly, and never fails.
+   */
+  default void refresh(Duration limit) {}
+
   Position position();
 
   /** Returns the transactor that was last heard to be writing. */

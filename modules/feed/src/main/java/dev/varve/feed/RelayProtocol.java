@@ -58,8 +58,14 @@ public final class RelayProtocol {
    * @param holdMs how long a request for the news alone may wait for that. Any other waits as long
    *     as the relay sees fit, and then fails as not ready
    * @param urgent whether a reader is waiting, so that the relay should hurry its own feed
+   * @param bringsWritten whether a request for the news alone is also sent the families that the
+   *     goal's transaction wrote, if they are few and in memory
    */
-  public record Wait(Position goal, int holdMs, boolean urgent) {}
+  public record Wait(Position goal, int holdMs, boolean urgent, boolean bringsWritten) {
+    public Wait(Position goal, int holdMs, boolean urgent) {
+      this(goal, holdMs, urgent, false);
+    }
+  }
 
   /**
    * Asks for a key's history.
@@ -167,6 +173,7 @@ public final class RelayProtocol {
     out.writeBytes(read.heard.topics.toByteArray());
     writePosition(out, read.until.goal);
     out.writeVarLong(read.until.holdMs).writeByte(read.until.urgent ? 1 : 0);
+    out.writeByte(read.until.bringsWritten ? 1 : 0);
     out.writeVarLong(read.wants.size());
     for (Want want : read.wants) {
       want.key.write(out);
@@ -181,7 +188,7 @@ public final class RelayProtocol {
   private static Read readRead(ByteReader in) {
     return new Read(
         new Heard(in.readVarLong(), in.readVarLong(), BitSet.valueOf(in.readBytes())),
-        new Wait(readPosition(in), in.readVarInt(), in.readByte() != 0),
+        new Wait(readPosition(in), in.readVarInt(), in.readByte() != 0, in.readByte() != 0),
         readList(
             in,
             unused -> new Want(Key.read(in), in.readSigned(), in.readSigned(), in.readByte() != 0)),

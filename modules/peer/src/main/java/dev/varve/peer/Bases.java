@@ -57,9 +57,12 @@ public final class Bases {
             basis.asOfT() != null ? basis.asOfT() : basis.asOfInstant() != null ? 0 : ownT.get());
     long micros =
         basis.asOfInstant() == null ? Position.NEVER : Instants.toMicros(basis.asOfInstant());
-    Follower.View view = follower.view();
-    if (!basis.sync() && view.position().t() >= t && view.position().settledMicros() >= micros) {
-      return view;
+    Position held = follower.view().position();
+    if (!basis.sync() && held.t() >= t && held.settledMicros() >= micros) {
+      if (basis.asOfT() == null && basis.asOfInstant() == null) {
+        follower.refresh(basis.timeout());
+      }
+      return follower.view();
     }
     // These are counted apart from reads, which have to go on while the writer is away.
     if (!waiting.tryAcquire()) {

@@ -323,6 +323,7 @@ public final class Peer implements Connection {
 
   @Override
   public PeerStatus status() {
+    follower.refresh(Duration.ZERO);
     FeedWriter heard = follower.writer();
     return new PeerStatus(
         follower.position(),

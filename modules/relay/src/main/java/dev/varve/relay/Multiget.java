@@ -34,6 +34,10 @@ final class Multiget {
 
   private static final int MOST_GUESSED_BYTES = 1 << 20;
 
+  private static final int MOST_WRITTEN_DATOMS = 1024;
+  private static final int MOST_WRITTEN_FAMILIES = 8;
+  private static final int MOST_WRITTEN_BYTES = 256 << 10;
+
   private final RelayDb db;
   private final long t;
   private final Schema schema;
@@ -77,6 +81,24 @@ final class Multiget {
     return wants.size() == 1 && addFromStore(wants.getFirst(), dateT)
         ? CompletableFuture.completedFuture(found)
         : gather(wants);
+  }
+
+  /** Returns the held families that a recent, small transaction wrote, and those that they name. */
+  List<Found> writtenBy(long writerT) {
+    Frame frame = db.tiered.tiers().novelty().frame(writerT);
+    if (frame == null || frame.datomCount() > MOST_WRITTEN_DATOMS) {
+      return found;
+    }
+    Set<Long> written = new LinkedHashSet<>();
+    for (Frame.Cursor at = frame.cursor(); at.next(); ) {
+      if (Ids.isOrdinary(at.e())) {
+        written.add(Ids.family(at.e()));
+      }
+    }
+    if (written.size() <= MOST_WRITTEN_FAMILIES) {
+      written.forEach(family -> addWithNamed(family, -1, Want.ALL, MOST_WRITTEN_BYTES - bytes));
+    }
+    return found;
   }
 
   /** Answers a lone want with a held family and those that it names, and tells whether it could. */

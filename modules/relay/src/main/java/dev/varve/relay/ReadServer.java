@@ -1,5 +1,6 @@
 package dev.varve.relay;
 
+import dev.varve.feed.RelayProtocol.Found;
 import dev.varve.db.Db;
 import dev.varve.feed.Follower;
 import dev.varve.feed.RelayProtocol.Date;
@@ -29,6 +30,7 @@ final class ReadServer {
   /** A peer that is further behind has to ask anew about every key that it has cached. */
   private static final int MOST_DATOMS_IN_NEWS = 1 << 19;
 
+  private static final int MOST_INSTANTS = 1 << 17;
   private static final int MOST_COUNTED_ROUNDS = 3;
   private static final long MOST_HOLD_MS = 1000;
 
@@ -64,6 +66,9 @@ final class ReadServer {
       return gate.reach(until.goal().t()).thenCompose(view -> answer(call, view));
     }
     Duration hold = Duration.ofMillis(Math.min(until.holdMs(), MOST_HOLD_MS));
+    if (hold.isZero() && !until.urgent()) {
+      return answer(call, follower.view());
+    }
     return follower
         .within(until.goal(), hold, until.urgent())
         .thenCompose(_ -> answer(call, follower.view()));
@@ -94,9 +99,14 @@ final class ReadServer {
                   status,
                   schema,
                   changed,
-                  changed == null ? new long[0] : db.tiered.instants(heard.t(), t));
+                  t - heard.t() > MOST_INSTANTS ? new long[0] : db.tiered.instants(heard.t(), t));
           if (isPoll(request)) {
-            return CompletableFuture.completedFuture(new Reply(news, List.of(), -1));
+            Wait until = request.until();
+            List<Found> written =
+                until.bringsWritten() && until.goal().t() <= t
+                    ? new Multiget(db, view.db(), gate, gate.guesses, call).writtenBy(until.goal().t())
+                    : List.of();
+            return CompletableFuture.completedFuture(new Reply(news, written, -1));
           }
           return request.wants().size() <= FEW_KEYS
               ? gather(call, gate.claims, view.db(), news)

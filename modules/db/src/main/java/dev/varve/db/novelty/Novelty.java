@@ -95,6 +95,16 @@ public record Novelty(Chunk[] chunks, BitSet linked, long fullBytes) {
     return chunks.length > 0 && chunks[0].firstT <= t;
   }
 
+  /** Returns a transaction, or null if it does not hold that one. */
+  public @Nullable Frame frame(long t) {
+    for (int i = chunks.length - 1; i >= 0; i--) {
+      if (chunks[i].firstT <= t) {
+        return t <= chunks[i].lastT() ? chunks[i].frames(t - 1, t).getFirst() : null;
+      }
+    }
+    return null;
+  }
+
   /** Returns a key's datoms in ({@code afterT}, {@code upToT}], in any order. */
   public List<Datom> read(Key key, long afterT, long upToT) {
     List<Datom> out = new ArrayList<>();

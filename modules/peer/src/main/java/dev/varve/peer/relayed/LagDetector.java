@@ -50,9 +50,11 @@ final class LagDetector {
 
   /** Watches the peer's position on a timer, since the polls that move it may hang. */
   void watch(Supplier<Position> position, BooleanSupplier closed) {
+    long dueNs = host.nowNs() + TICK.toNanos();
     host.scheduleSurely(
         TICK,
         () -> {
+          relays.watchdog().timerRan(dueNs);
           if (!closed.getAsBoolean()) {
             check(relays.current(), position.get());
             watch(position, closed);
@@ -62,7 +64,7 @@ final class LagDetector {
 
   private void check(int place, Position now) {
     long nowNs = host.nowNs();
-    if (now.isAfter(lastSeen) || place != lastPlace || place == relays.size()) {
+    if (now.isAfter(lastSeen) || place != lastPlace || place == relays.size() || relays.watchdog().isIdleSince(movedNs)) {
       lastPlace = place;
       lastSeen = now;
       logged = null;

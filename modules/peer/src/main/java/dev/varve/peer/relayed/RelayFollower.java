@@ -1,5 +1,7 @@
 package dev.varve.peer.relayed;
 
+import dev.varve.feed.RelayProtocol.Reply;
+import java.util.concurrent.TimeUnit;
 import dev.varve.db.DbConfig;
 import dev.varve.db.memory.ReadMemory;
 import dev.varve.feed.FeedConfig;
@@ -28,10 +30,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a peer that reads through relays up to date. Reads bring the news with their replies, so it
- * polls only when there has been none for a moment. So a running relay is never silent for long.
+ * polls only for a read of the newest basis that finds none recent, for one who waits for a
+ * position, and after a second without any.
  *
- * <p>If the relay shares its file, the news is read from there, mostly by the threads that ask for
- * the view. A poll is then made once a second, which shows that the relay still answers this peer.
+ * <p>If the relay shares its file, the news is read from there, by the threads that ask for the
+ * view. The poll of each second then shows that the relay still answers this peer.
  */
 public final class RelayFollower implements Following {
   private static final Logger LOG = LoggerFactory.getLogger(RelayFollower.class);
@@ -46,17 +49,23 @@ public final class RelayFollower implements Following {
    */
   private static final long GLANCE_NS = Duration.ofMillis(10).toNanos();
 
-  /**
-   * How often the file is read while nobody asks for the view. The watchdog waits twice as long.
-   */
-  private static final long IDLE_GLANCE_NS = Duration.ofMillis(50).toNanos();
+  /** A file that has stood still for this long may be that of a relay which has stopped. */
+  private static final long STILL_FILE_NS = Duration.ofMillis(50).toNanos();
 
   /** A commit reaches the relay's file within about two round trips to the writer. */
   private static final long WATCH_NS = Duration.ofMillis(6).toNanos();
 
   private static final Duration WATCH_PACE = Duration.ofNanos(200_000);
 
-  private static final long POLL_WITH_FILE_NS = Duration.ofSeconds(1).toNanos();
+  private static final long IDLE_POLL_NS = Duration.ofSeconds(1).toNanos();
+
+  /** The loop also looks after the choice of relay. */
+  private static final long LONGEST_REST_NS = Duration.ofMillis(500).toNanos();
+
+  private static final int MOST_POLLING_WAITERS = 4;
+
+  /** Readers' wish for the news, which stands until a poll has been answered. */
+  private record Refresh(long startNs, CompletableFuture<Unit> done) {}
 
   private final Host host;
   private final FeedConfig config;
@@ -67,9 +76,13 @@ public final class RelayFollower implements Following {
   private final RelayedDb db;
   private final Loop loop;
 
-  /** One waiter polls for itself. The others share the polls of the loop. */
-  private final Semaphore waiterPolling = new Semaphore(1);
+  /** A few waiters poll for themselves. The others share the polls of the loop. */
+  private final Semaphore waiterPolling = new Semaphore(MOST_POLLING_WAITERS);
 
+  private volatile CompletableFuture<Refresh> nextRefresh = new CompletableFuture<>();
+  private volatile long refreshedNs;
+  private volatile long ownT;
+  private volatile boolean followsFile;
   private volatile boolean closed;
   private volatile long glancedNs;
   private volatile long heardFromFileNs;
@@ -87,14 +100,14 @@ public final class RelayFollower implements Following {
     db = new RelayedDb(host, relays, direct, cacheBytes, memory);
     loop = host.newLoop("follower");
     glancedNs = host.nowNs();
-    heardFromFileNs = glancedNs - IDLE_GLANCE_NS;
+    heardFromFileNs = glancedNs - STILL_FILE_NS;
+    refreshedNs = glancedNs;
   }
 
   /** Starts following. Its view is at t = 0 until {@link #open} has returned. */
   public static RelayFollower start(
       Host host, Cluster cluster, StoredDatabase stored, DbConfig dbConfig, FeedConfig config) {
     RelayFollower follower = new RelayFollower(host, cluster, stored, dbConfig, config);
-    follower.relays.watchdog().start();
     follower.lag.watch(() -> follower.db.state().view().position(), () -> follower.closed);
     follower.loop.repeat(follower::step);
     return follower;
@@ -124,10 +137,44 @@ public final class RelayFollower implements Following {
 
   @Override
   public Follower.View view() {
-    if (host.nowNs() - glancedNs > GLANCE_NS) {
-      glance();
-    }
+    glanceIfDue();
     return db.state().view();
+  }
+
+  /**
+   * News that is a pace old is asked for again, and a reader waits for that once it is a third
+   * older. A relay that is silent holds up readers only for the first pace.
+   */
+  @Override
+  public void refresh(Duration limit) {
+    long nowNs = host.nowNs();
+    long paceNs = config.pace().toNanos();
+    // Writing this for every read would pass its cache line from core to core.
+    if (nowNs - refreshedNs > GLANCE_NS) {
+      refreshedNs = nowNs;
+    }
+    long ageNs = nowNs - db.heardNs();
+    if (ageNs <= paceNs || relays.inUse() == null) {
+      return;
+    }
+    glanceIfDue();
+    if (followsFile && nowNs - heardFromFileNs < STILL_FILE_NS) {
+      return;
+    }
+    CompletableFuture<Refresh> next = nextRefresh;
+    next.complete(new Refresh(nowNs, new CompletableFuture<>()));
+    Refresh refresh = next.resultNow();
+    long waitNs =
+        Math.min(
+            refresh.startNs + paceNs - nowNs,
+            Math.min(TimeUnit.NANOSECONDS.convert(limit), host.timeLeftNs()) / 2);
+    if (!followsFile && ageNs > paceNs + paceNs / 3 && waitNs > 0) {
+      try {
+        host.awaitAtMost(Duration.ofNanos(waitNs), refresh.done);
+      } catch (VarveException e) {
+        LOG.debug("A read goes on without the news: {}", e.getMessage());
+      }
+    }
   }
 
   @Override
@@ -145,15 +192,20 @@ public final class RelayFollower implements Following {
     return db.progress().when(goal);
   }
 
-  /** The read that needs it will most likely find it in the relay's file. */
+  /** It is fetched ahead only for a peer that is being read, and will not find it in a file. */
   @Override
   public void expect(long t) {
-    if (db.file.reader() == null) {
+    ownT = t;
+    if (db.file.reader() == null && host.nowNs() - refreshedNs < IDLE_POLL_NS) {
       Following.super.expect(t);
     }
   }
 
-  /** A position that is nearly due is asked for on this thread, which saves two hand-offs. */
+  /**
+   * A position that is nearly due is asked for on this thread, which saves two hand-offs. Whoever
+   * presents a number that is so new has most likely come to read what it wrote, so the reply
+   * brings that too.
+   */
   @Override
   public void await(Position goal, Duration limit) {
     long startNs = host.nowNs();
@@ -167,7 +219,8 @@ public final class RelayFollower implements Following {
         && waiterPolling.tryAcquire()) {
       try {
         if (!watchFile(goal, startNs)) {
-          poll(place, goal, true, limit);
+          boolean presented = goal.t() > ownT && goal.settledMicros() == Position.NEVER;
+          poll(place, new Wait(goal, holdMs(), true, presented), limit);
         }
       } catch (VarveException e) {
         LOG.debug("No news from {}: {}", relays.at(place).node(), e.getMessage());
@@ -230,18 +283,16 @@ public final class RelayFollower implements Following {
 
   private void followRelay(int place) {
     CompletableFuture<Unit> wanted = db.progress().wanted();
-    long nowNs = host.nowNs();
-    long answeredAgoNs = nowNs - db.heardNs();
-    boolean pollIsDue = answeredAgoNs >= POLL_WITH_FILE_NS;
-    long restNs =
-        Math.max(
-            config.pace().toNanos() - answeredAgoNs,
-            pollIsDue ? 0 : IDLE_GLANCE_NS - (nowNs - heardFromFileNs));
+    long restNs = nextRefresh.isDone() ? 0 : IDLE_POLL_NS - (host.nowNs() - db.heardNs());
     if (restNs > 0 && !wanted.isDone()) {
-      host.awaitAtMost(Duration.ofNanos(restNs), wanted);
-    } else if (pollIsDue || !glance()) {
+      CompletableFuture<?> woken = CompletableFuture.anyOf(wanted, nextRefresh);
+      host.awaitAtMost(Duration.ofNanos(Math.min(restNs, LONGEST_REST_NS)), woken);
+      // This unlinks the wait from the refresh, which may not come for days.
+      wanted.complete(Unit.UNIT);
+    } else if (restNs <= 0 || !glance()) {
+      Wait until = new Wait(justAfter(position()), restNs > 0 ? holdMs() : 0, wanted.isDone());
       try {
-        poll(place, justAfter(position()), wanted.isDone(), relays.watchdog().grace());
+        poll(place, until, relays.watchdog().grace());
       } catch (VarveException e) {
         db.file.permit(false);
         // Silence is for the watchdog to judge.
@@ -268,10 +319,18 @@ public final class RelayFollower implements Following {
     return false;
   }
 
+  private void glanceIfDue() {
+    if (host.nowNs() - glancedNs > GLANCE_NS) {
+      glance();
+    }
+  }
+
   /** Takes the news from the relay's file, and tells whether the position has moved. */
   private boolean glance() {
     glancedNs = host.nowNs();
-    boolean moved = db.hearFromFile();
+    Position before = db.state().view().position();
+    followsFile = db.hearFromFile();
+    boolean moved = followsFile && db.state().view().position().isAfter(before);
     if (moved) {
       heardFromFileNs = glancedNs;
       relays.watchdog().heard(true);
@@ -279,10 +338,26 @@ public final class RelayFollower implements Following {
     return moved;
   }
 
-  private void poll(int place, Position goal, boolean urgent, Duration limit) {
-    Read poll = db.poll(new Wait(goal, (int) config.pace().toMillis(), urgent));
-    if (!db.hear(poll, relays.poll(place, poll, limit))) {
+  private int holdMs() {
+    return (int) config.pace().toMillis();
+  }
+
+  private void poll(int place, Wait until, Duration limit) {
+    Read poll = db.poll(until);
+    Reply reply = relays.poll(place, poll, limit);
+    if (!db.hear(poll, reply)) {
       host.awaitAtMost(config.hold(), db.access.whenHeld());
+      return;
+    }
+    db.keepWritten(reply);
+    endRefresh();
+  }
+
+  private synchronized void endRefresh() {
+    CompletableFuture<Refresh> ended = nextRefresh;
+    if (ended.isDone()) {
+      nextRefresh = new CompletableFuture<>();
+      ended.resultNow().done.complete(Unit.UNIT);
     }
   }
 

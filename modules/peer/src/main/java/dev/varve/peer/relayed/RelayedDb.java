@@ -1,5 +1,6 @@
 package dev.varve.peer.relayed;
 
+import dev.varve.db.Db;
 import dev.varve.db.Backend;
 import dev.varve.db.TieredDb;
 import dev.varve.db.history.Field;
@@ -154,8 +155,24 @@ final class RelayedDb implements Backend {
     return true;
   }
 
+  /** Caches the families that came with a poll, where a look-up of their values finds them. */
+  void keepWritten(Reply reply) {
+    Db newest = state().view().db();
+    for (Found found : reply.found()) {
+      if (cache.get(found.key()).coversT() < found.coversT()) {
+        long e = Ids.of(found.key().id(), 0);
+        long t = Math.min(found.coversT(), newest.t());
+        for (Datom fact : keep(found, Held.NOTHING).facts(e, Scan.ANY, t, newest.schema())) {
+          if (newest.schema().attributeOf(fact.a()).isUnique()) {
+            holders.put(Key.value(fact.a(), fact.v()), found.key().id());
+          }
+        }
+      }
+    }
+  }
+
   /**
-   * Takes the news from the relay's file if it can, and tells whether the position has moved.
+   * Takes the news from the relay's file, and tells whether it could.
    * Nobody waits for another who is doing so: on busy cores, a queue of cheap threads for a lock
    * moves by one for each round of their scheduler, and would hold the follower too.
    */
@@ -175,7 +192,7 @@ final class RelayedDb implements Backend {
                 return access.isHeld();
               });
       if (news == null || !news.status().position().isAfter(before)) {
-        return false;
+        return news != null;
       }
       cache.apply(heard, news);
     } finally {

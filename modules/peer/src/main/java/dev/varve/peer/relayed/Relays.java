@@ -170,7 +170,13 @@ final class Relays {
 
   /** Asks the relay at a place for the news, once. */
   Reply poll(int place, Read poll, Duration limit) {
-    Reply reply = host.exchange(at(place), RelayProtocol.READ, poll, limit, () -> current == place);
+    Reply reply;
+    watchdog.beginPoll();
+    try {
+      reply = host.exchange(at(place), RelayProtocol.READ, poll, limit, () -> current == place);
+    } finally {
+      watchdog.endPoll();
+    }
     heard(links.get(place));
     return reply;
   }

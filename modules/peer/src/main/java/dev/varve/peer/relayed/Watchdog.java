@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells a relay that has stopped from one that is slow. Thread-safe.
  *
- * <p>A relay is suspected once it has sent no news for the {@link #patience}. That follows the
+ * <p>A relay is suspected once it has been polled, and has sent nothing for the {@link #patience}. That follows the
  * longest recent delay, of the relay or of this peer's own timers, so it is short on a healthy
  * machine and long on a starved one. Suspicion alone moves nobody, because the fault may be the
  * peer's own. The peer moves when another relay has answered it meanwhile, and moves back if the
@@ -35,6 +35,11 @@ final class Watchdog {
   private volatile boolean closed;
   private long raisedPatienceNs;
   private long raisedAtNs;
+  private int polls;
+  private boolean watching;
+
+  /** Whether a poll is under way, or nothing has come since one failed. */
+  private volatile boolean owed;
 
   // This belongs to the timer.
   private @Nullable Suspicion suspicion;
@@ -46,8 +51,31 @@ final class Watchdog {
     raisedAtNs = heardNs;
   }
 
-  void start() {
-    checkAfter(TICK);
+  /** Starts to count the relay's silence, unless that is being done. */
+  synchronized void beginPoll() {
+    if (!watching) {
+      checkAfter(Duration.ofNanos(LEAST_PATIENCE_NS));
+      watching = true;
+    }
+    if (!owed) {
+      heardNs = host.nowNs();
+      owed = true;
+    }
+    polls++;
+  }
+
+  synchronized void endPoll() {
+    polls--;
+  }
+
+  /** Tells whether the relay has been neither polled nor heard from since some moment. */
+  boolean isIdleSince(long sinceNs) {
+    return !owed && heardNs - sinceNs <= 0;
+  }
+
+  /** Takes note of how late one of this peer's timers was. */
+  void timerRan(long dueNs) {
+    raisePatience(PATIENCE_PER_LATENESS * (host.nowNs() - dueNs));
   }
 
   void close() {
@@ -55,13 +83,14 @@ final class Watchdog {
   }
 
   /** Notes that the current relay has answered, or has only now become the current one. */
-  void heard(boolean endsSilence) {
+  synchronized void heard(boolean endsSilence) {
     long nowNs = host.nowNs();
     long neededNs = PATIENCE_PER_SILENCE * (nowNs - heardNs);
     heardNs = nowNs;
-    if (endsSilence) {
+    if (endsSilence && owed) {
       raisePatience(neededNs);
     }
+    owed = polls > 0;
   }
 
   /** Returns how long a relay may be silent before it is suspected. */
@@ -89,11 +118,16 @@ final class Watchdog {
     host.scheduleSurely(
         delay,
         () -> {
-          raisePatience(PATIENCE_PER_LATENESS * (host.nowNs() - dueNs));
-          if (!closed) {
+          timerRan(dueNs);
+          if (keepsWatching()) {
             checkAfter(check());
           }
         });
+  }
+
+  private synchronized boolean keepsWatching() {
+    watching = owed && !closed;
+    return watching;
   }
 
   /** Returns when to check again. */

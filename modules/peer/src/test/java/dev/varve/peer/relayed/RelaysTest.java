@@ -93,7 +93,6 @@ class RelaysTest {
 
   private static Relays start(SimHost host, Cluster cluster) {
     Relays relays = new Relays(host, cluster, () -> NOW);
-    relays.watchdog().start();
     host.<Unit>spawn(() -> {
       while (true) {
         relays.probe();
