@@ -1,5 +1,6 @@
 package dev.varve.relay;
 
+import dev.varve.model.Frame;
 import dev.varve.db.Db;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;

@@ -1,5 +1,6 @@
 package dev.varve.peer.relayed;
 
+import java.util.concurrent.atomic.LongAdder;
 import dev.varve.feed.RelayProtocol.Reply;
 import java.util.concurrent.TimeUnit;
 import dev.varve.db.DbConfig;
@@ -75,6 +76,7 @@ public final class RelayFollower implements Following {
   private final Direct direct;
   private final RelayedDb db;
   private final Loop loop;
+  private final LongAdder polls;
 
   /** A few waiters poll for themselves. The others share the polls of the loop. */
   private final Semaphore waiterPolling = new Semaphore(MOST_POLLING_WAITERS);
@@ -99,6 +101,7 @@ public final class RelayFollower implements Following {
     direct = new Direct(host, cluster, stored, directConfig, config, memory);
     db = new RelayedDb(host, relays, direct, cacheBytes, memory);
     loop = host.newLoop("follower");
+    polls = host.metrics().counter("peer_news_polls", "Calls that asked relays only for the news");
     glancedNs = host.nowNs();
     heardFromFileNs = glancedNs - STILL_FILE_NS;
     refreshedNs = glancedNs;
@@ -343,6 +346,7 @@ public final class RelayFollower implements Following {
   }
 
   private void poll(int place, Wait until, Duration limit) {
+    polls.increment();
     Read poll = db.poll(until);
     Reply reply = relays.poll(place, poll, limit);
     if (!db.hear(poll, reply)) {
