@@ -56,6 +56,7 @@ public final class ManyPeers {
   private static final LongAdder ANSWERED = new LongAdder();
   private static final LongAdder FAILED = new LongAdder();
 
+  private static volatile boolean reading;
   private static Path dir;
   private static StandardLoad load;
   private static Checker checker;
@@ -119,7 +120,11 @@ public final class ManyPeers {
     ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     Semaphore room = new Semaphore(256);
     for (long dueNs = System.nanoTime(); !Files.exists(dir.resolve("stop")); tick++) {
-      LockSupport.parkNanos((dueNs += 1_000_000_000L / rate) - System.nanoTime());
+      dueNs += 1_000_000_000L / rate;
+      // Bursts spare the log's cores.
+      if (tick % (rate / 200) == 0) {
+        LockSupport.parkNanos(dueNs - System.nanoTime());
+      }
       dueNs = Math.max(dueNs, System.nanoTime() - 200_000_000L);
       room.acquire();
       long own = tick;
@@ -157,12 +162,12 @@ public final class ManyPeers {
       throws Exception {
     String pid = Files.readString(dir.resolve("run/" + relay + ".pid")).strip();
     pin(pid, System.getProperty("core"));
-    long endNs = System.nanoTime() + (seconds + 1) * 1_000_000_000L + 300_000_000L;
+    reading = true;
     List<Thread> threads = new ArrayList<>();
     for (int i = 0; rate > 0 && i < peers.size(); i++) {
       Connection peer = peers.get(i);
       threads.add(
-          Thread.ofPlatform().name("reader").start(() -> read(peer, rate / peers.size(), endNs)));
+          Thread.ofPlatform().name("reader").start(() -> read(peer, rate / peers.size())));
     }
     Thread.sleep(1000);
     double[] before = figures(pid, peers);
@@ -181,17 +186,18 @@ public final class ManyPeers {
         (spent[3] - spent[7]) / each, spent[4] / each, spent[5] / each, spent[6] / each,
         spent[7] / each, spent[8] / each, spent[9] / each, spent[10] / each, spent[11] / each,
         spent[12] / each, spent[13] / each);
+    reading = false;
     for (Thread thread : threads) {
       thread.join();
     }
     pin(pid, System.getProperty("otherCores"));
   }
 
-  private static void read(Connection peer, double rate, long endNs) {
+  private static void read(Connection peer, double rate) {
     Target target = new EmbeddedTarget(peer);
-    for (long dueNs = System.nanoTime(); System.nanoTime() < endNs; ) {
+    for (long dueNs = System.nanoTime(); reading; ) {
       dueNs += (long) (1e9 / rate * ThreadLocalRandom.current().nextExponential());
-      LockSupport.parkNanos(Math.min(dueNs, endNs) - System.nanoTime());
+      LockSupport.parkNanos(dueNs - System.nanoTime());
       try {
         readOnce(peer, target, new Dice(ThreadLocalRandom.current().nextLong()));
         ANSWERED.increment();

@@ -96,6 +96,8 @@ class PeerOverloadTest {
   @Test
   void aReadOfSeveralCallsQueuesOnlyOnce() {
     onNarrowLink(load -> {
+      // With stale news it would wait for the same poll as the crowd, and not start before it.
+      var _ = load.stage.rig.client("p1").peer().db();
       CompletableFuture<Result> several =
           load.start(db ->
               load.host.limited(
