@@ -84,36 +84,34 @@ public final class QueryProtocol {
 
   public record AskHistory(At at, HistoryQuery query) {}
 
-  public static final Rpc<Ask, Optional<Answered>> QUERY =
+  public static final Rpc<Timed<Ask>, Optional<Answered>> TIMED_QUERY =
       declinable(
           "relay.query",
           Codec.of(QueryProtocol::writeAsk, QueryProtocol::readAsk),
           Codec.of(QueryProtocol::writeAnswered, QueryProtocol::readAnswered));
 
-  public static final Rpc<AskHistory, Optional<HistoryQuery.Result<List<Datom>>>> HISTORY =
-      declinable(
-          "relay.history",
-          Codec.of(QueryProtocol::writeAskHistory, QueryProtocol::readAskHistory),
-          Codec.of(QueryProtocol::writeHistory, QueryProtocol::readHistory));
-
-  public static final Rpc<Timed<Ask>, Optional<Answered>> TIMED_QUERY = Timed.of(QUERY);
   public static final Rpc<Timed<AskHistory>, Optional<HistoryQuery.Result<List<Datom>>>>
-      TIMED_HISTORY = Timed.of(HISTORY);
+      TIMED_HISTORY =
+          declinable(
+              "relay.history",
+              Codec.of(QueryProtocol::writeAskHistory, QueryProtocol::readAskHistory),
+              Codec.of(QueryProtocol::writeHistory, QueryProtocol::readHistory));
 
   private QueryProtocol() {}
 
-  private static <Q, R> Rpc<Q, Optional<R>> declinable(
+  private static <Q, R> Rpc<Timed<Q>, Optional<R>> declinable(
       String name, Codec<Q> request, Codec<R> reply) {
-    return new Rpc<>(
-        name,
-        EnumSet.allOf(Role.class),
-        request,
-        Codec.of(
-            (out, answer) -> {
-              writeFlag(out, answer.isPresent());
-              answer.ifPresent(given -> reply.write(out, given));
-            },
-            in -> readFlag(in) ? Optional.of(reply.read(in)) : Optional.empty()));
+    return Timed.of(
+        new Rpc<Q, Optional<R>>(
+            name,
+            EnumSet.allOf(Role.class),
+            request,
+            Codec.of(
+                (out, answer) -> {
+                  writeFlag(out, answer.isPresent());
+                  answer.ifPresent(given -> reply.write(out, given));
+                },
+                in -> readFlag(in) ? Optional.of(reply.read(in)) : Optional.empty())));
   }
 
   private static void writeAt(ByteWriter out, At at) {

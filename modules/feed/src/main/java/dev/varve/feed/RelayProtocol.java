@@ -3,17 +3,14 @@ package dev.varve.feed;
 import dev.varve.db.history.Field;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
-import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Datom;
 import dev.varve.model.Position;
-import dev.varve.model.Scan;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.Codec;
 import dev.varve.model.codec.ValueCodec;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
-import dev.varve.runtime.Unit;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
@@ -143,26 +140,21 @@ public final class RelayProtocol {
   /** The datoms that hold, for those fields that have one. */
   public record Datoms(List<Datom> datoms) {}
 
-  public static final Rpc<Unit, DatabaseInfo> OPEN =
-      Rpc.open("relay.open", Unit.class, DatabaseInfo.class);
-
+  /** In this form it is never shed, which is for polls. The other calls are in {@link Timed}. */
   public static final Rpc<Read, Reply> READ =
       open(
           "relay.fetch",
           Codec.of(RelayProtocol::writeRead, RelayProtocol::readRead),
           Codec.of(RelayProtocol::writeReply, RelayProtocol::readReply));
 
-  public static final Rpc<Values, Datoms> VALUES =
-      open(
-          "relay.values",
-          Codec.of(RelayProtocol::writeValues, RelayProtocol::readValues),
-          Codec.of(
-              (out, reply) -> writeDatoms(out, reply.datoms), in -> new Datoms(readDatoms(in))));
-
-  /** Estimates how many datoms a scan walks through, as of the relay's newest transaction. */
-  public static final Rpc<Scan, Long> ESTIMATE = Rpc.open("relay.estimate", Scan.class, Long.class);
-
   private RelayProtocol() {}
+
+  static Rpc<Values, Datoms> values() {
+    return open(
+        "relay.values",
+        Codec.of(RelayProtocol::writeValues, RelayProtocol::readValues),
+        Codec.of((out, reply) -> writeDatoms(out, reply.datoms), in -> new Datoms(readDatoms(in))));
+  }
 
   private static <Q, R> Rpc<Q, R> open(String name, Codec<Q> request, Codec<R> reply) {
     return new Rpc<>(name, EnumSet.allOf(Role.class), request, reply);

@@ -33,8 +33,8 @@ public interface Connection extends AutoCloseable {
 
   /**
    * Returns the database at this peer's newest basis, which includes this connection's acknowledged
-   * writes. It waits if the last of them has yet to come down the feed. A peer that has been
-   * idle first asks its relay for the news, and waits at most 30 ms for that.
+   * writes. It waits if the last of them has yet to come down the feed. A peer that has been idle
+   * first asks its relay for the news, and waits at most 30 ms for that.
    */
   Database db();
 

@@ -83,16 +83,11 @@ final class Gate {
     guesses = new Admission(host, "guesses", ROOM_BYTES / GUESS_SHARE, skipped, isLoading);
   }
 
-  /** Starts answering a call, in the form that can be shed and the one that cannot. */
-  <Q, R> void serve(Rpc<Q, R> rpc, Function<Timed<Q>, CompletableFuture<R>> handler) {
+  /** Starts answering a call, unless it has queued for too long. */
+  <Q, R> void serve(Rpc<Timed<Q>, R> rpc, Function<Timed<Q>, CompletableFuture<R>> handler) {
     host.network()
         .serve(
             rpc,
-            (_, request) ->
-                handler.apply(new Timed<>(Timed.UNKNOWN, Timed.Priority.CLAIM, request)));
-    host.network()
-        .serve(
-            Timed.of(rpc),
             (_, call) -> {
               Admission.requireAwaited(host, call);
               shedIfLate(call);

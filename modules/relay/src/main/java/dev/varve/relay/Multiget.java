@@ -1,12 +1,12 @@
 package dev.varve.relay;
 
-import dev.varve.model.Frame;
 import dev.varve.db.Db;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.feed.RelayProtocol.Found;
 import dev.varve.feed.RelayProtocol.Want;
 import dev.varve.feed.Timed;
+import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Schema;
 import dev.varve.runtime.Unit;

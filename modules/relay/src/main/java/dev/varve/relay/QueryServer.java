@@ -67,8 +67,8 @@ final class QueryServer {
 
   static void serve(Host host, RelayDb db, Gate gate) {
     QueryServer server = new QueryServer(host, db, gate);
-    gate.serve(QueryProtocol.QUERY, server::query);
-    gate.serve(QueryProtocol.HISTORY, server::history);
+    gate.serve(QueryProtocol.TIMED_QUERY, server::query);
+    gate.serve(QueryProtocol.TIMED_HISTORY, server::history);
   }
 
   private CompletableFuture<Optional<Answered>> query(Timed<Ask> call) {

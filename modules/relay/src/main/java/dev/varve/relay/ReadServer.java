@@ -1,9 +1,9 @@
 package dev.varve.relay;
 
-import dev.varve.feed.RelayProtocol.Found;
 import dev.varve.db.Db;
 import dev.varve.feed.Follower;
 import dev.varve.feed.RelayProtocol.Date;
+import dev.varve.feed.RelayProtocol.Found;
 import dev.varve.feed.RelayProtocol.Heard;
 import dev.varve.feed.RelayProtocol.News;
 import dev.varve.feed.RelayProtocol.Read;
@@ -104,7 +104,8 @@ final class ReadServer {
             Wait until = request.until();
             List<Found> written =
                 until.bringsWritten() && until.goal().t() <= t
-                    ? new Multiget(db, view.db(), gate, gate.guesses, call).writtenBy(until.goal().t())
+                    ? new Multiget(db, view.db(), gate, gate.guesses, call)
+                        .writtenBy(until.goal().t())
                     : List.of();
             return CompletableFuture.completedFuture(new Reply(news, written, -1));
           }

@@ -8,6 +8,7 @@ import dev.varve.feed.FeedWriter;
 import dev.varve.feed.Follower;
 import dev.varve.feed.RelayLoad;
 import dev.varve.feed.RelayProtocol;
+import dev.varve.feed.Timed;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.Batch;
 import dev.varve.model.DatabaseInfo;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -178,8 +180,7 @@ public final class Relay implements AutoCloseable {
     ListServer lists = new ListServer(host, db, gate);
     DatabaseInfo database = root.root().database();
     Network network = host.network();
-    gate.serve(
-        RelayProtocol.READ,
+    Function<Timed<RelayProtocol.Read>, CompletableFuture<RelayProtocol.Reply>> read =
         call -> {
           RelayProtocol.Read request = call.request();
           // A peer that has just started has heard nothing, and lags nobody.
@@ -194,11 +195,15 @@ public final class Relay implements AutoCloseable {
             reply.thenAccept(sent -> sharer.noteAnswered(sent.found()));
           }
           return reply;
-        });
+        };
+    gate.serve(Timed.READ, read);
+    network.serve(
+        RelayProtocol.READ,
+        (_, poll) -> read.apply(new Timed<>(Timed.UNKNOWN, Timed.Priority.CLAIM, poll)));
     QueryServer.serve(host, db, gate);
-    gate.serve(RelayProtocol.VALUES, lists::values);
+    gate.serve(Timed.VALUES, lists::values);
     gate.serve(
-        RelayProtocol.ESTIMATE,
+        Timed.ESTIMATE,
         call -> CompletableFuture.completedFuture(db.latest().estimate(call.request())));
     network.serve(
         CacheFile.OFFER,
@@ -206,7 +211,7 @@ public final class Relay implements AutoCloseable {
             CompletableFuture.completedFuture(
                 sharer == null ? new CacheFile.Offer(null, 0) : sharer.offer()));
     network.serve(RelayLoad.ASK, (_, goal) -> gate.report(goal));
-    gate.serve(RelayProtocol.OPEN, _ -> CompletableFuture.completedFuture(database));
+    gate.serve(Timed.OPEN, _ -> CompletableFuture.completedFuture(database));
     loader.start(() ->
         cluster.nodes(Role.RELAY).stream()
             .filter(node -> node.name().equals(host.name()))

@@ -10,6 +10,7 @@ import dev.varve.api.Query;
 import dev.varve.api.QueryResult;
 import dev.varve.feed.DataCodec;
 import dev.varve.feed.QueryProtocol;
+import dev.varve.feed.Timed;
 import dev.varve.model.KeyedRow;
 import dev.varve.model.Keyword;
 import dev.varve.model.Position;
@@ -321,7 +322,11 @@ class EitherPlaceTest {
     Host peer = hosts.get(Role.PEER);
     return peer.await(
             peer.network()
-                .call(new Address("relay", 1), QueryProtocol.QUERY, ask, Duration.ofSeconds(1)))
+                .call(
+                    new Address("relay", 1),
+                    QueryProtocol.TIMED_QUERY,
+                    new Timed<>(Timed.UNKNOWN, Timed.Priority.LIST, ask),
+                    Duration.ofSeconds(1)))
         .isPresent();
   }
 

@@ -64,7 +64,10 @@ final class LagDetector {
 
   private void check(int place, Position now) {
     long nowNs = host.nowNs();
-    if (now.isAfter(lastSeen) || place != lastPlace || place == relays.size() || relays.watchdog().isIdleSince(movedNs)) {
+    if (now.isAfter(lastSeen)
+        || place != lastPlace
+        || place == relays.size()
+        || relays.watchdog().isIdleSince(movedNs)) {
       lastPlace = place;
       lastSeen = now;
       logged = null;

@@ -1,8 +1,5 @@
 package dev.varve.peer.relayed;
 
-import java.util.concurrent.atomic.LongAdder;
-import dev.varve.feed.RelayProtocol.Reply;
-import java.util.concurrent.TimeUnit;
 import dev.varve.db.DbConfig;
 import dev.varve.db.memory.ReadMemory;
 import dev.varve.feed.FeedConfig;
@@ -10,6 +7,7 @@ import dev.varve.feed.FeedWriter;
 import dev.varve.feed.Follower;
 import dev.varve.feed.Following;
 import dev.varve.feed.RelayProtocol.Read;
+import dev.varve.feed.RelayProtocol.Reply;
 import dev.varve.feed.RelayProtocol.Wait;
 import dev.varve.feed.Timed;
 import dev.varve.index.root.StoredDatabase;
@@ -24,6 +22,8 @@ import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

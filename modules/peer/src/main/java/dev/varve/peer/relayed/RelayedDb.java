@@ -1,7 +1,7 @@
 package dev.varve.peer.relayed;
 
-import dev.varve.db.Db;
 import dev.varve.db.Backend;
+import dev.varve.db.Db;
 import dev.varve.db.TieredDb;
 import dev.varve.db.history.Field;
 import dev.varve.db.history.HeapSize;
@@ -172,9 +172,9 @@ final class RelayedDb implements Backend {
   }
 
   /**
-   * Takes the news from the relay's file, and tells whether it could.
-   * Nobody waits for another who is doing so: on busy cores, a queue of cheap threads for a lock
-   * moves by one for each round of their scheduler, and would hold the follower too.
+   * Takes the news from the relay's file, and tells whether it could. Nobody waits for another who
+   * is doing so: on busy cores, a queue of cheap threads for a lock moves by one for each round of
+   * their scheduler, and would hold the follower too.
    */
   boolean hearFromFile() {
     FileReader shared = file.reader();

@@ -8,12 +8,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells a relay that has stopped from one that is slow. Thread-safe.
  *
- * <p>A relay is suspected once it has been polled, and has sent nothing for the {@link #patience}. That follows the
- * longest recent delay, of the relay or of this peer's own timers, so it is short on a healthy
- * machine and long on a starved one. Suspicion alone moves nobody, because the fault may be the
- * peer's own. The peer moves when another relay has answered it meanwhile, and moves back if the
- * first one answers after all. With no such witness it waits for seconds, since reading storage
- * from cold costs a slow machine far more than waiting does.
+ * <p>A relay is suspected once it has been polled, and has sent nothing for the {@link #patience}.
+ * That follows the longest recent delay, of the relay or of this peer's own timers, so it is short
+ * on a healthy machine and long on a starved one. Suspicion alone moves nobody, because the fault
+ * may be the peer's own. The peer moves when another relay has answered it meanwhile, and moves
+ * back if the first one answers after all. With no such witness it waits for seconds, since reading
+ * storage from cold costs a slow machine far more than waiting does.
  */
 final class Watchdog {
   private static final long LEAST_PATIENCE_NS = Duration.ofMillis(100).toNanos();
