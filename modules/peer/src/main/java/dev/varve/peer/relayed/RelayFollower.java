@@ -146,7 +146,8 @@ public final class RelayFollower implements Following {
 
   /**
    * News that is a pace old is asked for again, and a reader waits for that once it is a third
-   * older. A relay that is silent holds up readers only for the first pace.
+   * older. A relay that is silent holds up readers only for the first pace, and one that was asked
+   * in time not at all.
    */
   @Override
   public void refresh(Duration limit) {
@@ -171,7 +172,8 @@ public final class RelayFollower implements Following {
         Math.min(
             refresh.startNs + paceNs - nowNs,
             Math.min(TimeUnit.NANOSECONDS.convert(limit), host.timeLeftNs()) / 2);
-    if (!followsFile && ageNs > paceNs + paceNs / 3 && waitNs > 0) {
+    long staleNs = nowNs - ageNs + paceNs + paceNs / 3;
+    if (!followsFile && nowNs - staleNs > 0 && waitNs > 0 && !db.awaitsNewsSince(staleNs)) {
       try {
         host.awaitAtMost(Duration.ofNanos(waitNs), refresh.done);
       } catch (VarveException e) {

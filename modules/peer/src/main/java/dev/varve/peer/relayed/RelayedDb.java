@@ -97,6 +97,7 @@ final class RelayedDb implements Backend {
   private final AtomicBoolean hearingFromFile = new AtomicBoolean();
   private final HeapBudget.Account heap;
   private volatile long heardNs;
+  private volatile long askedNs;
   private volatile long schemaBytes;
   private long cacheLimit;
 
@@ -132,6 +133,13 @@ final class RelayedDb implements Backend {
   /** Returns when a relay last sent the news in a reply. */
   long heardNs() {
     return heardNs;
+  }
+
+  /** Tells whether a fetch that asked for the news by some moment is still under way. */
+  boolean awaitsNewsSince(long latestNs) {
+    return askingForNews.availablePermits() == 0
+        && askedNs - heardNs >= 0
+        && askedNs - latestNs <= 0;
   }
 
   /** Returns a request for the news alone. */
@@ -560,6 +568,9 @@ final class RelayedDb implements Backend {
     Wait until = new Wait(new Position(t, Position.NEVER, false), 0, true);
     Heard heard = cache.heard(wants);
     boolean asks = askingForNews.tryAcquire();
+    if (asks) {
+      askedNs = host.nowNs();
+    }
     Read request = new Read(asks ? heard : heard.withoutNews(), until, wants, date);
     Reply reply;
     try {
