@@ -18,6 +18,9 @@ final class QueueDelay {
   /** Refusals do not shorten a queue that is in the network, so some calls are served even so. */
   private static final int SERVED_ONE_IN = 4;
 
+  /** Fewer calls than this in a second were late for some other reason than a queue. */
+  private static final int FEWEST_IN_QUEUE = 3;
+
   private long overdueCalls;
   private long promptNs;
   private long lastCallNs;
@@ -55,7 +58,7 @@ final class QueueDelay {
 
   private void endPeriodIfDue(long nowNs) {
     if (nowNs - periodStartNs >= STANDING_NS) {
-      boolean idle = periodCalls == 0 || nowNs - lastCallNs > STANDING_NS;
+      boolean idle = periodCalls < FEWEST_IN_QUEUE || nowNs - lastCallNs > STANDING_NS;
       long meanNs = idle ? 0 : periodWaitsNs / periodCalls;
       lastingNs = Math.min(lastMeanNs, meanNs);
       lastMeanNs = meanNs;
