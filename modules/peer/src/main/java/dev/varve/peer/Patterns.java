@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Patterns {
   private static final int MAX_CHARACTERS = 1 << 18;
   private static final int MAX_SPELLED_DEPTH = 32;
+  private static final int CONSTANTS = 32;
 
   private record Known(PullPattern pattern, int characters) {}
 
@@ -20,7 +21,8 @@ final class Patterns {
   /** A pattern that cannot change, so that it is known by its identity. */
   private record Constant(Object data, PullPattern parsed) {}
 
-  private volatile @Nullable Constant last;
+  /** By identity hash. A race only loses an entry. */
+  private final @Nullable Constant[] constants = new Constant[CONSTANTS];
 
   /** Takes EDN text, lists and maps, or a pattern that is already parsed. */
   @SuppressWarnings("ReferenceEquality")
@@ -28,7 +30,8 @@ final class Patterns {
     if (pattern instanceof String edn) {
       return remembered(parsed, edn, edn);
     }
-    Constant known = last;
+    int slot = System.identityHashCode(pattern) & (CONSTANTS - 1);
+    Constant known = constants[slot];
     if (known != null && known.data == pattern) {
       return known.parsed;
     }
@@ -38,7 +41,7 @@ final class Patterns {
     }
     PullPattern result = remembered(spelled, key.toString(), pattern);
     if (isConstant(pattern)) {
-      last = new Constant(pattern, result);
+      constants[slot] = new Constant(pattern, result);
     }
     return result;
   }

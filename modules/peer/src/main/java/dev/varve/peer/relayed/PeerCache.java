@@ -2,6 +2,7 @@ package dev.varve.peer.relayed;
 
 import dev.varve.db.Backend;
 import dev.varve.db.Db;
+import dev.varve.db.history.HeapSize;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.db.novelty.RecentInstants;
@@ -12,6 +13,7 @@ import dev.varve.feed.RelayProtocol.Status;
 import dev.varve.feed.RelayProtocol.Want;
 import dev.varve.model.Position;
 import dev.varve.model.Schema;
+import dev.varve.model.Values;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.flow.FifoCache;
 import java.util.BitSet;
@@ -38,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 final class PeerCache {
   private static final int NOT_CURRENT = -1;
 
-  /** What the cache's nodes, a key and an entry take, besides a looked-up value. */
+  /** What the cache's nodes and an entry take, besides a looked-up value. */
   private static final int ENTRY_BYTES = 272;
 
   /** The newest value, with all that is published together with it. */
@@ -49,17 +51,25 @@ final class PeerCache {
     static final Held NOTHING = new Held(History.EMPTY, -1);
   }
 
+  /** It has its key's parts, since each object on the way to a history is a wait for memory. */
   private static final class Entry {
-    final Key key;
+    final long id;
+    final @Nullable Object value;
     final History history;
     volatile long coversT;
     volatile int currentIn;
 
     Entry(Key key, History history, long coversT, int currentIn) {
-      this.key = key;
+      this.id = key.id();
+      this.value = key.value();
       this.history = history;
       this.coversT = coversT;
       this.currentIn = currentIn;
+    }
+
+    /** Takes a key with the same hash. */
+    boolean isOf(Key key) {
+      return id == key.id() && (value == null || Values.compare(value, key.value()) == 0);
     }
 
     long coverage(State state) {
@@ -67,7 +77,7 @@ final class PeerCache {
     }
 
     int heapBytes() {
-      return ENTRY_BYTES + history.heapBytes() + key.valueHeapBytes();
+      return ENTRY_BYTES + history.heapBytes() + HeapSize.ofValue(value);
     }
   }
 
@@ -101,7 +111,7 @@ final class PeerCache {
   Held get(Key key) {
     State now = state;
     Entry entry = entries.get(key.hash());
-    return entry == null || !entry.key.equals(key)
+    return entry == null || !entry.isOf(key)
         ? Held.NOTHING
         : new Held(entry.history, entry.coverage(now));
   }
@@ -195,7 +205,7 @@ final class PeerCache {
     entries.merge(
         key.hash(),
         entry,
-        (old, unused) -> old.key.equals(key) && old.coverage(now) > entry.coversT ? old : entry);
+        (old, unused) -> old.isOf(key) && old.coverage(now) > entry.coversT ? old : entry);
   }
 
   /** Families are always asked for, since a look-up's reply brings the holder's. */
