@@ -350,6 +350,18 @@ class TlsNetworkTest {
   }
 
   @Test
+  void aSentCallHasFailedAsUnknownByTheTimeItsHostHasClosed() {
+    Host peer = client(Role.PEER);
+    CompletableFuture<Unit> sent = peer.network().call(address, HANG, Unit.UNIT, PATIENT);
+    CompletableFuture<Unit> slowlyPassedOn =
+        sent.whenComplete((_, _) -> server.await(server.delay(Duration.ofMillis(100))));
+    peer.await(hanging);
+    peer.close();
+    assertThat(VarveException.from(slowlyPassedOn.exceptionNow()).code())
+        .isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
+  }
+
+  @Test
   void anotherNodeAtTheAddressIsSentNothing() {
     Host peer = client(Role.PEER);
     assertThat(call(peer, WHO, "")).isEqualTo(" client PEER");

@@ -79,7 +79,10 @@ final class Outbound implements Runnable {
   // Guarded by this.
   private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
   private @Nullable TlsChannel channel;
+
+  /** Until then callers keep off the channel, whose lock is held while a certificate is checked. */
   private boolean ready;
+
   private @Nullable String endedBecause;
   private boolean refused;
   private boolean retired;
@@ -119,7 +122,7 @@ final class Outbound implements Runnable {
   }
 
   synchronized long carriedBytes() {
-    return channel == null ? 0 : channel.carriedBytes();
+    return ready ? Objects.requireNonNull(channel).carriedBytes() : 0;
   }
 
   /** Hangs up once the calls in progress have ended. No more may be made. */
@@ -134,7 +137,7 @@ final class Outbound implements Runnable {
     Call<R> call = new Call<>(nextId++, rpc, request, timeout, reply);
     if (endedBecause != null) {
       failSoon(call, endedBecause);
-    } else if (channel != null && channel.unsentBytes() > MOST_UNSENT_BYTES) {
+    } else if (ready && channel != null && channel.unsentBytes() > MOST_UNSENT_BYTES) {
       failSoon(call, "too much is waiting to be sent to it");
       endIfSilent(channel);
     } else {

@@ -218,6 +218,16 @@ public final class TlsNetwork implements Transport {
     if (listener != null) {
       listener.close();
     }
+    // A call that was sent must fail as unknown, before the host fails its waiter as unavailable.
+    boolean interrupted = Thread.interrupted();
+    try {
+      var unused = receivers.awaitTermination(2, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      interrupted = true;
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** The way to one address: whichever connection is current. */
