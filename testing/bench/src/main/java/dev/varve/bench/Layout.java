@@ -96,9 +96,9 @@ final class Layout {
   /** The cores that this process may use. */
   List<Integer> allowed = allowedCores();
 
-  /** With fewer cores than there are groups, all processes share them. */
+  /** With fewer cores than there are groups, all processes share them, unless shares are given. */
   boolean isPinned() {
-    return apart && allowed.size() >= Group.values().length;
+    return apart && (allowed.size() >= Group.values().length || !shares.isEmpty());
   }
 
   /** Returns a group's cores. Groups overlap only where a share is under one core. */
