@@ -20,7 +20,7 @@ import java.util.List;
  *
  * <p>A family is cut into layers by time, so that a reply can leave out those that a peer holds and
  * those after its read. The newest few are merged as they grow. A layer is <em>full</em>, and is
- * never rewritten, once it has 4 KiB and half as much as all before it.
+ * never rewritten, once it has 4 KiB and as much as all before it.
  */
 record FamilyRecord(FamilyHeader header, byte[] layers) {
   private static final int LEAST_FULL_BYTES = 4096;
@@ -105,6 +105,6 @@ record FamilyRecord(FamilyHeader header, byte[] layers) {
   }
 
   private static long fullBytes(long before) {
-    return Math.max(LEAST_FULL_BYTES, before / 2);
+    return Math.max(LEAST_FULL_BYTES, before);
   }
 }

@@ -236,9 +236,10 @@ final class FamilyStore {
         kept = FamilyRecord.keptBeside(old.header, top);
         absorbed = old.layers(kept, old.header.parts().size());
         int start = old.header.start(kept);
-        keptPages = start / Pages.PAGE_BYTES;
-        int loose = start % Pages.PAGE_BYTES;
-        tail = new ByteWriter(Pages.PAGE_BYTES + absorbed.length + top.heapBytes());
+        int rewritten = absorbed.length + top.heapBytes();
+        keptPages = Pages.staying(old.runs, start / Pages.PAGE_BYTES, Pages.needed(rewritten));
+        int loose = start - keptPages * Pages.PAGE_BYTES;
+        tail = new ByteWriter(loose + rewritten);
         tail.writeRaw(copy(family, old.location, old.runs, start - loose, loose));
       } catch (Changed _) {
         throw damaged();

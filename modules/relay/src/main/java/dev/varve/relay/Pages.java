@@ -27,6 +27,9 @@ final class Pages {
   /** Up to one page in so many is left free, so that families need not be split. */
   private static final int MOST_WASTE = 32;
 
+  /** A run that stays is over so many times as long as all that follows it. */
+  private static final int RUN_GROWTH = 2;
+
   /**
    * An automatic arena would count against the limit on direct buffers, which is the heap's size.
    */
@@ -68,6 +71,19 @@ final class Pages {
       }
     }
     return Arrays.copyOf(sliced, size);
+  }
+
+  /**
+   * Returns how many of the first pages of some runs should stay where they are, when so many are
+   * written after them. Short runs move along, so that there are never many.
+   */
+  static int staying(int[] runs, int first, int written) {
+    int[] before = slice(runs, 0, first);
+    int moved = 0;
+    for (int i = before.length - 1; i > 0 && before[i] <= RUN_GROWTH * (written + moved); i -= 2) {
+      moved += before[i];
+    }
+    return first - moved;
   }
 
   static int[] join(int[] runs, int[] more) {

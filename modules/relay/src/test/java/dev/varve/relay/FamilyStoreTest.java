@@ -44,7 +44,7 @@ class FamilyStoreTest {
       assertThat(valueAt(store.read(family, e), e, then)).isEqualTo(text(family, then));
       assertThat(Objects.requireNonNull(store.read(family)).datoms()).isEqualTo(times.size());
     }
-    assertThat(Objects.requireNonNull(store.read(1)).layers()).hasSizeLessThan(9);
+    assertThat(Objects.requireNonNull(store.read(1)).layers()).hasSizeLessThan(6);
   }
 
   @Test

@@ -86,7 +86,7 @@ class PagesTest {
                 Objects.requireNonNullElse(store.read(family, FamilyStore.Held::runCount), 0))
             .average()
             .orElseThrow();
-    assertThat(runs).isLessThan(6);
+    assertThat(runs).isLessThan(4);
     assertThat(store.usedBytes()).isGreaterThan(15 << 20);
   }
 
