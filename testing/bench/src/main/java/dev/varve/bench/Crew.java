@@ -9,7 +9,8 @@ import java.util.function.LongSupplier;
 /**
  * Makes calls at their intended times, with one wake-up each. A few workers each hold one of the
  * next calls, sleep until it is due and make it themselves. The others rest until those few are all
- * busy. So calls start in order, and one is late only if every worker is in a call.
+ * busy, or fall behind for want of a core. So calls start in order, and one is late only if every
+ * worker is in a call.
  */
 final class Crew {
   private static final int AHEAD = 6;
@@ -22,6 +23,8 @@ final class Crew {
 
   private static final int LARGEST_BATCH = 32;
 
+  private static final long LATE_NS = Plan.SECOND_NS / 100;
+
   private record Call(long intendedNs, Runnable action) {}
 
   private final Deque<Call> prepared = new ArrayDeque<>();
@@ -29,6 +32,7 @@ final class Crew {
   private final LongSupplier arrivals;
   private final LongFunction<Runnable> calls;
   private final Semaphore recalls = new Semaphore(0);
+  private volatile boolean behind;
   private int holding;
   private int resting;
 
@@ -68,6 +72,7 @@ final class Crew {
     awaitTurn();
     try {
       call = next();
+      behind = call.intendedNs < clock.nowNs() - LATE_NS;
       due = clock.reach(call.intendedNs);
     } finally {
       handOver();
@@ -96,7 +101,7 @@ final class Crew {
   private void awaitTurn() {
     while (true) {
       synchronized (this) {
-        if (holding < AHEAD) {
+        if (holding < AHEAD || behind) {
           holding++;
           return;
         }
@@ -107,7 +112,7 @@ final class Crew {
   }
 
   private synchronized void handOver() {
-    if (--holding == 0 && resting > 0) {
+    if ((--holding == 0 || behind) && resting > 0) {
       resting--;
       recalls.release();
     }
