@@ -18,6 +18,16 @@ public sealed class VarveException extends RuntimeException permits ConflictExce
     this.code = code;
   }
 
+  private VarveException(String message) {
+    super(message, null, true, false);
+    code = ErrorCode.OVERLOADED;
+  }
+
+  /** Returns a refusal with no stack trace, which would be most of what refusing costs. */
+  public static VarveException shed(String message) {
+    return new VarveException(message);
+  }
+
   public static VarveException invalid(String message) {
     return new VarveException(ErrorCode.INVALID, message);
   }

@@ -211,7 +211,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public @Nullable Map<Keyword, Object> pull(Object pattern, Object entity) {
-    return time.read(() -> {
+    return time.request(() -> {
       requireReadable();
       PullPattern parsed = shared.patterns().parse(pattern);
       List<Scan> lookups = cut.isKnown() ? List.of() : Lookups.scans(origin.db(), List.of(entity));
@@ -222,7 +222,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public <R extends Record> @Nullable R pull(Class<R> type, Object entity) {
-    return time.read(() -> {
+    return time.request(() -> {
       Map<Keyword, Object> pulled = pull(patternOf(type), entity);
       return pulled == null ? null : Records.read(type, pulled, schema(), schema());
     });
@@ -261,7 +261,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public List<@Nullable Map<Keyword, Object>> pullMany(Object pattern, List<?> entities) {
-    return time.read(() -> {
+    return time.request(() -> {
       requireReadable();
       PullPattern parsed = shared.patterns().parse(pattern);
       boolean prefetches = entities.size() > 1 || !cut.isKnown();
@@ -280,7 +280,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public @Nullable Entity entity(Object entity) {
-    return time.read(() -> {
+    return time.request(() -> {
       Db db = present("read an entity");
       long e = db.resolve(entity);
       return e == Ids.NONE || !db.exists(e) ? null : new PeerEntity(db, lineage(), time, e);
@@ -289,21 +289,21 @@ final class PeerDatabase implements Database {
 
   @Override
   public Iterable<Fact> datoms(Index index, Object... components) {
-    return time.read(() -> {
+    return time.request(() -> {
       return facts(Scans.of(visible(), index, components));
     });
   }
 
   @Override
   public Iterable<Fact> indexRange(Object attribute, @Nullable Object start, @Nullable Object end) {
-    return time.read(() -> {
+    return time.request(() -> {
       return facts(Scans.range(visible(), attribute, start, end));
     });
   }
 
   @Override
   public HistoryRequest.Page history(HistoryRequest request) {
-    return time.read(() -> {
+    return time.request(() -> {
       long afterT = numbering().checked(request.fromT() - 1, shared.numbersFrom());
       if (request.cursor() == null) {
         reached(afterT);
@@ -314,7 +314,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public List<Change> diff(Object entity, Database earlier) {
-    return time.read(() -> {
+    return time.request(() -> {
       long fromT = numbering().checked(((PeerDatabase) earlier).number());
       if (fromT > t()) {
         throw VarveException.invalid(
@@ -332,13 +332,13 @@ final class PeerDatabase implements Database {
   @Override
   public QueryResult query(Query query) {
     return new TimeLimit(shared.host(), query.timeout())
-        .read(() -> shared.queries().run(this, query));
+        .request(() -> shared.queries().run(this, query));
   }
 
   @Override
   public QueryResult stream(Query query) {
     return new TimeLimit(shared.host(), query.timeout())
-        .read(() -> shared.queries().stream(this, query));
+        .request(() -> shared.queries().stream(this, query));
   }
 
   @Override
@@ -487,7 +487,7 @@ final class PeerDatabase implements Database {
   private Db unchecked() {
     return cut.isKnown()
         ? cut.db(shared.host(), List.of())
-        : time.read(() -> cut.db(shared.host(), List.of()));
+        : time.request(() -> cut.db(shared.host(), List.of()));
   }
 
   /** Returns what holds, which a history view does not say. */

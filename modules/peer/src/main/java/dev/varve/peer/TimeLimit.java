@@ -29,15 +29,22 @@ record TimeLimit(Host host, Duration limit) {
     return new TimeLimit(host, Basis.DEFAULT_TIMEOUT);
   }
 
-  /** Makes a read. One that is part of another has that one's deadline. */
-  <T extends @Nullable Object> T read(Supplier<T> work) {
-    if (host.deadline() == null) {
-      ReadLimiter.reads(host).increment();
+  /** Makes a read that starts new work, such as a pull or a query, and so may be shed. */
+  <T extends @Nullable Object> T request(Supplier<T> work) {
+    if (host.deadline() != null) {
+      return work.get();
     }
-    return step(work);
+    ReadLimiter limiter = ReadLimiter.of(host);
+    limiter.begin();
+    try {
+      return read(work);
+    } finally {
+      limiter.end();
+    }
   }
 
-  private <T extends @Nullable Object> T step(Supplier<T> work) {
+  /** Makes a read. One that is part of another has that one's deadline. */
+  <T extends @Nullable Object> T read(Supplier<T> work) {
     admit(host);
     return host.deadline() != null ? work.get() : host.limited(limit, this::late, work);
   }
@@ -50,7 +57,7 @@ record TimeLimit(Host host, Duration limit) {
 
       @Override
       public boolean hasNext() {
-        isReady = isReady || step(() -> opened().hasNext());
+        isReady = isReady || read(() -> opened().hasNext());
         return isReady;
       }
 

@@ -17,9 +17,6 @@ import java.util.function.Supplier;
  * whose caller has given up is refused too. Thread-safe.
  */
 final class Admission {
-  /** A relay that is loading takes on so much less, which leaves it the cores to finish. */
-  private static final int COST_WHILE_LOADING = 16;
-
   private final Host host;
   private final BooleanSupplier isLoading;
   private final String kind;
@@ -49,17 +46,15 @@ final class Admission {
    * Starts work that does not block on this thread, or fails as overloaded.
    *
    * @param bytes what the work is likely to hold. The largest counts as a quarter of the limit, so
-   *     that it finds room beside others
+   *     that it finds room beside others. So does all work while the relay is loading, which leaves
+   *     it the cores to finish
    */
   <T> CompletableFuture<T> admit(Timed<?> call, long bytes, Supplier<CompletableFuture<T>> work) {
-    int taken =
-        (int)
-            Math.min(isLoading.getAsBoolean() ? COST_WHILE_LOADING * bytes : bytes, limitBytes / 4);
+    int taken = (int) Math.min(isLoading.getAsBoolean() ? limitBytes : bytes, limitBytes / 4);
     if (!freeBytes.tryAcquire(taken)) {
       refusals.increment();
       return CompletableFuture.failedFuture(
-          new VarveException(
-              ErrorCode.OVERLOADED, host.name() + " has too many " + kind + " under way"));
+          VarveException.shed(host.name() + " has too many " + kind + " under way"));
     }
     return Unit.done()
         .thenCompose(_ -> {

@@ -100,8 +100,7 @@ final class Gate {
     if (call.sentNs() != Timed.UNKNOWN
         && !queue.admits(call.priority(), call.waitedNs(nowNs), nowNs)) {
       refusals.increment();
-      throw new VarveException(
-          ErrorCode.OVERLOADED, host.name() + " is asked for more reads than it can serve");
+      throw VarveException.shed(host.name() + " is asked for more reads than it can serve");
     }
   }
 

@@ -24,7 +24,7 @@ class AdmissionTest {
   private final Admission room = new Admission(host, "reads", 1000, new LongAdder(), () -> loading);
 
   @ParameterizedTest
-  @CsvSource({"10, false, 100", "200, false, 5", "1000000, false, 4", "10, true, 6"})
+  @CsvSource({"10, false, 100", "200, false, 5", "1000000, false, 4", "10, true, 4"})
   void largerWorkGetsFewerPlacesAndGivesThemBack(long bytes, boolean isLoading, int places) {
     loading = isLoading;
     for (int round = 0; round < 2; round++) {

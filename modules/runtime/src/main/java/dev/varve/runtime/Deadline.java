@@ -9,13 +9,7 @@ import java.util.function.Supplier;
  *
  * @param late makes the failure, which no layer may try again
  */
-public record Deadline(long startNs, long limitNs, Supplier<VarveException> late, Call call) {
-  /** What all the deadlines within one call share. For its own thread. */
-  public static final class Call {
-    /** Whether other nodes have worked for it, so that to refuse it now would be a waste. */
-    public boolean hasFetched;
-  }
-
+public record Deadline(long startNs, long limitNs, Supplier<VarveException> late) {
   static final ThreadScoped<Deadline> CURRENT = new ThreadScoped<>();
 
   public long leftNs(long nowNs) {

@@ -110,9 +110,7 @@ public interface Host extends AutoCloseable {
   default <T extends @Nullable Object> T limited(
       Duration limit, Supplier<VarveException> late, Supplier<T> work) {
     long limitNs = Math.min(TimeUnit.NANOSECONDS.convert(limit), timeLeftNs());
-    Deadline outer = deadline();
-    Deadline.Call call = outer == null ? new Deadline.Call() : outer.call();
-    return until(new Deadline(nowNs(), limitNs, late, call), work);
+    return until(new Deadline(nowNs(), limitNs, late), work);
   }
 
   /** Returns the time until the {@link #deadline}, or the largest long if there is none. */

@@ -178,9 +178,7 @@ class DeadlineTest {
           Database db = stage.restart("p1").peer().db().within(Duration.ofSeconds(1));
           long old = Ids.transaction(stage.indexedT() / 2);
           try (var _ = stage.network.hold(Stage.from("r1", "segments.read"))) {
-            for (long t = 2; t < 5; t++) {
-              assertThat(db.pull("[*]", Ids.transaction(t))).isNotNull();
-            }
+            assertThat(db.pull("[*]", Ids.transaction(2))).isNotNull();
             stage.until(() -> stage.rig.figure("p1", "peer_relays_passed") > 0);
             assertThat(db.pull("[*]", old)).isNotNull();
           }
@@ -213,17 +211,11 @@ class DeadlineTest {
         1,
         stage -> {
           stage.restart("p1");
-          for (int round = 0; round < 4; round++) {
-            for (int claim = 0; claim < 3; claim++) {
-              stage.trial.write("p1", Claims.setReserve(claim, 900 + round));
-            }
+          for (int claim = 0; claim < 4; claim++) {
             try (var _ =
                 stage.network.drop(
                     Stage.from("p1", Timed.READ.name()).and(m -> m.to().equals("r1")))) {
-              for (int claim = 0; claim < 3; claim++) {
-                assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(claim))).isTrue();
-              }
-              stage.world.runFor(SLACK);
+              assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(claim))).isTrue();
             }
             assertThat(stage.rig.figure("p1", "peer_relays_passed")).isEqualTo(1);
             stage.world.runFor(Duration.ofSeconds(10));

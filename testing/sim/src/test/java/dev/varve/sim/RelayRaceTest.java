@@ -181,17 +181,12 @@ class RelayRaceTest {
   }
 
   @Test
-  void aRelayThatCannotReachTheKeepersIsLeftAfterThreeReadsAndNotOne() {
+  void aRelayThatCannotReachTheKeepersIsLeftAfterOneRead() {
     Stage.play(stage -> {
       restartRelayAndPeer(stage);
       SimNetwork.Trap storage = stage.network.drop(Stage.from("r1", "segments.read"));
       ask(stage, "p1", Basis.NEWEST, Question.history(Claims.claim(5)));
       assertThat(storage.caught()).isPositive();
-      stage.world.runFor(Duration.ofMillis(100));
-      assertThat(stage.rig.figure("p1", "peer_relays_passed")).isZero();
-      ask(stage, "p1", Basis.NEWEST, Question.history(Claims.claim(4)));
-      ask(stage, "p1", Basis.NEWEST, Question.history(Claims.claim(3)));
-      stage.world.runFor(Duration.ofMillis(100));
       assertThat(stage.rig.figure("p1", "peer_relays_passed")).isEqualTo(1);
       storage.close();
     });

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>A <em>surge</em>. For a second it has had clearly more reads than usual, and most calls for
- *       claims were slow or its own queue grew. A young process has no usual rate yet.
+ *       claims were slow or many reads were under way. A young process has no usual rate yet.
  *   <li>A <em>backlog</em>. For three seconds, reads have waited for most of their time although
  *       others were being answered.
  * </ul>
@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * <p>So a crowd that arrives all at once is no overload. Nor is an outage, the catching up after
  * one, or a machine that is slow but keeps up.
  *
- * <p>While it sheds, it keeps as many fetches in flight as it finishes in {@link #TARGET_NS}. By
+ * <p>While it sheds, it keeps as many reads under way as it finishes in {@link #TARGET_NS}. By
  * Little's law, that is then how long they take. Where calls are slow for another reason, that
  * alone would choke the peer, so it also lets in the usual rate as long as those reads need not
  * queue.
@@ -31,6 +31,9 @@ final class Congestion {
   private static final long SLOW_NS = Duration.ofMillis(20).toNanos();
   private static final long TARGET_NS = Duration.ofMillis(10).toNanos();
   private static final int LEAST_IN_FLIGHT = 2;
+
+  /** Fewer reads at once may be a few threads that loop, which no refusal would help. */
+  private static final int CROWD = 100;
 
   private static final double SURGE = 1.3;
   private static final long SURGE_BORNE_NS = Duration.ofSeconds(1).toNanos();
@@ -51,11 +54,12 @@ final class Congestion {
   private static final long CALM_NS = Duration.ofMillis(500).toNanos();
 
   private final LongSupplier allReads;
+  private final LongSupplier allFinished;
 
   // Of the present period.
   private long startNs;
   private long readsBefore;
-  private int waitingBefore;
+  private long finishedBefore;
   private int refused;
   private int answers;
   private int slowLessPrompt;
@@ -71,37 +75,36 @@ final class Congestion {
   private long surgeNs;
   private long backlogNs;
 
-  private boolean shedding;
+  private volatile boolean shedding;
   private long calmNs;
   private double mostInFlight;
   private double allowance;
   private long allowanceNs;
-  private long allowanceReads;
 
-  /** Takes the count of all the peer's reads, those that fetch nothing included. */
-  Congestion(long nowNs, LongSupplier allReads) {
+  /** Takes the counts of the reads that were asked for, and of those that were made. */
+  Congestion(long nowNs, LongSupplier allReads, LongSupplier allFinished) {
+    this.allFinished = allFinished;
     this.allReads = allReads;
     startNs = nowNs;
   }
 
+  /** Any thread may ask. */
   boolean isShedding() {
     return shedding;
   }
 
-  /** Tells whether a new read may join so many fetches. */
-  boolean admits(long nowNs, int inFlight, boolean wouldQueue) {
+  /** Tells whether a new read may join so many. */
+  boolean admits(long nowNs, long underWay, boolean fetchesQueue) {
     if (!shedding) {
       return true;
     }
-    long reads = allReads.getAsLong();
     double earned = allowance + SPARE * usualPerNs * (nowNs - allowanceNs);
-    double left = Math.min(earned, usualPerNs * SURGE_BORNE_NS) - (reads - allowanceReads);
+    double left = Math.min(earned, usualPerNs * SURGE_BORNE_NS);
     boolean admitted =
-        inFlight < Math.max(LEAST_IN_FLIGHT, mostInFlight) || (left >= 0 && !wouldQueue);
+        underWay < Math.max(LEAST_IN_FLIGHT, mostInFlight) || (left >= 1 && !fetchesQueue);
     refused += admitted ? 0 : 1;
-    allowance = Math.max(0, admitted ? left : left + 1);
+    allowance = Math.max(0, admitted ? left - 1 : left);
     allowanceNs = nowNs;
-    allowanceReads = reads;
     return admitted;
   }
 
@@ -114,41 +117,37 @@ final class Congestion {
     slowLessPrompt += delayNs > SLOW_NS ? 1 : -1;
   }
 
-  /** Takes how long a fetch has so far waited for a turn, in this peer or in a relay. */
+  /** Takes how long a fetch has so far waited for a turn. */
   void waited(long waitedNs) {
     longestWaitNs = Math.max(longestWaitNs, waitedNs);
   }
 
-  void refusedByRelay(boolean claim) {
-    refused++;
-    slowLessPrompt += claim ? 1 : 0;
-  }
-
-  /** Ends the period if that is due, given how many fetches now wait for a turn. */
-  void advance(long nowNs, int waiting) {
+  /** Ends the period if that is due, given how many reads are under way. */
+  void advance(long nowNs, LongSupplier underWay) {
     long lengthNs = nowNs - startNs;
     if (lengthNs < PERIOD_NS) {
       return;
     }
     long reads = allReads.getAsLong() - readsBefore;
-    mostInFlight += ((double) answers * TARGET_NS / lengthNs - mostInFlight) / 2;
+    long finished = allFinished.getAsLong() - finishedBefore;
+    finishedBefore += finished;
+    mostInFlight += ((double) finished * TARGET_NS / lengthNs - mostInFlight) / 2;
     startNs = nowNs;
     readsBefore += reads;
     if (shedding) {
       stopIfCalm(lengthNs, reads);
     } else {
-      startIfOverloaded(lengthNs, reads, waiting);
+      startIfOverloaded(
+          lengthNs, reads, underWay.getAsLong() > Math.max(CROWD, finished * SLOW_NS / lengthNs));
     }
-    waitingBefore = waiting;
     refused = 0;
     answers = 0;
     slowLessPrompt = 0;
     longestWaitNs = 0;
   }
 
-  private void startIfOverloaded(long lengthNs, long reads, int waiting) {
-    boolean grew = answers > 0 && waiting - waitingBefore > answers / 10;
-    boolean surge = isSurge(lengthNs, reads) && (slowLessPrompt > 0 || grew);
+  private void startIfOverloaded(long lengthNs, long reads, boolean crowded) {
+    boolean surge = isSurge(lengthNs, reads) && (slowLessPrompt > 0 || (crowded && answers > 0));
     surgeNs = lasting(surgeNs, surge, lengthNs, SURGE_BORNE_NS);
     boolean backlog = answers > 0 && longestWaitNs > BACKLOG_WAIT_NS;
     backlogNs = lasting(backlogNs, backlog, lengthNs, BACKLOG_BORNE_NS);
@@ -158,7 +157,6 @@ final class Congestion {
       calmNs = 0;
       allowance = 0;
       allowanceNs = startNs;
-      allowanceReads = readsBefore;
     } else if (!surge) {
       double kept = Math.exp(-lengthNs / MEMORY_NS);
       pastReads = pastReads * kept + reads;

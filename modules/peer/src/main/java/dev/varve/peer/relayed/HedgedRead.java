@@ -49,8 +49,10 @@ final class HedgedRead<T> implements Relays.Via {
   /** A read that has less than the default limit left asks storage sooner, but not before this. */
   private static final long SOONEST_STORAGE_NS = Duration.ofSeconds(1).toNanos();
 
-  /** Takes the place of those waits while the last one proved to be in vain. */
+  /** Takes the place of that wait for a while, once one has proved to be in vain. */
   private static final long WARY_NS = Duration.ofMillis(50).toNanos();
+
+  private static final long WARY_FOR_NS = Duration.ofSeconds(5).toNanos();
 
   /** How long a call is left to finish at a relay from which the peer has gone back to another. */
   private static final long STRAGGLER_NS = Duration.ofMillis(500).toNanos();
@@ -79,16 +81,18 @@ final class HedgedRead<T> implements Relays.Via {
     private final Relays relays;
     private final RetryBudget budget;
     private final ReadLimiter limiter;
-    private final OutlierDetector outliers;
     private final LongAdder refusals;
     private final LongAdder hedges;
+
+    /** When storage last answered a read that no relay had. */
+    private volatile long storageWonNs;
 
     Shared(Host host, Relays relays) {
       this.host = host;
       this.relays = relays;
       budget = RetryBudget.of(host);
-      limiter = new ReadLimiter(host);
-      outliers = new OutlierDetector(host, relays);
+      limiter = ReadLimiter.of(host);
+      storageWonNs = host.nowNs() - WARY_FOR_NS;
       calls = host.metrics().counter("peer_relay_calls", "Calls that reads made to relays");
       refusals =
           host.metrics().counter("peer_relay_refusals", "Of those, the ones refused as overload");
@@ -141,7 +145,7 @@ final class HedgedRead<T> implements Relays.Via {
           if (!noneInUse || relays.inUse() == null) {
             T answer = Objects.requireNonNull(direct).get();
             turn.answeredByStorage();
-            shared.outliers.allLost();
+            shared.storageWonNs = host.nowNs();
             shared.budget.earn();
             return answer;
           }
@@ -164,8 +168,14 @@ final class HedgedRead<T> implements Relays.Via {
     return future != null && future.state() == Future.State.SUCCESS;
   }
 
-  /** A copy of a call, and whether it was sent because the first relay was silent. */
-  private record Hedge<R>(RelayLink to, boolean forSilence, CompletableFuture<R> reply) {}
+  /**
+   * A copy of a call.
+   *
+   * @param load says whether to move there if it wins. It is null if the first relay was silent,
+   *     which is for the {@link Watchdog} to judge
+   */
+  private record Hedge<R>(
+      RelayLink to, @Nullable CompletableFuture<RelayLoad> load, CompletableFuture<R> reply) {}
 
   private final class Call<Q, R> {
     private final Timed.Priority priority;
@@ -193,17 +203,21 @@ final class HedgedRead<T> implements Relays.Via {
     R make() {
       for (RelayLink to = first(); ; ) {
         try {
-          return answered(to, send(to));
+          R reply = send(to);
+          if (!failed.contains(to) && failed.contains(relays.inUse())) {
+            relays.replace(failed.getFirst(), to, relays.ask(to.place));
+          }
+          return answered(reply);
         } catch (VarveException e) {
           RelayLink late = to;
           to = isHedgeAnswered() ? to : after(to, e);
           Hedge<R> copy = hedge;
           if (copy != null && succeeded(copy.reply)) {
             retried = true;
-            if (!copy.forSilence) {
-              failed.add(late);
+            if (copy.load != null && copy.to != late) {
+              relays.replace(late, copy.to, copy.load);
             }
-            return answered(copy.to, copy.reply.resultNow());
+            return answered(copy.reply.resultNow());
           }
         }
       }
@@ -236,13 +250,10 @@ final class HedgedRead<T> implements Relays.Via {
       return reply;
     }
 
-    private R answered(RelayLink by, R reply) {
+    private R answered(R reply) {
       shared.budget.earn();
       if (retried) {
         shared.budget.refund();
-      }
-      if (!failed.isEmpty() && failed.getFirst() != by) {
-        shared.outliers.lost(failed.getFirst(), by);
       }
       return reply;
     }
@@ -260,7 +271,11 @@ final class HedgedRead<T> implements Relays.Via {
       if (refused) {
         shared.refusals.increment();
         relays.heard(to);
-        if (!turn.refusedMayRetry()) {
+        RelayLink second = relays.second(to);
+        if (to.isCold() && second != null && !second.isCold() && !failed.contains(second)) {
+          failed.add(to);
+          return second;
+        } else if (shared.limiter.isShedding()) {
           throw failure;
         }
       } else if (!backoff.left().isPositive()) {
@@ -328,6 +343,10 @@ final class HedgedRead<T> implements Relays.Via {
 
     /** Blocks until the next try is due, and paid for. */
     private void pause(RelayLink to, VarveException failure) {
+      boolean isPaid = shared.budget.isExhausted();
+      if (isPaid && !shared.budget.trySpend()) {
+        throw failure;
+      }
       CompletableFuture<Unit> over = backoff.after(failure);
       while (true) {
         while (!over.isDone()) {
@@ -340,10 +359,10 @@ final class HedgedRead<T> implements Relays.Via {
           host.awaitAtMost(PAUSE_WATCH, over);
         }
         host.await(over);
-        if (shared.budget.trySpend()) {
+        if (isPaid || shared.budget.trySpend()) {
           retried = true;
           return;
-        } else if (!backoff.left().isPositive()) {
+        } else if (!backoff.left().isPositive() || shared.budget.isExhausted()) {
           throw failure;
         }
         over = host.delay(BUDGET_WATCH);
@@ -383,27 +402,35 @@ final class HedgedRead<T> implements Relays.Via {
     }
 
     private synchronized void hedgeIfDue(RelayLink from, long waitedNs) {
-      long dueNs = shared.outliers.hasLost(from) ? WARY_NS : Math.min(HEDGE_AFTER_NS, limitNs / 2);
+      long dueNs = Math.min(HEDGE_AFTER_NS, limitNs / 2);
       boolean silent = from.isSilent();
       RelayLink to = hedge == null && (silent || waitedNs >= dueNs) ? relays.second(from) : null;
       if (to != null && (!to.isBusy() || waitedNs >= dueNs) && shared.budget.trySpend()) {
         shared.calls.increment();
         shared.hedges.increment();
         long sentNs = host.nowNs();
+        Supplier<CompletableFuture<R>> copy =
+            () ->
+                host.network()
+                    .call(
+                        to.address,
+                        rpc,
+                        to.stamp(priority, request, backoff.left()),
+                        backoff.left());
+        CompletableFuture<RelayLoad> load = silent ? null : relays.ask(to.place);
         CompletableFuture<R> reply =
-            host.network()
-                .call(to.address, rpc, to.stamp(priority, request, backoff.left()), backoff.left());
+            load == null ? copy.get() : load.thenCompose(unused -> copy.get());
         reply.thenRun(() -> {
           to.heard();
           shared.limiter.overtake(sentNs);
         });
-        hedge = new Hedge<>(to, silent, reply);
+        hedge = new Hedge<>(to, load, reply);
       }
     }
 
     private boolean isStorageDue(RelayLink to) {
       long waitedNs = host.nowNs() - startNs;
-      if (shared.outliers.haveAllLost()) {
+      if (host.nowNs() - shared.storageWonNs < WARY_FOR_NS) {
         // The way to storage is open and warm, so it takes what a loading relay cannot.
         return waitedNs >= WARY_NS && (behind || to.isIdle() || to.isCold());
       }
@@ -420,7 +447,7 @@ final class HedgedRead<T> implements Relays.Via {
                 T answer = read.get();
                 own.answeredByStorage();
                 if (!turn.isClosed()) {
-                  shared.outliers.allLost();
+                  shared.storageWonNs = host.nowNs();
                   shared.budget.refund();
                 }
                 return answer;

@@ -1,9 +1,7 @@
 package dev.varve.peer.relayed;
 
 import dev.varve.feed.Timed.Priority;
-import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.runtime.Deadline;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.runtime.Unit;
@@ -27,8 +25,8 @@ import java.util.concurrent.atomic.LongAdder;
  * that a later call has overtaken is in no queue, but waits for something of its own, so it gives
  * its turn back.
  *
- * <p>Only a read's first fetch is ever refused, so no work is thrown away, and what the peer has
- * cached is always answered. {@link Congestion} says when.
+ * <p>A read is only ever refused as it begins, so no work is thrown away. {@link Congestion} says
+ * when.
  */
 public final class ReadLimiter {
   /** Calls that were sent closer together than this may be answered in any order. */
@@ -56,26 +54,59 @@ public final class ReadLimiter {
   private final Lane storage = new Lane(32);
   private final List<Lane> lanes = List.of(claims, lists, scans, storage);
   private final Congestion congestion;
+  private final LongAdder reads;
   private final LongAdder refusals;
+  private final LongAdder admitted = new LongAdder();
+  private final LongAdder finished = new LongAdder();
   private final long startNs;
   private int held;
   private int waiting;
   private long queued;
 
-  ReadLimiter(Host host) {
+  private ReadLimiter(Host host) {
     this.host = host;
     startNs = host.nowNs();
-    congestion = new Congestion(host.nowNs(), reads(host)::sum);
+    reads = host.metrics().counter("peer_reads", "Reads that the application has begun");
+    congestion = new Congestion(host.nowNs(), reads::sum, finished::sum);
     refusals = host.metrics().counter("peer_reads_shed", "Reads refused at once as overload");
     host.metrics().gauge("peer_reads_queued", "Reads that wait for a turn to fetch", this::waiting);
   }
 
-  /** Returns the count that each of the application's reads must add to. */
-  public static LongAdder reads(Host host) {
-    return host.metrics().counter("peer_reads", "Reads that the application has begun");
+  /** Returns a peer's one limiter. */
+  public static ReadLimiter of(Host host) {
+    return host.shared(ReadLimiter.class, () -> new ReadLimiter(host));
   }
 
-  /** Blocks until it is a call's turn, or fails as overloaded. */
+  /** Begins a read, which must {@link #end}, or fails as overloaded. */
+  public void begin() {
+    reads.increment();
+    if (isShedding() && !admits()) {
+      throw VarveException.shed("this peer is asked for more reads than it can make: try again");
+    }
+    admitted.increment();
+  }
+
+  public void end() {
+    finished.increment();
+  }
+
+  boolean isShedding() {
+    return congestion.isShedding();
+  }
+
+  private synchronized boolean admits() {
+    long nowNs = host.nowNs();
+    congestion.advance(nowNs, this::underWay);
+    boolean admits = congestion.admits(nowNs, underWay(), waiting > 0);
+    refusals.add(admits ? 0 : 1);
+    return admits;
+  }
+
+  private long underWay() {
+    return admitted.sum() - finished.sum();
+  }
+
+  /** Blocks until it is a call's turn. */
   Turn enter(Priority priority) {
     return enter(
         switch (priority) {
@@ -87,17 +118,8 @@ public final class ReadLimiter {
 
   private Turn enter(Lane lane) {
     NonBlockingAttempt.beforeSlowWork();
-    Deadline deadline = host.deadline();
-    boolean isNew = deadline != null && !deadline.call().hasFetched;
     Turn turn = new Turn(lane);
-    if (!join(turn, isNew, host.timeLeftNs())) {
-      refusals.increment();
-      throw new VarveException(
-          ErrorCode.OVERLOADED, "this peer is asked for more reads than it can make: try again");
-    }
-    if (deadline != null) {
-      deadline.call().hasFetched = true;
-    }
+    join(turn, host.timeLeftNs());
     if (!turn.granted.isDone()) {
       try {
         host.await(turn.granted);
@@ -135,14 +157,10 @@ public final class ReadLimiter {
     }
   }
 
-  private synchronized boolean join(Turn turn, boolean isNew, long leftNs) {
+  private synchronized void join(Turn turn, long leftNs) {
     Lane lane = turn.lane;
-    congestion.advance(turn.sinceNs, waiting);
-    boolean full = lane.held.size() >= lane.width;
-    if (isNew && !congestion.admits(turn.sinceNs, held + lane.waiting.size(), full)) {
-      return false;
-    }
-    if (!full) {
+    congestion.advance(turn.sinceNs, this::underWay);
+    if (lane.held.size() < lane.width) {
       hold(turn);
       turn.granted.complete(Unit.UNIT);
     } else {
@@ -151,7 +169,6 @@ public final class ReadLimiter {
       lane.waiting.add(turn);
       waiting++;
     }
-    return true;
   }
 
   private void hold(Turn turn) {
@@ -228,15 +245,6 @@ public final class ReadLimiter {
 
     void answeredByStorage() {
       answered = true;
-    }
-
-    /** Notes a relay's refusal, and tells whether to try again. */
-    boolean refusedMayRetry() {
-      synchronized (ReadLimiter.this) {
-        congestion.waited(host.nowNs() - sinceNs);
-        congestion.refusedByRelay(lane == claims);
-        return !congestion.isShedding();
-      }
     }
 
     @Override

@@ -249,14 +249,13 @@ final class Relays {
     }
   }
 
-  /** Leaves a relay that keeps failing reads for the one that answered them, if that keeps up. */
-  void replace(RelayLink failing, RelayLink answering) {
-    ask(answering.place)
-        .thenAccept(load -> {
-          if (load.upToDate()) {
-            move(failing.place, answering.place, REST, "it keeps failing reads that others answer");
-          }
-        });
+  /** Leaves a relay that has failed a read for the one that answered it, if that one is fit. */
+  void replace(RelayLink failing, RelayLink answering, CompletableFuture<RelayLoad> itsLoad) {
+    itsLoad.thenAccept(load -> {
+      if (load.upToDate() && load.warm()) {
+        move(failing.place, answering.place, REST, "it has failed a read that another answered");
+      }
+    });
   }
 
   /** Moves from a silent relay to one that answers, until the first is {@link #excuse excused}. */
