@@ -39,11 +39,11 @@ final class FamilyLoader implements AutoCloseable {
 
   private static final Duration PACE = Duration.ofSeconds(1);
   private static final int FAMILIES_PER_FETCH = 512;
-  private static final int MOST_WORKERS = 32;
+  private static final int MOST_WORKERS = 16;
   private static final int HEAP_PER_WORKER = 128 << 20;
 
-  /** The system divides a core among the threads that want it, so these get most of it. */
-  private static final int WORKERS_PER_CORE = 4;
+  /** One computes while another waits for storage. More would starve the feed and the compiler. */
+  private static final int WORKERS_PER_CORE = 2;
 
   /** A search of an old run ends once so many families have had next to no recent ones. */
   private static final int MOST_STALE_FAMILIES = 1 << 15;

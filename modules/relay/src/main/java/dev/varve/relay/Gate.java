@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * What a peer's call must pass before a relay works on it: it has not queued for too long, the
@@ -35,6 +36,11 @@ final class Gate {
 
   /** How long one that is asked for its load may take. */
   private static final Duration BRIEF_CATCH_UP = Duration.ofMillis(100);
+
+  /**
+   * Of the network threads' time. The fetches and compiling that calls cause take as much again.
+   */
+  private static final double SHARE_WHILE_LOADING = 0.125;
 
   private static final int ROOM_BYTES = 64 << 20;
   private static final int GUESS_SHARE = 8;
@@ -57,6 +63,7 @@ final class Gate {
   private final Follower follower;
   private final BooleanSupplier isWarm;
   private final QueueDelay queue;
+  private final DutyCycle whileLoading;
   private final LongAdder refusals;
 
   /** Of the histories fetched lately. An update that is lost in a race does no harm. */
@@ -68,6 +75,7 @@ final class Gate {
     this.db = db;
     this.follower = follower;
     queue = new QueueDelay(host.nowNs());
+    whileLoading = new DutyCycle(SHARE_WHILE_LOADING * host.cores(), host.nowNs());
     refusals = host.metrics().counter("relay_refusals", "Requests refused as overload");
     host.metrics()
         .gauge(
@@ -76,8 +84,7 @@ final class Gate {
             () -> queue.lastingNs(host.nowNs()) / 1e9);
     LongAdder skipped =
         host.metrics().counter("relay_guesses_skipped", "Fetches ahead of need that found no room");
-    // Nothing is loaded during an import.
-    BooleanSupplier isLoading = () -> !isWarm.getAsBoolean() && follower.position().live();
+    BooleanSupplier isLoading = this::isLoading;
     claims = new Admission(host, "reads of storage", ROOM_BYTES, refusals, isLoading);
     lists = new Admission(host, "lists", ROOM_BYTES, refusals, isLoading);
     guesses = new Admission(host, "guesses", ROOM_BYTES / GUESS_SHARE, skipped, isLoading);
@@ -91,8 +98,28 @@ final class Gate {
             (_, call) -> {
               Admission.requireAwaited(host, call);
               shedIfLate(call);
-              return handler.apply(call);
+              return call.sentNs() != Timed.UNKNOWN && isLoading()
+                  ? besideLoading(() -> handler.apply(call))
+                  : handler.apply(call);
             });
+  }
+
+  /** Nothing is loaded during an import. */
+  private boolean isLoading() {
+    return !isWarm.getAsBoolean() && follower.position().live();
+  }
+
+  private <T> T besideLoading(Supplier<T> work) {
+    long startNs = host.nowNs();
+    if (!whileLoading.hasRoom(startNs)) {
+      refusals.increment();
+      throw VarveException.shed(host.name() + " is loading, and serves only some reads");
+    }
+    try {
+      return work.get();
+    } finally {
+      whileLoading.worked(startNs, host.nowNs());
+    }
   }
 
   private void shedIfLate(Timed<?> call) {

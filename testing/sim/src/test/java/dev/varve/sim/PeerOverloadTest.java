@@ -51,6 +51,30 @@ class PeerOverloadTest {
   }
 
   @Test
+  void aBacklogInFrontOfTheApplicationsThreadsIsShed() {
+    onNarrowLink(load -> {
+      int best = load.capacity();
+      load.offer(USUAL, 25);
+      load.stage.network.limit("p1", BYTES_A_SECOND * USUAL / best / 3);
+
+      List<CompletableFuture<Result>> reads = new ArrayList<>();
+      List<CompletableFuture<Result>> threads = new ArrayList<>();
+      for (int due = 1; due <= 14 * USUAL; due++) {
+        threads.removeIf(CompletableFuture::isDone);
+        List<CompletableFuture<Result>> begun =
+            load.atOnce(Math.min(128 - threads.size(), due - reads.size()));
+        threads.addAll(begun);
+        reads.addAll(begun);
+        load.stage.world.runFor(Duration.ofSeconds(1).dividedBy(USUAL));
+      }
+      assertThat(reads.size()).as("reads that have had a thread").isEqualTo(14 * USUAL);
+      assertThat(load.results(reads))
+          .filteredOn(result -> !result.isAnswered())
+          .containsOnly(new Result(ErrorCode.OVERLOADED, Duration.ZERO));
+    });
+  }
+
+  @Test
   void burstsAndCrowdsSeeNoRefusal() {
     onNarrowLink(load -> {
       List<CompletableFuture<Result>> reads = load.offer(USUAL, 25);
@@ -184,6 +208,9 @@ class PeerOverloadTest {
           List<CompletableFuture<Result>> reads = load.offer(USUAL, 5);
           assertThat(load.figure("peer_relays_passed")).isZero();
           assertThat(load.figure("peer_relay_calls")).isLessThan(1.3 * reads.size());
+          assertThat(load.results(load.offer(USUAL, 1)))
+              .as("once retries have long been in vain")
+              .allMatch(r -> r.failure == ErrorCode.OVERLOADED && r.took.compareTo(PROMPT) <= 0);
           List.of("r1", "r2").forEach(stage.rig::start);
           load.results(reads);
         });

@@ -90,7 +90,7 @@ class RelayRaceTest {
   }
 
   @Test
-  void aListOfCachedClaimsCostsNoCall() {
+  void aListOfCachedClaimsCostsNoCallInThePeerAndOneInTheRelay() {
     Stage.play(
         1,
         stage -> {
@@ -102,6 +102,7 @@ class RelayRaceTest {
           ask(stage, "p1", Basis.NEWEST, list);
 
           assertThat(callsFor(stage, list)).isZero();
+          assertThat(callsFor(stage, Question.claimsOfParty(0, "open"))).isEqualTo(1);
         });
   }
 

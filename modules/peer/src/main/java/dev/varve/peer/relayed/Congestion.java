@@ -12,8 +12,9 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>A <em>surge</em>. For a second it has had clearly more reads than usual, and most calls for
  *       claims were slow or many reads were under way. A young process has no usual rate yet.
- *   <li>A <em>backlog</em>. For three seconds, reads have waited for most of their time although
- *       others were being answered.
+ *   <li>A <em>backlog</em>. For three seconds, three seconds' worth of reads have been waiting
+ *       although others were being answered. Those count that have stayed away, since they wait for
+ *       the application's threads.
  * </ul>
  *
  * <p>So a crowd that arrives all at once is no overload. Nor is an outage, the catching up after
@@ -63,7 +64,6 @@ final class Congestion {
   private int refused;
   private int answers;
   private int slowLessPrompt;
-  private long longestWaitNs;
 
   private double pastReads;
   private double pastNs;
@@ -117,11 +117,6 @@ final class Congestion {
     slowLessPrompt += delayNs > SLOW_NS ? 1 : -1;
   }
 
-  /** Takes how long a fetch has so far waited for a turn. */
-  void waited(long waitedNs) {
-    longestWaitNs = Math.max(longestWaitNs, waitedNs);
-  }
-
   /** Ends the period if that is due, given how many reads are under way. */
   void advance(long nowNs, LongSupplier underWay) {
     long lengthNs = nowNs - startNs;
@@ -137,19 +132,19 @@ final class Congestion {
     if (shedding) {
       stopIfCalm(lengthNs, reads);
     } else {
-      startIfOverloaded(
-          lengthNs, reads, underWay.getAsLong() > Math.max(CROWD, finished * SLOW_NS / lengthNs));
+      startIfOverloaded(lengthNs, reads, (double) finished / lengthNs, underWay.getAsLong());
     }
     refused = 0;
     answers = 0;
     slowLessPrompt = 0;
-    longestWaitNs = 0;
   }
 
-  private void startIfOverloaded(long lengthNs, long reads, boolean crowded) {
-    boolean surge = isSurge(lengthNs, reads) && (slowLessPrompt > 0 || (crowded && answers > 0));
+  private void startIfOverloaded(long lengthNs, long reads, double finishedPerNs, long underWay) {
+    boolean crowded = answers > 0 && underWay > Math.max(CROWD, finishedPerNs * SLOW_NS);
+    boolean surge = isSurge(lengthNs, reads) && (slowLessPrompt > 0 || crowded);
     surgeNs = lasting(surgeNs, surge, lengthNs, SURGE_BORNE_NS);
-    boolean backlog = answers > 0 && longestWaitNs > BACKLOG_WAIT_NS;
+    boolean backlog =
+        crowded && underWay + overdueReads > Math.max(usualPerNs, finishedPerNs) * BACKLOG_WAIT_NS;
     backlogNs = lasting(backlogNs, backlog, lengthNs, BACKLOG_BORNE_NS);
     if (surgeNs == SURGE_BORNE_NS || backlogNs == BACKLOG_BORNE_NS) {
       LOG.warn("More reads are asked for than can be made, so some are now refused");

@@ -164,6 +164,10 @@ final class HedgedRead<T> implements Relays.Via {
     }
   }
 
+  private boolean isWary() {
+    return host.nowNs() - shared.storageWonNs < WARY_FOR_NS;
+  }
+
   private static boolean succeeded(@Nullable CompletableFuture<?> future) {
     return future != null && future.state() == Future.State.SUCCESS;
   }
@@ -275,6 +279,8 @@ final class HedgedRead<T> implements Relays.Via {
         if (to.isCold() && second != null && !second.isCold() && !failed.contains(second)) {
           failed.add(to);
           return second;
+        } else if (to.isCold() && direct != null && isWary() && shared.limiter.hasRoomInStorage()) {
+          throw new NoRelay();
         } else if (shared.limiter.isShedding()) {
           throw failure;
         }
@@ -430,7 +436,7 @@ final class HedgedRead<T> implements Relays.Via {
 
     private boolean isStorageDue(RelayLink to) {
       long waitedNs = host.nowNs() - startNs;
-      if (host.nowNs() - shared.storageWonNs < WARY_FOR_NS) {
+      if (isWary()) {
         // The way to storage is open and warm, so it takes what a loading relay cannot.
         return waitedNs >= WARY_NS && (behind || to.isIdle() || to.isCold());
       }

@@ -182,7 +182,6 @@ public final class ReadLimiter {
     if (!turn.holds) {
       if (lane.waiting.remove(turn)) {
         waiting--;
-        congestion.waited(host.nowNs() - turn.sinceNs);
       }
       return;
     }
@@ -192,7 +191,6 @@ public final class ReadLimiter {
     if (!lane.waiting.isEmpty()) {
       Turn first = lane.waiting.removeFirst();
       waiting--;
-      congestion.waited(host.nowNs() - first.sinceNs);
       first.sinceNs = host.nowNs();
       hold(first);
       next.add(first);
