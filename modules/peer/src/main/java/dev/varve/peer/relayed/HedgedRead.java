@@ -205,21 +205,23 @@ final class HedgedRead<T> implements Relays.Via {
     }
 
     R make() {
+      String firstFailure = "";
       for (RelayLink to = first(); ; ) {
         try {
           R reply = send(to);
           if (!failed.contains(to) && failed.contains(relays.inUse())) {
-            relays.replace(failed.getFirst(), to, relays.ask(to.place));
+            relays.replace(failed.getFirst(), to, relays.ask(to.place), firstFailure);
           }
           return answered(reply);
         } catch (VarveException e) {
+          firstFailure = failed.isEmpty() ? e.getMessage() : firstFailure;
           RelayLink late = to;
           to = isHedgeAnswered() ? to : after(to, e);
           Hedge<R> copy = hedge;
           if (copy != null && succeeded(copy.reply)) {
             retried = true;
             if (copy.load != null && copy.to != late) {
-              relays.replace(late, copy.to, copy.load);
+              relays.replace(late, copy.to, copy.load, rpc.name() + " took too long");
             }
             return answered(copy.reply.resultNow());
           }

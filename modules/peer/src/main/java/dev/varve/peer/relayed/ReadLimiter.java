@@ -59,7 +59,6 @@ public final class ReadLimiter {
   private final LongAdder admitted = new LongAdder();
   private final LongAdder finished = new LongAdder();
   private final long startNs;
-  private int held;
   private int waiting;
   private long queued;
 
@@ -174,7 +173,6 @@ public final class ReadLimiter {
   private void hold(Turn turn) {
     turn.lane.held.add(turn);
     turn.holds = true;
-    held++;
   }
 
   private void release(Turn turn, List<Turn> next) {
@@ -187,7 +185,6 @@ public final class ReadLimiter {
     }
     turn.holds = false;
     lane.held.remove(turn);
-    held--;
     if (!lane.waiting.isEmpty()) {
       Turn first = lane.waiting.removeFirst();
       waiting--;

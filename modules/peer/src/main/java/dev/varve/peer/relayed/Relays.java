@@ -250,10 +250,12 @@ final class Relays {
   }
 
   /** Leaves a relay that has failed a read for the one that answered it, if that one is fit. */
-  void replace(RelayLink failing, RelayLink answering, CompletableFuture<RelayLoad> itsLoad) {
+  void replace(
+      RelayLink failing, RelayLink answering, CompletableFuture<RelayLoad> itsLoad, String how) {
     itsLoad.thenAccept(load -> {
       if (load.upToDate() && load.warm()) {
-        move(failing.place, answering.place, REST, "it has failed a read that another answered");
+        move(
+            failing.place, answering.place, REST, "it failed a read that another answered: " + how);
       }
     });
   }
