@@ -491,6 +491,7 @@ components:
       properties:
         t: { $ref: "#/components/schemas/T" }
         db: { $ref: "#/components/schemas/Db" }
+        policy: { $ref: "#/components/schemas/Policy" }
         checkpoint: { type: string, description: A signed note in the format of c2sp.org/tlog-checkpoint. }
     Proof: { type: array, items: { type: string, contentEncoding: base64 } }
     Export:
@@ -527,12 +528,16 @@ components:
               frame: { type: string, contentEncoding: base64 }
         attributes: { type: object, additionalProperties: { type: string } }
         signature: { type: string }
+    Policy:
+      type: boolean
+      description: Present and true if a policy applies to the caller, whether or not anything was hidden.
     TransactReply:
       type: object
       required: [t, db, instant, tempids]
       properties:
         t: { $ref: "#/components/schemas/T" }
         db: { $ref: "#/components/schemas/Db" }
+        policy: { $ref: "#/components/schemas/Policy" }
         instant: { $ref: "#/components/schemas/Instant" }
         tempids: { type: object, additionalProperties: { type: integer, format: int64 } }
     PullReply:
@@ -541,6 +546,7 @@ components:
       properties:
         t: { $ref: "#/components/schemas/T" }
         db: { $ref: "#/components/schemas/Db" }
+        policy: { $ref: "#/components/schemas/Policy" }
         result: { type: [object, "null"] }
     QueryReply:
       type: object
@@ -548,6 +554,7 @@ components:
       properties:
         t: { $ref: "#/components/schemas/T" }
         db: { $ref: "#/components/schemas/Db" }
+        policy: { $ref: "#/components/schemas/Policy" }
         result: { description: Shaped as :find asks. }
         next: { type: string, description: The cursor of the next page. Absent on the last. }
         plan: { type: array, items: { type: string } }
@@ -559,6 +566,7 @@ components:
       properties:
         t: { $ref: "#/components/schemas/T" }
         db: { $ref: "#/components/schemas/Db" }
+        policy: { $ref: "#/components/schemas/Policy" }
         plan: { type: array, items: { type: string } }
         row: { description: "An item of the query's answer, or a fact." }
         end: { type: boolean }
@@ -570,6 +578,7 @@ components:
       properties:
         t: { $ref: "#/components/schemas/T" }
         db: { $ref: "#/components/schemas/Db" }
+        policy: { $ref: "#/components/schemas/Policy" }
         result: { type: array, items: { $ref: "#/components/schemas/Change" } }
         next: { type: string, description: The cursor of the next page. Absent on the last. }
     DiffReply:
@@ -578,6 +587,7 @@ components:
       properties:
         t: { $ref: "#/components/schemas/T" }
         db: { $ref: "#/components/schemas/Db" }
+        policy: { $ref: "#/components/schemas/Policy" }
         from: { $ref: "#/components/schemas/T" }
         result: { type: array, items: { $ref: "#/components/schemas/Change" } }
     LogReply:
@@ -586,6 +596,7 @@ components:
       properties:
         t: { $ref: "#/components/schemas/T" }
         db: { $ref: "#/components/schemas/Db" }
+        policy: { $ref: "#/components/schemas/Policy" }
         result: { type: array, items: { $ref: "#/components/schemas/Transaction" } }
         next: { type: integer, format: int64, description: Where the next page starts. Absent on the last. }
     Fact:
@@ -626,6 +637,7 @@ components:
       properties:
         t: { $ref: "#/components/schemas/T" }
         db: { $ref: "#/components/schemas/Db" }
+        policy: { $ref: "#/components/schemas/Policy" }
         result: { type: array, items: { $ref: "#/components/schemas/Attribute" } }
     Attribute:
       type: object

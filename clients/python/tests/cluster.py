@@ -22,11 +22,12 @@ def attribute(name: str, kind: str, **more: object) -> dict[str, object]:
 
 
 class Cluster:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, port: str = PORT) -> None:
+        self.port = port
         self.folder = folder
 
     def __enter__(self) -> "Cluster":
-        self.run("up", *([] if self.folder.exists() else ["--port", PORT]))
+        self.run("up", *([] if self.folder.exists() else ["--port", self.port]))
         self.token = (self.folder / "token").read_text()
         self.urls: list[str] = [node["url"] for node in self.nodes("peer")]
         return self

@@ -48,6 +48,11 @@ class Connection(Reads):
             raise TypeError(f"{moment!r} is not a datetime with a time zone, a Bookmark or a transaction's number")
         return Database(self._session, moment)
 
+    @property
+    def policy_applies(self) -> bool:
+        """Whether the last reply said that a policy applies, so that facts may be hidden from this token."""
+        return self._session.policy_applies
+
     def close(self) -> None:
         """Closes the sockets that are not in use."""
         for peer in self._session.peers.all:

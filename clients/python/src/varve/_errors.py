@@ -23,7 +23,7 @@ class UnauthorizedError(VarveError):
 
 
 class ForbiddenError(VarveError):
-    """The token's role does not allow the call."""
+    """The token's role, or the database's policy, does not allow the call."""
 
     code = "forbidden"
 

@@ -37,6 +37,7 @@ class Session:
     def __init__(self, peers: Peers, database: UUID | None, timeout: float, retry_for: float) -> None:
         self.peers = peers
         self.database = database
+        self.policy_applies = False
         self._timeout = timeout
         self._retry_for = retry_for
         self._newest_t = 0
@@ -90,6 +91,7 @@ class Session:
         reply = parse_whole(body)
         if not (isinstance(reply, dict) and isinstance(reply.get("db"), UUID)):
             raise NoReplyError("the reply is not typed JSON, so its peer needs a newer release of Varve")
+        self.policy_applies = reply.get("policy", False)
         # A restored database answers for its parent's past too, under its own identity. But it refuses to
         # write or to show its newest basis unless it is named, so this never adopts one.
         if request.is_newest:

@@ -1,11 +1,12 @@
 """Streams that go on at another peer if theirs fails."""
 
+import zlib
 from collections.abc import Generator, Iterator
 from http.client import HTTPResponse
 from typing import Any
 
 from varve import _codec
-from varve._errors import VarveError, from_reply
+from varve._errors import ForbiddenError, VarveError, from_reply
 from varve._peer import NoReplyError, Peer
 from varve._session import Request, Session
 
@@ -20,6 +21,7 @@ class Stream:
         self._session = session
         self._request = request
         self._given = 0
+        self._given_crc = 0
 
     def rows(self) -> Generator[Any, None, None]:
         failover = self._session.failover()
@@ -38,6 +40,7 @@ class Stream:
         with peer.open(request.path, _codec.encode(request.fields), request.timeout) as response:
             for lines in self._unseen(self._row_lines(response)):
                 self._given += lines.count(b"\n")
+                self._given_crc = zlib.crc32(lines, self._given_crc)
                 # Parsing many rows as one array saves a call and an object for each. JSON escapes newlines in text.
                 yield from _codec.decode(b"[%b]" % lines[len(_ROW) : -2].replace(b"}\n" + _ROW, b","))
 
@@ -62,12 +65,21 @@ class Stream:
             raise NoReplyError("the stream was cut short")
 
     def _unseen(self, parts: Iterator[bytes]) -> Iterator[bytes]:
-        to_skip = self._given
+        to_skip, crc = self._given, 0
+        given_crc = self._given_crc
         for part in parts:
             *skipped, rest = part.split(b"\n", to_skip)
             to_skip -= len(skipped)
+            crc = zlib.crc32(part[: len(part) - len(rest)], crc)
             if rest:
+                _require_same(crc, given_crc)
                 yield rest
+        _require_same(crc, given_crc)
+
+
+def _require_same(skipped_crc: int, given_crc: int) -> None:
+    if skipped_crc != given_crc:
+        raise ForbiddenError("the stream was cut short, and your rights have changed since it began: start it again")
 
 
 def _whole_lines(response: HTTPResponse) -> Iterator[bytes]:

@@ -22,7 +22,7 @@ const EDN = "application/edn";
 /** What someone who has only this page can do about each refusal. @type {Record<string, string>} */
 const ADVICE = {
   unauthorized: 'Sign in again. If you use a token, paste all of it, from "varve_" on.',
-  forbidden: "Ask an operator for the role, or sign in with an admin's token.",
+  forbidden: "Ask an operator for the right, or sign in with an admin's token.",
   "lost-history": "This link is from before a restore. Find the record again, and type a date.",
   "not-ready": 'Try again in a few seconds, or type an earlier date or "now".',
   timeout: 'Ask for less: add a clause such as [?claim :claim/number "C-1001"] to a query.',
@@ -35,6 +35,13 @@ let database;
 /** Returns the identity of the database that the numbers on screen come from. */
 export function identity() {
   return database;
+}
+
+let filtered = false;
+
+/** Tells whether the peer last said that a policy applies. */
+export function policyApplies() {
+  return filtered;
 }
 
 /** An error that the peer sent. */
@@ -130,9 +137,10 @@ export async function call(path, body, options = {}) {
 export async function basis(asOf, from) {
   const given = Object.entries({ asOf, db: from }).filter(([, value]) => value !== undefined);
   const query = new URLSearchParams(given.map(([name, value]) => [name, String(value)]));
-  /** @type {{t: number, db: string, result: Attribute[]}} */
-  const { t, db, result } = await call(`v1/schema?${query}`);
+  /** @type {{t: number, db: string, policy?: true, result: Attribute[]}} */
+  const { t, db, policy, result } = await call(`v1/schema?${query}`);
   database = db;
+  filtered = policy === true;
   return { t, db, attributes: new Map(result.map((attribute) => [attribute.ident, attribute])) };
 }
 

@@ -1,7 +1,7 @@
 // Shows the page that the URL names.
 
 /** @import { Child } from "./dom.js" */
-import { call, Refusal } from "./api.js";
+import { call, policyApplies, Refusal } from "./api.js";
 import { clusterPage } from "./cluster.js";
 import { compare } from "./compare.js";
 import { form, h, labelled, problem } from "./dom.js";
@@ -173,6 +173,7 @@ function menu(current) {
         h("a", { href: link(page), "aria-current": page === current && "page" }, label),
       ),
     ),
+    policyApplies() ? h("span", { role: "note" }, "A policy applies: some facts may be hidden") : "",
     labelled("Dates and times in", zonePicker),
     h("button", { type: "button", click: signOut }, "Sign out"),
   ];

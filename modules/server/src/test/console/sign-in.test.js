@@ -147,6 +147,29 @@ test("mistakes in the commands change nothing", async () => {
   assert.equal(await varve("provider list"), settings);
 });
 
+test("a policy hides from a person what their groups may not see, and the console says so", async () => {
+  const operator = await tokenOf("operators-1");
+  const adjuster = await tokenOf("adjusters-1");
+  const rules = [
+    { group: "auditors", read: ["*"] },
+    { group: "adjusters", write: ["claim/*"], where: ["claim/number", "C-1002"] },
+  ];
+  await varve("rights enable");
+  assert.equal((await call(operator, "transact", { data: [["db/setPolicy", rules]] })).status, 200);
+  const change = (/** @type {string} */ number) =>
+    call(adjuster, "transact", { data: [{ "claim/number": number, "claim/reserve": "1.00" }] });
+  assert.deepEqual([(await change("C-1001")).status, (await change("C-1002")).status], [403, 200]);
+  await call(adjuster, "schema?sync=true");
+  for (const name of ["auditors-1", "adjusters-1"]) {
+    const page = await logIn(name);
+    await page.getByText("A policy applies").waitFor();
+    await page.getByText("C-1002").first().waitFor();
+    await page.screenshot({ path: `target/screenshots/policy-${name}.png`, caret: "initial" });
+    const text = await page.locator("main").innerText();
+    assert.equal(/C-1001|Repairs paid in full/.test(text), name === "auditors-1", text);
+  }
+});
+
 test("while the provider is down its tokens work, until it is changed or revoked", async () => {
   const token = await tokenOf("adjusters-3");
   provider.stop();

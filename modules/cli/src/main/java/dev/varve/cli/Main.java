@@ -1,6 +1,7 @@
 package dev.varve.cli;
 
 import dev.varve.cli.access.Providers;
+import dev.varve.cli.access.RightsCommand;
 import dev.varve.cli.access.Secrets;
 import dev.varve.cli.access.Tokens;
 import dev.varve.cli.backup.BackupCommand;
@@ -79,6 +80,7 @@ public final class Main {
           RestoreCommand.class,
           Tokens.class,
           Providers.class,
+          RightsCommand.class,
           Handover.class,
           Members.class,
           ZonesCommand.class,

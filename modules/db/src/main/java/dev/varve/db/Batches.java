@@ -6,6 +6,7 @@ import dev.varve.model.Scan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Lets one thread read many entities of a database value, fetching a batch at a time. */
 public final class Batches {
@@ -17,23 +18,29 @@ public final class Batches {
 
   public final Allowance allowance;
 
+  /** What {@link #db} is or filters, unless it is some other view. */
+  public final @Nullable Snapshot snapshot;
+
   public Batches(Db db, Allowance allowance) {
     this.allowance = allowance;
-    this.db = db instanceof Snapshot snapshot ? snapshot.pinning(allowance) : db;
+
+    Db whole = db instanceof Filtering view ? view.whole() : db;
+    this.snapshot = whole instanceof Snapshot unpinned ? unpinned.pinning(allowance) : null;
+    this.db = snapshot == null ? db : db instanceof Filtering view ? view.over(snapshot) : snapshot;
   }
 
   /** Tells whether an entity is known to need no fetch. */
   public boolean has(long e) {
-    return db instanceof Snapshot snapshot && snapshot.isInMemory(e);
+    return snapshot != null && snapshot.isInMemory(e);
   }
 
   public boolean has(Scan scan) {
-    return db instanceof Snapshot snapshot && snapshot.isInMemory(scan);
+    return snapshot != null && snapshot.isInMemory(scan);
   }
 
   /** Fetches the next batch. A view that wraps a value can only be asked to prefetch. */
   public void load(List<Scan> scans) {
-    if (db instanceof Snapshot snapshot) {
+    if (snapshot != null) {
       snapshot.pin(scans);
     } else {
       db.prefetch(scans);

@@ -1,11 +1,18 @@
 package dev.varve.extract;
 
 import dev.varve.db.Db;
+import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
+import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Writes all of an entity's rows in each table in which it changed after some transaction, or a
@@ -21,6 +28,7 @@ final class ChangedRows {
   private final long since;
   private final Tables tables;
   private final RowWriter rows;
+  private final NavigableMap<Long, Set<Integer>> restated = new TreeMap<>();
   private final List<Changed> batch = new ArrayList<>();
 
   ChangedRows(Db db, long since, Tables tables, RowWriter rows) {
@@ -30,9 +38,12 @@ final class ChangedRows {
     this.rows = rows;
   }
 
-  void write(Scan range) {
+  /** Takes, by entity, the attributes of the facts in a range that were withheld or released. */
+  void write(Scan range, NavigableMap<Long, Set<Integer>> withheldOrReleased) {
+    restated.putAll(withheldOrReleased);
     // A column that has moved changes the rows of facts of any age.
     db.history(range, tables.hasMoves() ? Extract.BEGINNING : since).forEachRemaining(this::note);
+    restateUpTo(Ids.LIMIT);
     writeBatch();
   }
 
@@ -42,15 +53,32 @@ final class ChangedRows {
     if (datom.t() <= since && movedFrom == null) {
       return;
     }
-    if (batch.isEmpty() || batch.getLast().e() != datom.e()) {
+    restateUpTo(datom.e());
+    note(datom.e(), slot.table());
+    if (movedFrom != null) {
+      note(datom.e(), movedFrom);
+    }
+  }
+
+  private void note(long e, Table table) {
+    if (batch.isEmpty() || batch.getLast().e() != e) {
       if (batch.size() == BATCH) {
         writeBatch();
       }
-      batch.add(new Changed(datom.e(), new BitSet()));
+      batch.add(new Changed(e, new BitSet()));
     }
-    batch.getLast().tables().set(slot.table().number());
-    if (movedFrom != null) {
-      batch.getLast().tables().set(movedFrom.number());
+    batch.getLast().tables().set(table.number());
+  }
+
+  private void restateUpTo(long lastE) {
+    while (!restated.isEmpty() && restated.firstKey() <= lastE) {
+      Map.Entry<Long, Set<Integer>> next = restated.pollFirstEntry();
+      for (Attribute attribute : db.schema().attributes()) {
+        if (next.getValue().contains(attribute.id())
+            || !Collections.disjoint(next.getValue(), attribute.tupleAttributes())) {
+          note(next.getKey(), tables.slot(attribute.id()).table());
+        }
+      }
     }
   }
 

@@ -2,18 +2,25 @@ package dev.varve.extract;
 
 import dev.varve.audit.StoredSnapshot;
 import dev.varve.db.Db;
+import dev.varve.db.rights.PolicyCache;
+import dev.varve.db.rights.Rights;
+import dev.varve.db.rights.Withheld;
 import dev.varve.index.run.ParallelTasks;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
+import dev.varve.model.Viewer;
 import dev.varve.runtime.Unit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,13 +44,29 @@ public final class Extract {
    * @param since a moment or {@link #LAST}, or null for a whole extract
    * @param database the identity that the moments come from
    * @param decimals for an attribute's name, its column's decimal places, or "text"
+   * @param groups those whose rights to use, or null for an admin's
    */
   public record Request(
       Path folder,
       @Nullable Object asOf,
       @Nullable Object since,
       @Nullable UUID database,
-      Map<String, String> decimals) {}
+      Map<String, String> decimals,
+      @Nullable List<String> groups) {
+    public Request {
+      groups = groups == null ? null : List.copyOf(new TreeSet<>(groups));
+    }
+
+    /** Asks for all that an admin sees. */
+    public Request(
+        Path folder,
+        @Nullable Object asOf,
+        @Nullable Object since,
+        @Nullable UUID database,
+        Map<String, String> decimals) {
+      this(folder, asOf, since, database, decimals, null);
+    }
+  }
 
   /** The extract that was asked for, which the folder may have held already. */
   public record Result(Path path, Manifest manifest, boolean isNew) {}
@@ -60,6 +83,7 @@ public final class Extract {
       if (last != null) {
         checkSameHistory(last, source.info(), request.folder());
       }
+      checkGroups(request, last);
       long since = since(source, request, last);
       if (since > t) {
         throw VarveException.invalid(
@@ -74,9 +98,24 @@ public final class Extract {
             "%s has extracts up to t = %d, and the next must start there: give --since last, or a new folder"
                 .formatted(request.folder(), last.t()));
       }
-      Manifest manifest = write(source, t, since, decimals, folder, notes);
+      Manifest manifest = write(source, request.groups(), t, since, decimals, folder, notes);
       folder.publish(manifest);
       return new Result(folder.pathOf(manifest), manifest, true);
+    }
+  }
+
+  /**
+   * A record can leave a group's rights with no change of its own, which no later extract would
+   * say.
+   */
+  private static void checkGroups(Request request, @Nullable Manifest last) {
+    if (request.groups() != null && request.since() != null) {
+      throw VarveException.invalid("an extract for groups is always whole: leave out --since");
+    }
+    if (last != null && (last.groups() != null || request.groups() != null)) {
+      throw VarveException.invalid(
+          "an extract for groups needs a folder of its own, and %s is in use"
+              .formatted(request.folder()));
     }
   }
 
@@ -104,12 +143,21 @@ public final class Extract {
 
   private static Manifest write(
       StoredSnapshot source,
+      @Nullable List<String> groups,
       long t,
       long since,
       Decimals decimals,
       ExtractFolder folder,
       Consumer<String> notes) {
-    Db db = source.db().asOf(t);
+    Db whole = source.db().asOf(t);
+    Viewer viewer = new Viewer("", groups == null ? List.of() : groups, groups == null);
+    Rights rights = new PolicyCache().rights(source.db(), viewer);
+    if (groups != null && (rights == null || !rights.hasRules())) {
+      throw VarveException.invalid(
+          "the database has no policy, so --group would leave nothing out");
+    }
+    Db db = rights == null ? whole : rights.filter(whole);
+    NavigableMap<Long, Set<Integer>> restated = Withheld.changedAfter(source.db(), since);
     Tables tables =
         new Tables(db.schema(), db.schema().asOf(since == BEGINNING ? t : since), decimals);
     TableFiles files = new TableFiles(folder, source.info().id(), t, since);
@@ -119,7 +167,7 @@ public final class Extract {
             spareBytes / RowWriter.heapBytes(tables),
             1,
             Runtime.getRuntime().availableProcessors());
-    List<Scan> ranges = EntityRanges.of(db, since, threads);
+    List<Scan> ranges = EntityRanges.of(whole, since, threads);
     Progress progress = new Progress(source.host(), ranges.size(), notes);
     List<Supplier<Unit>> tasks = new ArrayList<>();
     for (Scan range : ranges) {
@@ -128,7 +176,8 @@ public final class Extract {
         if (since == BEGINNING || range.firstE() > Ids.transaction(since)) {
           db.scan(range).forEachRemaining(rows::write);
         } else {
-          new ChangedRows(db, since, tables, rows).write(range);
+          new ChangedRows(db, since, tables, rows)
+              .write(range, restated.subMap(range.firstE(), true, range.lastE(), true));
         }
         rows.finish();
         progress.rangeDone();
@@ -136,6 +185,6 @@ public final class Extract {
       });
     }
     ParallelTasks.run(source.host(), threads, tasks);
-    return files.finish(tables, decimals, progress.facts());
+    return files.finish(tables, decimals, progress.facts(), groups);
   }
 }

@@ -11,14 +11,17 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * What one extract holds, as its {@code manifest.json} has it.
  *
  * @param since the transaction after which its changes start, or null if it is whole
  * @param decimals the choices that hold for every extract of its folder, by attribute id
+ * @param groups those with whose rights it was made, or null for an admin's
  */
 public record Manifest(
     int format,
@@ -27,7 +30,8 @@ public record Manifest(
     @Nullable Long since,
     long facts,
     Map<Integer, String> decimals,
-    List<TableEntry> tables) {
+    List<TableEntry> tables,
+    @Nullable List<String> groups) {
   static final int FORMAT = 1;
 
   private static final JsonMapper JSON =
@@ -44,7 +48,11 @@ public record Manifest(
 
   static Manifest read(Path file) throws IOException {
     try {
-      Manifest manifest = JSON.readValue(Files.readAllBytes(file), Manifest.class);
+      JsonNode tree = JSON.readTree(Files.readAllBytes(file));
+      if (tree instanceof ObjectNode fields && !fields.has("groups")) {
+        fields.putNull("groups");
+      }
+      Manifest manifest = JSON.treeToValue(tree, Manifest.class);
       if (manifest == null || manifest.format != FORMAT) {
         throw VarveException.invalid(file + " is not in a format that this version writes");
       }

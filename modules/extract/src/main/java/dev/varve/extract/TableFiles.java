@@ -57,7 +57,7 @@ final class TableFiles {
   }
 
   /** Gives a table with no rows an empty file, from which a reader learns its columns. */
-  Manifest finish(Tables tables, Decimals decimals, long facts) {
+  Manifest finish(Tables tables, Decimals decimals, long facts, @Nullable List<String> groups) {
     List<Manifest.TableEntry> entries = new ArrayList<>();
     for (Table table : tables.all()) {
       if (!counts.containsKey(table.name())) {
@@ -67,7 +67,8 @@ final class TableFiles {
       List<Manifest.ColumnEntry> columns = table.columns().stream().map(TableFiles::entry).toList();
       entries.add(new Manifest.TableEntry(table.name(), count.rows(), count.files(), columns));
     }
-    return new Manifest(Manifest.FORMAT, database, t, since, facts, decimals.chosen(), entries);
+    return new Manifest(
+        Manifest.FORMAT, database, t, since, facts, decimals.chosen(), entries, groups);
   }
 
   private static Manifest.ColumnEntry entry(Column column) {

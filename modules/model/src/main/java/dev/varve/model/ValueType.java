@@ -31,12 +31,18 @@ public enum ValueType {
    */
   DATE;
 
+  /**
+   * Another name for {@link #STRING}. A release without rights stops at a type that it does not
+   * know, so it cannot follow a database in which they are enabled.
+   */
+  public static final Keyword POLICY = new Keyword("db.type/policy");
+
   private static final Map<Keyword, ValueType> BY_IDENT =
       Stream.of(values()).collect(Collectors.toUnmodifiableMap(ValueType::ident, type -> type));
 
   /** Returns the type that has this ident, or null. */
   public static @Nullable ValueType named(@Nullable Object ident) {
-    return ident == null ? null : BY_IDENT.get(ident);
+    return ident == null ? null : POLICY.equals(ident) ? STRING : BY_IDENT.get(ident);
   }
 
   /** Returns the short name, such as {@code bigdec}. */

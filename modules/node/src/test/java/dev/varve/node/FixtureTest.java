@@ -10,8 +10,10 @@ import dev.varve.api.Export;
 import dev.varve.api.ExportRequest;
 import dev.varve.api.HistoryRequest;
 import dev.varve.audit.Verifier;
+import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
 import dev.varve.model.ValueType;
+import dev.varve.model.Viewer;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.PublicKey;
 import dev.varve.model.text.Edn;
@@ -120,6 +122,11 @@ class FixtureTest {
       }
       assertThat(used).hasSizeGreaterThanOrEqualTo(15);
       assertThat(varve.transact("[{:claim/number \"C-1\" :is/long 1}]").t()).isEqualTo(t + 1);
+
+      varve.transact("[[:db/enableRights]]");
+      varve.transact("[[:db/setPolicy [{:group \"clerks\" :read [:claim/number]}]]]");
+      assertThat(varve.as(Viewer.of("cy", "clerks")).db().asOf(t).pull("[*]", Fixture.CLAIM))
+          .containsOnlyKeys(Keyword.of("db/id"), Keyword.of("claim/number"));
     }
   }
 

@@ -31,6 +31,8 @@ class SmallHeapTest {
           "status",
           "metrics",
           "metricsText",
+          "as",
+          "isFiltered",
           "close");
 
   @Test

@@ -3,6 +3,7 @@ package dev.varve.api;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
+import dev.varve.model.Viewer;
 import dev.varve.model.merkle.Checkpoint;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 public interface Connection extends AutoCloseable {
   /** Returns the identity of the database. */
   DatabaseInfo info();
+
+  /**
+   * Returns a view of this connection that reads and writes with one user's rights, and records
+   * that user in the author of each write. It is cheap to make. Closing it does nothing.
+   */
+  Connection as(Viewer viewer);
 
   /**
    * Returns a number that this connection has given, such as a write's, in the form to keep.

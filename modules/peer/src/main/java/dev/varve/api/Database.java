@@ -5,6 +5,7 @@ import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
+import dev.varve.model.Viewer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -51,6 +52,15 @@ public interface Database {
    * own.
    */
   Database within(Duration limit);
+
+  /**
+   * Returns what one user may see of this value, by the newest policy that the peer has now. See
+   * {@link Connection#as}, which covers writes too.
+   */
+  Database as(Viewer viewer);
+
+  /** Tells whether a policy applies to this view, whether or not it hides anything. */
+  boolean isFiltered();
 
   /** Returns a view whose {@link #datoms} are every assertion and retraction. It cannot pull. */
   Database history();

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,13 @@ public record Export(
   /** Reads what {@link #toJson} wrote, and checks nothing but its shape. */
   public static Export fromJson(byte[] json) {
     return ExportJson.read(json);
+  }
+
+  /** Returns every frame that it holds, whole or in part. */
+  public Stream<Frame> frames() {
+    return Stream.concat(
+        transactions.stream().map(Inclusion::frame),
+        attestation == null ? Stream.empty() : attestation.excerpts().stream());
   }
 
   public byte[] toJson() {

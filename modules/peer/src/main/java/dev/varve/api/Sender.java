@@ -1,5 +1,6 @@
 package dev.varve.api;
 
+import dev.varve.model.Viewer;
 import java.time.Duration;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     twice. Once its key has been refused, only a higher attempt commits
  * @param tokenHash the SHA-256 in hex of the client's token, which saves nothing once the cluster
  *     has revoked it. It counts only beside an attempt
+ * @param viewer whose rights the transaction has, if not all. See {@link Connection#as}
  */
 public record Sender(
     @Nullable String client,
@@ -24,7 +26,8 @@ public record Sender(
     @Nullable UUID database,
     Duration age,
     @Nullable Long attempt,
-    @Nullable String tokenHash) {
+    @Nullable String tokenHash,
+    @Nullable Viewer viewer) {
   /** This process itself. */
   public static final Sender SELF = new Sender(null, null, null, Duration.ZERO);
 
@@ -42,6 +45,28 @@ public record Sender(
       Duration age,
       @Nullable Long attempt) {
     this(client, adminToken, database, age, attempt, null);
+  }
+
+  /** Makes one to whom no policy applies. */
+  public Sender(
+      @Nullable String client,
+      @Nullable String adminToken,
+      @Nullable UUID database,
+      Duration age,
+      @Nullable Long attempt,
+      @Nullable String tokenHash) {
+    this(client, adminToken, database, age, attempt, tokenHash, null);
+  }
+
+  public Sender withViewer(@Nullable Viewer other) {
+    return new Sender(
+        other == null ? client : other.name(),
+        adminToken,
+        database,
+        age,
+        attempt,
+        tokenHash,
+        other);
   }
 
   @Override

@@ -106,6 +106,11 @@ public final class Bases {
     return reach(Ids.isPossible(lastT) ? basis.asOf(Math.max(lastT, 0)) : basis);
   }
 
+  /** Returns the newest value that this peer holds, without waiting for its own writes. */
+  Db held() {
+    return follower.view().db();
+  }
+
   /** Returns today's schema, with every name that this peer's own writes have given. */
   Schema today() {
     return reach(Basis.NEWEST).db().schema();

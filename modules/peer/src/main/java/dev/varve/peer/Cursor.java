@@ -2,6 +2,8 @@ package dev.varve.peer;
 
 import dev.varve.db.Db;
 import dev.varve.db.Snapshot;
+import dev.varve.db.rights.FilteredDb;
+import dev.varve.db.rights.Rights;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Coercion;
 import dev.varve.model.Frame;
@@ -48,13 +50,18 @@ record Cursor(long t, Matcher place, String speculation, @Nullable UUID database
 
   /** Leaves out when and where it was made, so that one which is made again takes the cursor. */
   private static String speculationOf(Db basis) {
-    if (!(basis instanceof Snapshot snapshot) || snapshot.isSaved()) {
+    Rights rights = basis instanceof FilteredDb filtered ? filtered.rights() : null;
+    Db whole = basis instanceof FilteredDb filtered ? filtered.whole() : basis;
+    if (!(whole instanceof Snapshot snapshot) || snapshot.isSaved()) {
       return "";
     }
     CRC32C sum = new CRC32C();
     ByteWriter fact = new ByteWriter();
     for (Frame frame : snapshot.imaginedFrames()) {
       for (Frame.Cursor at = frame.cursor(); at.next(); ) {
+        if (rights != null && !rights.shows(at.datom())) {
+          continue;
+        }
         fact.truncate(0);
         fact.writeLong(at.e()).writeInt(at.a()).writeByte(at.added() ? 1 : 0);
         if (at.a() != BuiltIns.TX_INSTANT && at.a() != BuiltIns.TX_AUTHOR) {

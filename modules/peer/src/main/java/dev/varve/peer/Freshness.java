@@ -1,6 +1,7 @@
 package dev.varve.peer;
 
 import dev.varve.api.PeerStatus;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Freshness implements AutoCloseable {
   private static final Duration PACE = Duration.ofSeconds(1);
   private static final int MAX_GOALS = 3600;
+  private static final Duration POLICY_LEASE = Duration.ofMinutes(5);
 
   private record Goal(long askedNs, long reachedT) {}
 
@@ -33,7 +35,7 @@ final class Freshness implements AutoCloseable {
   private final TailClient tail;
   private final Supplier<Position> position;
   private final Deque<Goal> goals = new ArrayDeque<>();
-  private long currentNs;
+  private volatile long currentNs;
   private String trouble = "The log group has not answered";
   private volatile boolean closed;
 
@@ -62,6 +64,16 @@ final class Freshness implements AutoCloseable {
       currentNs = goals.removeFirst().askedNs();
     }
     return Duration.ofNanos(host.nowNs() - currentNs);
+  }
+
+  /** Refuses a filtered read if this peer may long have missed a change of the policy. */
+  void requireRecentPolicy() {
+    if (host.nowNs() - currentNs > POLICY_LEASE.toNanos() && age().compareTo(POLICY_LEASE) > 0) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "this peer has been behind for over %d s, so it cannot tell who may see what"
+              .formatted(POLICY_LEASE.toSeconds()));
+    }
   }
 
   synchronized @Nullable String staleBecause() {

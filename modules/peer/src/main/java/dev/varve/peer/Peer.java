@@ -16,6 +16,7 @@ import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
 import dev.varve.db.TieredDb;
 import dev.varve.db.changes.HistoryQuery;
+import dev.varve.db.rights.PolicyCache;
 import dev.varve.feed.FeedWriter;
 import dev.varve.feed.Follower;
 import dev.varve.feed.Following;
@@ -31,6 +32,7 @@ import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
+import dev.varve.model.Viewer;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.Hash;
 import dev.varve.model.text.Edn;
@@ -135,6 +137,9 @@ public final class Peer implements Connection {
             follower instanceof RelayFollower relayed ? relayed.queries() : null,
             new TxRules(null, IdRanges.ALL, host, unused -> {}),
             this::frame,
+            new PolicyCache(),
+            freshness,
+            null,
             null);
   }
 
@@ -168,6 +173,11 @@ public final class Peer implements Connection {
   }
 
   @Override
+  public Connection as(Viewer viewer) {
+    return new FilteredConnection(this, viewer);
+  }
+
+  @Override
   public Bookmark bookmark(long t) {
     return new Bookmark(numbering.forBookmarks(null), numbering.checked(t, numbering.named(null)));
   }
@@ -193,21 +203,36 @@ public final class Peer implements Connection {
   public CompletableFuture<TxResult> transactFor(
       Sender sender, TxRequest request, Duration timeout) {
     requireOpen();
-    return writer.transactFor(sender, numbering.checked(request, sender.database()), timeout);
+    // Until rights are enabled, the writer may be of a release that knows no viewers. One that has
+    // a policy refuses a token that comes without its viewer.
+    boolean omitsViewer =
+        sender.tokenHash() != null && !shared.policies().isEnabled(follower.view().db().schema());
+    return writer.transactFor(
+        omitsViewer ? sender.withViewer(null) : sender,
+        numbering.checked(request, sender.database()),
+        timeout);
   }
 
   @Override
   public TxResult transact(TxRequest request) {
+    return transact(Sender.SELF, request);
+  }
+
+  TxResult transact(Sender sender, TxRequest request) {
     requireOpen();
-    return writer.transactAndWait(numbering.checked(request, null), Basis.DEFAULT_TIMEOUT);
+    return writer.transactAndWait(sender, numbering.checked(request, null), Basis.DEFAULT_TIMEOUT);
   }
 
   @Override
   public TxResult transact(String edn) {
+    return transact(operations(edn));
+  }
+
+  static List<?> operations(String edn) {
     if (!(Edn.parse(edn) instanceof List<?> data)) {
       throw VarveException.invalid("a transaction is a vector of operations");
     }
-    return transact(data);
+    return data;
   }
 
   @Override
@@ -255,15 +280,34 @@ public final class Peer implements Connection {
 
   @Override
   public Subscription subscribe(long afterT, Consumer<Transaction> listener) {
+    return subscribe(ownBookmark(afterT), listener);
+  }
+
+  Bookmark ownBookmark(long t) {
     numbering.requireOwn(numbering.named(null));
-    return subscribe(bookmark(Math.max(afterT, 0)), listener);
+    return bookmark(Math.max(t, 0));
+  }
+
+  boolean hasPolicy(Viewer viewer) {
+    Db held = bases.held();
+    return shared.policies().isEnabled(held.schema())
+        && TimeLimit.usual(host).read(() -> shared.policies().rights(held, viewer) != null);
+  }
+
+  Host host() {
+    return host;
   }
 
   @Override
   public Subscription subscribe(Bookmark after, Consumer<Transaction> listener) {
+    return subscribe(this, after, listener);
+  }
+
+  /** Subscribes to the log as this peer, or a view of it, gives it. */
+  Subscription subscribe(Connection view, Bookmark after, Consumer<Transaction> listener) {
     requireOpen();
     numbering.requireOwn(numbering.known(after.database()));
-    return new LogSubscription(host, this, follower, numbering.checked(after), listener);
+    return new LogSubscription(host, view, follower, numbering.checked(after), listener);
   }
 
   @Override

@@ -17,6 +17,9 @@ import dev.varve.db.ViewDb;
 import dev.varve.db.memory.Allowance;
 import dev.varve.db.pull.Pull;
 import dev.varve.db.pull.PullPattern;
+import dev.varve.db.rights.FilteredDb;
+import dev.varve.db.rights.PolicyCache;
+import dev.varve.db.rights.Rights;
 import dev.varve.feed.Follower;
 import dev.varve.feed.QueryProtocol;
 import dev.varve.model.ConflictException;
@@ -33,6 +36,7 @@ import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
+import dev.varve.model.Viewer;
 import dev.varve.peer.relayed.RelayedQueries;
 import dev.varve.query.ast.Source;
 import dev.varve.runtime.Host;
@@ -62,6 +66,7 @@ final class PeerDatabase implements Database {
    * What all of one peer's values have in common.
    *
    * @param numbersFrom the database that the caller has said its numbers come from, if any
+   * @param filter whose view it is, if anybody's
    */
   record Shared(
       Host host,
@@ -71,13 +76,36 @@ final class PeerDatabase implements Database {
       @Nullable RelayedQueries relayed,
       TxRules rules,
       LongFunction<Frame> saved,
-      @Nullable UUID numbersFrom) {
+      PolicyCache policies,
+      Freshness freshness,
+      @Nullable UUID numbersFrom,
+      @Nullable Filter filter) {
+    Shared withFilter(Filter other) {
+      return new Shared(
+          host,
+          bases,
+          patterns,
+          queries,
+          relayed,
+          rules,
+          saved,
+          policies,
+          freshness,
+          numbersFrom,
+          other);
+    }
+
     Shared withNumbersFrom(@Nullable UUID database) {
       return database == null
           ? this
-          : new Shared(host, bases, patterns, queries, relayed, rules, saved, database);
+          : new Shared(
+              host, bases, patterns, queries, relayed, rules, saved, policies, freshness, database,
+              filter);
     }
   }
+
+  /** A viewer, with their rights if there is a policy. */
+  record Filter(Viewer viewer, @Nullable Rights rights) {}
 
   /**
    * What tells one value from another.
@@ -188,6 +216,38 @@ final class PeerDatabase implements Database {
   }
 
   @Override
+  public Database as(Viewer viewer) {
+    if (shared.filter() != null || !speculative(cut.uncut()).isEmpty()) {
+      throw VarveException.invalid("only a saved value that is nobody's view yet can be filtered");
+    }
+    return viewOf(viewer);
+  }
+
+  private PeerDatabase viewOf(Viewer viewer) {
+    Db held = shared.bases().held();
+    Rights rights =
+        shared.policies().isEnabled(held.schema()) ? time.read(() -> newestRights(viewer)) : null;
+    return new PeerDatabase(
+        shared.withFilter(new Filter(viewer, rights)), time, origin, cut, sinceT, history);
+  }
+
+  /** Waits for this peer's own writes, as a read of the past otherwise would not. */
+  private @Nullable Rights newestRights(Viewer viewer) {
+    shared.freshness().requireRecentPolicy();
+    return shared.policies().rights(shared.bases().reach(Basis.NEWEST).db(), viewer);
+  }
+
+  @Override
+  public boolean isFiltered() {
+    return rights() != null;
+  }
+
+  @Nullable Rights rights() {
+    Filter filter = shared.filter();
+    return filter == null ? null : filter.rights();
+  }
+
+  @Override
   public Database history() {
     return new PeerDatabase(shared, time, origin, cut, sinceT, true);
   }
@@ -215,7 +275,7 @@ final class PeerDatabase implements Database {
       requireReadable();
       PullPattern parsed = shared.patterns().parse(pattern);
       List<Scan> lookups = cut.isKnown() ? List.of() : Lookups.scans(origin.db(), List.of(entity));
-      long e = cut.db(shared.host(), lookups).resolve(entity);
+      long e = filtered(cut.db(shared.host(), lookups)).resolve(entity);
       return Pull.pull(present("pull"), parsed, e);
     });
   }
@@ -266,7 +326,7 @@ final class PeerDatabase implements Database {
       PullPattern parsed = shared.patterns().parse(pattern);
       boolean prefetches = entities.size() > 1 || !cut.isKnown();
       List<Scan> lookups = prefetches ? Lookups.scans(origin.db(), entities) : List.of();
-      Db db = cut.db(shared.host(), entities.size() == 1 ? lookups : List.of());
+      Db db = filtered(cut.db(shared.host(), entities.size() == 1 ? lookups : List.of()));
       if (entities.size() > 1) {
         shared.host().await(origin.db().prefetch(lookups));
       }
@@ -344,19 +404,28 @@ final class PeerDatabase implements Database {
   @Override
   public Speculation with(TxRequest request) {
     return time.read(() -> {
-      Db db = db();
+      Snapshot db = whole(db());
+      Rights rights = rightsToSpeculate(db);
       TxRequest checked = numbering().withoutBookmarks(request);
       try (Allowance allowance = db.allowance()) {
         Frame frame =
             shared
                 .rules()
                 .speculate(
-                    ((Snapshot) db).keptIn(allowance.hold()),
+                    db.keptIn(allowance.hold()),
                     checked,
                     shared.host().name(),
                     shared.host().wallMicros(),
-                    origin.position().live());
-        return new Speculation(cutAt(db.with(frame)), TxResult.of(frame));
+                    origin.position().live(),
+                    rights);
+        Db after = db.with(frame);
+        Shared judged =
+            rights == null
+                ? shared
+                : shared.withFilter(new Filter(rights.viewer(), rights.after(after)));
+        return new Speculation(
+            new PeerDatabase(judged, time, origin, new Cut(after), sinceT, history),
+            TxResult.of(frame));
       } catch (KeyIsSaved e) {
         Frame first =
             speculative(db).stream()
@@ -373,15 +442,28 @@ final class PeerDatabase implements Database {
     });
   }
 
+  /** A transaction that followed the past would have to be judged by the rights of the past. */
+  private @Nullable Rights rightsToSpeculate(Snapshot db) {
+    Rights rights = rights();
+    if (rights != null && db.t() != rights.t() && !cut.isNewest()) {
+      throw new VarveException(
+          ErrorCode.FORBIDDEN,
+          "under a policy, a transaction can be tried only on the newest basis");
+    }
+    return rights == null ? null : rights.after(db);
+  }
+
   @SuppressWarnings("ReferenceEquality") // Views share the very cut.
   boolean isViewOf(PeerDatabase other) {
     return cut == other.cut;
   }
 
-  /** Returns the relays, if there are any and this value is all that was saved up to some t. */
+  /** Returns the relays, if there are any and this value shows all that was saved up to some t. */
   @Nullable RelayedQueries relays() {
     requireReadable();
-    return cut.uncut() instanceof Snapshot whole && whole.isSaved() ? shared.relayed() : null;
+    return !isFiltered() && cut.uncut() instanceof Snapshot whole && whole.isSaved()
+        ? shared.relayed()
+        : null;
   }
 
   boolean isView() {
@@ -407,7 +489,7 @@ final class PeerDatabase implements Database {
    */
   PeerDatabase at(Cursor cursor) {
     long t = numbering().checked(cursor.t(), cursor.database());
-    Db db = db();
+    Db db = whole(db());
     if (t > db.t() && !cut.isNewest() && !cursor.unsaved()) {
       throw VarveException.invalid(
           "the cursor keeps the basis t = %d, which is later than asOf (t = %d): start again without it"
@@ -418,10 +500,13 @@ final class PeerDatabase implements Database {
             .atLeast(numbering().own(t))
             .within(Duration.ofNanos(Math.max(0, shared.host().timeLeftNs())));
     Db basis =
-        (t <= db.t() || cursor.unsaved() ? db : of(shared, shared.bases().reach(reaching)).db())
+        (t <= db.t() || cursor.unsaved()
+                ? db
+                : of(shared, shared.bases().reach(reaching)).unfiltered())
             .asOf(t);
     cursor.checkIsOf(basis);
-    return cutAt(basis);
+    Filter filter = shared.filter();
+    return filter != null && t > db.t() ? cutAt(basis).viewOf(filter.viewer()) : cutAt(basis);
   }
 
   Numbering numbering() {
@@ -460,7 +545,11 @@ final class PeerDatabase implements Database {
   }
 
   private static List<Frame> speculative(Db db) {
-    return ((Snapshot) db).imaginedFrames();
+    return whole(db).imaginedFrames();
+  }
+
+  private static Snapshot whole(Db db) {
+    return (Snapshot) (db instanceof FilteredDb filtered ? filtered.whole() : db);
   }
 
   private PeerDatabase cutAt(Db db) {
@@ -473,6 +562,15 @@ final class PeerDatabase implements Database {
   }
 
   Db db() {
+    return filtered(unfiltered());
+  }
+
+  private Db filtered(Db whole) {
+    Rights rights = rights();
+    return rights == null ? whole : rights.filter(whole);
+  }
+
+  private Db unfiltered() {
     requireReadable();
     return unchecked();
   }
@@ -509,13 +607,14 @@ final class PeerDatabase implements Database {
     if (narrowed.t() != null) {
       reached(numbering().checked(narrowed.t(), shared.numbersFrom()));
     }
-    Snapshot db = (Snapshot) db();
+    Db db = db();
     return () -> {
       // Each datom that is passed over is a step too, since there may be any number of those.
       Iterator<Datom> datoms =
           time.steps(() ->
-              db.resumable(
-                  narrowed.scan(), part -> history ? db.history(part, sinceT) : db.scan(part)));
+              whole(db)
+                  .resumable(
+                      narrowed.scan(), part -> history ? db.history(part, sinceT) : db.scan(part)));
       // A stream's iterator would keep the last fact, which may be large.
       return new Iterator<>() {
         private @Nullable Fact due;

@@ -3,10 +3,13 @@ package dev.varve.peer;
 import dev.varve.api.Query;
 import dev.varve.api.QueryResult;
 import dev.varve.db.memory.Allowance;
+import dev.varve.db.rights.Rights;
 import dev.varve.feed.DataCodec;
 import dev.varve.feed.QueryProtocol;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ValueCodec;
+import dev.varve.model.text.Edn;
 import dev.varve.peer.relayed.RelayedQueries;
 import dev.varve.query.Answer;
 import dev.varve.query.Datalog;
@@ -28,8 +31,10 @@ import org.jspecify.annotations.Nullable;
  * basis. A relay runs it if it will, and the engine is not loaded until one does not.
  */
 final class Queries {
-  /** A cursor's place is the number of rows already given. */
-  private static final Pattern PLACE = Pattern.compile("\\d{1,9}");
+  /**
+   * A cursor's place is the number of rows already given, and under a policy a hash of the last.
+   */
+  private static final Pattern PLACE = Pattern.compile("(\\d{1,9})(-\\d{1,10}|)");
 
   private final Host host;
   private final Supplier<Allowance> memory;
@@ -45,9 +50,12 @@ final class Queries {
 
   QueryResult run(PeerDatabase asked, Query query) {
     Cursor cursor = query.cursor() == null ? null : Cursor.parse(query.cursor(), PLACE, "a query");
-    long skip = cursor == null ? 0 : Long.parseLong(cursor.place().group());
+    long skip = cursor == null ? 0 : Long.parseLong(cursor.place().group(1));
     PeerDatabase main = cursor == null ? asked : asked.at(cursor);
     Supplier<List<@Nullable Object>> arguments = () -> arguments(datalog(), asked, cursor, query);
+    if (cursor != null && skip > 0 && (main.isFiltered() || !cursor.place().group(2).isEmpty())) {
+      requireSamePlace(query, skip, cursor.place().group(2), arguments.get());
+    }
     QueryResult relayed = inRelay(main, query, skip, arguments);
     return relayed != null ? relayed : here(main, query, skip, arguments.get());
   }
@@ -88,7 +96,7 @@ final class Queries {
     return new RelayedResult(
         answer,
         items,
-        answer.hasMore() ? cursor(main, skip + items.size()) : null,
+        answer.hasMore() ? cursor(main, skip + items.size(), "") : null,
         () -> new TimeLimit(host, query.timeout()).read(plan),
         () -> datalog().entityColumns(text, arguments.get(), limits(query, skip)));
   }
@@ -125,25 +133,43 @@ final class Queries {
     return new Datalog.Limits(skip, query.limit(), query.timeout(), query.maxBytes());
   }
 
-  private static String cursor(PeerDatabase main, long rows) {
-    return main.numbering().cursor(Cursor.bare(main.db(), Long.toString(rows)));
+  /** Rights follow the newest facts, so rows can come and go even at a cursor's basis. */
+  private void requireSamePlace(
+      Query query, long skip, String hash, List<@Nullable Object> arguments) {
+    Datalog.Limits last = new Datalog.Limits(skip - 1, 1, query.timeout(), query.maxBytes());
+    if (!hashOfLast(datalog().run(query.query(), arguments, last)).equals(hash)) {
+      throw VarveException.invalid(
+          "the caller's rights have changed since the last page, and its rows have moved: start again without the cursor");
+    }
+  }
+
+  private static String hashOfLast(Answer answer) {
+    return "-" + Integer.toUnsignedString(Edn.print(answer.lastRow()).hashCode());
+  }
+
+  private static String cursor(PeerDatabase main, long rows, String hash) {
+    return main.numbering().cursor(Cursor.bare(main.db(), rows + hash));
   }
 
   private QueryResult here(
       PeerDatabase main, Query query, long skip, List<@Nullable Object> arguments) {
     Answer answer = datalog().run(query.query(), arguments, limits(query, skip));
     return new Result(
-        main.t(), answer, answer.hasMore() ? cursor(main, skip + answer.size()) : null);
+        main,
+        answer,
+        answer.hasMore()
+            ? cursor(main, skip + answer.size(), main.isFiltered() ? hashOfLast(answer) : "")
+            : null);
   }
 
   QueryResult stream(PeerDatabase db, Query query) {
     if (query.cursor() != null) {
       throw VarveException.invalid("a streamed answer has no pages, so it takes no cursor");
     }
-    long t = db.t();
+
     Answer answer =
         datalog().stream(query.query(), arguments(datalog(), db, null, query), limits(query, 0));
-    return new Result(t, answer, null);
+    return new Result(db, answer, null);
   }
 
   private static List<@Nullable Object> arguments(
@@ -185,9 +211,12 @@ final class Queries {
     private final long t;
     private final @Nullable String next;
     private final Answer answer;
+    private final boolean showsPlan;
 
-    Result(long t, Answer answer, @Nullable String next) {
-      this.t = t;
+    Result(PeerDatabase db, Answer answer, @Nullable String next) {
+      Rights rights = db.rights();
+      this.showsPlan = rights == null || rights.readsAll();
+      this.t = db.t();
       this.answer = answer;
       this.next = next;
     }
@@ -242,6 +271,12 @@ final class Queries {
 
     @Override
     public List<String> plan() {
+      if (!showsPlan) {
+        answer.close();
+        throw new VarveException(
+            ErrorCode.FORBIDDEN,
+            "a plan rests on counts of all facts, so the policy shows it only to those who read everything");
+      }
       return answer.plan();
     }
 

@@ -100,6 +100,9 @@ class FailedStepTest {
                 null,
                 rules,
                 null,
+                null,
+                null,
+                null,
                 null),
             new Follower.View(
                 failing.value(newest.t(), newest.schema(), newest.nextFamily() - 1),

@@ -46,7 +46,8 @@ class OwnNamesTest {
     bases.acknowledged(3);
     past =
         PeerDatabase.of(
-            new PeerDatabase.Shared(host, bases, new Patterns(), null, null, rules, null, null),
+            new PeerDatabase.Shared(
+                host, bases, new Patterns(), null, null, rules, null, null, null, null, null),
             bases.reach(Basis.NEWEST.asOf(2)));
   }
 

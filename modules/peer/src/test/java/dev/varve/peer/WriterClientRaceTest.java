@@ -3,6 +3,7 @@ package dev.varve.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.api.Sender;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
@@ -75,7 +76,7 @@ class WriterClientRaceTest {
   void anInterruptedWriteHasAnUnknownOutcomeAndIsNotSentAgain() {
     WriterClient client = new WriterClient(host(), CLUSTER);
     TxRequest request = TxRequest.of(List.of()).withKey("k");
-    assertThatThrownBy(() -> client.transactAndWait(request, Duration.ofDays(10_000)))
+    assertThatThrownBy(() -> client.transactAndWait(Sender.SELF, request, Duration.ofDays(10_000)))
         .isInstanceOfSatisfying(
             VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNKNOWN_OUTCOME))
         .hasMessageContaining("\"k\"");

@@ -77,6 +77,12 @@ public final class Answer implements Iterable<@Nullable Object> {
     return ((Slice.Whole) slice).tuples().size();
   }
 
+  /** Returns the last row before any pull is made, or no values. Not for a streamed answer. */
+  public List<@Nullable Object> lastRow() {
+    List<@Nullable Object[]> tuples = ((Slice.Whole) slice).tuples();
+    return tuples.isEmpty() ? List.of() : Arrays.asList(columnsOf(tuples.getLast()));
+  }
+
   /** Returns a name for each column: its key, or else its variable or aggregate. */
   public List<String> columns() {
     return find.names();

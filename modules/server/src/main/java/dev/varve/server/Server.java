@@ -7,7 +7,7 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Role;
-import dev.varve.server.api.Api;
+import dev.varve.server.api.ApiRoutes;
 import dev.varve.server.auth.Authenticator;
 import dev.varve.server.http.Calls;
 import dev.varve.server.http.ConsoleSignIn;
@@ -148,7 +148,7 @@ public final class Server implements AutoCloseable {
     Monitor monitor = new Monitor(node, startup::connection);
     if (reads != null) {
       add(
-          new Api(startup::connection)
+          new ApiRoutes(startup::connection)
               .routes().stream().map(startup::delay).map(reads.log()::watch).toList());
       add(List.of(reads.log().watch(reads.route())));
       add(List.of(monitor.cluster(), Monitor.token()));

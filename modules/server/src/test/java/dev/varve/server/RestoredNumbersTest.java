@@ -11,7 +11,7 @@ import dev.varve.model.Instants;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.Hash;
 import dev.varve.node.Embedded;
-import dev.varve.server.api.Api;
+import dev.varve.server.api.ApiRoutes;
 import dev.varve.server.http.ServerConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -94,7 +94,7 @@ class RestoredNumbersTest {
 
   @Test
   void everyRouteIsTested() {
-    assertThat(new Api(() -> varve).routes())
+    assertThat(new ApiRoutes(() -> varve).routes())
         .map(route -> route.path().substring("/v1/".length()))
         .filteredOn(path -> !path.equals("transact"))
         .hasSameElementsAs(reads().map(call -> call.split("[ ?]", 2)[0]).toList());

@@ -319,7 +319,8 @@ class ServerTest {
             (self, method, _) ->
                 switch (method.getName()) {
                   case "t" -> 1L;
-                  case "within" -> self;
+                  case "within", "as" -> self;
+                  case "isFiltered" -> false;
                   default -> work.call();
                 });
     return fake(

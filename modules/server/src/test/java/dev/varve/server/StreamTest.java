@@ -257,7 +257,8 @@ class StreamTest {
             (self, method, _) ->
                 switch (method.getName()) {
                   case "t" -> 1L;
-                  case "within" -> self;
+                  case "within", "as" -> self;
+                  case "isFiltered" -> false;
                   default -> facts;
                 });
     Connection connection =

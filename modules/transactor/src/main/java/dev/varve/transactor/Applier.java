@@ -1,6 +1,7 @@
 package dev.varve.transactor;
 
 import dev.varve.db.Db;
+import dev.varve.db.rights.RightsSchema;
 import dev.varve.index.run.Runs;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
@@ -466,6 +467,9 @@ final class Applier implements AutoCloseable {
     TxRules.Outcome outcome;
     try {
       outcome = applyRules(db, attempt, after);
+      if (outcome.changedRules()) {
+        requireNoOldPeers(outcome.frame());
+      }
     } catch (VarveException e) {
       if (!Verdicts.isVerdict(e)) {
         throw e;
@@ -477,6 +481,15 @@ final class Applier implements AutoCloseable {
     guard.requireSentAnew(attempt);
     requireRoom(outcome.frame(), after);
     return outcome;
+  }
+
+  /** A peer that knows no rights would go on showing the past to every token. */
+  private void requireNoOldPeers(Frame frame) {
+    if (!tokens.shutsOutOldPeers() && RightsSchema.isEnabledBy(frame)) {
+
+      throw VarveException.invalid(
+          "peers of an older release may still accept tokens: run \"varve rights enable\"");
+    }
   }
 
   /** Its key has been looked up by now. A verdict needs access too, since it quotes facts. */
@@ -530,7 +543,7 @@ final class Applier implements AutoCloseable {
       if (saved != Ids.NONE) {
         throw new KeyIsSaved(Ids.t(saved));
       }
-      plan = rules.plan(db, attempt.request, plan);
+      plan = rules.plan(db, attempt.request, plan, attempt.author.viewer());
     }
     return rules.apply(db, plan, stamp, recent, attempt.isWaitedFor);
   }

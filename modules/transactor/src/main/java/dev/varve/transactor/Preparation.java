@@ -87,7 +87,7 @@ final class Preparation {
         () -> {
           TxRequest request = attempt.request.decode();
           decoded.accept(request);
-          Plan plan = rules.plan(db, request, attempt.digest());
+          Plan plan = rules.plan(db, request, attempt.digest(), attempt.author.viewer());
           if (rules.firstReads(db, plan).isEmpty()
               && rules.secondReads(db, plan).isEmpty()
               && rules.savedAs(db, plan) == Ids.NONE) {
@@ -120,7 +120,7 @@ final class Preparation {
           () -> {
             TxRequest request = attempt.request.decode();
             decoded.accept(request);
-            Plan plan = rules.plan(db, request, attempt.digest());
+            Plan plan = rules.plan(db, request, attempt.digest(), attempt.author.viewer());
             first.addAll(rules.firstReads(db, plan));
             attempt.plan = plan;
           });
@@ -186,7 +186,9 @@ final class Preparation {
     List<Plan> plans = new ArrayList<>(attempts.size());
     for (Attempt attempt : attempts) {
       if (attempt.request.body().length <= LIGHT_BYTES) {
-        tentatively(attempt, () -> attempt.plan = rules.plan(db, attempt.request));
+        tentatively(
+            attempt,
+            () -> attempt.plan = rules.plan(db, attempt.request, null, attempt.author.viewer()));
       }
       if (attempt.plan != null) {
         plans.add(attempt.plan);
@@ -242,7 +244,7 @@ final class Preparation {
     if (plan == null || !plan.hasRulesOf(rulesT)) {
       // What it uses may have been defined since it was fetched for.
       attempt.plan = null;
-      plan = rules.plan(db, attempt.request, plan);
+      plan = rules.plan(db, attempt.request, plan, attempt.author.viewer());
       attempt.plan = plan;
     }
     rules.rehearse(db, plan, recent, mayBeNext);

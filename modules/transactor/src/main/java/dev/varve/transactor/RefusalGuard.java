@@ -7,8 +7,10 @@ import dev.varve.index.refusal.RefusedKey.Name;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.model.Viewer;
 import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Unit;
+import dev.varve.tx.Author;
 import dev.varve.tx.protocol.TxProtocol;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -202,6 +204,11 @@ final class RefusalGuard {
   private static long request(Name name, Attempt attempt, boolean bindsAdmins) {
     long hash =
         Hashing.xxh3_64().hashLongLongLongToLong(name.hash(), attempt.digest(), number(attempt));
+    Viewer viewer = attempt.author.viewer();
+    if (viewer != null && !viewer.equals(Author.UNDESCRIBED)) {
+      // A reply quotes what its caller may see, so nobody else is told it.
+      hash ^= Hashing.xxh3_64().hashCharsToLong(viewer.name());
+    }
     return bindsAdmins ? hash : ~hash;
   }
 }

@@ -13,6 +13,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.IdRanges;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
+import dev.varve.model.Viewer;
 import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -181,7 +182,8 @@ public final class Transactor implements AutoCloseable {
 
   private void serve() {
     Network network = host.network();
-    network.serve(TxProtocol.OFFER, (caller, offer) -> offer(caller, offer, null, null, null));
+    network.serve(
+        TxProtocol.OFFER, (caller, offer) -> offer(caller, offer, null, null, null, null));
     network.serve(
         TxProtocol.FORWARDED,
         (caller, call) ->
@@ -190,12 +192,24 @@ public final class Transactor implements AutoCloseable {
                 call.relayed().offer(),
                 call.relayed().attempt(),
                 call.relayed().adminToken(),
-                call.tokenHash()));
+                call.tokenHash(),
+                call.tokenHash() == null ? null : Author.UNDESCRIBED));
+    network.serve(
+        TxProtocol.FOR_VIEWER,
+        (caller, call) ->
+            offer(
+                caller,
+                call.offer(),
+                call.attempt(),
+                call.adminToken(),
+                call.tokenHash(),
+                call.viewer()));
     network.serve(
         AdminProtocol.OFFER,
-        (caller, asked) -> offer(caller, asked.offer(), null, asked.token(), null));
+        (caller, asked) -> offer(caller, asked.offer(), null, asked.token(), null, null));
     network.serve(TxProtocol.TICKET, (_, _) -> writing().ticket());
-    network.serve(TxProtocol.LOAD, (caller, load) -> writing().load(load, author(caller, null)));
+    network.serve(
+        TxProtocol.LOAD, (caller, load) -> writing().load(load, author(caller, null, null)));
     network.serve(SavedKeys.FIND, (_, keys) -> keys.findIn(newest(), host));
     network.serve(SavedKeys.DIGESTS, (_, keys) -> writing().digests(keys));
     network.serve(TxProtocol.HAIL, (_, hail) -> detector.hailed(hail));
@@ -269,9 +283,10 @@ public final class Transactor implements AutoCloseable {
       TxProtocol.Offer offer,
       @Nullable Long attempt,
       @Nullable String adminToken,
-      @Nullable String tokenHash) {
+      @Nullable String tokenHash,
+      @Nullable Viewer viewer) {
     TxProtocol.Submit submit = offer.submit();
-    Author author = author(caller, submit.onBehalfOf());
+    Author author = author(caller, submit.onBehalfOf(), viewer);
     WriterTerm writing = writing(submit);
     CompletableFuture<Unit> informed =
         tokenHash == null || tokens.isRecent() ? Unit.done() : tokens.refresh();
@@ -294,17 +309,19 @@ public final class Transactor implements AutoCloseable {
         writing.offer(
             offer,
             attempt,
-            new Author(author.name(), true, author.isRevoked()),
+            new Author(author.name(), true, author.isRevoked(), viewer),
             tokenHash,
             cleared);
     return cleared.thenCompose(_ -> answer);
   }
 
-  private static Author author(Network.Caller caller, @Nullable String client) {
+  private static Author author(
+      Network.Caller caller, @Nullable String client, @Nullable Viewer viewer) {
     return new Author(
         client == null ? caller.name() : caller.name() + "/" + client,
         caller.role() == Role.ADMIN,
-        caller.isRevoked());
+        caller.isRevoked(),
+        viewer);
   }
 
   private WriterTerm writing() {

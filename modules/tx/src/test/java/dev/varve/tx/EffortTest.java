@@ -54,7 +54,8 @@ class EffortTest {
     String change = "[:db/add :note/body :db/unique :value]";
     Plan early = rehearsed(change);
     ledger.tx("{:db/ident :made/meanwhile}");
-    Plan plan = ledger.rules.plan(ledger.db(), EncodedRequest.of(Ledger.request(change)), early);
+    Plan plan =
+        ledger.rules.plan(ledger.db(), EncodedRequest.of(Ledger.request(change)), early, null);
     assertThatThrownBy(() -> apply(plan)).hasMessageContaining("cannot become unique");
     assertThat(serial.facts).isLessThan(20);
     ledger.tx("[:db/retractEntity " + Ids.of(1001, 0) + "]");

@@ -42,10 +42,11 @@ class DeadlineTest {
   private static final Query QUERY =
       Query.of("[:find (pull ?c [*]) :in $ ?c :where [?c :claim/number]]", CLAIM);
   private static final Set<String> WAIT_ONLY_FOR_A_DATE =
-      Set.of("t", "schema", "bookmark", "since", "within", "asOf");
+      Set.of("t", "schema", "bookmark", "since", "within", "asOf", "as", "isFiltered");
   private static final Set<String> NEVER_WAIT =
       Set.of(
           "info",
+          "as",
           "bookmark",
           "subscribe",
           "status",

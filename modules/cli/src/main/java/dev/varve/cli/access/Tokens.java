@@ -112,7 +112,7 @@ public final class Tokens {
           "These are the directory's tokens. The cluster was not asked: " + e.getMessage());
       list = new AccessFiles(dir.get()).read();
     }
-    return list.tokens().stream().map(Token::parse).toList();
+    return Token.parseAll(list.tokens());
   }
 
   @Command(description = "Stop accepting a token, or a person who signs in through a provider.")

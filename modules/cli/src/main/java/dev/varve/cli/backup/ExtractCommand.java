@@ -12,6 +12,7 @@ import dev.varve.model.VarveException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,12 @@ public final class ExtractCommand implements Callable<Integer> {
       description = "The decimal places of an attribute's column, out of 38 digits. Default: 9.")
   private Map<String, String> decimals = new LinkedHashMap<>();
 
+  @Option(
+      names = "--group",
+      paramLabel = "GROUP",
+      description = "Only what the policy shows this group. May be repeated.")
+  private @Nullable List<String> groups;
+
   @Mixin private final DatabaseOption database = new DatabaseOption();
 
   @Mixin private final RateOption rate = new RateOption();
@@ -56,7 +63,7 @@ public final class ExtractCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Object start = Extract.LAST.equals(since) ? since : moment("--since", since);
     Extract.Request request =
-        new Extract.Request(to, moment("--as-of", asOf), start, database.get(), decimals);
+        new Extract.Request(to, moment("--as-of", asOf), start, database.get(), decimals, groups);
     try (Sources sources = new Sources()) {
       StoredSnapshot snapshot = StoredSnapshot.of(sources.oneHistory(dir.get(), rate));
       Extract.Result result = Extract.run(snapshot, request, Console::note);

@@ -36,7 +36,7 @@ public record AccessFiles(ClusterDir dir) {
   }
 
   List<Token> tokens() {
-    return read().tokens().stream().map(Token::parse).toList();
+    return Token.parseAll(read().tokens());
   }
 
   /** Adds a token and returns its secret, which is kept nowhere. */
@@ -86,6 +86,14 @@ public record AccessFiles(ClusterDir dir) {
     });
   }
 
+  /** Adds the line that makes a peer of a release without rights refuse every token. */
+  public void requireRights() {
+    extend(_ -> {
+      markAdded(AccessList.RIGHTS_REQUIRED);
+      return new AccessList(List.of(AccessList.RIGHTS_REQUIRED), List.of(), List.of());
+    });
+  }
+
   /** Returns the providers, with those that have been revoked or replaced. */
   public List<Provider> providersEver() {
     return Provider.among(linesEver());
@@ -108,9 +116,8 @@ public record AccessFiles(ClusterDir dir) {
 
   private List<Token> linesEver() {
     AccessList list = read();
-    return Stream.concat(list.tokens().stream(), list.revokedTokens().stream())
-        .map(Token::parse)
-        .toList();
+    return Token.parseAll(
+        Stream.concat(list.tokens().stream(), list.revokedTokens().stream()).toList());
   }
 
   /** Makes a token in place of any that has its name, and returns the secret. */
@@ -197,6 +204,9 @@ public record AccessFiles(ClusterDir dir) {
   }
 
   private static List<String> named(AccessList list, String name) {
-    return list.tokens().stream().filter(line -> Token.parse(line).name().equals(name)).toList();
+    return list.tokens().stream()
+        .filter(line ->
+            !line.equals(AccessList.RIGHTS_REQUIRED) && Token.parse(line).name().equals(name))
+        .toList();
   }
 }

@@ -3,11 +3,14 @@ package dev.varve.db.pull;
 import com.carrotsearch.hppc.BitMixer;
 import dev.varve.db.Batches;
 import dev.varve.db.Db;
+import dev.varve.db.Filtering;
 import dev.varve.db.Snapshot;
 import dev.varve.db.history.HeapSize;
 import dev.varve.db.history.History;
 import dev.varve.db.memory.Allowance;
 import dev.varve.db.memory.Hold;
+import dev.varve.db.rights.FilteredDb;
+import dev.varve.db.rights.Rights;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
@@ -54,6 +57,7 @@ public final class Pull {
   private final Batches batches;
   private final Db db;
   private final @Nullable Snapshot snapshot;
+  private final @Nullable Rights rights;
   private final RowBuilder rows;
   private final List<Hole> holes = new ArrayList<>();
 
@@ -63,8 +67,9 @@ public final class Pull {
   private Pull(Db db, Allowance allowance) {
     this.batches = new Batches(db, allowance);
     this.db = batches.db;
-    this.snapshot = this.db instanceof Snapshot whole ? whole : null;
-    this.rows = new RowBuilder(db.t(), db.schema());
+    this.snapshot = batches.snapshot;
+    this.rights = db instanceof Filtering view ? ((FilteredDb) view).rights() : null;
+    this.rows = new RowBuilder(db.t(), db.schema(), rights);
   }
 
   /**
@@ -228,7 +233,7 @@ public final class Pull {
   private @Nullable Row row(Trail trail, History history) {
     PullPlan plan = trail.plan();
     int base = rows.start(trail.e(), plan);
-    if (history.isGiant()) {
+    if (history.isGiant() || (rights != null && rights.mayWithhold(trail.e()))) {
       readApart(trail, base);
     } else if (snapshot != null && Snapshot.isLarge(history, trail.e())) {
       snapshot.decode(

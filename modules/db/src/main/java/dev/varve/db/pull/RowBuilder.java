@@ -3,6 +3,7 @@ package dev.varve.db.pull;
 import dev.varve.db.history.Attributes;
 import dev.varve.db.history.HeapSize;
 import dev.varve.db.history.History;
+import dev.varve.db.rights.Rights;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Keyword;
@@ -40,8 +41,11 @@ final class RowBuilder {
 
   private final Schema schema;
   private final Attributes at;
+  private final Rights.@Nullable FieldTest rights;
+  private long entity;
 
-  RowBuilder(long t, Schema schema) {
+  RowBuilder(long t, Schema schema, @Nullable Rights rights) {
+    this.rights = rights == null ? null : rights.fieldTest();
     this.schema = schema;
     this.at = new Attributes(t, schema);
   }
@@ -54,6 +58,7 @@ final class RowBuilder {
   /** Starts an entity's part of the stack, and returns its base. */
   int start(long e, PullPlan plan) {
     int base = top;
+    entity = e;
     hasFacts = false;
     hasUnfollowed = false;
     valueBytes = 0;
@@ -77,7 +82,7 @@ final class RowBuilder {
         place++;
       }
       boolean isSelected = place < selected.length && selected[place] == a;
-      if (isSelected || plan.wildcard) {
+      if ((isSelected || plan.wildcard) && (rights == null || rights.reads(entity, a))) {
         Object stored =
             attribute.everMany()
                 ? storedOfMany(attribute, isSelected ? plan.mostRead[place] : Integer.MAX_VALUE)

@@ -6,6 +6,7 @@ import dev.varve.model.Position;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
+import dev.varve.model.Viewer;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
@@ -79,8 +80,8 @@ public final class WriterClient implements AutoCloseable {
   }
 
   /** Commits a transaction and waits for it. An interrupt ends the call, as its timeout would. */
-  public TxResult transactAndWait(TxRequest request, Duration timeout) {
-    Exchange<TxResult> write = write(Sender.SELF, request, timeout);
+  public TxResult transactAndWait(Sender sender, TxRequest request, Duration timeout) {
+    Exchange<TxResult> write = write(sender, request, timeout);
     CompletableFuture<TxResult> answer = start(write);
     try {
       return host.await(answer);
@@ -145,6 +146,12 @@ public final class WriterClient implements AutoCloseable {
       Address writer, TxProtocol.Offer offer, Sender sender, Duration limit) {
     String adminToken = sender.adminToken();
     Long attempt = sender.attempt();
+    Viewer viewer = sender.viewer();
+    if (viewer != null) {
+      TxProtocol.ForViewer call =
+          new TxProtocol.ForViewer(offer, viewer, attempt, adminToken, sender.tokenHash());
+      return host.network().call(writer, TxProtocol.FOR_VIEWER, call, limit);
+    }
     if (attempt != null) {
       TxProtocol.Relayed relayed = new TxProtocol.Relayed(offer, attempt, adminToken);
       TxProtocol.Forwarded call = new TxProtocol.Forwarded(relayed, 0, sender.tokenHash());

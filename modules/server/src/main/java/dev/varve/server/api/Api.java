@@ -21,16 +21,16 @@ import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
+import dev.varve.peer.FilteredConnection;
 import dev.varve.peer.Peer;
 import dev.varve.runtime.NonBlockingAttempt;
-import dev.varve.server.auth.Access;
+import dev.varve.server.auth.Caller;
 import dev.varve.server.auth.Person;
 import dev.varve.server.format.Longs;
 import dev.varve.server.format.Reply;
 import dev.varve.server.reply.Lines;
 import dev.varve.server.reply.LongReply;
 import dev.varve.server.route.Request;
-import dev.varve.server.route.Route;
 import dev.varve.tx.protocol.TxProtocol;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -48,84 +48,43 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
-/** The calls that a peer answers. */
-public final class Api {
-  private static final List<String> FRESHNESS = List.of("minT", "sync");
+/** Answers one call. It holds only its caller's view of the peer, so it can show nothing else. */
+final class Api {
   private static final int LOG_PAGE_TRANSACTIONS = 1000;
   private static final long LOG_PAGE_BYTES = 4 << 20;
   private static final long FACT_BYTES = 80;
   private static final long TOKEN_PACE_MS = 100;
 
-  private final Supplier<Connection> peer;
-  private final ExportReplies exports = new ExportReplies();
+  private final FilteredConnection peer;
+  private final boolean mayHurry;
+  private final ExportReplies exports;
 
-  /** The supplier throws not-ready while the peer is starting. */
-  public Api(Supplier<Connection> peer) {
-    this.peer = peer;
+  Api(Connection connection, Caller caller, ExportReplies exports) {
+    this.peer = new FilteredConnection(connection, caller.viewer());
+    this.mayHurry = connection instanceof Peer;
+    this.exports = exports;
   }
 
-  public List<Route> routes() {
-    return List.of(
-        write("/v1/transact", this::transact, "data", "key", "attempt", "user", "reason"),
-        read("POST", "/v1/pull", this::pull, "entity", "pattern", "asOf", "with").inAHurry(),
-        read("POST", "/v1/query", this::query, QueryCall.FIELDS).inAHurry(),
-        read(
-            "POST",
-            "/v1/datoms",
-            this::datoms,
-            "index",
-            "components",
-            "start",
-            "end",
-            "limit",
-            "asOf",
-            "since",
-            "history"),
-        read(
-            "POST",
-            "/v1/history",
-            this::history,
-            "entity",
-            "attribute",
-            "components",
-            "from",
-            "limit",
-            "cursor",
-            "asOf"),
-        read("POST", "/v1/diff", this::diff, "entity", "from", "to"),
-        read("GET", "/v1/schema", this::schema, "asOf"),
-        read("GET", "/v1/checkpoint", this::checkpoint, "asOf"),
-        read(
-            "POST",
-            "/v1/export",
-            this::export,
-            "entity",
-            "transactions",
-            "since",
-            "sinceRoot",
-            "asOf"),
-        read("GET", "/v1/log", this::log, "from", "to", "limit"));
-  }
-
-  private Object transact(Request request) {
+  Object transact(Request request) {
     if (Person.isNamed(request.client().name()) && request.text("user") != null) {
       throw VarveException.invalid(
           "leave out user: whoever signs in through a provider writes only as themselves");
     }
-    Connection connection = peer.get();
+
     TxRequest transaction =
         TxRequest.of(request.list("data"))
             .withKey(request.text("key"))
             .withUser(request.text("user"))
             .withReason(request.text("reason"));
+    // Asked first, since nothing may fail once the transaction is saved.
+    boolean hasPolicy = peer.hasPolicy();
     TxResult saved;
     try {
-      saved = commit(connection, transaction, request);
+      saved = commit(peer, transaction, request);
     } catch (CompletionException e) {
       throw request.flag("longsAsStrings")
               && VarveException.from(e) instanceof ConflictException conflict
@@ -133,6 +92,7 @@ public final class Api {
           : e;
     }
     return reply(saved.t())
+        .withOptional("policy", hasPolicy ? true : null)
         .with("instant", saved.instant())
         .with("tempids", saved.tempids())
         .build();
@@ -178,7 +138,7 @@ public final class Api {
     return write.join();
   }
 
-  private Object pull(Request request) {
+  Object pull(Request request) {
     Object entity = request.required("entity");
     Object pattern = request.required("pattern");
     leaveIfSlow(request);
@@ -190,13 +150,13 @@ public final class Api {
         .build();
   }
 
-  private Object query(Request request) {
+  Object query(Request request) {
     leaveIfSlow(request);
-    return new QueryCall(peer.get(), request).answer(this::reply);
+    return new QueryCall(peer, request).answer(this::reply);
   }
 
-  private Object datoms(Request request) {
-    Database db = new QueryCall(peer.get(), request).view();
+  Object datoms(Request request) {
+    Database db = new QueryCall(peer, request).view();
     Stream<Fact> facts = StreamSupport.stream(scan(db, request).spliterator(), false);
     return new Lines(
         reply(db.t()),
@@ -234,7 +194,7 @@ public final class Api {
 
   /** Only a peer is known to wait through its host, and a function in "with" may do anything. */
   private void leaveIfSlow(Request request) {
-    if (!(peer.get() instanceof Peer)
+    if (!mayHurry
         || request.flag("sync")
         || request.flag("stream")
         || request.optional("with") != null) {
@@ -242,13 +202,13 @@ public final class Api {
     }
   }
 
-  private Object history(Request request) {
+  Object history(Request request) {
     Object entity = request.required("entity");
     Object from = request.moment("from");
     boolean components = request.flag("components");
     int limit = (int) request.number("limit", 1, Integer.MAX_VALUE, Integer.MAX_VALUE);
     String cursor = request.text("cursor");
-    Moments moments = new Moments(peer.get(), request);
+    Moments moments = new Moments(peer, request);
     Database db = moments.at(request.moment("asOf"));
     if (from instanceof Instant) {
       db = db.since(moments.firstT(from) - 1);
@@ -268,11 +228,11 @@ public final class Api {
         .build();
   }
 
-  private Object diff(Request request) {
+  Object diff(Request request) {
     Object entity = request.required("entity");
     request.required("from");
     Object to = request.moment("to");
-    Moments moments = new Moments(peer.get(), request);
+    Moments moments = new Moments(peer, request);
     Database earlier = moments.at(request.moment("from"));
     // Without an end, the start must have been reached before the newest basis is taken.
     long fromT = earlier.t();
@@ -288,7 +248,7 @@ public final class Api {
         .build();
   }
 
-  private Object schema(Request request) {
+  Object schema(Request request) {
     Database db = db(request, request.moment("asOf"));
     return reply(db.t()).with("result", lazily(db.schema().attributes(), Api::describe)).build();
   }
@@ -304,14 +264,14 @@ public final class Api {
         .build();
   }
 
-  private Object log(Request request) {
+  Object log(Request request) {
     Object from = request.moment("from");
     long limit = request.number("limit", 1, Long.MAX_VALUE, LOG_PAGE_TRANSACTIONS);
-    Moments moments = new Moments(peer.get(), request);
+    Moments moments = new Moments(peer, request);
     Database db = moments.at(request.moment("to"));
     long next = Math.max(1, moments.firstT(from));
     // The caller's numbers were checked as the value was taken, and its t is this database's own.
-    Iterator<Transaction> log = peer.get().log(peer.get().info().id(), next, db.t()).iterator();
+    Iterator<Transaction> log = peer.log(peer.info().id(), next, db.t()).iterator();
     List<Transaction> page = new ArrayList<>();
     long bytes = 0;
     while (next <= db.t() && page.size() < limit && bytes < LOG_PAGE_BYTES) {
@@ -355,12 +315,12 @@ public final class Api {
     }
   }
 
-  private Object checkpoint(Request request) {
-    Checkpoint signed = peer.get().checkpoint(toSign(request));
+  Object checkpoint(Request request) {
+    Checkpoint signed = peer.checkpoint(toSign(request));
     return reply(signed.size()).with("checkpoint", signed.toString()).build();
   }
 
-  private Object export(Request request) {
+  Object export(Request request) {
     List<Long> transactions = new ArrayList<>();
     if (request.optional("transactions") != null) {
       for (Object t : request.list("transactions")) {
@@ -378,22 +338,25 @@ public final class Api {
     ExportRequest wanted =
         new ExportRequest(
             entity, transactions, since < 0 ? null : since, request.hash("sinceRoot"));
-    return exports.reply(() -> peer.get().export(toSign(request), wanted));
+    return exports.reply(() -> peer.export(toSign(request), wanted));
   }
 
   /** The request's limit is for the wait for its basis. Signing has a second more, as reads do. */
   private Basis toSign(Request request) {
     Basis basis = request.basis(request.moment("asOf"));
-    peer.get().db(basis);
+    peer.db(basis);
     return basis.within(request.timeLeftWith(Duration.ofSeconds(1)));
   }
 
   private Database db(Request request, @Nullable Object moment) {
-    return new Moments(peer.get(), request).at(moment);
+    return new Moments(peer, request).at(moment);
   }
 
   private Reply reply(long t) {
-    return new Reply().with("t", t).with("db", peer.get().info().id());
+    return new Reply()
+        .with("t", t)
+        .with("db", peer.info().id())
+        .withOptional("policy", peer.hasFiltered() ? true : null);
   }
 
   private static Iterable<Object> changes(Request request, Database db, List<Change> changes) {
@@ -424,18 +387,5 @@ public final class Api {
       case List<?> tuple -> tuple.stream().mapToLong(Api::roughValueBytes).sum();
       case null, default -> 0;
     };
-  }
-
-  private static Route write(String path, Function<Request, Object> handler, String... own) {
-    return new Route("POST", path, Route.Kind.WRITE, Access.WRITE, fields(own, List.of()), handler);
-  }
-
-  private static Route read(
-      String method, String path, Function<Request, Object> handler, String... own) {
-    return new Route(method, path, Route.Kind.READ, Access.READ, fields(own, FRESHNESS), handler);
-  }
-
-  private static List<String> fields(String[] own, List<String> shared) {
-    return Stream.of(List.of(own), shared, Request.COMMON).flatMap(List::stream).toList();
   }
 }

@@ -2,14 +2,12 @@ package dev.varve.server.api;
 
 import dev.varve.api.Export;
 import dev.varve.model.ErrorCode;
-import dev.varve.model.Frame;
 import dev.varve.model.VarveException;
 import dev.varve.server.format.Format;
 import dev.varve.server.reply.LongReply;
 import dev.varve.server.route.Route;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Turns exports into replies. A large one is encoded as its client reads, and takes room until
@@ -31,7 +29,7 @@ public final class ExportReplies {
     try {
       Export export = gather.get();
       int bytes =
-          Math.min(LARGEST_BYTES, frames(export).mapToInt(frame -> frame.bytes().length).sum());
+          Math.min(LARGEST_BYTES, export.frames().mapToInt(frame -> frame.bytes().length).sum());
       if (bytes <= SMALL_BYTES) {
         return new Route.Document(Format.JSON.mediaType(), export.toJson());
       }
@@ -54,12 +52,5 @@ public final class ExportReplies {
       throw new VarveException(
           ErrorCode.OVERLOADED, "this peer is making or sending too many exports: try again");
     }
-  }
-
-  private static Stream<Frame> frames(Export export) {
-    Export.Attestation attested = export.attestation();
-    return Stream.concat(
-        export.transactions().stream().map(Export.Inclusion::frame),
-        attested == null ? Stream.empty() : attested.excerpts().stream());
   }
 }

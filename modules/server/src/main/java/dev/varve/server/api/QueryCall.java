@@ -66,6 +66,11 @@ final class QueryCall {
       Request source = request.source(args.size());
       args.add(source == null ? arg : source(db, source));
     }
+    long maxBytes = request.number("maxBytes", 1, Long.MAX_VALUE, Query.DEFAULT_MAX_BYTES);
+    if (db.isFiltered()) {
+      // A tight limit would measure the work that hidden facts cause.
+      maxBytes = Math.max(maxBytes, Query.DEFAULT_MAX_BYTES);
+    }
     boolean stream = csv || request.flag("stream");
     Query query =
         new Query(
@@ -74,10 +79,10 @@ final class QueryCall {
             request.number("limit", 1, Long.MAX_VALUE, Long.MAX_VALUE),
             cursor,
             request.timeLeft(),
-            request.number("maxBytes", 1, Long.MAX_VALUE, Query.DEFAULT_MAX_BYTES));
+            maxBytes);
     QueryResult result = stream ? view(db, request).stream(query) : view(db, request).query(query);
     if (csv) {
-      return new CsvReply(result, saved.t(), connection.info().id());
+      return new CsvReply(result, saved.t(), connection.info().id(), db.isFiltered());
     }
 
     Function<@Nullable Object, @Nullable Object> written =

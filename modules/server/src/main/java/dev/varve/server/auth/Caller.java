@@ -1,5 +1,6 @@
 package dev.varve.server.auth;
 
+import dev.varve.model.Viewer;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,10 @@ public record Caller(
     @Nullable String adminSecret,
     String tokenHash,
     Runnable standing) {
+  public Viewer viewer() {
+    return new Viewer(name, groups, access == Access.ADMIN);
+  }
+
   @Override
   public String toString() {
     return name;

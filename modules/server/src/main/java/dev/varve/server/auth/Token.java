@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Hash;
+import dev.varve.storage.access.AccessList;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import java.net.URLEncoder;
@@ -57,6 +58,14 @@ public record Token(String name, Map<String, List<String>> options, Access acces
   /** Makes a line that no secret matches, with a hash of its own by which it can be revoked. */
   static Token withoutSecret(String name, Map<String, List<String>> options) {
     return new Token(name, options, Access.READ, hash(newSecret()));
+  }
+
+  /** Parses lines of the access list, except the one that stands for no token. */
+  public static List<Token> parseAll(List<String> lines) {
+    return lines.stream()
+        .filter(line -> !line.equals(AccessList.RIGHTS_REQUIRED))
+        .map(Token::parse)
+        .toList();
   }
 
   public static Token parse(String line) {

@@ -2,6 +2,7 @@ package dev.varve.server.auth;
 
 import dev.varve.model.VarveException;
 import dev.varve.runtime.SmallFiles;
+import dev.varve.storage.access.AccessList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -37,7 +38,7 @@ public record TokenFile(Path path) {
     List<String> tokens = new ArrayList<>();
     for (int i = 1; i < lines.size(); i++) {
       String line = lines.get(i).strip();
-      if (line.matches(LINE)) {
+      if (line.matches(LINE) || line.equals(AccessList.RIGHTS_REQUIRED)) {
         tokens.add(line);
       } else if (!line.isEmpty()) {
         throw VarveException.invalid(

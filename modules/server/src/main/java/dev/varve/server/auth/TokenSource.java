@@ -25,6 +25,6 @@ public interface TokenSource {
         return revoked.contains(hash);
       }
     }
-    return new Fixed(list.tokens().stream().map(Token::parse).toList(), list.revokedHashes());
+    return new Fixed(Token.parseAll(list.tokens()), list.revokedHashes());
   }
 }

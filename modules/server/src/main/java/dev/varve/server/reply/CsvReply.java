@@ -17,6 +17,7 @@ import java.time.LocalDate;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.UUID;
@@ -40,10 +41,14 @@ public final class CsvReply implements StreamedReply {
   private final BitSet dates = new BitSet();
   private boolean ended;
 
-  public CsvReply(QueryResult result, long t, UUID database) {
+  public CsvReply(QueryResult result, long t, UUID database, boolean isFiltered) {
     this.result = result;
     this.rows = result.iterator();
-    this.headers = Map.of("Varve-T", Long.toString(t), "Varve-Db", database.toString());
+    this.headers =
+        new HashMap<>(Map.of("Varve-T", Long.toString(t), "Varve-Db", database.toString()));
+    if (isFiltered) {
+      headers.put("Varve-Policy", "true");
+    }
     row(result.columns());
     for (int column = 0; column < result.columns().size(); column++) {
       dates.set(column, result.holdsDates(column));

@@ -30,6 +30,12 @@ public record AccessList(
   /** The ref that holds the revoked certificates again, as the authority has signed them. */
   public static final String CRL_REF = "access-crl";
 
+  /**
+   * Stands among the tokens once rights are enabled. A release without rights cannot parse its
+   * role, and then refuses every token.
+   */
+  public static final String RIGHTS_REQUIRED = "rights required " + "0".repeat(64);
+
   public static final AccessList EMPTY = new AccessList(List.of(), List.of(), List.of());
 
   private static final int FORMAT = 1;

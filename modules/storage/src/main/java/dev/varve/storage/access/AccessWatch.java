@@ -144,6 +144,12 @@ public final class AccessWatch implements RevokedTokens {
     return adminCheck.test(current, secret);
   }
 
+  @Override
+  public boolean shutsOutOldPeers() {
+    AccessList known = list;
+    return known != null && known.tokens().contains(AccessList.RIGHTS_REQUIRED);
+  }
+
   /** Gives {@link #isAdmin} a check that knows more kinds of token than this module does. */
   public void checkAdminsWith(BiPredicate<AccessList, String> check) {
     adminCheck = check;

@@ -19,6 +19,11 @@ public interface RevokedTokens {
     return list.isAdminToken(secret);
   }
 
+  /** Tells whether no peer of a release without rights accepts a token any more. */
+  default boolean shutsOutOldPeers() {
+    return true;
+  }
+
   /** Tells whether the log group has been heard so lately that no operator can know of more. */
   default boolean isRecent() {
     return true;

@@ -6,6 +6,7 @@ import dev.varve.model.Position;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
+import dev.varve.model.Viewer;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
@@ -80,6 +81,24 @@ public final class TxProtocol {
    *     and the key is not saved, the offer is {@code UNAUTHORIZED}
    */
   public record Forwarded(Relayed relayed, long openNs, @Nullable String tokenHash) {}
+
+  /**
+   * An offer that has only the rights of a viewer. The writer takes the peer's word for who that
+   * is, since a peer may write anything for itself.
+   *
+   * @param attempt as in {@link Relayed}, or null if the request cannot arrive late or twice
+   */
+  public record ForViewer(
+      Offer offer,
+      Viewer viewer,
+      @Nullable Long attempt,
+      @Nullable String adminToken,
+      @Nullable String tokenHash) {
+    @Override
+    public String toString() {
+      return offer + " for " + viewer.name();
+    }
+  }
 
   /**
    * The reply to an {@link Offer}. With neither a result nor a refusal, the offer's ticket was too
@@ -194,6 +213,10 @@ public final class TxProtocol {
   /** As {@link #OFFER}. */
   public static final Rpc<Forwarded, Answer> FORWARDED =
       Rpc.restricted("tx.forwardedOffer", Forwarded.class, Answer.class, Role.PEER);
+
+  /** As {@link #OFFER}. Peers use it once rights are enabled, when every writer knows it. */
+  public static final Rpc<ForViewer, Answer> FOR_VIEWER =
+      Rpc.restricted("tx.offerForViewer", ForViewer.class, Answer.class, Role.PEER);
 
   /** Returns a ticket, once the transactor has made sure that it still writes. */
   public static final Rpc<Unit, Ticket> TICKET =

@@ -60,6 +60,8 @@ final class Changes {
   static List<Change> of(
       Reads reads, Plan plan, Resolver resolver, Composites composites, FunctionRunner minder) {
     Changes changes = new Changes(reads, plan, resolver);
+    reads.guard.checkFields(
+        plan, entity -> changes.existed(entity) ? resolver.id(entity) : Ids.NONE);
     plan.expects.forEach(changes::compare);
     changes.checkUnchanged();
     changes.expand(minder);
@@ -117,7 +119,7 @@ final class Changes {
             : identities(check);
     Datom last = null;
     for (Scan scan : watched) {
-      for (Iterator<Datom> since = db.history(scan, check.t()); since.hasNext(); ) {
+      for (Iterator<Datom> since = reads.guard.seen.history(scan, check.t()); since.hasNext(); ) {
         Datom datom = since.next();
         last = last == null || datom.t() > last.t() ? datom : last;
       }
@@ -167,7 +169,7 @@ final class Changes {
       entities.add(top);
     }
     for (int i = 0; i < entities.size(); i++) {
-      for (Datom fact : db.facts(entities.get(i))) {
+      for (Datom fact : reads.guard.seen.facts(entities.get(i))) {
         if (holdsComponents(fact.a(), sinceT) && seen.add((Long) fact.v())) {
           entities.add((Long) fact.v());
         }
@@ -260,8 +262,10 @@ final class Changes {
         }
       }
       if (!composites.isEmpty()) {
-        net.addAll(
-            composites.derive(reads, asked.subList(start, end), net.subList(netStart, net.size())));
+        List<Change> derived =
+            composites.derive(reads, asked.subList(start, end), net.subList(netStart, net.size()));
+        reads.guard.derived(derived);
+        net.addAll(derived);
       }
       count();
     }
@@ -388,6 +392,9 @@ final class Changes {
               : change.unheld() || released.contains(value)
                   ? Ids.NONE
                   : reads.holder(value, change.v());
+      if (rival == null) {
+        reads.guard.requireVisibleHolder(change.attribute(), change.v(), holder, change.place());
+      }
       if (holder != Ids.NONE) {
         throw change
             .place()

@@ -1,6 +1,7 @@
 package dev.varve.tx.rules;
 
 import dev.varve.db.Db;
+import dev.varve.db.rights.RightsSchema;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Coercion;
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * operation = map | [db/add e a v] | [db/retract e a v?] | [db/retractEntity e]
  *           | [db/cas e a old new] | [db/unchangedSince e t] | [db/adoptTimeZones version]
- *           | [function argument*]
+ *           | [db/enableRights] | [db/setPolicy rules] | [db/withhold e a t v?]
+ *           | [db/release e a t] | [function argument*]
  * map       = {db/id e, attribute values, namespace/_name entities, db/ensure specs}
  * </pre>
  */
@@ -44,7 +46,11 @@ final class Parser {
           "db/cas",
           "db.fn/cas",
           "db/unchangedSince",
-          "db/adoptTimeZones");
+          "db/adoptTimeZones",
+          PolicyOperations.ENABLE,
+          PolicyOperations.SET,
+          PolicyOperations.WITHHOLD,
+          PolicyOperations.RELEASE);
 
   private final Db db;
   private final @Nullable Calls minded;
@@ -78,6 +84,9 @@ final class Parser {
 
   void request(TxRequest request) {
     operations(request.data(), Place.DATA);
+    if (plan.enablesRights && (request.data().size() > 1 || calls > 0)) {
+      throw Place.DATA.invalid("db/enableRights must be alone in its transaction");
+    }
   }
 
   private void operations(List<?> data, Place parent) {
@@ -143,8 +152,29 @@ final class Parser {
         expect(op.size() == 2, "[db/adoptTimeZones version]", op, place);
         adoptTimeZones(op.get(1), place);
       }
+      case PolicyOperations.ENABLE -> {
+        expect(op.size() == 1, "[db/enableRights]", op, place);
+        operations(policy(place).enable(), place);
+      }
+      case PolicyOperations.SET -> {
+        expect(op.size() == 2, "[db/setPolicy rules]", op, place);
+        policy(place).set(op.get(1));
+      }
+      case PolicyOperations.WITHHOLD -> {
+        expect(
+            op.size() == 4 || op.size() == 5, "[db/withhold entity attribute t value?]", op, place);
+        policy(place).withhold(op);
+      }
+      case PolicyOperations.RELEASE -> {
+        expect(op.size() == 4, "[db/release entity attribute t]", op, place);
+        policy(place).release(op);
+      }
       default -> call(op, place);
     }
+  }
+
+  private PolicyOperations policy(Place place) {
+    return new PolicyOperations(db, plan, reader, place);
   }
 
   private void adoptTimeZones(@Nullable Object version, Place place) {
@@ -166,7 +196,7 @@ final class Parser {
     calls++;
     Limits.check(place + ": the depth of function calls", ++callDepth, Limits.CALL_DEPTH);
     Calls caller = Objects.requireNonNull(minded);
-    List<Object> result = caller.extensions().call(caller, db, op, place);
+    List<Object> result = caller.extensions().call(caller, plan.guard(db).seen, op, place);
     operations(result, place.reading());
     callDepth--;
   }
@@ -320,6 +350,10 @@ final class Parser {
   }
 
   private static void checkChangeable(Attribute attribute, Place place) {
+    if (RightsSchema.defines(attribute.ident())) {
+      throw place.invalid(
+          attribute.ident() + " is changed only by db/setPolicy, db/withhold and db/release");
+    }
     if (attribute.id() >= BuiltIns.TX_INSTANT && attribute.id() <= BuiltIns.TX_REASON) {
       throw place.invalid(
           attribute.ident()

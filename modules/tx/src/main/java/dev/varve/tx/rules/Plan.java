@@ -1,7 +1,9 @@
 package dev.varve.tx.rules;
 
+import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.TxRequest;
+import dev.varve.model.Viewer;
 import dev.varve.tx.Place;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -9,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,9 +103,26 @@ public final class Plan {
   public Surveys surveys = new Surveys();
 
   @Nullable ExplicitInstant instant;
+
+  /** Whether it was read against the facts of its database, and not only the schema. */
   boolean calledFunctions;
 
-  Plan(long basisT, TxRequest request, long digest) {
+  boolean changesPolicy;
+  boolean enablesRights;
+
+  /** Whose rights it has, or null if it has all. */
+  final @Nullable Viewer viewer;
+
+  private final Function<Db, WriteGuard> guards;
+
+  Plan(
+      long basisT,
+      TxRequest request,
+      long digest,
+      @Nullable Viewer viewer,
+      Function<Db, WriteGuard> guards) {
+    this.viewer = viewer;
+    this.guards = guards;
     this.basisT = basisT;
     this.notes = new Reads.Notes(basisT);
     this.digest = digest;
@@ -129,6 +149,11 @@ public final class Plan {
   /** Tells whether the schema that this plan was read against still holds. */
   public boolean hasRulesOf(long rulesT) {
     return basisT >= rulesT;
+  }
+
+  /** Returns what holds it to its sender's rights, if it is to follow a database. */
+  WriteGuard guard(Db db) {
+    return guards.apply(db);
   }
 
   int size() {

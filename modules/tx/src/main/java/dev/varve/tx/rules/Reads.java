@@ -89,6 +89,7 @@ final class Reads {
   private static final int CHANGE_BYTES = 48;
 
   final Db db;
+  final WriteGuard guard;
   final IdRanges ranges;
   private final Notes notes;
   private final @Nullable CurrentValueCache present;
@@ -106,6 +107,7 @@ final class Reads {
       throw new IllegalArgumentException("notes of t = " + plan.notes.basisT + " at " + db.t());
     }
     this.db = db;
+    this.guard = plan.guard(db);
     this.notes = plan.notes;
     this.present = present;
     this.roomBytes = LEAST_ROOM_BYTES + (long) ROOM_BYTES_PER_OPERATION * plan.size();

@@ -42,6 +42,7 @@ final class Resolver {
     this.claimed = HashMap.newHashMap(plan.uniques.size());
     this.ids = new long[plan.refs.size()];
     this.parents = new int[ids.length];
+    reads.guard.checkAttributes(plan);
     reads.sweep(plan);
     for (Ref ref : plan.refs) {
       parents[ref.slot()] = ref.slot();
@@ -97,6 +98,7 @@ final class Resolver {
   }
 
   private long allocated(Ref.Id ref) {
+
     if (!isAllocated(ref.e())) {
       throw ref.place()
           .invalid("entity " + ref.e() + " has never existed: use a tempid to create an entity");
@@ -126,7 +128,7 @@ final class Resolver {
     Attribute attribute = ref.attribute();
     Object value = value(ref.value());
     long e = reads.holder(attribute.id(), value);
-    if (e == Ids.NONE) {
+    if (e == Ids.NONE || reads.guard.hidesHolder(attribute.id(), value, e)) {
       throw ref.place()
           .conflict(
               ConflictException.Reason.LOOKUP,
@@ -152,7 +154,9 @@ final class Resolver {
     if (first != null) {
       merge(first.entity(), assertion);
     } else if (complete) {
-      bind(assertion, reads.holder(key, value));
+      long holder = reads.holder(key, value);
+      reads.guard.requireVisibleHolder(assertion.attribute(), value, holder, assertion.place());
+      bind(assertion, holder);
     }
   }
 

@@ -112,6 +112,9 @@ final class Retractions {
   }
 
   private Change change(Datom fact, Change.Cause cause, Place place) {
+    if (cause != Change.Cause.NAMED) {
+      reads.guard.checkReached(fact, place);
+    }
     Attribute attribute = db.schema().attributeOf(fact.a());
     return new Change(fact.e(), attribute, fact.v(), false, false, false, false, cause, place);
   }

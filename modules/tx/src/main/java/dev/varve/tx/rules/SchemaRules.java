@@ -44,10 +44,12 @@ final class SchemaRules {
   private final Db db;
   private final Schema schema;
   private final Extensions extensions;
+  private final boolean enablesRights;
   private final Map<Long, Definition> definitions = new LinkedHashMap<>();
   private final Map<Keyword, Long> newIdents = new HashMap<>();
 
-  SchemaRules(Db db, Extensions extensions) {
+  SchemaRules(Db db, Extensions extensions, boolean enablesRights) {
+    this.enablesRights = enablesRights;
     this.db = db;
     this.schema = db.schema();
     this.extensions = extensions;
@@ -147,7 +149,7 @@ final class SchemaRules {
       throw change.place().locate(e);
     }
     boolean madeOnFirstUse =
-        ident.equals(ValueType.DATE.ident()) || TimeZoneVersions.records(ident);
+        ident.equals(ValueType.DATE.ident()) || TimeZoneVersions.records(ident) || enablesRights;
     if (isReserved(ident) && !(madeOnFirstUse && change.newEntity())) {
       throw change.place().invalid(ident + " is in a namespace that is kept for built-in names");
     }
@@ -169,7 +171,7 @@ final class SchemaRules {
     if (!(attribute.facts().get(BuiltIns.IDENT) instanceof Keyword ident)) {
       throw attribute.invalid("is an attribute, so it needs db/ident");
     }
-    if (isReserved(ident)) {
+    if (isReserved(ident) && !enablesRights) {
       throw attribute.invalid("is a built-in name, so it cannot be an attribute's");
     }
     ValueType type = typeOf(attribute);

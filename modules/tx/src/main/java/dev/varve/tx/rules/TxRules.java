@@ -3,6 +3,8 @@ package dev.varve.tx.rules;
 import com.carrotsearch.hppc.LongArrayList;
 import dev.varve.db.Db;
 import dev.varve.db.history.ValueHash;
+import dev.varve.db.rights.PolicyCache;
+import dev.varve.db.rights.Rights;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
@@ -18,8 +20,10 @@ import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
+import dev.varve.model.Viewer;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
+import dev.varve.tx.Author;
 import dev.varve.tx.Limits;
 import dev.varve.tx.Verdicts;
 import dev.varve.tx.cache.CurrentValueCache;
@@ -31,9 +35,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +64,7 @@ public final class TxRules {
     }
   }
 
+  private final PolicyCache policies = new PolicyCache();
   private final Extensions extensions;
   private final @Nullable CurrentValueCache present;
   private final IdRanges ranges;
@@ -117,37 +124,69 @@ public final class TxRules {
    */
   public Frame speculate(
       Db db, TxRequest request, String author, long instantMicros, boolean live) {
+    return speculate(db, request, author, instantMicros, live, null);
+  }
+
+  /**
+   * As {@link #speculate(Db, TxRequest, String, long, boolean)}, within a viewer's rights.
+   *
+   * @param rights as judged by this very database, or null for all
+   */
+  public Frame speculate(
+      Db db,
+      TxRequest request,
+      String author,
+      long instantMicros,
+      boolean live,
+      @Nullable Rights rights) {
     EncodedRequest encoded = EncodedRequest.of(request);
     long saved = encoded.key() == null ? Ids.NONE : db.lookup(BuiltIns.TX_KEY, encoded.key());
     if (saved != Ids.NONE) {
       throw new KeyIsSaved(Ids.t(saved));
     }
-    Plan plan = plan(db, encoded);
+    Viewer viewer = rights == null ? null : rights.viewer();
+    Plan plan =
+        plan(
+            db,
+            encoded.decode(),
+            encoded.digest(),
+            viewer,
+            before -> new WriteGuard(before, rights, true));
     List<Datom> last =
         db.t() == 0 ? List.of() : db.facts(Ids.transaction(db.t()), BuiltIns.TX_INSTANT);
     long settled =
         last.isEmpty() ? Position.NEVER : Instants.toMicros((Instant) last.getFirst().v());
     Position after = new Position(db.t(), settled, live || plan.instant == null);
-    return apply(db, plan, new Stamp(author, after, instantMicros), new RecentChanges(0)).frame();
+    Stamp stamp = new Stamp(new Author(author, true, () -> false, viewer), after, instantMicros);
+    return apply(db, plan, stamp, new RecentChanges(0)).frame();
   }
 
   /** Decodes a request, reads it against the schema and calls its functions. */
   public Plan plan(Db db, EncodedRequest encoded) {
-    return plan(db, encoded.decode(), encoded.digest());
+    return plan(db, encoded, null, null);
   }
 
   /** Plans a request again on a later database, keeping what an earlier plan of it surveyed. */
-  public Plan plan(Db db, EncodedRequest encoded, @Nullable Plan earlier) {
-    Plan plan = plan(db, encoded);
+  public Plan plan(Db db, EncodedRequest encoded, @Nullable Plan earlier, @Nullable Viewer viewer) {
+    Plan plan = plan(db, encoded.decode(), encoded.digest(), viewer);
     if (earlier != null) {
       plan.surveys = earlier.surveys;
     }
     return plan;
   }
 
-  /** Plans a request that {@link EncodedRequest#decode} returned. */
-  public Plan plan(Db db, TxRequest request, long digest) {
-    Plan plan = new Plan(db.t(), request, digest);
+  /** Plans a request that {@link EncodedRequest#decode} returned, for {@link Author#viewer}. */
+  public Plan plan(Db db, TxRequest request, long digest, @Nullable Viewer viewer) {
+    return plan(db, request, digest, viewer, before -> guard(before, viewer));
+  }
+
+  private Plan plan(
+      Db db,
+      TxRequest request,
+      long digest,
+      @Nullable Viewer viewer,
+      Function<Db, WriteGuard> guards) {
+    Plan plan = new Plan(db.t(), request, digest, viewer, guards);
     if (Parser.callsFunctions(request.data())) {
       minder.run(calls -> {
         new Parser(db, calls, plan).request(request);
@@ -158,6 +197,16 @@ public final class TxRules {
     }
     plan.asserts.sort(Plan.Assert.ORDER);
     return plan;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private WriteGuard guard(Db db, @Nullable Viewer viewer) {
+    Rights rights = viewer == null ? null : policies.rights(db, viewer);
+    if (rights != null && viewer == Author.UNDESCRIBED) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, "the peer that sent this has not yet heard of the policy");
+    }
+    return new WriteGuard(db, rights, false);
   }
 
   /** Returns the entity of the transaction that has a key at the newest t, or {@link Ids#NONE}. */
@@ -248,16 +297,23 @@ public final class TxRules {
       return;
     }
     List<Change> toSchema = changes.stream().filter(SchemaRules::covers).toList();
+    reads.guard.checkSchema(toSchema);
+    if (toSchema.isEmpty()) {
+      // This fetches what the serial stage will need in order to judge it.
+      reads.guard.checkChanges(changes, () -> frame(plan, changes, db.t() + 1, 0, "", Map.of()));
+    }
     if (mayBeNext) {
       tryPredicates(db, plan, resolver, changes, toSchema.isEmpty());
     }
     if (!toSchema.isEmpty()) {
-      SchemaRules rules = new SchemaRules(db, extensions);
+      SchemaRules rules = new SchemaRules(db, extensions, plan.enablesRights);
       rules.check(toSchema);
       for (Constraint constraint : rules.newConstraints()) {
         constraint.survey(reads, plan.surveys);
       }
-    } else if (Draft.isPossible(db, plan, changes)) {
+    } else if (!plan.changesPolicy
+        && !reads.guard.readsRecords()
+        && Draft.isPossible(db, plan, changes)) {
       FrameTemplate frame =
           new FrameTemplate(
               db.t() + 1,
@@ -322,9 +378,25 @@ public final class TxRules {
     if (saved != Ids.NONE) {
       throw new KeyIsSaved(Ids.t(saved));
     }
+    if (!Objects.equals(plan.viewer, stamp.author().viewer())) {
+      throw new IllegalArgumentException("the plan was not made for its author");
+    }
+    if (plan.changesPolicy && !stamp.author().admin()) {
+      throw PolicyOperations.needsAdmin(stamp.author().name());
+    }
+    Reads reads = new Reads(db, plan, present, ranges);
+    try {
+      return judge(reads, plan, stamp, recent, patient);
+    } catch (VarveException e) {
+      throw reads.guard.censored(e);
+    }
+  }
+
+  private Outcome judge(
+      Reads reads, Plan plan, Stamp stamp, RecentChanges recent, boolean patient) {
+    Db db = reads.db;
     long t = db.t() + 1;
     long instant = stamp.instantMicros(plan.instant);
-    Reads reads = new Reads(db, plan, present, ranges);
     Resolver resolver = new Resolver(reads, plan);
     List<Change> changes = Changes.of(reads, plan, resolver, composites(db.schema()), minder);
     List<Change> toSchema = new ArrayList<>();
@@ -336,7 +408,8 @@ public final class TxRules {
     Checks.values(minder, db, changes, patient);
     Frame frame = frame(plan, changes, t, instant, stamp.checkedAuthor(), tempids(plan, resolver));
     if (!toSchema.isEmpty()) {
-      SchemaRules rules = new SchemaRules(db, extensions);
+      SchemaRules rules = new SchemaRules(db, extensions, plan.enablesRights);
+      reads.guard.checkSchema(toSchema);
       SchemaRights.check(db, toSchema, stamp.author());
       rules.check(toSchema);
       // Every node will fold these facts into its schema. If that can fail, it must fail here.
@@ -344,20 +417,23 @@ public final class TxRules {
       Limits.check(db.schema().size(), schema.size());
       SchemaRights.checkShare(db.schema(), schema, toSchema, stamp.author());
       for (Constraint constraint : rules.newConstraints()) {
+        reads.guard.checkConstraint(constraint.attribute());
         constraint.check(reads, db.with(frame), plan.surveys);
       }
     }
+    reads.guard.checkChanges(changes, () -> frame);
     if (!plan.ensures.isEmpty()) {
       ensure(db, frame, plan, resolver, patient);
     }
     recent.changed(RecentChanges.hashes(changes, plan.key, Long.MAX_VALUE), t);
-    return new Outcome(frame, !toSchema.isEmpty(), false);
+    return new Outcome(frame, !toSchema.isEmpty() || plan.changesPolicy, false);
   }
 
   private void ensure(Db db, Frame frame, Plan plan, Resolver resolver, boolean patient) {
+    Db after = plan.guard(db).seenAfter(frame);
     minder.run(
         calls -> {
-          Checks.entities(calls, db.with(frame), plan.ensures, resolver);
+          Checks.entities(calls, after, plan.ensures, resolver);
           return Unit.UNIT;
         },
         patient);

@@ -1,0 +1,261 @@
+package dev.varve.db.rights;
+
+import dev.varve.db.Batches;
+import dev.varve.db.Db;
+import dev.varve.db.Filtering;
+import dev.varve.db.Names;
+import dev.varve.db.history.Datoms;
+import dev.varve.db.history.HeapSize;
+import dev.varve.db.memory.Allowance;
+import dev.varve.index.run.TextRead;
+import dev.varve.model.Attribute;
+import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
+import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Unit;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/** A database value without the facts that are hidden from a viewer. */
+public final class FilteredDb implements Filtering {
+  /** The shares of an attribute that one value and a range are taken for. */
+  private static final int VALUE_SHARE = 1000;
+
+  private static final int RANGE_SHARE = 4;
+  private static final int USUAL_REFS = 16;
+  private static final int MOST_AHEAD_BYTES = 256 << 10;
+
+  private final Db whole;
+  private final Rights rights;
+
+  FilteredDb(Db whole, Rights rights) {
+    this.whole = whole;
+    this.rights = rights;
+  }
+
+  @Override
+  public Db over(Db copy) {
+    return rights.filter(copy);
+  }
+
+  @Override
+  public Db whole() {
+    return whole;
+  }
+
+  public Rights rights() {
+    return rights;
+  }
+
+  @Override
+  public long t() {
+    return whole.t();
+  }
+
+  @Override
+  public Schema schema() {
+    return whole.schema();
+  }
+
+  @Override
+  public Db asOf(long earlierT) {
+    return new FilteredDb(whole.asOf(earlierT), rights);
+  }
+
+  @Override
+  public @Nullable Attribute attribute(Object name) {
+    return whole.attribute(name);
+  }
+
+  @Override
+  public long entity(Keyword ident) {
+    return whole.entity(ident);
+  }
+
+  @Override
+  public long resolve(Object entity) {
+    return Names.resolve(this, entity);
+  }
+
+  @Override
+  public @Nullable Object coerce(Attribute attribute, Object given) {
+    return Names.coerce(this, attribute, given);
+  }
+
+  @Override
+  public List<Datom> facts(long e) {
+    return whole.facts(e).stream().filter(rights::shows).toList();
+  }
+
+  @Override
+  public List<Datom> facts(long e, int a) {
+    return isClosed(Scan.entity(e, a))
+        ? List.of()
+        : whole.facts(e, a).stream().filter(rights::shows).toList();
+  }
+
+  @Override
+  public Iterator<Integer> attributesOf(long e) {
+    return StreamSupport.stream(
+            Spliterators.spliteratorUnknownSize(whole.attributesOf(e), Spliterator.ORDERED), false)
+        .filter(a -> scan(Scan.entity(e, a)).hasNext())
+        .iterator();
+  }
+
+  @Override
+  public Iterator<Datom> scan(Scan scan) {
+    return isClosed(scan) ? Collections.emptyIterator() : new Shown(scan, whole.scan(scan));
+  }
+
+  @Override
+  public Iterator<Datom> history(Scan scan, long afterT) {
+    return isClosed(scan)
+        ? Collections.emptyIterator()
+        : new Shown(scan, whole.history(scan, afterT));
+  }
+
+  @Override
+  public CompletableFuture<Unit> prefetch(List<Scan> scans) {
+    return whole.prefetch(scans);
+  }
+
+  @Override
+  public CompletableFuture<Long> tAt(long instantMicros, List<Scan> lookups) {
+    return whole.tAt(instantMicros, lookups);
+  }
+
+  @Override
+  public Allowance allowance() {
+    return whole.allowance();
+  }
+
+  @Override
+  public long nextFamily() {
+    return whole.nextFamily();
+  }
+
+  @Override
+  public int nextMember(long family) {
+    return whole.nextMember(family);
+  }
+
+  /** A frame that the rules have not judged could bring any record into view. */
+  @Override
+  public Db with(Frame frame) {
+    throw new VarveException(ErrorCode.FORBIDDEN, "a filtered view takes no further transaction");
+  }
+
+  @Override
+  public long lookup(int a, Object v) {
+    Attribute attribute = schema().attribute(a);
+    if (attribute != null && attribute.isUnique() && rights.readsAny(a)) {
+      long e = whole.lookup(a, v);
+      if (!rights.mayWithhold(e)) {
+        return e != Ids.NONE && rights.reads(e, a) ? e : Ids.NONE;
+      }
+    }
+    Datom holding = Datoms.poll(scan(Scan.value(a, v)));
+    return holding == null ? Ids.NONE : holding.e();
+  }
+
+  /** Whoever sees all but what is withheld may see plans, which must not confirm a guess at it. */
+  @Override
+  public long estimate(Scan scan) {
+    if (scan.a() != Scan.ANY && !rights.readsAny(scan.a())) {
+      return 0;
+    }
+    if ((scan.from() == null && scan.to() == null) || !rights.withholdsAny(scan.a())) {
+      return whole.estimate(scan);
+    }
+    return scan.a() == Scan.ANY
+        ? USUAL_REFS
+        : 1
+            + whole.estimate(Scan.attribute(scan.a()))
+                / (scan.soleValue() == null ? RANGE_SHARE : VALUE_SHARE);
+  }
+
+  /** Every withheld text is a candidate, so that no plan shows which words it has. */
+  @Override
+  public long @Nullable [] candidates(TextRead read) {
+    long[] found = rights.readsAny(read.a()) ? whole.candidates(read) : new long[0];
+    if (found == null || !rights.withholdsAny(read.a())) {
+      return found;
+    }
+    long[] all =
+        LongStream.concat(Arrays.stream(found), rights.withheldFrom(read.a()))
+            .sorted()
+            .distinct()
+            .toArray();
+    return all.length > read.most() ? null : all;
+  }
+
+  @Override
+  public CompletableFuture<Db> pinned(List<Scan> scans, int[] soon, Allowance allowance) {
+    rights.prefetch(
+        scans.stream()
+            .filter(scan -> scan.firstE() == scan.lastE() && rights.dependsOnEntity(scan.a()))
+            .map(scan -> Scan.entity(scan.firstE(), Scan.ANY))
+            .toList());
+    return whole.pinned(scans, soon, allowance).thenApply(rights::filter);
+  }
+
+  /** What is wholly hidden is not read, so that its size cannot fail a call. */
+  private boolean isClosed(Scan scan) {
+    return scan.a() != Scan.ANY
+        && !(scan.firstE() == scan.lastE()
+            ? rights.reads(scan.firstE(), scan.a())
+            : rights.readsAny(scan.a()));
+  }
+
+  /** Reads ahead in growing batches, so that the entities which it must judge share a fetch. */
+  private final class Shown extends Datoms.Source {
+    private final Iterator<Datom> all;
+    private final boolean readsAhead;
+    private final Deque<Datom> ahead = new ArrayDeque<>(1);
+    private int batch = 1;
+
+    Shown(Scan scan, Iterator<Datom> all) {
+      this.all = all;
+      this.readsAhead = scan.firstE() != scan.lastE() && rights.dependsOnEntity(scan.a());
+    }
+
+    @Override
+    public @Nullable Datom advance() {
+      while (!ahead.isEmpty() || fill()) {
+        Datom datom = ahead.removeFirst();
+        if (rights.shows(datom)) {
+          return datom;
+        }
+      }
+      return null;
+    }
+
+    private boolean fill() {
+      for (long bytes = 0; ahead.size() < batch && bytes < MOST_AHEAD_BYTES && all.hasNext(); ) {
+        ahead.add(all.next());
+        bytes += HeapSize.ofDatom(ahead.getLast());
+      }
+      if (ahead.size() > 1) {
+        rights.prefetch(
+            ahead.stream().map(Datom::e).distinct().map(e -> Scan.entity(e, Scan.ANY)).toList());
+      }
+      batch = readsAhead ? Math.min(Batches.SIZE, 4 * batch) : 1;
+      return !ahead.isEmpty();
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package dev.varve.db.rights;
+
+import dev.varve.db.Db;
+import dev.varve.model.Datom;
+import dev.varve.model.Schema;
+import dev.varve.model.Viewer;
+import dev.varve.model.text.Edn;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A database's rules and withheld facts, as they stand under one schema. Thread-safe. */
+final class Policy {
+  private static final int MOST_GRANTS = 256;
+
+  private record Role(List<String> groups, boolean admin) {}
+
+  private final Schema schema;
+  final Withheld withheld;
+
+  /** The entity that has all its facts. */
+  final long holder;
+
+  private final @Nullable List<Rule> rules;
+  private final Map<Role, Grants> grants = new ConcurrentHashMap<>();
+  private final Set<String> groups = new HashSet<>();
+  private final BitSet starts = new BitSet();
+
+  /** Reads that of a database in which rights are enabled. */
+  Policy(Db db) {
+    schema = db.schema();
+    withheld = new Withheld(db);
+    holder = schema.entity(RightsSchema.RULES);
+    List<Datom> text = db.facts(holder, (int) holder);
+    rules = text.isEmpty() ? null : Rule.parseAll(db, Edn.parse((String) text.getFirst().v()));
+    if (rules != null) {
+      for (Rule rule : rules) {
+        groups.add(rule.group());
+        if (rule.condition() != null) {
+          starts.set(rule.condition().path().getFirst().id());
+        }
+      }
+    }
+  }
+
+  boolean hasRules() {
+    return rules != null;
+  }
+
+  boolean isInForce() {
+    return hasRules() || !withheld.isEmpty();
+  }
+
+  /** Takes this policy's schema, or one that unsaved transactions have made of it. */
+  @SuppressWarnings("ReferenceEquality")
+  Grants grants(Viewer viewer, Schema current) {
+    if (current != schema) {
+      return new Grants(rulesOf(viewer), current, (BitSet) starts.clone());
+    }
+    List<String> named = new ArrayList<>(viewer.groups());
+    named.retainAll(groups);
+    Role role = new Role(named, viewer.admin());
+    Grants known = grants.get(role);
+    if (known == null) {
+      if (grants.size() >= MOST_GRANTS) {
+        grants.clear();
+      }
+      known = new Grants(rulesOf(viewer), schema, starts);
+      grants.put(role, known);
+    }
+    return known;
+  }
+
+  private List<Rule> rulesOf(Viewer viewer) {
+    List<Rule> own = new ArrayList<>();
+    if (rules == null || viewer.admin()) {
+      own.add(Rule.EVERYTHING);
+    }
+    if (rules != null) {
+      rules.stream()
+          .filter(rule -> rule.appliesTo(viewer) && (rule.withheld() || !viewer.admin()))
+          .forEach(own::add);
+    }
+    return own;
+  }
+}

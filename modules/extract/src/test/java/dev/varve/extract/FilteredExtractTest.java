@@ -1,0 +1,66 @@
+package dev.varve.extract;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.model.Ids;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FilteredExtractTest {
+  private static final long FIRST = Ids.of(1, 0);
+
+  @AutoClose private final Warehouse warehouse;
+
+  FilteredExtractTest(@TempDir Path dir) throws Exception {
+    warehouse = new Warehouse(dir);
+    warehouse.transact(
+        List.of(
+                Warehouse.attribute("claim/region", "string", ""),
+                Warehouse.attribute("claim/text", "string", ""))
+            .toString(),
+        "[{:claim/region \"n\" :claim/text \"card\"} {:claim/region \"s\" :claim/text \"hail\"}]",
+        "[[:db/enableRights]]");
+  }
+
+  @Test
+  void theNextExtractTakesAWithheldFactOutOfTheWarehouseAndPutsAReleasedOneBack() throws Exception {
+    assertThat(refreshed()).containsExactly("n|card", "s|hail");
+    warehouse.transact("[[:db/withhold %d :claim/text 2]]".formatted(FIRST));
+    assertThat(refreshed()).containsExactly("n|null", "s|hail");
+    warehouse.transact("[[:db/release %d :claim/text 2]]".formatted(FIRST));
+    assertThat(refreshed()).containsExactly("n|card", "s|hail");
+  }
+
+  @Test
+  void anExtractOfThePastLacksWhatWasWithheldSince() throws Exception {
+    warehouse.transact("[[:db/withhold %d :claim/text 2]]".formatted(FIRST));
+    warehouse.extract(2L, null);
+    assertThat(claims()).containsExactly("n|null", "s|hail");
+  }
+
+  @Test
+  void aGroupGetsItsOwnRecordsInAFolderOfItsOwn() throws Exception {
+    Extract.Request south =
+        new Extract.Request(warehouse.books, null, null, null, Map.of(), List.of("s"));
+    assertThatThrownBy(() -> warehouse.extract(south)).hasMessageContaining("no policy");
+    warehouse.transact(
+        "[[:db/setPolicy [{:group \"*\" :read [\"claim/*\"] :whereGroup [:claim/region]}]]]");
+    warehouse.extract(south);
+    assertThat(claims()).containsExactly("s|hail");
+    assertThatThrownBy(this::refreshed).hasMessageContaining("a folder of its own");
+  }
+
+  private List<String> refreshed() throws Exception {
+    warehouse.extract(null, Extract.LAST);
+    return claims();
+  }
+
+  private List<String> claims() throws Exception {
+    return warehouse.sql("SELECT region, text FROM books('claim') ORDER BY region");
+  }
+}

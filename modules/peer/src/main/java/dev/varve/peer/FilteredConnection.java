@@ -1,0 +1,259 @@
+package dev.varve.peer;
+
+import dev.varve.api.Basis;
+import dev.varve.api.Bookmark;
+import dev.varve.api.Connection;
+import dev.varve.api.Database;
+import dev.varve.api.Export;
+import dev.varve.api.ExportRequest;
+import dev.varve.api.Fact;
+import dev.varve.api.Import;
+import dev.varve.api.ImportWriter;
+import dev.varve.api.PeerStatus;
+import dev.varve.api.Provenance;
+import dev.varve.api.Sender;
+import dev.varve.api.Subscription;
+import dev.varve.api.Transaction;
+import dev.varve.db.Db;
+import dev.varve.db.changes.HistoryQuery;
+import dev.varve.db.rights.Rights;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
+import dev.varve.model.Ids;
+import dev.varve.model.Scan;
+import dev.varve.model.TxRequest;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.model.Viewer;
+import dev.varve.model.merkle.Checkpoint;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A connection as one viewer may use it. Every HTTP call goes through one. Thread-safe. */
+public final class FilteredConnection implements Connection {
+  private final Connection whole;
+  private final Viewer viewer;
+  private volatile boolean hasFiltered;
+
+  public FilteredConnection(Connection whole, Viewer viewer) {
+    this.whole = whole;
+    this.viewer = viewer;
+  }
+
+  /** Tells whether a policy applied to any value that this has given. */
+  public boolean hasFiltered() {
+    return hasFiltered;
+  }
+
+  /** Tells whether the peer knows of a policy, without waiting for its own writes. May block. */
+  public boolean hasPolicy() {
+    return whole instanceof Peer peer && peer.hasPolicy(viewer);
+  }
+
+  @Override
+  public Connection as(Viewer other) {
+    throw forbidden("act as " + other.name());
+  }
+
+  @Override
+  public Database db() {
+    return db(Basis.NEWEST);
+  }
+
+  @Override
+  public Database db(Basis basis) {
+    Database db = whole.db(basis).as(viewer);
+    if (db.isFiltered()) {
+      hasFiltered = true;
+    }
+    return db;
+  }
+
+  @Override
+  public CompletableFuture<TxResult> transactFor(
+      Sender sender, TxRequest request, Duration timeout) {
+    return whole.transactFor(sender.withViewer(viewer), request, timeout);
+  }
+
+  @Override
+  public TxResult transact(TxRequest request) {
+    return peer().transact(Sender.SELF.withViewer(viewer), request);
+  }
+
+  @Override
+  public TxResult transact(String edn) {
+    return transact(Peer.operations(edn));
+  }
+
+  @Override
+  public Import.Progress importAll(Import job) {
+    throw forbidden("import");
+  }
+
+  @Override
+  public ImportWriter openImport(String name) {
+    throw forbidden("import");
+  }
+
+  @Override
+  public Iterable<Transaction> log(@Nullable UUID database, long fromT, long toT) {
+    Iterable<Transaction> all = whole.log(database, fromT, toT);
+    Rights rights = rights();
+    if (rights == null) {
+      return all;
+    }
+    return () -> {
+      Iterator<Transaction> log = all.iterator();
+      return new Iterator<>() {
+        // Outlasts a step that fails while it is being judged.
+
+        private @Nullable Transaction due;
+
+        @Override
+        public boolean hasNext() {
+          return due != null || log.hasNext();
+        }
+
+        @Override
+        public Transaction next() {
+          due = due == null ? log.next() : due;
+          Transaction shown = filtered(due, rights);
+          due = null;
+          return shown;
+        }
+      };
+    };
+  }
+
+  @Override
+  public Subscription subscribe(Bookmark after, Consumer<Transaction> listener) {
+    return peer().subscribe(this, after, listener);
+  }
+
+  @Override
+  public Subscription subscribe(long afterT, Consumer<Transaction> listener) {
+    return subscribe(peer().ownBookmark(afterT), listener);
+  }
+
+  /** An export claims to be complete, so it is given whole or not at all. */
+  @Override
+  public Export export(Basis basis, ExportRequest request) {
+    Rights before = rights();
+    Object entity = request.entity();
+    if (before != null && entity != null && !isKnown(basis, entity)) {
+      throw mayNotExport();
+    }
+    Export export = whole.export(basis, request);
+    Rights rights = rights();
+    if (rights != null
+        && !limit().read(() -> export.frames().allMatch(frame -> isShown(frame, rights)))) {
+      throw mayNotExport();
+    }
+    return export;
+  }
+
+  @Override
+  public DatabaseInfo info() {
+    return whole.info();
+  }
+
+  @Override
+  public Bookmark bookmark(long t) {
+    return whole.bookmark(t);
+  }
+
+  @Override
+  public Checkpoint checkpoint(Basis basis) {
+    return whole.checkpoint(basis);
+  }
+
+  @Override
+  public PeerStatus status() {
+    return whole.status();
+  }
+
+  @Override
+  public Map<String, Double> metrics() {
+    return whole.metrics();
+  }
+
+  @Override
+  public String metricsText() {
+    return whole.metricsText();
+  }
+
+  @Override
+  public void close() {}
+
+  /** Any basis has the newest rights, and every database shares the first. */
+  private @Nullable Rights rights() {
+    Database db = db(Basis.NEWEST.asOf(0));
+    return db.isFiltered() ? ((PeerDatabase) db).rights() : null;
+  }
+
+  private boolean isKnown(Basis basis, Object entity) {
+    return new TimeLimit(peer().host(), basis.timeout())
+        .read(() -> {
+          Db seen = ((PeerDatabase) db(basis)).db();
+          long e = HistoryQuery.subject(seen, entity);
+          return e != Ids.NONE && seen.history(Scan.entity(e, Scan.ANY), 0).hasNext();
+        });
+  }
+
+  private static boolean isShown(Frame frame, Rights rights) {
+    for (Frame.Cursor at = frame.cursor(); at.next(); ) {
+      if (!rights.shows(at.datom())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Transaction filtered(Transaction transaction, Rights rights) {
+    long t = transaction.t();
+    List<Fact> shown = new ArrayList<>();
+    List<Datom> own = new ArrayList<>();
+    for (Fact fact : transaction.facts()) {
+      int a = (int) rights.schema().entity(fact.a());
+      Datom datom = new Datom(fact.e(), a, fact.v(), t, fact.added());
+      if (limit().read(() -> rights.shows(datom))) {
+        shown.add(fact);
+        if (fact.e() == Ids.transaction(t)) {
+          own.add(datom);
+        }
+      }
+    }
+    return new Transaction(
+        t, Provenance.of(t, own), Collections.unmodifiableList(shown), transaction.database());
+  }
+
+  private TimeLimit limit() {
+    return TimeLimit.usual(peer().host());
+  }
+
+  private Peer peer() {
+    return (Peer) whole;
+  }
+
+  private VarveException mayNotExport() {
+    return new VarveException(
+        ErrorCode.FORBIDDEN,
+        "an export is never filtered, and this one is of nothing, or has facts that are hidden from "
+            + viewer.name());
+  }
+
+  private VarveException forbidden(String what) {
+    return new VarveException(
+        ErrorCode.FORBIDDEN, "the view of " + viewer.name() + " cannot " + what);
+  }
+}

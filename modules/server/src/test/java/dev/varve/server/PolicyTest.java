@@ -1,0 +1,246 @@
+package dev.varve.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.api.Connection;
+import dev.varve.api.Transaction;
+import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
+import dev.varve.model.Viewer;
+import dev.varve.server.TestServer.Answer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PolicyTest {
+  private static final String FORBIDDEN = "403 forbidden";
+  private static final String NOTES = "'query': '[:find [?v ...] :where [_ :note/body ?v]]'";
+  private static final Viewer ANN = Viewer.of("ann", "adjusters", "north");
+
+  @AutoClose private final GuardedClaims claims;
+
+  PolicyTest(@TempDir Path dir) {
+    claims = new GuardedClaims(dir, "secret");
+  }
+
+  @Test
+  void aCallerSeesTheirOwnRecordsAndHearsThatAPolicyAppliesToThem() {
+    Answer own =
+        claims
+            .as("ann")
+            .ok(
+                "pull",
+                "{'entity': ['claim/number', 'C-1'], 'pattern': ['claim/tags', 'claim/ssn', {'claim/notes': ['note/body']}, {'claim/party': ['party/name', 'party/bank']}]}");
+    assertThat(own.at("result"))
+        .isEqualTo(
+            TestServer.json(
+                "{'claim/tags': ['a'], 'claim/notes': [{'note/body': 'Hail'}, {'note/body': 'card'}], 'claim/party': {'party/name': 'Pat'}}"));
+    assertThat(own.at("policy")).isEqualTo(true);
+    assertThat(claims.transact("ann", "").at("policy")).isEqualTo(true);
+    assertThat(claims.as("pia").get("/v1/schema").at("policy")).isEqualTo(true);
+    assertThat(notes("nobody", "")).isEmpty();
+  }
+
+  @Test
+  void theNewestFactsAndRulesDecideAtEveryBasis() {
+    claims.admin("['db/retractEntity', NOTE]");
+    assertThat(notes("ann", ", 'asOf': 2")).containsExactly("Hail");
+    claims.admin("['db/add', OWN, 'claim/region', 'south']");
+    assertThat(notes("ann", ", 'asOf': 2")).isEmpty();
+    assertThat(notes("sam", ", 'asOf': 2")).containsExactly("Hail", "secret");
+    claims.admin("['db/setPolicy', []]");
+    assertThat(notes("sam", ", 'asOf': 2")).isEmpty();
+  }
+
+  @Test
+  void anAdjusterWorksOnTheirOwnClaims() {
+    for (String change :
+        List.of(
+            "['db/cas', OWN, 'claim/status', 'open', 'closed']",
+            "{'claim/number': 'C-1', 'claim/notes': [{'note/body': 'More'}]}",
+            "['db/retractEntity', NOTE]",
+            "['db/add', CORRECTED, 'note/body', 'Paid']",
+            "{'claim/number': 'C-9', 'claim/region': 'north', 'claim/party': PARTY, 'claim/notes': [{'note/body': 'New'}]}",
+            "{'payment/claim': ['claim/number', 'C-9'], 'payment/memo': 'Roof'}",
+            "['db/retractEntity', ['claim/number', 'C-9']]",
+            "{'db/ident': 'claim/status', 'db/valueType': 'string', 'db/cardinality': 'one'}")) {
+      claims.as("ann").ok("transact", GuardedClaims.data(change));
+    }
+    assertThat(notes("ann", "")).containsExactly("More", "Paid");
+    assertThat(
+            notes(
+                "ann", ", 'with': [{'claim/number': 'C-1', 'claim/notes': [{'note/body': 'If'}]}]"))
+        .containsExactly("If", "More", "Paid");
+  }
+
+  @Test
+  void andOnNothingElse() {
+    for (String change :
+        List.of(
+            "['db/add', FOREIGN, 'claim/status', 'closed']",
+            "['test/expand', {'claim/number': 'C-2', 'claim/status': 'closed'}]",
+            "['db/add', OWN, 'claim/number', 'C-2']",
+            "['db/add', OWN, 'claim/region', 'south']",
+            "{'claim/number': 'C-9', 'claim/region': 'south'}",
+            "{'note/body': 'Loose'}",
+            "{'payment/claim': FOREIGN, 'payment/memo': 'x'}",
+            "['db/add', PARTY, 'party/name', 'Other']",
+            "['db/retract', PARTY, 'party/name']",
+            "['db/add', OWN, 'claim/notes', PARTY]",
+            "['db/retractEntity', OWN]",
+            "{'db/ident': 'claim/more', 'db/valueType': 'string', 'db/cardinality': 'one'}")) {
+      assertThat(claims.transact("ann", change).outcome()).as(change).isEqualTo(FORBIDDEN);
+    }
+    assertThat(claims.transact("abe", "['db/add', OWN, 'claim/status', 'x']").outcome())
+        .isEqualTo(FORBIDDEN);
+  }
+
+  @Test
+  void noWriteGainsItsAuthorARight() {
+    claims.admin(
+        """
+        ['db/setPolicy', [
+          {'group': 'north', 'write': ['claim/region', 'party/name']},
+          {'group': 'north', 'read': ['claim/*'], 'where': ['claim/region', 'east']},
+          {'group': 'north', 'read': ['claim/*', 'note/*'], 'whereCaller': ['claim/party', 'party/name']}]]
+        """);
+    for (String change :
+        List.of(
+            "['db/add', FOREIGN, 'claim/region', 'east']",
+            "['db/add', PARTY, 'party/name', 'ann']")) {
+      assertThat(claims.transact("ann", change).text()).contains("gain rights");
+    }
+    assertThat(claims.transact("ann", "['db/add', PARTY, 'party/name', 'bob']").status())
+        .isEqualTo(200);
+    assertThat(notes("ann", "")).isEmpty();
+    claims.admin("['db/add', PARTY, 'party/name', 'ann']");
+    assertThat(notes("ann", "")).contains("Hail");
+  }
+
+  @Test
+  void aComponentGoesWithItsOwnerEvenOutOfItsFamilyOrRoundACycle() {
+    claims.admin(
+        "['db/retract', OWN, 'claim/notes', NOTE], ['db/add', FOREIGN, 'claim/notes', NOTE]");
+    assertThat(notes("ann", "")).containsExactly("card");
+    assertThat(notes("sam", "")).containsExactly("Hail", "secret");
+    claims.admin(
+        "['db/retract', FOREIGN, 'claim/notes'], ['db/add', NOTE, 'claim/notes', FOREIGN_NOTE], ['db/add', FOREIGN_NOTE, 'claim/notes', NOTE]");
+    assertThat(notes("sam", "")).isEmpty();
+  }
+
+  @Test
+  void aHiddenChangeDoesNotFailUnchangedSince() {
+    claims.admin("['db/add', OWN, 'claim/diagnosis', 'x'], ['db/add', MEDICAL, 'note/body', 'y']");
+    assertThat(claims.transact("ann", "['db/unchangedSince', OWN, 4]").outcome()).isEqualTo("200");
+    assertThat(claims.transact("ann", "['db/unchangedSince', OWN, 3]").outcome())
+        .isEqualTo("409 conflict");
+  }
+
+  @Test
+  void aRefusalIsNotRepeatedToAnotherCaller() {
+    String swap =
+        GuardedClaims.withIds(
+            "{'key': 'k', 'data': [['db/cas', FOREIGN, 'claim/status', 'x', 'y']]}");
+    assertThat(claims.as("sam").post("transact", swap).text()).contains("secret");
+    assertThat(claims.as("ann").post("transact", swap).text()).doesNotContain("secret");
+  }
+
+  @Test
+  void aWithheldFactNeedsItsOwnRightAndKeepsItsProofs() {
+    String export = "{'transactions': [2], 'asOf': 2}";
+    assertThat(notes("pia", ", 'asOf': 2")).contains("card secret");
+    assertThat(notes("admin", ", 'history': true")).doesNotContain("card secret");
+    assertThat(claims.as("abe").post("export", export).outcome()).isEqualTo(FORBIDDEN);
+    String proof = claims.as("pia").ok("export", export).text();
+    assertThat(
+            claims
+                .as("abe")
+                .ok("history", "{'entity': ':db.rights/rules', 'attribute': 'db.rights/withheld'}")
+                .column("author"))
+        .hasSize(2)
+        .allMatch(author -> author.toString().endsWith("/admin"));
+
+    claims.admin("['db/retract', OWN, 'claim/tags']");
+    claims.admin("['db/release', CORRECTED, 'note/body', 2], ['db/release', OWN, 'claim/tags', 2]");
+    assertThat(notes("ann", ", 'asOf': 2")).contains("card secret");
+    assertThat(claims.as("abe").ok("export", export).text()).isEqualTo(proof);
+
+    claims.admin("['db/withhold', %d, 'db/txReason', 2]".formatted(Ids.transaction(2)));
+    assertThat(claims.as("abe").get("/v1/log").text())
+        .contains("user secret")
+        .doesNotContain("reason secret");
+    assertThat(claims.as("abe").ok("history", "{'entity': ['claim/number', 'C-1']}").text())
+        .contains("user secret")
+        .doesNotContain("reason secret");
+  }
+
+  @Test
+  void aCursorIsRefusedOnceItsRowsHaveMoved() {
+    claims.admin(
+        "{'claim/number': 'C-3', 'claim/region': 'north'}, {'claim/number': 'C-4', 'claim/region': 'north'}");
+    String query = "{'query': '[:find ?n :where [_ :claim/number ?n]]', 'limit': 1%s}";
+    String second =
+        query.formatted(
+            ", 'cursor': '" + claims.as("ann").ok("query", query.formatted("")).at("next") + "'");
+    assertThat(claims.as("ann").ok("query", second).at("result", 0, 0)).isEqualTo("C-3");
+    claims.admin("['db/add', OWN, 'claim/region', 'south']");
+    assertThat(claims.as("ann").post("query", second).text()).contains("start again");
+  }
+
+  @Test
+  void mistakenRulesAreRefused() {
+    Map.of(
+            "{'group': 'a', 'read': ['*'], 'exept': []}", "unknown field exept",
+            "{'group': 'a', 'read': ['*'], 'except': ['claim/sn']}", "unknown attribute",
+            "{'group': 'a', 'read': ['*'], 'except': ['clam/*']}", "no attribute matches",
+            "{'group': 'a', 'read': ['*'], 'where': null}", "where is null",
+            "{'group': 'a', 'read': ['*'], 'where': ['claim/region']}", "and then a value",
+            "{'group': 'a', 'read': ['*'], 'where': ['claim/region', 'north', 'south']}",
+                "not a ref",
+            "{'group': 'a', 'read': ['*'], 'whereGroup': ['claim/party']}", "of type string",
+            "{'read': ['*']}", "needs a group")
+        .forEach((rule, message) ->
+            assertThat(claims.transact("admin", "['db/setPolicy', [" + rule + "]]").text())
+                .contains("invalid", "rule 1", message));
+  }
+
+  @Test
+  void anApplicationTakesOneUsersView() throws Exception {
+    Connection ann = claims.connection.as(ANN);
+    BlockingQueue<Transaction> heard = new LinkedBlockingQueue<>();
+    try (var _ = ann.subscribe(1, heard::add)) {
+      assertThat(heard.take().toString()).contains("Hail").doesNotContain("secret");
+    }
+    assertThat(
+            ann.db()
+                .pullMany(
+                    "[*]",
+                    List.of(
+                        GuardedClaims.OWN, GuardedClaims.FOREIGN, List.of("claim/ssn", "secret"))))
+        .filteredOn(Objects::nonNull)
+        .singleElement()
+        .asString()
+        .contains("Hail")
+        .doesNotContain("secret");
+    assertThat(ann.db().entity(GuardedClaims.FOREIGN)).isNull();
+    assertThat(ann.db().entity(GuardedClaims.PARTY).attributes())
+        .containsExactly(Keyword.of("party/name"));
+    assertThatThrownBy(() -> ann.transact("[{:claim/number \"C-2\" :claim/status \"x\"}]"))
+        .hasMessageContaining("does not let ann");
+    assertThatThrownBy(() -> ann.as(Viewer.of("sam"))).hasMessageContaining("cannot act as");
+    assertThat(claims.connection.db().pull("[*]", GuardedClaims.FOREIGN).toString())
+        .contains("secret");
+  }
+
+  private List<Object> notes(String caller, String more) {
+    return List.copyOf(
+        (List<?>) claims.as(caller).ok("query", "{" + NOTES + more + "}").at("result"));
+  }
+}

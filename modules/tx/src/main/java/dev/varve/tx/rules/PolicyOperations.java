@@ -1,0 +1,142 @@
+package dev.varve.tx.rules;
+
+import dev.varve.db.Db;
+import dev.varve.db.changes.HistoryQuery;
+import dev.varve.db.rights.RightsSchema;
+import dev.varve.db.rights.Rule;
+import dev.varve.db.rights.Withheld;
+import dev.varve.model.Attribute;
+import dev.varve.model.Coercion;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
+import dev.varve.model.Values;
+import dev.varve.model.VarveException;
+import dev.varve.tx.Place;
+import dev.varve.tx.protocol.EncodedRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Expands the operations that change a policy into facts, which data cannot spell out itself. */
+final class PolicyOperations {
+  static final String ENABLE = "db/enableRights";
+  static final String SET = "db/setPolicy";
+  static final String WITHHOLD = "db/withhold";
+  static final String RELEASE = "db/release";
+
+  private final Db db;
+  private final Plan plan;
+  private final ValueReader reader;
+  private final Place place;
+
+  PolicyOperations(Db db, Plan plan, ValueReader reader, Place place) {
+    this.db = db;
+    this.plan = plan;
+    this.reader = reader;
+    this.place = place;
+    plan.changesPolicy = true;
+    plan.calledFunctions = true;
+    // Their errors tell of facts that may be hidden, so this comes first.
+    if (plan.viewer != null && !plan.viewer.admin()) {
+      throw place.locate(needsAdmin(plan.viewer.name()));
+    }
+  }
+
+  static VarveException needsAdmin(String name) {
+    return new VarveException(
+        ErrorCode.FORBIDDEN,
+        "changing the policy, or what is withheld, needs the admin role, which "
+            + name
+            + " does not have");
+  }
+
+  /** Returns the definitions that are still to be made. */
+  List<?> enable() {
+    plan.enablesRights = !RightsSchema.isEnabled(db.schema());
+    return plan.enablesRights
+        ? (List<?>) EncodedRequest.canonical(RightsSchema.DEFINITIONS)
+        : List.of();
+  }
+
+  void set(@Nullable Object rules) {
+    Ref holder = holder();
+    Attribute attribute = reader.attribute(RightsSchema.RULES, place);
+    String text = located(() -> Rule.toText(plan.guard(db).seen, rules));
+    assertion(holder, attribute, reader.value(attribute, text, place));
+  }
+
+  /** Takes {@code [db/withhold e a t]}, with the value after it if t asserted several. */
+  void withhold(List<?> op) {
+    Ref holder = holder();
+    Map<List<Long>, Object> found = located(() -> assertions(op));
+    if (found.size() > 1) {
+      throw place.invalid(
+          "that transaction asserted "
+              + found.size()
+              + " values: give the one to withhold after t");
+    }
+    assertion(
+        holder, reader.attribute(RightsSchema.WITHHELD, place), found.keySet().iterator().next());
+  }
+
+  /** Takes {@code [db/release e a t]}. */
+  void release(List<?> op) {
+    Ref holder = holder();
+    Attribute withheld = reader.attribute(RightsSchema.WITHHELD, place);
+    for (List<Long> tuple : located(() -> assertions(op)).keySet()) {
+      plan.retracts.add(new Plan.Retract(holder, withheld, tuple, place));
+    }
+  }
+
+  private Map<List<Long>, Object> assertions(List<?> op) {
+    if (op.stream().anyMatch(Objects::isNull) || !(op.get(3) instanceof Long t) || t < 1) {
+      throw VarveException.invalid(
+          "give an entity, an attribute and the number of the transaction that asserted the fact");
+    }
+    Db seen = plan.guard(db).seen;
+    long e = HistoryQuery.subject(seen, op.get(1));
+    Attribute attribute = db.attribute(op.get(2));
+    if (attribute == null || !Withheld.isPossible(attribute)) {
+      throw VarveException.invalid(Coercion.describe(op.get(2)) + " cannot be withheld");
+    }
+    Map<List<Long>, Object> found = Withheld.assertions(db, e, attribute.id(), Ids.number(t));
+    if (op.size() == 5) {
+      // A guess at a value that is withheld already must not be confirmed.
+      found.keySet().removeAll(Withheld.stored(db));
+      Object value = seen.coerce(attribute, op.get(4));
+      found.values().removeIf(v -> Values.compare(v, value) != 0);
+    }
+    if (found.isEmpty()) {
+      throw VarveException.invalid(
+          "transaction %d asserted no such %s of %s%s"
+              .formatted(
+                  Ids.number(t),
+                  attribute.ident(),
+                  Coercion.describe(op.get(1)),
+                  op.size() == 5 ? ", or it is withheld already" : ""));
+    }
+    return found;
+  }
+
+  private Ref holder() {
+    if (!RightsSchema.isEnabled(db.schema())) {
+      throw place.invalid("rights are not enabled: run \"varve rights enable\" first");
+    }
+    return reader.entity(RightsSchema.RULES, place);
+  }
+
+  private void assertion(Ref holder, Attribute attribute, Object value) {
+    plan.asserts.add(new Plan.Assert(holder, attribute, value, place));
+    plan.subjects.set(holder.slot());
+  }
+
+  private <T> T located(Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (VarveException e) {
+      throw place.locate(e);
+    }
+  }
+}

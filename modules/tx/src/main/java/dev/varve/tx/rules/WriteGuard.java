@@ -1,0 +1,218 @@
+package dev.varve.tx.rules;
+
+import dev.varve.db.Db;
+import dev.varve.db.rights.Rights;
+import dev.varve.model.Attribute;
+import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
+import dev.varve.model.Ids;
+import dev.varve.model.VarveException;
+import dev.varve.tx.Author;
+import dev.varve.tx.Place;
+import dev.varve.tx.Verdicts;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds one transaction to its sender's rights. Without a policy it allows everything.
+ *
+ * <p>A refusal quotes facts, and even a write that changes nothing tells what was there. So all
+ * that a transaction mentions must be readable, before any rule compares it with the database. What
+ * it would change must then be writable, and must bring nothing into its sender's reach.
+ */
+final class WriteGuard {
+  /** What the sender sees of the database that the transaction follows. */
+  final Db seen;
+
+  private final Db db;
+  private final @Nullable Rights rights;
+
+  /** Whether it may replace a withheld value. That tests a guess at it, so it must be on record. */
+  private final boolean mayCorrect;
+
+  private boolean holdsHidden;
+
+  WriteGuard(Db db, @Nullable Rights rights, boolean isSpeculative) {
+    this.db = db;
+    this.rights = rights;
+    this.seen = rights == null ? db : rights.filter(db);
+    this.mayCorrect = rights != null && rights.viewer().admin() && !isSpeculative;
+  }
+
+  /** Tells whether its verdict rests on facts that a {@link Draft} does not watch. */
+  boolean readsRecords() {
+    return rights != null && !rights.writesAll();
+  }
+
+  /** Returns what the sender sees of the database after the transaction. */
+  Db seenAfter(Frame frame) {
+    Db after = db.with(frame);
+    return rights == null ? after : rights.after(after).filter(after);
+  }
+
+  /** Tells whether the holder of a unique value, if it has one, is hidden. */
+  boolean hidesHolder(int a, Object v, long holder) {
+    return rights != null
+        && holder != Ids.NONE
+        && (!rights.reads(holder, a)
+            || (rights.mayWithhold(holder) && seen.lookup(a, v) != holder));
+  }
+
+  void requireVisibleHolder(Attribute attribute, Object v, long holder, Place place) {
+    if (hidesHolder(attribute.id(), v, holder)) {
+      throw mayNotChange(attribute, place);
+    }
+  }
+
+  /** Refuses attributes that the sender sees nowhere, before any of their values is looked up. */
+  void checkAttributes(Plan plan) {
+    for (int i = 0; rights != null && i < plan.asserts.size(); i++) {
+      Plan.Assert add = plan.asserts.get(i);
+      if (!rights.readsAny(add.attribute().id())) {
+        throw mayNotChange(add.attribute(), add.place());
+      }
+    }
+  }
+
+  /**
+   * Checks the fields that a plan names.
+   *
+   * @param existing gives an entity's id, or {@link Ids#NONE} if it is new
+   */
+  void checkFields(Plan plan, ToLongFunction<Ref> existing) {
+    if (rights == null) {
+      return;
+    }
+    for (Plan.Expect swap : plan.expects) {
+      checkField(existing.applyAsLong(swap.entity()), swap.attribute(), swap.place(), false);
+    }
+    for (Plan.Assert add : plan.asserts) {
+      checkField(existing.applyAsLong(add.entity()), add.attribute(), add.place(), mayCorrect);
+    }
+    for (Plan.Retract drop : plan.retracts) {
+      checkField(existing.applyAsLong(drop.entity()), drop.attribute(), drop.place(), mayCorrect);
+    }
+  }
+
+  private void checkField(long e, Attribute attribute, Place place, boolean mayBeWithheld) {
+    Rights own = Objects.requireNonNull(rights);
+    if (e == Ids.NONE) {
+      return;
+    }
+    if (!own.reads(e, attribute.id())) {
+      throw mayNotChange(attribute, place);
+    }
+    if (own.mayWithhold(e) && db.facts(e, attribute.id()).stream().anyMatch(own::withholds)) {
+      if (!mayBeWithheld) {
+        throw forbidden(place, "change " + attribute.ident() + " while it has a withheld value");
+      }
+      holdsHidden = true;
+    }
+    for (int source : attribute.tupleAttributes()) {
+      checkField(e, db.schema().attributeOf(source), place, false);
+    }
+  }
+
+  /** Checks a fact that the retraction of an entity has reached. */
+  void checkReached(Datom fact, Place place) {
+    if (rights != null && !rights.shows(fact)) {
+      if (!mayCorrect) {
+        throw forbidden(place, "retract all of this entity");
+      }
+      holdsHidden = true;
+    }
+  }
+
+  /** Notes composites, which may be made of values that the sender does not see. */
+  void derived(List<Change> composites) {
+    for (int i = 0; rights != null && i < composites.size(); i++) {
+      Change change = composites.get(i);
+      holdsHidden |=
+          !change.newEntity()
+              && (rights.mayWithhold(change.e()) || !rights.reads(change.e(), change.a()));
+    }
+  }
+
+  /** Returns a refusal as its sender may hear it. */
+  VarveException censored(VarveException refusal) {
+    return holdsHidden && Verdicts.isVerdict(refusal) && refusal.code() != ErrorCode.FORBIDDEN
+        ? forbidden(Place.DATA, "see why this was refused, since it involves hidden values")
+        : refusal;
+  }
+
+  /**
+   * Judges the net changes. An entity must be the sender's to write before it is changed, and after
+   * it is given a fact.
+   */
+  void checkChanges(List<Change> changes, Supplier<Frame> frame) {
+    if (rights == null || rights.writesAll()) {
+      return;
+    }
+    Rights after = rights.after(db.with(frame.get()));
+    Set<Long> created = new HashSet<>();
+    changes.stream().filter(Change::newEntity).forEach(change -> created.add(change.e()));
+    for (Change change : changes) {
+      long e = change.e();
+      boolean existed = !created.contains(e);
+      if (change.attribute().tupleAttributes().isEmpty()
+          && ((existed && !rights.writes(e, change.a()))
+              || (change.added() && !after.writes(e, change.a())))) {
+        throw mayNotChange(change.attribute(), change.place());
+      }
+    }
+    for (Change change : changes) {
+      boolean gains = !created.contains(change.e()) && rights.gains(after, change.e(), change.a());
+      if (change.attribute().component()
+          && change.v() instanceof Long part
+          && !created.contains(part)) {
+        // An owner that does not count yet would, once the others had let go.
+        gains |=
+            rights.exceeds(after, part, part)
+                || (change.added() && rights.exceeds(after, change.e(), part));
+      }
+      if (gains) {
+        throw forbidden(change.place(), "gain rights by changing " + change.attribute().ident());
+      }
+    }
+  }
+
+  /** Judges changes to the schema, before its own rules read the facts that they bear on. */
+  void checkSchema(List<Change> changes) {
+    for (int i = 0; rights != null && i < changes.size(); i++) {
+      Change change = changes.get(i);
+      if (!rights.writes(change.e(), change.a())) {
+        throw mayNotChange(change.attribute(), change.place());
+      }
+    }
+    if (rights != null) {
+      // Its author may be an admin where its viewer is not, as in a speculation.
+      SchemaRights.check(db, changes, new Author(rights.viewer().name(), rights.viewer().admin()));
+    }
+  }
+
+  /** A new constraint is tested against every value, and its refusal quotes some. */
+  void checkConstraint(Attribute attribute) {
+    if (rights != null && rights.withholdsAny(attribute.id())) {
+      if (!mayCorrect) {
+        throw forbidden(Place.DATA, "try a constraint on " + attribute.ident());
+      }
+      holdsHidden = true;
+    }
+  }
+
+  private VarveException mayNotChange(Attribute attribute, Place place) {
+    return forbidden(place, "make this change to " + attribute.ident());
+  }
+
+  private VarveException forbidden(Place place, String what) {
+    String name = Objects.requireNonNull(rights).viewer().name();
+    return place.locate(
+        new VarveException(ErrorCode.FORBIDDEN, "the policy does not let " + name + " " + what));
+  }
+}
