@@ -55,6 +55,7 @@ public final class CurrentValueCache implements LiveDb {
   private long heldBytes;
   private final Executor background;
   private final LongAdder loads;
+  private final InterimIndexes interim;
 
   /** A frame's unique values and their entities, gathered so that their cache misses overlap. */
   private final LongArrayList hashes = new LongArrayList();
@@ -149,6 +150,7 @@ public final class CurrentValueCache implements LiveDb {
                   return Unit.UNIT;
                 });
     this.heap = host.heap();
+    this.interim = new InterimIndexes(host, limitBytes / 4);
     this.summary = start();
     noteIndexes();
     Metrics metrics = host.metrics();
@@ -234,6 +236,16 @@ public final class CurrentValueCache implements LiveDb {
    */
   public boolean isBeingIndexed(int a) {
     return beingIndexed.get(a);
+  }
+
+  /** Returns what stands in for an attribute's index. The first call reads all of its values. */
+  public InterimIndex interimIndex(int a) {
+    InterimIndex index;
+    synchronized (this) {
+      index = interim.open(a, live.latest());
+    }
+    host.await(index.filled);
+    return index;
   }
 
   /** Returns the t at which the summary last started empty, which it does again at each jump. */
@@ -400,6 +412,7 @@ public final class CurrentValueCache implements LiveDb {
     Db before = live.latest();
     if (frame.t() == before.t() + 1) {
       summarize(frame, before);
+      interim.append(frame);
     }
     live.append(frame);
     Schema schema = live.latest().schema();
@@ -411,7 +424,7 @@ public final class CurrentValueCache implements LiveDb {
   }
 
   private void reportHeld(Summary now) {
-    long bytes = now.families.bytes() + now.hints.bytes() + now.seen.bytes();
+    long bytes = now.families.bytes() + now.hints.bytes() + now.seen.bytes() + interim.bytes();
     if (Math.abs(bytes - heldBytes) > limitBytes / 64) {
       heldBytes = bytes;
       heap.hold("present", bytes);
@@ -456,6 +469,7 @@ public final class CurrentValueCache implements LiveDb {
     }
     if (jumps) {
       Arrays.fill(changedT, newer.indexedT());
+      interim.clear();
       summary = start();
     }
     noteIndexes();
@@ -470,6 +484,7 @@ public final class CurrentValueCache implements LiveDb {
       }
     }
     beingIndexed = lacking;
+    interim.keep(a -> lacking.get(a) && summary.isUnique(a));
   }
 
   @Override

@@ -6,14 +6,18 @@ import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
 import dev.varve.model.Scan;
 import dev.varve.model.Values;
 import dev.varve.model.VarveException;
 import dev.varve.tx.Place;
 import dev.varve.tx.UniqueValue;
+import dev.varve.tx.cache.InterimIndex;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +33,7 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
     UNIQUE
   }
 
-  /** Until its index is built, each write of a unique attribute reads all its values. */
+  /** More values might outgrow an {@link InterimIndex}, and each write would then read them all. */
   private static final int MOST_UNINDEXED = 1_000_000;
 
   /** Two facts that cannot both hold. */
@@ -46,27 +50,80 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
           "the index of " + attribute.ident() + " is still being built: add db/unique once it is");
     }
     surveys.findings.put(subject(), new Surveys.Finding(db.t(), firstClash(db, everything())));
+    if (lacksIndex(reads)) {
+      reads.interimIndex(attribute.id());
+    }
   }
 
-  /** Reads the whole attribute only if there was no survey, or what that found has been mended. */
-  void check(Reads before, Db after, Surveys surveys) {
+  /**
+   * Checks the database after a frame. Unless an {@link InterimIndex} serves, it reads the whole
+   * attribute if there was no survey, or what that found has been mended.
+   */
+  void check(Reads before, Frame frame, Surveys surveys) {
+    Db after = before.db.with(frame);
     Surveys.Finding found = surveys.findings.get(subject());
     Clash known = found == null ? null : found.clash();
-    boolean indexed = attribute.indexed() && !before.isBeingIndexed(attribute.id());
+    if (known != null && kind == Kind.UNIQUE && !lacksIndex(before)) {
+      check(after, Scan.value(attribute.id(), known.one().v()));
+    } else if (known != null && holds(after, known.one()) && holds(after, known.other())) {
+      throw conflict(known);
+    }
+    Set<Long> suspects = lacksIndex(before) ? suspects(before, frame) : null;
+    if (suspects != null) {
+      checkAmong(after, suspects);
+      return;
+    }
     if (found != null && known == null) {
-      if (kind == Kind.UNIQUE && !indexed) {
+      if (lacksIndex(before)) {
         sweepSince(after, found.t());
       } else {
         checkSince(after, found.t());
       }
       return;
     }
-    if (known != null && kind == Kind.UNIQUE && indexed) {
-      check(after, Scan.value(attribute.id(), known.one().v()));
-    } else if (known != null && holds(after, known.one()) && holds(after, known.other())) {
-      throw conflict(known);
-    }
     check(after, everything());
+  }
+
+  private boolean lacksIndex(Reads reads) {
+    return kind == Kind.UNIQUE && (!attribute.indexed() || reads.isBeingIndexed(attribute.id()));
+  }
+
+  /** Returns all who may share a value after a frame, or null if that is not known. */
+  private @Nullable Set<Long> suspects(Reads before, Frame frame) {
+    int a = attribute.id();
+    InterimIndex index = before.interimIndex(a);
+    List<Long> contenders = index == null ? null : index.contenders();
+    if (contenders == null) {
+      return null;
+    }
+    Set<Long> suspects = new LinkedHashSet<>(contenders);
+    Set<UniqueValue> asserted = new HashSet<>();
+    for (Frame.Cursor at = frame.cursor(); at.next(); ) {
+      if (at.a() == a && at.added()) {
+        asserted.add(new UniqueValue(a, at.value()));
+        suspects.add(at.e());
+      }
+    }
+    Set<Long> holders = before.candidates(a, asserted);
+    if (holders == null) {
+      return null;
+    }
+    suspects.addAll(holders);
+    return suspects;
+  }
+
+  private void checkAmong(Db after, Set<Long> entities) {
+    Map<UniqueValue, Datom> met = new HashMap<>();
+    for (long e : entities) {
+      after.scan(Scan.entity(e, attribute.id())).forEachRemaining(fact -> meet(fact, met));
+    }
+  }
+
+  private void meet(Datom fact, Map<UniqueValue, Datom> met) {
+    Datom earlier = met.put(new UniqueValue(fact.a(), fact.v()), fact);
+    if (earlier != null) {
+      throw conflict(new Clash(earlier, fact));
+    }
   }
 
   private Surveys.Subject subject() {
@@ -104,10 +161,8 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
     after
         .scan(Scan.attribute(a))
         .forEachRemaining(fact -> {
-          UniqueValue value = new UniqueValue(a, fact.v());
-          Datom earlier = asserted.contains(value) ? met.put(value, fact) : null;
-          if (earlier != null) {
-            throw conflict(new Clash(earlier, fact));
+          if (asserted.contains(new UniqueValue(a, fact.v()))) {
+            meet(fact, met);
           }
         });
   }

@@ -9,6 +9,7 @@ import dev.varve.model.Scan;
 import dev.varve.model.Values;
 import dev.varve.tx.UniqueValue;
 import dev.varve.tx.cache.CurrentValueCache;
+import dev.varve.tx.cache.InterimIndex;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,11 +181,37 @@ final class Reads {
     sweep();
   }
 
-  /** Notes the holders of the expected values, in one pass over each attribute. */
+  /** Returns all who may hold some values of an attribute that has no index, or null if unknown. */
+  @Nullable Set<Long> candidates(int a, Set<UniqueValue> values) {
+    InterimIndex index = interimIndex(a);
+    Set<Long> entities = new TreeSet<>();
+    for (UniqueValue value : values) {
+      List<Long> some = index == null ? null : index.candidates(value);
+      if (some == null) {
+        return null;
+      }
+      entities.addAll(some);
+    }
+    return entities;
+  }
+
+  /** As {@link CurrentValueCache#interimIndex}. A speculation has none. */
+  @Nullable InterimIndex interimIndex(int a) {
+    return present == null ? null : present.interimIndex(a);
+  }
+
+  /** Notes the holders of the expected values, in one pass over each attribute at most. */
   void sweep() {
     unindexed.forEach((a, holders) -> {
-      db.scan(Scan.attribute(a))
-          .forEachRemaining(fact -> holders.replace(new UniqueValue(a, fact.v()), fact.e()));
+      Set<Long> entities = candidates(a, holders.keySet());
+      List<Scan> scans =
+          entities == null
+              ? List.of(Scan.attribute(a))
+              : entities.stream().map(e -> Scan.entity(e, a)).toList();
+      for (Scan scan : scans) {
+        db.scan(scan)
+            .forEachRemaining(fact -> holders.replace(new UniqueValue(a, fact.v()), fact.e()));
+      }
       notes.holders.putAll(holders);
     });
     unindexed.clear();

@@ -418,7 +418,7 @@ public final class TxRules {
       SchemaRights.checkShare(db.schema(), schema, toSchema, stamp.author());
       for (Constraint constraint : rules.newConstraints()) {
         reads.guard.checkConstraint(constraint.attribute());
-        constraint.check(reads, db.with(frame), plan.surveys);
+        constraint.check(reads, frame, plan.surveys);
       }
     }
     reads.guard.checkChanges(changes, () -> frame);

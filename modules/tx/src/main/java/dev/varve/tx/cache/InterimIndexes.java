@@ -1,0 +1,104 @@
+package dev.varve.tx.cache;
+
+import dev.varve.db.Db;
+import dev.varve.model.Datom;
+import dev.varve.model.Frame;
+import dev.varve.model.Scan;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+
+/** The {@link InterimIndex} of each attribute that has one. Its user holds the appender's lock. */
+final class InterimIndexes {
+  /** A larger table would hold up the appender for long each time that it grows. */
+  private static final int MOST_VALUES = 3_000_000;
+
+  /** How long one waits for its attribute to become unique. */
+  private static final long KEPT_NS = Duration.ofSeconds(30).toNanos();
+
+  private final Host host;
+  private final long limitBytes;
+  private final Map<Integer, InterimIndex> indexes = new TreeMap<>();
+
+  InterimIndexes(Host host, long limitBytes) {
+    this.host = host;
+    this.limitBytes = limitBytes;
+  }
+
+  /** Returns an attribute's index, which may still be being filled from the newest database. */
+  InterimIndex open(int a, Db newest) {
+    InterimIndex index = indexes.get(a);
+    if (index == null || index.filled.isCompletedExceptionally()) {
+      index = begin(a, newest);
+      indexes.put(a, index);
+    }
+    index.usedNs = host.nowNs();
+    return index;
+  }
+
+  /** Each takes half of the room that those before it have left. */
+  private InterimIndex begin(int a, Db db) {
+    long roomBytes = limitBytes >> Math.min(indexes.size() + 1, Long.SIZE - 1);
+    InterimIndex index =
+        new InterimIndex(Math.min(MOST_VALUES, roomBytes / InterimIndex.BYTES_PER_VALUE));
+    host.spawnHeavy("interim-index", () -> fill(index, db.scan(Scan.attribute(a))))
+        .whenComplete((unused, failure) -> {
+          if (failure == null) {
+            index.filled.complete(Unit.UNIT);
+          } else {
+            index.abandon();
+            index.filled.completeExceptionally(failure);
+          }
+        });
+    return index;
+  }
+
+  private Unit fill(InterimIndex index, Iterator<Datom> facts) {
+    for (boolean hasRoom = true; hasRoom && facts.hasNext(); ) {
+      hasRoom = index.add(facts.next());
+    }
+    index.usedNs = host.nowNs();
+    return Unit.UNIT;
+  }
+
+  void append(Frame frame) {
+    if (indexes.isEmpty()) {
+      return;
+    }
+    for (Frame.Cursor at = frame.cursor(); at.next(); ) {
+      InterimIndex index = at.added() ? indexes.get(at.a()) : null;
+      if (index != null) {
+        index.add(at.datom());
+      }
+    }
+  }
+
+  /** Drops those that are neither needed nor lately used. */
+  void keep(IntPredicate isNeeded) {
+    indexes
+        .entrySet()
+        .removeIf(entry -> {
+          InterimIndex index = entry.getValue();
+          boolean idle = index.filled.isDone() && host.nowNs() - index.usedNs > KEPT_NS;
+          boolean dropped = idle && !isNeeded.test(entry.getKey());
+          if (dropped) {
+            index.abandon();
+          }
+          return dropped;
+        });
+  }
+
+  /** Drops them all, when transactions have been skipped. */
+  void clear() {
+    indexes.values().forEach(InterimIndex::abandon);
+    indexes.clear();
+  }
+
+  long bytes() {
+    return indexes.isEmpty() ? 0 : indexes.values().stream().mapToLong(InterimIndex::bytes).sum();
+  }
+}
