@@ -537,7 +537,7 @@ final class Applier implements AutoCloseable {
       return draft.apply(db, stamp, recent);
     }
     Plan plan = attempt.plan;
-    if (plan == null || !plan.holdsAt(db.t(), rulesT)) {
+    if (plan == null || !plan.holdsAt(db, rulesT)) {
       String key = attempt.request.key();
       long saved = key == null ? Ids.NONE : rules.savedAs(db, key);
       if (saved != Ids.NONE) {

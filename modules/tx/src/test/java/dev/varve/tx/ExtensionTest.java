@@ -226,12 +226,18 @@ public class ExtensionTest {
   }
 
   @Test
-  void aPlanThatCalledAFunctionHoldsOnlyForItsOwnDatabase() {
+  void aPlanThatCalledAFunctionHoldsUntilWhatItReadChanges() {
     EncodedRequest call = EncodedRequest.of(Ledger.request("[:claim/raise 1048576 1]"));
-    assertThat(ledger.rules.plan(ledger.db(), call).holdsAt(3, 1)).isFalse();
+    Plan called = ledger.rules.plan(ledger.db(), call);
     Plan plain = ledger.rules.plan(ledger.db(), EncodedRequest.of(Ledger.request("{}")));
-    assertThat(plain.holdsAt(3, 1)).isTrue();
-    assertThat(plain.holdsAt(3, 3)).isFalse();
+    ledger.tx("[:db/add 1048576 :claim/tags \"unread\"]");
+    assertThat(called.holdsAt(ledger.db(), 1)).isTrue();
+    assertThat(called.holdsAt(ledger.db(), 3)).isFalse();
+
+    ledger.tx("[:db/add 1048576 :claim/amount 77]");
+    assertThat(called.holdsAt(ledger.db(), 1)).isFalse();
+    assertThat(plain.holdsAt(ledger.db(), 1)).isTrue();
+    assertThat(plain.holdsAt(ledger.db(), 3)).isFalse();
   }
 
   @Test

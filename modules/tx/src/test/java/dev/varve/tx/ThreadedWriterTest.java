@@ -162,9 +162,7 @@ class ThreadedWriterTest {
               ? next.draft().apply(db, stamp, recent)
               : rules.apply(
                   db,
-                  plan != null && plan.holdsAt(db.t(), rulesT)
-                      ? plan
-                      : rules.plan(db, next.request()),
+                  plan != null && plan.holdsAt(db, rulesT) ? plan : rules.plan(db, next.request()),
                   stamp,
                   recent);
       if (outcome.changedRules()) {

@@ -50,6 +50,7 @@ final class Answers {
     return switch (question) {
       case Wire.OfDb of -> answer(db, of.method(), of.arguments());
       case Wire.OfSchema of -> answer(db.schema().asOf(of.asOf()), of.method(), of.argument());
+      case Wire.FactsOfEach of -> factsOfSome(db, of);
       case Wire.Coerce of -> new Wire.Value(db.coerce(of.attribute(), of.given()));
       case Wire.Estimate of -> new Wire.Value(db.estimate(of.scan()));
       case Wire.Prefetch of -> {
@@ -89,6 +90,26 @@ final class Answers {
       case IDENT -> new Wire.Value(schema.ident((Long) given));
       case WAS_EVER_NAMED -> new Wire.Value(schema.wasEverNamed((Long) given));
     };
+  }
+
+  /** Only the first has been asked for, so another that is too large is left to be asked for. */
+  private static Wire.Body factsOfSome(Db db, Wire.FactsOfEach asked) {
+    List<Wire.Facts> each = new ArrayList<>();
+    long bytes = 0;
+    try {
+      for (int i = 0; i < asked.entities().size() && bytes < PAGE_BYTES; i++) {
+        List<Datom> facts = db.facts(asked.entities().get(i), asked.a());
+        bytes += facts.stream().mapToLong(HeapSize::ofDatom).sum();
+        if (i == 0 || bytes < PAGE_BYTES) {
+          each.add(new Wire.Facts(facts, false));
+        }
+      }
+    } catch (VarveException e) {
+      if (each.isEmpty()) {
+        throw e;
+      }
+    }
+    return new Wire.FactsOfSome(each);
   }
 
   /** Pages double, so that a call which wants one datom does not pay for many. */

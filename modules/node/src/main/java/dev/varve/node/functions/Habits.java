@@ -11,9 +11,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What calls have lately read, so that their answers can go along with the next. The serial stage
- * mostly repeats a rehearsed call, and then waits for one trip. Only questions are kept, and a
- * wrong guess costs only its reading. Thread-safe.
+ * What calls have lately read, so that their answers can go along with the next. When the serial
+ * stage repeats a rehearsed call, it then waits for one trip. Only questions are kept, and a wrong
+ * guess costs only its reading. Thread-safe.
  */
 final class Habits {
   private static final Codec<Wire.Request> REQUESTS = Codec.of(Wire.Request.class);
@@ -96,6 +96,7 @@ final class Habits {
   /** A read of the past, or of much, would cost more as a wrong guess than it saves. */
   private static boolean isSmall(Wire.Read read, Wire.Body answer) {
     return read.view().isEmpty()
+        && !(answer instanceof Wire.FactsOfSome)
         && !(read.question() instanceof Wire.Page page && page.had() > 0)
         && !(answer instanceof Wire.Facts facts && facts.datoms().size() > 64);
   }

@@ -18,9 +18,13 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -30,22 +34,31 @@ import org.jspecify.annotations.Nullable;
 final class RemoteDb implements Db {
   private static final AtomicLong STREAMS = new AtomicLong();
 
+  /**
+   * One look-up of a name in so many is made again, so that a loop comes to the node, which can end
+   * it.
+   */
+  private static final int ASKED_AGAIN = 1024;
+
   private final Worker.Call call;
   private final List<Wire.Step> view;
-  private final long t;
-  private final Schema schema;
 
-  RemoteDb(Worker.Call call, List<Wire.Step> view, long t) {
+  private final Schema schema;
+  private final ReadAhead ahead = new ReadAhead(this::ask);
+  private final Map<Object, Optional<Attribute>> attributes = new ConcurrentHashMap<>();
+  private final AtomicInteger spared = new AtomicInteger();
+
+  RemoteDb(Worker.Call call, List<Wire.Step> view) {
     this.call = call;
     this.view = view;
-    this.t = t;
+
     this.schema =
         new RemoteSchema(question -> call.ask(new Wire.Read(view, question)), Long.MAX_VALUE);
   }
 
   @Override
   public long t() {
-    return t;
+    return (Long) valueIn(ask(DbMethod.T));
   }
 
   @Override
@@ -58,8 +71,7 @@ final class RemoteDb implements Db {
     Db earlier = after(new Wire.AsOf(earlierT));
     // A walk back through time must not make each read repeat it.
     return !view.isEmpty() && view.getLast() instanceof Wire.AsOf
-        ? new RemoteDb(
-            call, plus(view.subList(0, view.size() - 1), new Wire.AsOf(earlierT)), earlier.t())
+        ? new RemoteDb(call, plus(view.subList(0, view.size() - 1), new Wire.AsOf(earlierT)))
         : earlier;
   }
 
@@ -70,7 +82,15 @@ final class RemoteDb implements Db {
 
   @Override
   public @Nullable Attribute attribute(Object name) {
-    return RemoteSchema.attributeIn(ask(DbMethod.ATTRIBUTE, name));
+    boolean isFixed = name instanceof String || name instanceof Keyword;
+    Optional<Attribute> known = isFixed ? attributes.get(name) : null;
+    if (known == null || spared.incrementAndGet() % ASKED_AGAIN == 0) {
+      known = Optional.ofNullable(RemoteSchema.attributeIn(ask(DbMethod.ATTRIBUTE, name)));
+      if (isFixed) {
+        attributes.put(name, known);
+      }
+    }
+    return known.orElse(null);
   }
 
   @Override
@@ -107,7 +127,7 @@ final class RemoteDb implements Db {
 
   @Override
   public List<Datom> facts(long e, int a) {
-    return new ArrayList<>(((Wire.Facts) ask(DbMethod.FACTS, e, a)).datoms());
+    return new ArrayList<>(ahead.facts(e, a));
   }
 
   @Override
@@ -168,8 +188,9 @@ final class RemoteDb implements Db {
 
   private Db after(Wire.Step step) {
     List<Wire.Step> steps = plus(view, step);
-    Wire.Body itsT = call.ask(new Wire.Read(steps, new Wire.OfDb(DbMethod.T, List.of())));
-    return new RemoteDb(call, steps, (Long) valueIn(itsT));
+    // A step that is not allowed must fail here.
+    call.ask(new Wire.Read(steps, new Wire.OfDb(DbMethod.T, List.of())));
+    return new RemoteDb(call, steps);
   }
 
   private static List<Wire.Step> plus(List<Wire.Step> steps, Wire.Step last) {
@@ -205,6 +226,7 @@ final class RemoteDb implements Db {
       if (!page.hasNext() && more) {
         Wire.Facts facts =
             (Wire.Facts) ask(new Wire.Page(had == 0 ? 0 : stream, scan, afterT, had));
+        ahead.list(facts.datoms());
         page = facts.datoms().iterator();
         had += facts.datoms().size();
         more = facts.more();

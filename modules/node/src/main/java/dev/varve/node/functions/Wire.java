@@ -32,8 +32,7 @@ final class Wire {
 
   record Request(Kind kind, String name, Object argument) {}
 
-  /** Takes the t of the database that the call sees, if it sees one. */
-  record Start(Request request, long t, List<Foreseen> reads) implements Body {}
+  record Start(Request request, List<Foreseen> reads) implements Body {}
 
   /** A read that the call is likely to make, and its answer, both encoded. */
   record Foreseen(byte[] read, byte[] answer) {}
@@ -46,6 +45,9 @@ final class Wire {
   record Facts(List<Datom> datoms, boolean more) implements Body {}
 
   record Attributes(List<Attribute> attributes) implements Body {}
+
+  /** Answers the first few of {@link FactsOfEach}, and at least one. */
+  record FactsOfSome(List<Facts> each) implements Body {}
 
   record Failed(Refusal refusal) implements Body {
     private static final int LONGEST_MESSAGE = 1 << 20;
@@ -97,6 +99,8 @@ final class Wire {
   record OfDb(DbMethod method, List<Object> arguments) implements Question {}
 
   record OfSchema(long asOf, SchemaMethod method, Object argument) implements Question {}
+
+  record FactsOfEach(List<Long> entities, int a) implements Question {}
 
   record Coerce(Attribute attribute, Object given) implements Question {}
 

@@ -123,7 +123,7 @@ public final class Worker {
 
   private void run(Call call, Wire.Start start) {
     try {
-      call.end(new Wire.Value(apply(new RemoteDb(call, List.of(), start.t()), start.request())));
+      call.end(new Wire.Value(apply(new RemoteDb(call, List.of()), start.request())));
     } catch (Throwable e) {
       fail(call, e);
     }

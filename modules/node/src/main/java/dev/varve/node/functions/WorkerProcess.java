@@ -96,10 +96,10 @@ final class WorkerProcess {
     long call = calls.incrementAndGet();
     try {
       if (db == null) {
-        return exchange(call, new Wire.Start(request, 0, List.of()), deadlineNs);
+        return exchange(call, new Wire.Start(request, List.of()), deadlineNs);
       }
       Habits.Run run = habits.new Run(request, new Answers(db));
-      Wire.Body heard = exchange(call, new Wire.Start(request, db.t(), run.foresee()), deadlineNs);
+      Wire.Body heard = exchange(call, new Wire.Start(request, run.foresee()), deadlineNs);
       while (heard instanceof Wire.Read read) {
         heard = exchange(call, run.answer(read), deadlineNs);
       }

@@ -195,6 +195,7 @@ public class WorkersTest {
       return Arrays.asList(
               number,
               inTurn,
+              inTurn.stream().distinct().map(fact -> db.facts(fact.e())).toList(),
               db.facts(first),
               db.facts(first, number.id()),
               db.lookup(number.id(), 7L),

@@ -24,6 +24,7 @@ public final class Calls {
 
   private final Extensions extensions;
   private final FunctionRunner minder;
+  private final ReadSet reads = new ReadSet();
   private volatile @Nullable Current current;
   private volatile boolean stopped;
   private long returnedBytes;
@@ -38,6 +39,11 @@ public final class Calls {
 
   public Extensions extensions() {
     return extensions;
+  }
+
+  /** Returns what has been read so far, if all that was {@link #watched} is one database. */
+  public ReadSet reads() {
+    return reads;
   }
 
   @Nullable Current current() {
@@ -94,10 +100,10 @@ public final class Calls {
   }
 
   public Db watched(Db db) {
-    return watched(Db.class, db);
+    return watched(Db.class, db, ReadSet.ROOT);
   }
 
-  private <T> T watched(Class<T> type, Object target) {
+  private <T> T watched(Class<T> type, Object target, int source) {
     return type.cast(
         Proxy.newProxyInstance(
             Db.class.getClassLoader(),
@@ -109,13 +115,16 @@ public final class Calls {
                 return InvocationHandler.invokeDefault(proxy, method, arguments);
               }
               try {
-                return switch (method.invoke(target, arguments)) {
-                  case Db other -> watched(other);
-                  case Iterator<?> facts -> watched(Iterator.class, facts);
+                Object result = method.invoke(target, arguments);
+                int next = reads.add(source, method, arguments, result);
+                return switch (result) {
+                  case Db other -> watched(Db.class, other, next);
+                  case Iterator<?> facts -> watched(Iterator.class, facts, next);
                   case Object plain -> plain;
                   case null -> null;
                 };
               } catch (InvocationTargetException e) {
+                reads.giveUp();
                 Throwable thrown = e.getTargetException();
                 trouble = trouble == null && isTrouble(thrown) ? thrown : trouble;
                 throw thrown;

@@ -192,11 +192,14 @@ final class Parser {
   }
 
   private void call(List<?> op, Place place) {
-    plan.calledFunctions = true;
+
     calls++;
     Limits.check(place + ": the depth of function calls", ++callDepth, Limits.CALL_DEPTH);
     Calls caller = Objects.requireNonNull(minded);
-    List<Object> result = caller.extensions().call(caller, plan.guard(db).seen, op, place);
+    Db seen = plan.guard(db).seen;
+    plan.readFacts |= !seen.equals(db);
+    plan.functionsRead = caller.reads();
+    List<Object> result = caller.extensions().call(caller, seen, op, place);
     operations(result, place.reading());
     callDepth--;
   }

@@ -5,6 +5,7 @@ import dev.varve.model.Attribute;
 import dev.varve.model.TxRequest;
 import dev.varve.model.Viewer;
 import dev.varve.tx.Place;
+import dev.varve.tx.functions.ReadSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -104,8 +105,11 @@ public final class Plan {
 
   @Nullable ExplicitInstant instant;
 
-  /** Whether it was read against the facts of its database, and not only the schema. */
-  boolean calledFunctions;
+  /** Whether it rests on facts of its database, besides those of {@link #functionsRead}. */
+  boolean readFacts;
+
+  /** Is set if it called functions. */
+  @Nullable ReadSet functionsRead;
 
   boolean changesPolicy;
   boolean enablesRights;
@@ -132,18 +136,23 @@ public final class Plan {
   }
 
   /**
-   * Tells whether this plan still says what its request means.
+   * Tells whether this plan still says what its request means. Blocks.
    *
-   * @param t the transaction that it would follow
+   * @param db the database that it would follow
    * @param rulesT the last transaction that {@link TxRules.Outcome#changedRules changed the rules}
    */
-  public boolean holdsAt(long t, long rulesT) {
-    return basisT >= (calledFunctions ? t : rulesT);
+  public boolean holdsAt(Db db, long rulesT) {
+    if (basisT >= db.t()) {
+      return true;
+    }
+    return hasRulesOf(rulesT)
+        && !readFacts
+        && (functionsRead == null || (guard(db).seen.equals(db) && functionsRead.holdsAt(db)));
   }
 
   /** Returns what its last rehearsal left, if that can go on without this plan. */
   public @Nullable Draft draft() {
-    return calledFunctions ? null : draft;
+    return readFacts || functionsRead != null ? null : draft;
   }
 
   /** Tells whether the schema that this plan was read against still holds. */

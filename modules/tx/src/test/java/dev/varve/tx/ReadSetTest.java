@@ -1,0 +1,84 @@
+package dev.varve.tx;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.db.Db;
+import dev.varve.model.Scan;
+import dev.varve.tx.functions.Extensions;
+import dev.varve.tx.functions.FunctionRunner;
+import dev.varve.tx.functions.ReadSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class ReadSetTest {
+  private static final long CLAIM = 1048576;
+
+  private final Ledger ledger =
+      new Ledger(Ledger.CLAIMS, "{:claim/number \"C-1\" :claim/tags [\"a\" \"b\"]}");
+  private final int tags = ledger.db().attribute("claim/tags").id();
+
+  @Test
+  void aLookUpThatFoundNothingHoldsUntilTheValueIsTaken() {
+    List<Object> name = new ArrayList<>(List.of("claim/number", "C-2"));
+    ReadSet reads = read(db -> db.resolve(name));
+    name.set(1, "changed by the function");
+    holdsUntil(reads, "{:claim/number \"C-2\"}");
+  }
+
+  @Test
+  void aScanToItsEndHoldsUntilThereIsMore() {
+    holdsUntil(
+        read(db -> db.scan(Scan.attribute(tags)).forEachRemaining(unused -> {})),
+        "{:claim/tags \"z\"}");
+  }
+
+  @Test
+  void theStartOfAScanHoldsUntilAnotherValueIsThere() {
+    holdsUntil(
+        read(db -> db.scan(Scan.attribute(tags)).next()),
+        "[:db/retract 1048576 :claim/tags \"a\"]");
+  }
+
+  @Test
+  void aReadOfADerivedDatabaseIsMadeOfThatAgain() {
+    holdsUntil(
+        read(db -> {
+          db.asOf(1).facts(CLAIM);
+          db.facts(CLAIM);
+        }),
+        "[:db/add 1048576 :claim/tags \"c\"]");
+  }
+
+  @Test
+  void theBasisAFailureAndTooMuchHoldForNoLaterDatabase() {
+    List<ReadSet> sets =
+        List.of(
+            read(Db::t),
+            read(db -> assertThatThrownBy(() -> db.attribute("no/such"))),
+            read(db -> {
+              for (int i = 0; i < 10_000; i++) {
+                db.facts(CLAIM);
+              }
+            }));
+    ledger.tx("{:claim/number \"other\"}");
+    assertThat(sets).noneMatch(reads -> reads.holdsAt(ledger.db()));
+  }
+
+  private void holdsUntil(ReadSet reads, String change) {
+    ledger.tx("{:claim/number \"other\"}");
+    assertThat(reads.holdsAt(ledger.db())).isTrue();
+    ledger.tx(change);
+    assertThat(reads.holdsAt(ledger.db())).isFalse();
+  }
+
+  private ReadSet read(Consumer<Db> function) {
+    return new FunctionRunner(new Extensions(unused -> {}), null)
+        .run(calls -> {
+          function.accept(calls.watched(ledger.db()));
+          return calls.reads();
+        });
+  }
+}
