@@ -53,6 +53,11 @@ public final class FrameTemplate {
     this.bodyGuesses = bodyGuesses;
   }
 
+  /** Returns about how many bytes its frame will have. */
+  public int size() {
+    return size;
+  }
+
   /** Takes a schema in which the body's attributes have the types that they had. */
   public Frame frame(long t, long instantMicros, String author, long nextFamily, Schema schema) {
     ByteWriter out = new ByteWriter(size + author.length() + 64);

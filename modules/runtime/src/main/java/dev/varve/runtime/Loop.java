@@ -11,6 +11,11 @@ public interface Loop extends Executor, AutoCloseable {
   /** Runs a task on this loop after a delay. */
   Timer schedule(Duration delay, Runnable task);
 
+  /** Runs a task that may block, which a strand never gives to a borrowed thread. */
+  default void executeBlocking(Runnable task) {
+    execute(task);
+  }
+
   @Override
   void close();
 

@@ -44,6 +44,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The serial stage. It alone changes the private database and the position, so transactions and
  * watermarks take their instants in one order. A refusal leaves both as they were.
+ *
+ * <p>While it is idle, a short draft is applied by the thread that offers it. All else has a thread
+ * of its own.
  */
 final class Applier implements AutoCloseable {
   /** What the serial stage takes in one piece. */
@@ -125,7 +128,7 @@ final class Applier implements AutoCloseable {
     this.rejudged =
         host.metrics()
             .counter("transactor_rejudged", "Transactions whose rules ran in the serial stage");
-    this.loop = host.newLoop("apply");
+    this.loop = host.newStrand("apply");
     run(this::settle);
     loop.every(config.watermarkEvery(), () -> guarded(this::settle));
   }
@@ -148,7 +151,9 @@ final class Applier implements AutoCloseable {
       attempt.offeredNs = host.nowNs();
     }
     ready.add(work);
-    scheduleDrain();
+    if (drainIsDue.compareAndSet(false, true)) {
+      loop.execute(() -> guarded(() -> drain(false)));
+    }
   }
 
   /**
@@ -200,7 +205,7 @@ final class Applier implements AutoCloseable {
   }
 
   private void run(Runnable task) {
-    loop.execute(() -> guarded(task));
+    loop.executeBlocking(() -> guarded(task));
   }
 
   /** After a failure here the private database cannot be trusted, so the term ends. */
@@ -226,15 +231,15 @@ final class Applier implements AutoCloseable {
 
   private void scheduleDrain() {
     if (drainIsDue.compareAndSet(false, true)) {
-      run(this::drain);
+      run(() -> drain(true));
     }
   }
 
-  private void drain() {
+  private void drain(boolean mayBlock) {
     long startNs = host.nowNs();
     Group group = new Group(position);
     for (int left = BURST; left > 0 && !isFull(group) && !isOver(startNs); left--) {
-      Work work = ready.poll();
+      Work work = mayBlock || isQuick(ready.peek()) ? ready.poll() : null;
       if (work instanceof Attempt attempt) {
         refuseIfAbandoned(attempt);
         Optional<VarveException> refusal = apply(attempt, group);
@@ -247,7 +252,7 @@ final class Applier implements AutoCloseable {
       }
     }
     overloaded &= !ready.isEmpty();
-    if (nextSlice() != null && (ready.isEmpty() || host.nowNs() - slicesDueNs >= 0)) {
+    if (mayBlock && nextSlice() != null && (ready.isEmpty() || host.nowNs() - slicesDueNs >= 0)) {
       // Those before it must not wait for it.
       committer.commit(group);
       group = applySlices(new Group(group.end));
@@ -259,6 +264,18 @@ final class Applier implements AutoCloseable {
     if (!ready.isEmpty() || nextSlice() != null) {
       scheduleDrain();
     }
+  }
+
+  /** Tells whether applying some work now would take microseconds, and read nothing. */
+  private boolean isQuick(@Nullable Work work) {
+    if (!(work instanceof Attempt attempt) || attempt.plan == null || attempt.refusal != null) {
+      return false;
+    }
+    Draft draft = attempt.plan.draft();
+    return draft != null
+        && draft.isShort()
+        && draft.stands(rulesT, recent)
+        && guard.isStillKnown(attempt);
   }
 
   private boolean isOver(long turnNs) {

@@ -8,6 +8,7 @@ import dev.varve.model.Scan;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.Verdicts;
 import dev.varve.tx.rules.Draft;
@@ -95,6 +96,22 @@ final class Preparation {
           }
         });
     return attempt.plan != null;
+  }
+
+  /** As {@link #planIfKnown} and {@link #rehearseAlone}, but gives up where those would block. */
+  boolean prepareAtOnce(Attempt attempt, Consumer<TxRequest> decoded) {
+    Boolean prepared =
+        NonBlockingAttempt.attempt(() -> {
+          boolean known = planIfKnown(attempt, decoded);
+          if (known) {
+            rehearseAlone(attempt);
+          }
+          return known;
+        });
+    if (prepared == null) {
+      attempt.plan = null;
+    }
+    return prepared != null && prepared;
   }
 
   /** Tells, from memory and without blocking, that no transaction has an attempt's key. */

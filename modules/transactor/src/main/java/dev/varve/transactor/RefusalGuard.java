@@ -61,6 +61,17 @@ final class RefusalGuard {
     return true;
   }
 
+  /** Tells the serial stage that judging an attempt now would need no {@link #lookUp}. */
+  boolean isStillKnown(Attempt attempt) {
+    String key = attempt.request.key();
+    if (key == null) {
+      return true;
+    }
+    long refused = lastRefusal(attempt, key);
+    return (attempt.origin instanceof Origin.Call call && call.after() > refused)
+        || (attempt.past != null && attempt.past.moment >= refused);
+  }
+
   /** Finds out whether an attempt's key has been refused. Blocks. */
   Past lookUp(Attempt attempt, String key) {
     Name name = Name.of(key);

@@ -60,6 +60,9 @@ final class WriterTerm {
   /** More would take the processors from the file that is about to make fetching needless. */
   private static final int FETCHED_WHILE_WARMING = 4;
 
+  /** With more unanswered, about 25 requests, work is spread over the cores. */
+  private static final int QUIET_BYTES = 32 << 10;
+
   private static final List<Object> KEY_NAMES =
       Arrays.asList("db/txKey", ":db/txKey", new Keyword("db/txKey"));
 
@@ -457,7 +460,28 @@ final class WriterTerm {
       host.schedule(Duration.ofNanos(delayNs), () -> start(attempt, 0));
       return;
     }
-    pass(planning, attempt, () -> plan(attempt));
+    try {
+      if (!prepareHere(attempt)) {
+        pass(planning, attempt, () -> plan(attempt));
+      }
+    } catch (RuntimeException | Error e) {
+      failToPrepare(attempt, e);
+    }
+  }
+
+  /** Waking a thread takes longer than preparing a short request whose facts are in memory. */
+  private boolean prepareHere(Attempt attempt) {
+    List<String> named = new ArrayList<>(0);
+    boolean prepared =
+        attempt.refusal == null
+            && !attempt.reply.isDone()
+            && admission.queuedBytes() <= QUIET_BYTES
+            && guard.isKnown(attempt)
+            && preparation.prepareAtOnce(attempt, request -> findKeys(request.data(), named));
+    if (prepared) {
+      offerInOrder(attempt, named);
+    }
+    return prepared;
   }
 
   /** A request that needs nothing from storage does not wait behind those that do. */
@@ -497,6 +521,10 @@ final class WriterTerm {
 
   private void rehearse(Attempt attempt, List<String> named) {
     preparation.rehearseAlone(attempt);
+    offerInOrder(attempt, named);
+  }
+
+  private void offerInOrder(Attempt attempt, List<String> named) {
     attempt.preparedNs = OptionalLong.of(host.nowNs());
     if (named.isEmpty()) {
       applier.offer(attempt);
@@ -533,13 +561,17 @@ final class WriterTerm {
       return preparation
           .spawn(attempt.request.body().length, step)
           .exceptionally(failure -> {
-            VarveException e = VarveException.from(failure);
-            applier.endIfBroken(e);
-            attempt.reply.completeExceptionally(
-                Retries.unknown("the transactor could not read from storage: " + e.getMessage()));
+            failToPrepare(attempt, failure);
             return Unit.UNIT;
           });
     });
+  }
+
+  private void failToPrepare(Attempt attempt, Throwable failure) {
+    VarveException e = VarveException.from(failure);
+    applier.endIfBroken(e);
+    attempt.reply.completeExceptionally(
+        Retries.unknown("the transactor could not read from storage: " + e.getMessage()));
   }
 
   /** Tells whether a refusal says nothing of the database, and so need not wait for storage. */

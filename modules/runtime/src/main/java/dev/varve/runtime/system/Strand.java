@@ -17,6 +17,13 @@ public final class Strand implements Loop {
   /** After so many tasks in a row, a borrowed thread goes back to its own work. */
   private static final int MOST_IN_A_ROW = 16;
 
+  private record Blocking(Runnable task) implements Runnable {
+    @Override
+    public void run() {
+      task.run();
+    }
+  }
+
   private final Loop own;
   private final BooleanSupplier mayBorrow;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -40,11 +47,16 @@ public final class Strand implements Loop {
     tasks.add(task);
     if (unfinished.getAndIncrement() == 0) {
       if (mayBorrow.getAsBoolean()) {
-        drain();
+        drain(true);
       } else {
-        own.execute(this::drain);
+        handOver();
       }
     }
+  }
+
+  @Override
+  public void executeBlocking(Runnable task) {
+    execute(new Blocking(task));
   }
 
   @Override
@@ -58,8 +70,16 @@ public final class Strand implements Loop {
     own.close();
   }
 
-  private void drain() {
-    for (int left = MOST_IN_A_ROW; left > 0 && !closed; left--) {
+  private void handOver() {
+    own.execute(() -> drain(false));
+  }
+
+  /** A task that may block has to be the first, so that timers have a turn between two of them. */
+  private void drain(boolean borrowed) {
+    for (int done = 0; done < MOST_IN_A_ROW && !closed; done++) {
+      if ((borrowed || done > 0) && tasks.peek() instanceof Blocking) {
+        break;
+      }
       try {
         tasks.remove().run();
       } catch (RuntimeException | Error e) {
@@ -72,6 +92,6 @@ public final class Strand implements Loop {
         return;
       }
     }
-    own.execute(this::drain);
+    handOver();
   }
 }

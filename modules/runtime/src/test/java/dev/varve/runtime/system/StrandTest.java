@@ -24,6 +24,13 @@ class StrandTest {
   }
 
   @Test
+  void aTaskThatMayBlockNeverGetsABorrowedThread() {
+    CompletableFuture<Thread> ran = new CompletableFuture<>();
+    strand.execute(() -> strand.executeBlocking(() -> ran.complete(Thread.currentThread())));
+    assertThat(ran.join()).isNotSameAs(Thread.currentThread());
+  }
+
+  @Test
   void anIdleStrandRunsATaskAtOnceAndItsOwnTasksAfterIt() {
     List<String> order = new ArrayList<>();
     strand.execute(() -> {

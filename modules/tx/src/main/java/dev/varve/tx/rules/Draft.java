@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Draft {
   private static final int MOST_PREFETCHED = 32;
+  private static final int SHORT_BYTES = 8 << 10;
 
   /** The transaction that it was rehearsed after. */
   private final long basisT;
@@ -86,6 +87,10 @@ public final class Draft {
     recent.prefetch(cells);
     cache.prefetchValues(values, true);
     cache.prefetchEntities(entities);
+  }
+
+  public boolean isShort() {
+    return frame.size() <= SHORT_BYTES;
   }
 
   /** Takes the last transaction that changed the rules. */
