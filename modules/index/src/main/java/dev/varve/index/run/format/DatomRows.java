@@ -121,4 +121,9 @@ public final class DatomRows {
   public long bytesHash(int i) {
     return DatomDigest.hash(bytes(), start[i], length[i]);
   }
+
+  /** Brings a row into this core's caches. The result means nothing. */
+  public long touch(int i) {
+    return e[i] + a[i] + time[i] + length[i] + tag(i);
+  }
 }

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 public abstract class Cursor {
   private static final DatomRows NONE = new DatomRows(0, 0);
 
+  /** So many scattered rows are read together, which overlaps their cache misses. */
+  private static final int ROWS_AHEAD = 32;
+
   public DatomRows rows = NONE;
   public int at;
 
@@ -48,10 +51,19 @@ public abstract class Cursor {
     return new Cursor() {
       private int position = from;
 
+      // Keeps the reads ahead from being dropped.
+      @SuppressWarnings("UnusedVariable")
+      private long touched;
+
       @Override
       public boolean next() {
         if (position >= to) {
           return false;
+        }
+        if ((position - from) % ROWS_AHEAD == 0) {
+          for (int i = position; i < Math.min(to, position + ROWS_AHEAD); i++) {
+            touched += source.touch(numbers[i]);
+          }
         }
         rows = source;
         at = numbers[position++];
