@@ -20,6 +20,9 @@ import java.util.function.Consumer;
  * renews the lease, so that a long transaction in the stage before does not cause a failover.
  */
 final class Committer implements AutoCloseable {
+  /** Encoding more takes longer than waking a thread, and would hold up the serial stage. */
+  private static final int LONG_GROUP_BYTES = 32 << 10;
+
   private final LogWriter writer;
   private final FeedServer feed;
   private final TransactorConfig config;
@@ -61,7 +64,11 @@ final class Committer implements AutoCloseable {
 
   /** Takes over the group that follows the last one given. */
   void commit(Group group) {
-    loop.execute(() -> enqueue(group));
+    if (group.bytes > LONG_GROUP_BYTES) {
+      loop.executeBlocking(() -> enqueue(group));
+    } else {
+      loop.execute(() -> enqueue(group));
+    }
   }
 
   /** Calls back with a committed position, once a quorum asked from now on confirms the epoch. */
