@@ -12,6 +12,9 @@ import java.util.Map;
  * numbers transactions has little to fetch or to do.
  */
 public final class FrameTemplate {
+  private static final int CACHE_LINE = 64;
+  private static final int TOUCHED_BYTES = 512;
+
   /** The frame from its digest on, without the two facts that it lacks. */
   private final byte[] bytes;
 
@@ -56,6 +59,15 @@ public final class FrameTemplate {
   /** Returns about how many bytes its frame will have. */
   public int size() {
     return size;
+  }
+
+  /** Brings its first bytes into this core's caches. The result means nothing. */
+  public int touch() {
+    int sum = 0;
+    for (int at = 0; at < Math.min(size, TOUCHED_BYTES); at += CACHE_LINE) {
+      sum += bytes[at];
+    }
+    return sum;
   }
 
   /** Takes a schema in which the body's attributes have the types that they had. */

@@ -64,6 +64,9 @@ final class Applier implements AutoCloseable {
   /** How many attempts share one hand-over to the committer, at most. */
   private static final int BURST = 32;
 
+  /** Later slices are rehearsed without the transactions that wait, so those must be few. */
+  private static final int SLICES_APPENDED_TOGETHER = 2;
+
   /** After this long it commits what it has, and turns to others. One transaction may run over. */
   private static final long TURN_NS = 50_000_000;
 
@@ -76,6 +79,7 @@ final class Applier implements AutoCloseable {
   private final Host host;
   private final DatabaseInfo database;
   private final CurrentValueCache live;
+  private final AppendBuffer buffer;
   private final TxRules rules;
   private final Committer committer;
   private final Retries retries;
@@ -113,6 +117,7 @@ final class Applier implements AutoCloseable {
     this.host = host;
     this.database = database;
     this.live = live;
+    this.buffer = new AppendBuffer(live);
     this.rules = rules;
     this.committer = committer;
     this.retries = retries;
@@ -254,16 +259,21 @@ final class Applier implements AutoCloseable {
     overloaded &= !ready.isEmpty();
     if (mayBlock && nextSlice() != null && (ready.isEmpty() || host.nowNs() - slicesDueNs >= 0)) {
       // Those before it must not wait for it.
-      committer.commit(group);
+      commit(group);
       group = applySlices(new Group(group.end));
     }
     position = group.end;
+    commit(group);
     busyNs.add(host.nowNs() - startNs);
-    committer.commit(group);
     drainIsDue.set(false);
     if (!ready.isEmpty() || nextSlice() != null) {
       scheduleDrain();
     }
+  }
+
+  private void commit(Group group) {
+    buffer.flush();
+    committer.commit(group);
   }
 
   /** Tells whether applying some work now would take microseconds, and read nothing. */
@@ -295,19 +305,36 @@ final class Applier implements AutoCloseable {
   private Group applySlices(Group open) {
     long startNs = host.nowNs();
     Group group = open;
+    List<CompletableFuture<Unit>> judged = new ArrayList<>();
     for (ImportSession.Slice slice = nextSlice();
         slice != null && !isOver(startNs);
         slice = nextSlice()) {
       group = apply(slice, group, startNs);
       if (slice.attempts.isEmpty()) {
         slices.remove(slice);
-        CompletableFuture<Unit> judged = slice.judged;
-        // That starts several tasks, and waking a thread for each is slow.
-        host.spawn(() -> judged.complete(Unit.UNIT));
+        judged.add(slice.judged);
+      }
+      if (judged.size() == SLICES_APPENDED_TOGETHER) {
+        release(judged);
       }
     }
+    release(judged);
     slicesDueNs = isOver(startNs) ? 2 * host.nowNs() - startNs : startNs;
     return group;
+  }
+
+  /** Lets the slices go on that wait for these. */
+  private void release(List<CompletableFuture<Unit>> judged) {
+    buffer.flush();
+    List<CompletableFuture<Unit>> all = List.copyOf(judged);
+    judged.clear();
+    if (!all.isEmpty()) {
+      // That starts several tasks, and waking a thread for each is slow.
+      host.spawn(() -> {
+        all.forEach(one -> one.complete(Unit.UNIT));
+        return Unit.UNIT;
+      });
+    }
   }
 
   /**
@@ -332,7 +359,7 @@ final class Applier implements AutoCloseable {
     }
     TxRules.Outcome outcome;
     try {
-      outcome = judge(live.latest(), attempt, group.end);
+      outcome = judge(attempt, group.end);
     } catch (KeyIsSaved e) {
       // An import has saved it meanwhile.
       group.onConfirm.add(_ -> retries.repeat(attempt, e.t()));
@@ -369,7 +396,7 @@ final class Applier implements AutoCloseable {
       if (isFull(group)) {
         Group full = group;
         group = new Group(full.end);
-        committer.commit(full);
+        commit(full);
       }
       if (slice.isStopped()) {
         slice.refuse(ImportSession.startAgain());
@@ -387,7 +414,7 @@ final class Applier implements AutoCloseable {
       }
       TxRules.Outcome outcome;
       try {
-        outcome = judge(live.latest(), attempt, group.end);
+        outcome = judge(attempt, group.end);
       } catch (StillRunning slow) {
         remember(Tried.of(attempt), slow.end());
         hold(slice, attempt, slow.end());
@@ -414,12 +441,12 @@ final class Applier implements AutoCloseable {
   private void prefetch(List<Attempt> attempts) {
     List<Draft> drafts = new ArrayList<>(attempts.size());
     for (Attempt attempt : attempts) {
-      Draft draft = attempt.plan == null ? attempt.draft : attempt.plan.draft();
+      Draft draft = attempt.lastDraft();
       if (draft != null) {
         drafts.add(draft);
       }
     }
-    Draft.prefetch(drafts, recent, live);
+    Draft.prefetch(drafts, recent);
   }
 
   /**
@@ -475,15 +502,15 @@ final class Applier implements AutoCloseable {
     if (!outcome.asRehearsed()) {
       rejudged.increment();
     }
-    live.append(outcome.frame());
+    buffer.add(outcome);
     group.add(outcome.frame());
   }
 
   /** The rules go first, so that an attempt which is late and at fault hears of its fault. */
-  private TxRules.Outcome judge(Db db, Attempt attempt, Position after) {
+  private TxRules.Outcome judge(Attempt attempt, Position after) {
     TxRules.Outcome outcome;
     try {
-      outcome = applyRules(db, attempt, after);
+      outcome = applyRules(attempt, after);
       if (outcome.changedRules()) {
         requireNoOldPeers(outcome.frame());
       }
@@ -541,7 +568,7 @@ final class Applier implements AutoCloseable {
     }
   }
 
-  private TxRules.Outcome applyRules(Db db, Attempt attempt, Position after) {
+  private TxRules.Outcome applyRules(Attempt attempt, Position after) {
     if (attempt.refusal != null) {
       throw attempt.refusal;
     }
@@ -549,10 +576,11 @@ final class Applier implements AutoCloseable {
       throw Admission.indexingIsBehind();
     }
     Stamp stamp = new Stamp(attempt.author, after, host.wallMicros());
-    Draft draft = attempt.draft;
+    Draft draft = attempt.lastDraft();
     if (draft != null && draft.stands(rulesT, recent)) {
-      return draft.apply(db, stamp, recent);
+      return buffer.complete(draft, stamp, recent);
     }
+    Db db = buffer.latest();
     Plan plan = attempt.plan;
     if (plan == null || !plan.holdsAt(db, rulesT)) {
       String key = attempt.request.key();

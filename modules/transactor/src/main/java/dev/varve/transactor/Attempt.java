@@ -112,6 +112,10 @@ final class Attempt implements Applier.Work {
     this.keptDigest = OptionalLong.of(request.digest());
   }
 
+  @Nullable Draft lastDraft() {
+    return plan == null ? draft : plan.draft();
+  }
+
   long digest() {
     return keptDigest.orElseGet(request::digest);
   }

@@ -145,7 +145,9 @@ final class RefusalGuard {
   }
 
   private long lastRefusal(Attempt attempt, String key) {
-    return tickets.lastRefusal(Name.hashOf(key), attempt.author.admin());
+    return tickets.hasRefused()
+        ? tickets.lastRefusal(Name.hashOf(key), attempt.author.admin())
+        : tickets.horizon();
   }
 
   /** Attempts with one key go one after another, so a second look is rare. */

@@ -62,6 +62,10 @@ final class Tickets {
     return horizon;
   }
 
+  boolean hasRefused() {
+    return !refusals.isEmpty();
+  }
+
   void noteRefusal(long hash, boolean bindsAdmins) {
     refusals.putLast(bindsAdmins ? hash : ~hash, nextMoment());
     if (refusals.size() > MOST_REFUSALS) {

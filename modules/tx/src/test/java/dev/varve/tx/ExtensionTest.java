@@ -241,6 +241,17 @@ public class ExtensionTest {
   }
 
   @Test
+  void anAttributeThatGainsAPredicateGetsNoMoreDrafts() {
+    for (boolean checked : List.of(false, true)) {
+      Plan plan =
+          ledger.rules.plan(ledger.db(), EncodedRequest.of(Ledger.request("{:claim/amount -1}")));
+      ledger.rules.rehearse(ledger.db(), plan, ledger.recent);
+      assertThat(plan.draft() == null).isEqualTo(checked);
+      ledger.tx("[:db/add :claim/amount :db.attr/preds amount/positive]");
+    }
+  }
+
+  @Test
   void aFunctionThatMisbehavesRefusesOnlyItsTransaction() {
     assertThat(ledger.refusal("[:claim/raise 1048576 -1]"))
         .isEqualTo(

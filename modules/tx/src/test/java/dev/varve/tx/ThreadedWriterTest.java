@@ -41,6 +41,7 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -110,6 +111,34 @@ class ThreadedWriterTest {
     assertThat(drafted).isGreaterThan(TERMS * STEPS / 10);
   }
 
+  @Test
+  void whatIsAppendedTogetherIsInTheSummaryBeforeAnyReaderHasIt() throws Exception {
+    unindexed.add(plain.commit(Ledger.request(Ledger.CLAIMS)));
+    CurrentValueCache live = new Writer(64 << 20).live;
+    int number = plain.db().attribute("claim/number").id();
+    List<Frame> frames = new ArrayList<>();
+    for (int t = 2; t < 2 + 6400; t++) {
+      frames.add(plain.commit(Ledger.request("{:claim/number \"" + t + "\"}")));
+    }
+    try (ExecutorService appender = Executors.newSingleThreadExecutor()) {
+      Future<?> appended =
+          appender.submit(() -> {
+            for (int at = 0; at < frames.size(); at += 64) {
+              live.append(frames.subList(at, at + 64));
+            }
+          });
+      while (!appended.isDone()) {
+        long t = live.latest().t();
+        if (t > 1) {
+          assertThat(live.holder(number, "" + t, false)).isNotEqualTo(Ids.NONE);
+          assertThat(live.facts(Ids.of(t - 1, 0), number)).hasSize(1);
+        }
+      }
+      appended.get();
+    }
+    assertThat(live.familyCount()).isEqualTo(frames.size());
+  }
+
   /** One term, which starts from the runs and the log after them. */
   private final class Writer {
     private final RecentChanges recent = new RecentChanges(12);
@@ -159,7 +188,7 @@ class ThreadedWriterTest {
       Plan plan = next.plan();
       TxRules.Outcome outcome =
           next.draft() != null && next.draft().stands(rulesT, recent)
-              ? next.draft().apply(db, stamp, recent)
+              ? next.draft().apply(db.t() + 1, db.nextFamily(), db.schema(), stamp, recent)
               : rules.apply(
                   db,
                   plan != null && plan.holdsAt(db, rulesT) ? plan : rules.plan(db, next.request()),

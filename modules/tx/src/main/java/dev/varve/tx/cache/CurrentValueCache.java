@@ -27,6 +27,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
@@ -48,6 +50,9 @@ public final class CurrentValueCache implements LiveDb {
   private static final int CHANGE_CELLS = 1 << 16;
   private static final int HINTED_AT_ONCE = 1 << 10;
 
+  /** Fewer transactions are appended before another thread would wake. */
+  private static final int LEAST_FORKED = 32;
+
   private final Host host;
   private final TieredDb live;
   private final long limitBytes;
@@ -57,7 +62,7 @@ public final class CurrentValueCache implements LiveDb {
   private final LongAdder loads;
   private final InterimIndexes interim;
 
-  /** A frame's unique values and their entities, gathered so that their cache misses overlap. */
+  /** New unique values and their entities, gathered so that their cache misses overlap. */
   private final LongArrayList hashes = new LongArrayList();
 
   private final LongArrayList holders = new LongArrayList();
@@ -72,6 +77,10 @@ public final class CurrentValueCache implements LiveDb {
   private volatile BitSet beingIndexed = new BitSet();
   private volatile Summary summary;
   private volatile long startT;
+  private volatile Unchecked unchecked = new Unchecked(0);
+
+  /** What readers are given while the database may be ahead of the summary. */
+  private volatile @Nullable Db shown;
 
   /** About the newest t, for readers to mark what they use. */
   private long usedT;
@@ -91,6 +100,13 @@ public final class CurrentValueCache implements LiveDb {
 
     long seenAfterT(int a) {
       return a < seenAfterT.length ? seenAfterT[a] : Long.MAX_VALUE;
+    }
+  }
+
+  /** Some attributes that have had no predicates from one transaction on. */
+  private record Unchecked(long sinceT, Set<Integer> attributes) {
+    Unchecked(long sinceT) {
+      this(sinceT, ConcurrentHashMap.newKeySet());
     }
   }
 
@@ -167,6 +183,20 @@ public final class CurrentValueCache implements LiveDb {
   public @Nullable List<Datom> facts(long e, int a) {
     Family family = summary.families.get(Ids.family(e));
     return family == null ? null : family.facts(e, a);
+  }
+
+  /** Returns the facts that name an attribute's predicates, in a value of this database. */
+  public List<Datom> predicates(Db db, int a) {
+    Unchecked known = unchecked;
+    boolean applies = db.t() >= known.sinceT;
+    if (applies && known.attributes.contains(a)) {
+      return List.of();
+    }
+    List<Datom> named = db.facts(a, BuiltIns.ATTR_PREDS);
+    if (applies && named.isEmpty()) {
+      known.attributes.add(a);
+    }
+    return named;
   }
 
   /** Returns a family's next member, or a negative number if that is not known. */
@@ -312,9 +342,8 @@ public final class CurrentValueCache implements LiveDb {
    *
    * @param values their {@link ValueHash}es
    */
-  public void prefetchValues(LongArrayList values, boolean withHints) {
-    Summary now = summary;
-    Table.use((withHints ? now.hints.touch(values) : 0) + now.seen.touch(values));
+  public void prefetchValues(LongArrayList values) {
+    Table.use(summary.seen.touch(values));
   }
 
   /** As {@link #prefetchValues}, and for the facts of those who probably hold them. */
@@ -325,12 +354,7 @@ public final class CurrentValueCache implements LiveDb {
     for (int i = 0; i < values.size(); i++) {
       guessed.add(hints.guess(values.get(i)));
     }
-    prefetchEntities(guessed);
-  }
-
-  /** As {@link #prefetchValues}, for the facts of some entities. */
-  public void prefetchEntities(LongArrayList entities) {
-    Table.use(summary.families.touch(entities));
+    Table.use(summary.families.touch(guessed));
   }
 
   /** Returns an entity whose family is not kept and that may hold a value, or {@link Ids#NONE}. */
@@ -411,8 +435,8 @@ public final class CurrentValueCache implements LiveDb {
   public synchronized void append(Frame frame) {
     Db before = live.latest();
     if (frame.t() == before.t() + 1) {
-      summarize(frame, before);
-      interim.append(frame);
+      changeFamilies(List.of(frame), before.nextFamily());
+      note(List.of(frame));
     }
     live.append(frame);
     Schema schema = live.latest().schema();
@@ -420,6 +444,23 @@ public final class CurrentValueCache implements LiveDb {
       summary = under(schema, before.schema(), summary, frame.t());
       noteIndexes();
     }
+    reportHeld(summary);
+  }
+
+  /** Appends the next transactions, which must leave the schema as it is, on up to three cores. */
+  public synchronized void append(List<Frame> frames) {
+    Db before = live.latest();
+    if (frames.size() < LEAST_FORKED || frames.getFirst().t() != before.t() + 1) {
+      frames.forEach(this::append);
+      return;
+    }
+    shown = before;
+    Fork families = Fork.start(host, () -> changeFamilies(frames, before.nextFamily()));
+    Fork rest = Fork.start(host, () -> note(frames));
+    frames.forEach(live::append);
+    rest.join();
+    families.join();
+    shown = null;
     reportHeld(summary);
   }
 
@@ -431,18 +472,37 @@ public final class CurrentValueCache implements LiveDb {
     }
   }
 
-  private void summarize(Frame frame, Db before) {
-    Summary now = summary;
-    usedT = frame.t();
-    lastFrame = frame;
-    if (backlog != null) {
-      backlog.add(frame);
+  private void changeFamilies(List<Frame> frames, long nextFamily) {
+    Families families = summary.families;
+    LongArrayList firsts = new LongArrayList(frames.size());
+    for (Frame frame : frames) {
+      Frame.Cursor at = frame.cursor();
+      firsts.add(at.next() ? at.e() : 0);
     }
-    now.families.apply(frame, before.nextFamily(), wanted, at -> note(frame, at, now));
+    Table.use(families.touch(firsts));
+    long next = nextFamily;
+    for (Frame frame : frames) {
+      next = families.apply(frame, next, wanted);
+    }
+  }
+
+  /** Keeps all of the summary but its families. */
+  private void note(List<Frame> frames) {
+    Summary now = summary;
+    lastFrame = frames.getLast();
+    usedT = lastFrame.t();
+    if (backlog != null) {
+      backlog.addAll(frames);
+    }
+    for (Frame frame : frames) {
+      for (Frame.Cursor at = frame.cursor(); at.next(); ) {
+        note(frame, at, now);
+      }
+      interim.append(frame);
+    }
+    Table.use(now.seen.touchNewest(hashes) + now.hints.touchNewest(hashes));
     for (int i = 0; i < hashes.size(); i++) {
       now.seen.add(hashes.get(i));
-    }
-    for (int i = 0; i < hashes.size(); i++) {
       if (isKeepable(holders.get(i))) {
         now.hints.put(hashes.get(i), holders.get(i));
       }
@@ -457,6 +517,8 @@ public final class CurrentValueCache implements LiveDb {
     if (at.added() && now.isUnique(a)) {
       hashes.add(ValueHash.of(a, frame.bytes(), at.valueStart(), at.valueEnd()));
       holders.add(at.e());
+    } else if (a == BuiltIns.ATTR_PREDS) {
+      unchecked = new Unchecked(frame.t());
     }
   }
 
@@ -489,7 +551,9 @@ public final class CurrentValueCache implements LiveDb {
 
   @Override
   public Db latest() {
-    return live.latest();
+    Db newest = live.latest();
+    Db held = shown;
+    return held == null ? newest : held;
   }
 
   @Override
@@ -528,6 +592,7 @@ public final class CurrentValueCache implements LiveDb {
     usedT = db.t();
     lastFrame = null;
     startT = db.t();
+    unchecked = new Unchecked(db.t());
     return under(db.schema(), db.schema(), empty, db.t());
   }
 

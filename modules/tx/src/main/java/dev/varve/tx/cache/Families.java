@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,26 +111,27 @@ final class Families implements Iterable<Family> {
    * Changes the families that lack a transaction, and makes those that it starts.
    *
    * @param nextFamily no family from here on has had a fact
-   * @param each sees every datom
+   * @return the same, after it
    */
-  void apply(Frame frame, long nextFamily, BitSet wanted, Consumer<Frame.Cursor> each) {
+  long apply(Frame frame, long nextFamily, BitSet wanted) {
+    long next = nextFamily;
     Frame.Cursor at = frame.cursor();
     for (boolean more = at.next(); more; ) {
       long id = Ids.family(at.e());
       Family family = CurrentValueCache.isKeepable(at.e()) ? get(id) : null;
       if (CurrentValueCache.isKeepable(at.e()) && id >= nextFamily) {
+        next = id + 1;
         family = new Family(id, wanted);
         put(family);
       }
       if (family == null || family.knownT >= frame.t()) {
-        each.accept(at);
         more = at.next();
         continue;
       }
       synchronized (family) {
         family.change();
         do {
-          each.accept(at);
+
           editor.change(
               family, at.e(), at.a(), at.added(), frame.bytes(), at.valueStart(), at.valueEnd());
           more = at.next();
@@ -141,6 +141,7 @@ final class Families implements Iterable<Family> {
       }
       used(family, frame.t());
     }
+    return next;
   }
 
   /** Adds a family, in the place of any with its id. It is then to be {@link #used}. */

@@ -80,9 +80,20 @@ final class HolderHints {
   long touch(LongArrayList hashes) {
     long sum = 0;
     for (Table table : tables.newestFirst()) {
-      for (int i = 0; i < hashes.size(); i++) {
-        sum += table.get(bucket(table, hashes.get(i)));
-      }
+      sum += touch(table, hashes);
+    }
+    return sum;
+  }
+
+  /** As {@link #touch(LongArrayList)}, for hashes that are about to be added. */
+  long touchNewest(LongArrayList hashes) {
+    return touch(tables.newestFirst()[0], hashes);
+  }
+
+  private static long touch(Table table, LongArrayList hashes) {
+    long sum = 0;
+    for (int i = 0; i < hashes.size(); i++) {
+      sum += table.get(bucket(table, hashes.get(i)));
     }
     return sum;
   }

@@ -1,7 +1,6 @@
 package dev.varve.tx.cache;
 
 import dev.varve.model.Frame;
-import dev.varve.model.Ids;
 import dev.varve.model.VarveException;
 import java.util.BitSet;
 
@@ -48,17 +47,11 @@ public final class Replay {
       if (frame.t() != ++t) {
         throw VarveException.corrupt("transaction " + frame.t() + " came in the place of " + t);
       }
-      families.apply(frame, nextFamily, wanted, this::note);
+      nextFamily = families.apply(frame, nextFamily, wanted);
     }
   }
 
   long t() {
     return t;
-  }
-
-  private void note(Frame.Cursor datom) {
-    if (CurrentValueCache.isKeepable(datom.e())) {
-      nextFamily = Math.max(nextFamily, Ids.family(datom.e()) + 1);
-    }
   }
 }

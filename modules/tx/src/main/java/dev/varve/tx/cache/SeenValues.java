@@ -54,9 +54,20 @@ final class SeenValues {
   long touch(LongArrayList hashes) {
     long sum = 0;
     for (Table table : tables.newestFirst()) {
-      for (int i = 0; i < hashes.size(); i++) {
-        sum += table.get(word(table, hashes.get(i)));
-      }
+      sum += touch(table, hashes);
+    }
+    return sum;
+  }
+
+  /** As {@link #touch(LongArrayList)}, for hashes that are about to be added. */
+  long touchNewest(LongArrayList hashes) {
+    return touch(tables.newestFirst()[0], hashes);
+  }
+
+  private static long touch(Table table, LongArrayList hashes) {
+    long sum = 0;
+    for (int i = 0; i < hashes.size(); i++) {
+      sum += table.get(word(table, hashes.get(i)));
     }
     return sum;
   }

@@ -1,17 +1,14 @@
 package dev.varve.tx.rules;
 
 import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.LongArrayList;
 import dev.varve.db.Db;
-import dev.varve.db.history.ValueHash;
 import dev.varve.model.Attribute;
-import dev.varve.model.BuiltIns;
 import dev.varve.model.Frame;
 import dev.varve.model.FrameTemplate;
 import dev.varve.model.Ids;
+import dev.varve.model.Schema;
 import dev.varve.model.ValueType;
 import dev.varve.tx.Limits;
-import dev.varve.tx.cache.CurrentValueCache;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +33,6 @@ public final class Draft {
 
   private final int[] written;
 
-  /** What appending it will look for: its new unique values' hashes, and its first entity. */
-  private final long[] values;
-
-  private final long firstE;
   private final FrameTemplate frame;
   private final Plan.@Nullable ExplicitInstant instant;
 
@@ -53,40 +46,28 @@ public final class Draft {
     this.rulesBasisT = plan.basisT;
     this.read = plan.notes.hashes();
     this.written = RecentChanges.hashes(changes, plan.key, db.nextFamily());
-    this.values = newValues(changes, plan.key);
-    this.firstE = changes.isEmpty() ? 0 : changes.getFirst().e();
+
     this.frame = frame;
     this.instant = plan.instant;
   }
 
-  private static long[] newValues(List<Change> changes, @Nullable String key) {
-    LongArrayList hashes = new LongArrayList(8);
-    for (Change change : changes) {
-      if (change.added() && change.attribute().isUnique() && hashes.size() < MOST_PREFETCHED) {
-        hashes.add(ValueHash.of(change.a(), change.v()));
-      }
-    }
-    if (key != null) {
-      hashes.add(ValueHash.of(BuiltIns.TX_KEY, key));
-    }
-    return hashes.toArray();
-  }
-
   /** Overlaps the cache misses that applying some drafts would take one after another. */
-  public static void prefetch(List<Draft> drafts, RecentChanges recent, CurrentValueCache cache) {
+  public static void prefetch(List<Draft> drafts, RecentChanges recent) {
     IntArrayList cells = new IntArrayList(16 * drafts.size());
-    LongArrayList values = new LongArrayList(8 * drafts.size());
-    LongArrayList entities = new LongArrayList(drafts.size());
     for (Draft draft : drafts) {
-      entities.add(draft.firstE);
+      // Any number names a cell, which keeps these reads from being dropped.
+      cells.add(
+          (draft.frame.touch() + (draft.instant == null ? 0 : (int) draft.instant.micros())) & 1);
     }
     for (Draft draft : drafts) {
       cells.add(draft.read, 0, Math.min(MOST_PREFETCHED, draft.read.length));
-      values.add(draft.values, 0, draft.values.length);
     }
     recent.prefetch(cells);
-    cache.prefetchValues(values, true);
-    cache.prefetchEntities(entities);
+  }
+
+  /** Returns how many families it starts. */
+  public long newFamilies() {
+    return newFamilies;
   }
 
   public boolean isShort() {
@@ -99,15 +80,14 @@ public final class Draft {
   }
 
   /** Makes it the next transaction, which it can be only while it {@link #stands}. */
-  public TxRules.Outcome apply(Db db, Stamp stamp, RecentChanges recent) {
-    long t = db.t() + 1;
-    Allocator.checkFamilies(db.nextFamily() + newFamilies);
+  public TxRules.Outcome apply(
+      long t, long nextFamily, Schema schema, Stamp stamp, RecentChanges recent) {
+    Allocator.checkFamilies(nextFamily + newFamilies);
     Frame next =
-        frame.frame(
-            t, stamp.instantMicros(instant), stamp.checkedAuthor(), db.nextFamily(), db.schema());
+        frame.frame(t, stamp.instantMicros(instant), stamp.checkedAuthor(), nextFamily, schema);
     Limits.check(next);
     recent.changed(written, t);
-    for (long family = db.nextFamily(); family < db.nextFamily() + newFamilies; family++) {
+    for (long family = nextFamily; family < nextFamily + newFamilies; family++) {
       recent.changed(RecentChanges.hashOfFamily(family), t);
     }
     return new TxRules.Outcome(next, false, true);
@@ -117,14 +97,15 @@ public final class Draft {
    * Tells whether some changes depend only on a plan's notes. New ids can be moved later, but not
    * inside tuples or unique values.
    */
-  static boolean isPossible(Db db, Plan plan, List<Change> changes) {
-    if (plan.readsWholeEntities() || !Checks.predicates(db, changes).isEmpty()) {
+  static boolean isPossible(Reads reads, Plan plan, List<Change> changes) {
+    if (plan.readsWholeEntities()) {
       return false;
     }
-    long firstNew = Ids.of(db.nextFamily(), 0);
+    long firstNew = Ids.of(reads.db.nextFamily(), 0);
     for (Change change : changes) {
       Attribute attribute = change.attribute();
       if (Ids.isTransaction(change.e())
+          || (change.added() && reads.hasPredicates(attribute.id()))
           || (attribute.isRef() && attribute.isUnique() && (Long) change.v() >= firstNew)
           || (attribute.type() == ValueType.TUPLE && mayHoldNewId(change.v(), firstNew))) {
         return false;

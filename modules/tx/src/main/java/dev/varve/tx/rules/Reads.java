@@ -2,6 +2,7 @@ package dev.varve.tx.rules;
 
 import dev.varve.db.Db;
 import dev.varve.db.history.HeapSize;
+import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.IdRanges;
 import dev.varve.model.Ids;
@@ -148,6 +149,11 @@ final class Reads {
   /** Tells whether the database is a writer's newest, and not one that a speculation was given. */
   boolean isNewest() {
     return present != null;
+  }
+
+  boolean hasPredicates(int a) {
+    return !(present == null ? db.facts(a, BuiltIns.ATTR_PREDS) : present.predicates(db, a))
+        .isEmpty();
   }
 
   boolean isBeingIndexed(int a) {

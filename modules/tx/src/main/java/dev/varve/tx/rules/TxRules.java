@@ -256,7 +256,7 @@ public final class TxRules {
       }
     }
     if (present != null) {
-      present.prefetchValues(fresh, false);
+      present.prefetchValues(fresh);
       present.prefetchHolders(held);
     }
   }
@@ -313,7 +313,7 @@ public final class TxRules {
       }
     } else if (!plan.changesPolicy
         && !reads.guard.readsRecords()
-        && Draft.isPossible(db, plan, changes)) {
+        && Draft.isPossible(reads, plan, changes)) {
       FrameTemplate frame =
           new FrameTemplate(
               db.t() + 1,
@@ -367,7 +367,7 @@ public final class TxRules {
   public Outcome apply(Db db, Plan plan, Stamp stamp, RecentChanges recent, boolean patient) {
     Draft draft = plan.draft;
     if (draft != null && draft.stands(plan.basisT, recent)) {
-      return draft.apply(db, stamp, recent);
+      return draft.apply(db.t() + 1, db.nextFamily(), db.schema(), stamp, recent);
     }
     plan.notes.advance(db.t(), recent);
     return judge(db, plan, stamp, recent, patient);
