@@ -69,7 +69,14 @@ final class Flusher {
   private volatile boolean flushFailed;
   private Position position;
   private @Nullable Schema schema;
+
+  /** The tree before the waiting frames, and after them. */
   private Frontier tree;
+
+  private Frontier treeAfter;
+
+  /** While it is behind, the next batch is read as the last is hashed. */
+  private @Nullable CompletableFuture<Batch> ahead;
 
   Flusher(
       Host host,
@@ -87,6 +94,7 @@ final class Flusher {
     Catalog catalog = term.catalog();
     position = catalog.root().indexed();
     tree = catalog.log().tree();
+    treeAfter = tree;
     publishedNs = host.nowNs();
     progressNs = publishedNs;
     Metrics metrics = host.metrics();
@@ -115,13 +123,17 @@ final class Flusher {
       flushes.remove();
     }
     readPending = flushes.isEmpty();
-    Batch batch = host.await(tail.read(position.t(), config.limits().readBytes()));
+    CompletableFuture<Batch> reading = ahead != null ? ahead : read(position.t());
+    ahead = null;
+    Batch batch = host.await(reading);
+    boolean caughtUp = batch.size() < config.limits().readBytes() / 2;
+    CompletableFuture<Batch> next = caughtUp ? null : read(batch.end().t());
     take(batch);
+    ahead = next;
     readPending = false;
     if (flushes.isEmpty()) {
       progressNs = host.nowNs();
     }
-    boolean caughtUp = batch.size() < config.limits().readBytes() / 2;
     if (isFull()) {
       flush();
     } else if (caughtUp && isSurging()) {
@@ -135,6 +147,10 @@ final class Flusher {
       }
     }
     return caughtUp ? config.timing().poll() : Duration.ZERO;
+  }
+
+  private CompletableFuture<Batch> read(long afterT) {
+    return tail.read(afterT, config.limits().readBytes());
   }
 
   private boolean isFull() {
@@ -177,6 +193,7 @@ final class Flusher {
     if (waiting.isEmpty()) {
       waitingSinceNs = host.nowNs();
     }
+    treeAfter = treeAfter.plus(batch.frames());
     schema = after;
     waiting.addAll(batch.frames());
     waitingFacts += facts;
@@ -209,7 +226,7 @@ final class Flusher {
   }
 
   private void flush() {
-    Piece piece = new Piece(waiting, isFull(), schema(), tree, tree.plus(waiting), position);
+    Piece piece = new Piece(waiting, isFull(), schema(), tree, treeAfter, position);
     CompletableFuture<Unit> previous = flushes.isEmpty() ? Unit.done() : flushes.getLast();
     flushes.add(
         host.spawnHeavy("flush", () -> term.retry("a flush", () -> publish(piece, previous))));
