@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 final class Journal {
   private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
 
-  private static final long SLOW_SYNC_NS = Duration.ofMillis(200).toNanos();
+  private static final long SLOW_SYNC_NS = Duration.ofMillis(100).toNanos();
 
   private static final Duration TURN = Duration.ofMillis(200);
 
@@ -47,11 +47,13 @@ final class Journal {
   private static final class Write {
     final long file;
     final int offset;
+    final long sinceNs;
     final ByteWriter bytes = new ByteWriter(4096);
     final CompletableFuture<Unit> synced = new CompletableFuture<>();
     @Nullable Reach reach;
 
-    Write(long file, int offset) {
+    Write(long file, int offset, long sinceNs) {
+      this.sinceNs = sinceNs;
       this.file = file;
       this.offset = offset;
     }
@@ -100,7 +102,7 @@ final class Journal {
   Place append(Entry entry) {
     Write write = waiting.peekLast();
     if (write == null || write.file != file) {
-      write = new Write(file, size);
+      write = new Write(file, size, host.nowNs());
       if (!failed.isDone()) {
         waiting.add(write);
         writes++;
@@ -289,13 +291,16 @@ final class Journal {
       host.disk().syncDirectory(JournalFormat.DIRECTORY);
     }
     long tookNs = host.nowNs() - startNs;
+    long queuedNs = startNs - write.sinceNs;
     syncTime.accept(tookNs);
-    if (tookNs > SLOW_SYNC_NS) {
+    if (queuedNs + tookNs > SLOW_SYNC_NS) {
       LOG.warn(
-          "{} took {} ms to write and sync {} bytes of its log",
+          "{} took {} ms to write and sync {} bytes at byte {} of its log file, after they had queued for {} ms",
           host.name(),
           tookNs / 1_000_000,
-          write.bytes.size());
+          write.bytes.size(),
+          write.offset,
+          queuedNs / 1_000_000);
     }
   }
 
