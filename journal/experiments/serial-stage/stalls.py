@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Times an import of functions that read much, and other writes while an attribute becomes unique.
+"""Times an import of functions that read much, or other writes while an attribute becomes unique.
 
-Run it from the root of the checkout to be timed.
+Run it from the root of the checkout to be timed: stalls.py functions|unique
 """
 
 import itertools
@@ -93,4 +93,4 @@ with scratch() as folder:
             attribute("note/body", "string"),
         ]
         peer.ok("transact", data=schema)
-        print(functions(running, peer, folder), unique(peer))
+        print(functions(running, peer, folder) if sys.argv[1] == "functions" else unique(peer))
