@@ -296,6 +296,8 @@ paths:
                         peer: { type: string }
                         client: { type: string }
                         call: { type: string }
+                        durationMicros: { type: integer, description: The time until the reply began. }
+                        traceparent: { type: string, description: The call's W3C Trace Context header. }
                         request: { type: object, description: Its fields. One that is large or odd has only text. }
                         spelled: { type: string, description: The plain form of values with escapes or exponents. }
                         cut: { type: boolean, description: Only the start of the request was kept. }

@@ -1,5 +1,6 @@
 package dev.varve.query;
 
+import java.util.function.Supplier;
 import dev.varve.db.Db;
 import dev.varve.db.pull.Pull;
 import dev.varve.db.pull.PullPattern;
@@ -9,7 +10,6 @@ import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Find;
 import dev.varve.query.budget.Budget;
 import dev.varve.query.builtin.Builtins;
-import dev.varve.query.exec.Stage;
 import dev.varve.query.rows.Rows;
 import dev.varve.query.rows.Slice;
 import dev.varve.query.typing.DayColumns;
@@ -49,7 +49,7 @@ public final class Answer implements Iterable<@Nullable Object> {
   private final Budget budget;
 
   private final List<Puller> pullers;
-  private final Stage plan;
+  private final Supplier<List<String>> plan;
   private final EntityColumns entityColumns;
 
   Answer(
@@ -57,7 +57,7 @@ public final class Answer implements Iterable<@Nullable Object> {
       Slice slice,
       Budget budget,
       List<Puller> pullers,
-      Stage plan,
+      Supplier<List<String>> plan,
       EntityColumns entityColumns) {
     this.entityColumns = entityColumns;
     this.query = query;
@@ -114,7 +114,7 @@ public final class Answer implements Iterable<@Nullable Object> {
 
   /** Returns a line for each step that ran, with its method and its rows in and out. Ask once. */
   public List<String> plan() {
-    return plan.describe();
+    return plan.get();
   }
 
   /** Returns the whole answer, which must fit within the query's memory. */

@@ -1,5 +1,9 @@
 package dev.varve.query;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.TimeUnit;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.varve.db.Db;
@@ -48,6 +52,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one peer's queries, within the memory that they share. Thread-safe. */
 public final class Datalog {
+  private static final Logger LOG = LoggerFactory.getLogger(Datalog.class);
+  private static final long SLOW_MS = 1000;
   private static final int MAX_CHARACTERS = 1 << 16;
   private static final int MAX_CACHED_CHARACTERS = 1 << 18;
 
@@ -66,6 +72,7 @@ public final class Datalog {
 
   private final Budget.Shared shared;
   private final Steering steering;
+  private final LongAdder slow;
   private final Cache<String, List<String>> inputs =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -100,6 +107,7 @@ public final class Datalog {
     Lanes shares = new Lanes(lanes);
     this.shared = new Budget.Shared(host, shares, new PauseDebt(host.nowNs()), memory, onlyShort);
     this.steering = steering;
+    this.slow = host.metrics().counter("slow_queries", "Queries that ran for a second or more");
     host.metrics()
         .gauge(
             "query_waiting",
@@ -257,19 +265,38 @@ public final class Datalog {
     if (oneFirstRow && (find.aggregates() || end >= MOST_ROWS)) {
       first.allow(new Split(plan, results));
     }
-    arguments.rows(body.variables().size(), new Rows.Out(budget, first));
-    first.finish();
-
-    Sorter sorted = results.finish();
+    Slice slice;
+    try {
+      arguments.rows(body.variables().size(), new Rows.Out(budget, first));
+      first.finish();
+      Sorter sorted = results.finish();
+      slice =
+          streamed
+              ? Slice.streamed(sorted, start, end, budget)
+              : Slice.whole(sorted, start, end, budget);
+    } catch (VarveException e) {
+      var unused = logIfSlow(first, budget, "failed with " + e.code().label());
+      throw e;
+    }
     return new Answer(
         query,
-        streamed
-            ? Slice.streamed(sorted, start, end, budget)
-            : Slice.whole(sorted, start, end, budget),
+        slice,
         budget,
         pullers,
-        first,
+        logIfSlow(first, budget, "found its rows"),
         new EntityColumns(query, typed.graph(), budget));
+  }
+
+  /** Returns the plan, which a stage describes only once. Arguments may be personal, and stay out. */
+  private Supplier<List<String>> logIfSlow(Stage first, Budget budget, String outcome) {
+    long ms = TimeUnit.NANOSECONDS.toMillis(budget.elapsedNs());
+    if (ms < SLOW_MS) {
+      return first::describe;
+    }
+    List<String> plan = first.describe();
+    slow.increment();
+    LOG.info("A slow query {} after {} ms:\n  {}", outcome, ms, String.join("\n  ", plan));
+    return () -> plan;
   }
 
   private static List<Answer.Puller> pullers(Context context, Find find) {

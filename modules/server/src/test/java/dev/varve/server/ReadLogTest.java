@@ -66,6 +66,18 @@ class ReadLogTest {
   }
 
   @Test
+  void aRowHasTheDurationAndAWellFormedTraceparent() {
+    String trace = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01";
+    pull("C-1", "traceparent", "nonsense");
+    String waits = "{'entity': 1, 'pattern': '[*]', 'minT': 99, 'timeoutMs': 200}";
+    http.post("pull", waits, "Traceparent", trace);
+
+    Answer found = http.ok("reads", "{'client': 'tester'}", admin);
+    assertThat(found.column("traceparent")).containsExactly(trace, null);
+    assertThat((Long) found.at("result", 0, "durationMicros")).isBetween(150_000L, 60_000_000L);
+  }
+
+  @Test
   void pagesMissNothingAcrossARestartAndATornLine() throws IOException {
     for (int i = 0; i < 12; i++) {
       pull("C-" + i);

@@ -366,7 +366,7 @@ public final class Budget implements AutoCloseable {
     return result;
   }
 
-  private long elapsedNs() {
+  public long elapsedNs() {
     return spentNs + host.nowNs() - startNs;
   }
 

@@ -127,10 +127,11 @@ public final class Split {
       if (Results.haveNoTupleInCommon(found)) {
         team.run(i -> found.get(i).groupAndSeal());
       }
+    } finally {
+      description = new ArrayList<>(parts.isEmpty() ? List.of() : parts.getFirst().plan);
+      description.add("in " + parts.size() + " parts at once, of which this is the first");
     }
     parts.forEach(part -> results.absorb(part.own));
-    description = new ArrayList<>(parts.getFirst().plan);
-    description.add("in " + parts.size() + " parts at once, of which this is the first");
     return true;
   }
 
@@ -150,6 +151,7 @@ public final class Split {
     Rows.Out out = new Rows.Out(part.budget, next);
     Probe probe = join.probes(Collections.singletonList(row)).getFirst();
     Scan scan = probe.scan();
+    try {
     for (Iterator<Datom> datoms = join.walk(scan.entities(part.firstE, scan.lastE()));
         datoms.hasNext(); ) {
       Datom datom = datoms.next();
@@ -165,9 +167,11 @@ public final class Split {
     out.flush();
     next.finish();
     part.own.seal();
+    } finally {
     part.plan = new ArrayList<>(next.describe());
     part.plan.addFirst(
         pattern.text() + "  scan " + scan.index() + ", 1 -> " + next.rowsIn() + " rows");
+    }
   }
 
   /**

@@ -32,6 +32,7 @@ final class Call {
   private final QueryStringDecoder uri;
   private final Format bodyFormat;
   private final @Nullable Caller client;
+  private final @Nullable String traceparent;
   private final BodyBudget budget;
   private final int maxBodyBytes;
   private byte[] body = new byte[0];
@@ -47,6 +48,7 @@ final class Call {
       Format replyFormat,
       boolean takesChunks,
       @Nullable Caller client,
+      @Nullable String traceparent,
       BodyBudget budget,
       int maxBodyBytes) {
     this.route = route;
@@ -55,6 +57,7 @@ final class Call {
     this.replyFormat = replyFormat;
     this.takesChunks = takesChunks;
     this.client = client;
+    this.traceparent = traceparent;
     this.budget = budget;
     this.maxBodyBytes = maxBodyBytes;
   }
@@ -115,7 +118,7 @@ final class Call {
     } else if (route.kind() != Route.Kind.MONITOR) {
       fields = queryFields();
     }
-    Request parsed = new Request(route, fields, client, startNs);
+    Request parsed = new Request(route, fields, client, startNs, traceparent);
     request = parsed;
     return parsed;
   }

@@ -351,6 +351,7 @@ public final class Exchange extends ChannelInboundHandlerAdapter {
             replyFormat,
             version.isKeepAliveDefault(),
             client,
+            headers.get("traceparent"),
             calls.bodyBudget,
             // Whoever has no token gets no share of the memory.
             client == null ? 0 : calls.config.maxBodyBytes());

@@ -210,7 +210,9 @@ public final class ReadLog implements AutoCloseable {
     return new Reply()
         .with("peer", peer)
         .with("client", request.client().name())
-        .with("call", route.path());
+        .with("call", route.path())
+        .with("durationMicros", request.elapsedMicros())
+        .withOptional("traceparent", request.traceparent());
   }
 
   private void add(Reply row, Request request) {

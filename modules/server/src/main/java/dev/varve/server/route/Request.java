@@ -1,5 +1,6 @@
 package dev.varve.server.route;
 
+import java.util.regex.Pattern;
 import dev.varve.api.Basis;
 import dev.varve.api.Database;
 import dev.varve.model.Coercion;
@@ -30,15 +31,18 @@ import org.jspecify.annotations.Nullable;
 public final class Request {
   public static final List<String> COMMON = List.of("timeoutMs", "db", "longsAsStrings");
   private static final List<String> SOURCE_FIELDS = List.of("asOf", "since", "history");
+  private static final Pattern TRACEPARENT =
+      Pattern.compile("[0-9a-f]{2}-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{2}");
   private static final long MAX_TIMEOUT_MS = Duration.ofDays(1).toMillis();
 
   private final Map<String, @Nullable Object> fields = new HashMap<>();
   private final Route route;
   private final @Nullable Caller client;
   private final long startNs;
+  private final @Nullable String traceparent;
   private final Duration timeout;
 
-  public Request(Route route, Map<?, ?> given, @Nullable Caller client, long startNs) {
+  public Request(Route route, Map<?, ?> given, @Nullable Caller client, long startNs, @Nullable String traceparent) {
     given.forEach((key, value) -> {
       String name = name(key);
       if (!route.fields().contains(name)) {
@@ -55,6 +59,7 @@ public final class Request {
     this.route = route;
     this.client = client;
     this.startNs = startNs;
+    this.traceparent = traceparent;
     this.timeout =
         Duration.ofMillis(number("timeoutMs", 0, MAX_TIMEOUT_MS, Basis.DEFAULT_TIMEOUT.toMillis()));
     flag("longsAsStrings");
@@ -79,7 +84,7 @@ public final class Request {
       inputs.remove("$");
     }
     return index < inputs.size() && inputs.get(index).startsWith("$")
-        ? new Request(route, given, client, startNs)
+        ? new Request(route, given, client, startNs, traceparent)
         : null;
   }
 
@@ -106,6 +111,15 @@ public final class Request {
 
   public Duration timeout() {
     return timeout;
+  }
+
+  /** Returns the header of W3C Trace Context, which says to ignore a malformed one. */
+  public @Nullable String traceparent() {
+    return traceparent != null && TRACEPARENT.matcher(traceparent).matches() ? traceparent : null;
+  }
+
+  public long elapsedMicros() {
+    return (System.nanoTime() - startNs) / 1000;
   }
 
   public Duration timeLeft() {
