@@ -56,16 +56,12 @@ public final class PostingBlock {
   }
 
   public long nextEntity() {
-    e = readEntity(entities, e);
+    long families = entities.readVarLong();
+    e = entities.readVarLong() + (families == 0 ? e : Ids.of(Ids.family(e) + families, 0));
     return e;
   }
 
-  public static long readEntity(ByteReader in, long before) {
-    long families = in.readVarLong();
-    return in.readVarLong() + (families == 0 ? before : Ids.of(Ids.family(before) + families, 0));
-  }
-
-  public static void writeEntity(ByteWriter out, long before, long e) {
+  static void writeEntity(ByteWriter out, long before, long e) {
     long families = Ids.family(e) - Ids.family(before);
     out.writeVarLong(families).writeVarLong(families == 0 ? e - before : Ids.member(e));
   }

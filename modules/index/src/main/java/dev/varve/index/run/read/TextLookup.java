@@ -30,7 +30,7 @@ public final class TextLookup {
   private static final int PARTITIONS_TOGETHER = 32;
 
   /** Fetching one candidate costs about as much as scanning so many texts. */
-  private static final int TEXTS_PER_CANDIDATE = 8;
+  private static final int TEXTS_PER_CANDIDATE = 3;
 
   /** It also costs more than reading so many postings. */
   private static final int POSTINGS_PER_CANDIDATE = 256;
@@ -67,6 +67,10 @@ public final class TextLookup {
         read.room().accept(heldBytes);
         read.work().accept(1 + block.payload().length / 256);
       }
+    }
+
+    boolean exceeds(long postings) {
+      return blocks.size() > 2 && size > postings;
     }
 
     void forEach(LongConsumer taker) {
@@ -162,8 +166,7 @@ public final class TextLookup {
     Postings rarest;
     do {
       rarest = Collections.min(lists, Comparator.comparingLong(list -> list.size));
-      if (rarest.blocks.size() > 2
-          && rarest.size > most * (lists.size() > 1 ? POSTINGS_PER_CANDIDATE : 2)) {
+      if (rarest.exceeds(most * (lists.size() > 1 ? POSTINGS_PER_CANDIDATE : 2))) {
         return false;
       }
       rarest.readBlock();
@@ -173,11 +176,7 @@ public final class TextLookup {
     LongHashSet kept = new LongHashSet();
     rarest.forEach(kept::add);
     for (Postings other : lists) {
-      while (!other.isWhole && other.size < (long) POSTINGS_PER_CANDIDATE * kept.size()) {
-        other.readBlock();
-      }
-      // A list that ends with the blocks in hand is used whatever its length.
-      while (!other.isWhole && other.stream.isFetched()) {
+      while (!other.isWhole && !other.exceeds((long) POSTINGS_PER_CANDIDATE * kept.size())) {
         other.readBlock();
       }
       if (other.isWhole && !other.equals(rarest) && !kept.isEmpty()) {

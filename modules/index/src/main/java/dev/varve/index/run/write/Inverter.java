@@ -1,74 +1,95 @@
 package dev.varve.index.run.write;
 
-import dev.varve.index.run.format.PostingBlock;
+import com.carrotsearch.hppc.LongArrayList;
 import dev.varve.index.run.format.TextPartition;
 import dev.varve.index.text.Tokenizer;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
-import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Arrays;
 import java.util.function.ObjLongConsumer;
 
-/** Turns the texts of one {@link TextPartition} into its postings, in memory. For one thread. */
+/**
+ * Turns the texts of one {@link TextPartition} into its postings, in memory. It notes their words
+ * in order and sorts them by counting, since a list for each word would miss the processor's caches
+ * several times a word. For one thread.
+ */
 public final class Inverter {
-  private static final int HEAP_BYTES_PER_WORD = 200;
+  private static final int SORTED_AT_ONCE = 4 << 20;
 
-  private static final class Postings {
-    final ByteWriter entities = new ByteWriter(16);
-    long lastE;
-  }
+  private final WordTable words = new WordTable();
+  private final int emptyWord = words.numberOf(new byte[0]);
 
-  /** A key has a character for each byte of an indexed word, so it sorts as they do. */
-  private final Map<String, Postings> byWord = new HashMap<>();
+  /** The numbers of each text's words, and then that of the empty word. */
+  private final ByteWriter occurrences = new ByteWriter();
 
-  private long postingBytes;
-  private int texts;
-
-  public Inverter() {
-    post("", 0);
-  }
+  private final LongArrayList entities = new LongArrayList();
 
   /** Takes the next text. Entities must not fall. */
   public void add(long e, String text) {
-    texts++;
-    Tokenizer.forEachWord(text, word -> post(word, e));
-  }
-
-  private void post(String word, long e) {
-    Postings postings =
-        byWord.computeIfAbsent(
-            new String(TextPartition.indexed(word), StandardCharsets.ISO_8859_1),
-            unused -> new Postings());
-    int before = postings.entities.size();
-    if (before == 0 || postings.lastE != e) {
-      PostingBlock.writeEntity(postings.entities, postings.lastE, e);
-      postings.lastE = e;
-      postingBytes += postings.entities.size() - before;
-    }
+    Tokenizer.forEachWord(
+        text, word -> occurrences.writeVarLong(words.numberOf(TextPartition.indexed(word))));
+    occurrences.writeVarLong(emptyWord);
+    entities.add(e);
   }
 
   public int texts() {
-    return texts;
+    return entities.size();
   }
 
-  /** A list's buffer is two thirds full on average. */
+  /** A buffer is two thirds full on average. */
   long heapBytes() {
-    return (long) HEAP_BYTES_PER_WORD * byWord.size() + postingBytes * 3 / 2;
+    return words.heapBytes() + (occurrences.size() + (long) Long.BYTES * texts()) * 3 / 2;
   }
 
   /** Gives a taker every posting, by word and then by entity. */
   public void forEach(ObjLongConsumer<byte[]> taker) {
-    byWord.entrySet().stream()
-        .sorted(Map.Entry.comparingByKey())
-        .forEachOrdered(entry -> {
-          byte[] word = entry.getKey().getBytes(StandardCharsets.ISO_8859_1);
-          ByteWriter entities = entry.getValue().entities;
-          ByteReader in = new ByteReader(entities.buffer(), 0, entities.size());
-          for (long e = 0; in.remaining() > 0; ) {
-            e = PostingBlock.readEntity(in, e);
-            taker.accept(word, e);
-          }
-        });
+    int[] counts = new int[words.size()];
+    for (ByteReader in = reader(); in.remaining() > 0; ) {
+      counts[in.readVarInt()]++;
+    }
+    int[] sorted = words.sorted();
+    taker.accept(words.word(emptyWord), 0);
+    for (int from = 1, to; from < sorted.length; from = to) {
+      int total = 0;
+      for (to = from; to < sorted.length && total < SORTED_AT_ONCE; to++) {
+        total += counts[sorted[to]];
+      }
+      forEach(Arrays.copyOfRange(sorted, from, to), counts, taker);
+    }
+  }
+
+  private void forEach(int[] someWords, int[] counts, ObjLongConsumer<byte[]> taker) {
+    int[] next = new int[counts.length];
+    Arrays.fill(next, -1);
+    int total = 0;
+    for (int number : someWords) {
+      next[number] = total;
+      total += counts[number];
+    }
+    int[] texts = new int[total];
+    int text = 0;
+    for (ByteReader in = reader(); in.remaining() > 0; ) {
+      int number = in.readVarInt();
+      if (number == emptyWord) {
+        text++;
+      } else if (next[number] >= 0) {
+        texts[next[number]++] = text;
+      }
+    }
+    for (int number : someWords) {
+      byte[] word = words.word(number);
+      long last = -1;
+      for (int i = next[number] - counts[number]; i < next[number]; i++) {
+        long e = entities.get(texts[i]);
+        if (e != last) {
+          taker.accept(word, e);
+        }
+        last = e;
+      }
+    }
+  }
+
+  private ByteReader reader() {
+    return new ByteReader(occurrences.buffer(), 0, occurrences.size());
   }
 }
