@@ -1,6 +1,5 @@
 package dev.varve.query;
 
-import java.util.function.Supplier;
 import dev.varve.db.Db;
 import dev.varve.db.pull.Pull;
 import dev.varve.db.pull.PullPattern;
@@ -22,6 +21,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,5 @@
 package dev.varve.query;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.TimeUnit;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.varve.db.Db;
@@ -45,10 +41,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs one peer's queries, within the memory that they share. Thread-safe. */
 public final class Datalog {
@@ -287,7 +287,9 @@ public final class Datalog {
         new EntityColumns(query, typed.graph(), budget));
   }
 
-  /** Returns the plan, which a stage describes only once. Arguments may be personal, and stay out. */
+  /**
+   * Returns the plan, which a stage describes only once. Arguments may be personal, and stay out.
+   */
   private Supplier<List<String>> logIfSlow(Stage first, Budget budget, String outcome) {
     long ms = TimeUnit.NANOSECONDS.toMillis(budget.elapsedNs());
     if (ms < SLOW_MS) {

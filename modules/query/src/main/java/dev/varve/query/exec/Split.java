@@ -152,25 +152,25 @@ public final class Split {
     Probe probe = join.probes(Collections.singletonList(row)).getFirst();
     Scan scan = probe.scan();
     try {
-    for (Iterator<Datom> datoms = join.walk(scan.entities(part.firstE, scan.lastE()));
-        datoms.hasNext(); ) {
-      Datom datom = datoms.next();
-      if (datom.e() > part.lastE) {
-        break;
+      for (Iterator<Datom> datoms = join.walk(scan.entities(part.firstE, scan.lastE()));
+          datoms.hasNext(); ) {
+        Datom datom = datoms.next();
+        if (datom.e() > part.lastE) {
+          break;
+        }
+        join.match(probe, datom, out);
+        if (repeated || part.own.sawRepeat()) {
+          repeated = true;
+          return;
+        }
       }
-      join.match(probe, datom, out);
-      if (repeated || part.own.sawRepeat()) {
-        repeated = true;
-        return;
-      }
-    }
-    out.flush();
-    next.finish();
-    part.own.seal();
+      out.flush();
+      next.finish();
+      part.own.seal();
     } finally {
-    part.plan = new ArrayList<>(next.describe());
-    part.plan.addFirst(
-        pattern.text() + "  scan " + scan.index() + ", 1 -> " + next.rowsIn() + " rows");
+      part.plan = new ArrayList<>(next.describe());
+      part.plan.addFirst(
+          pattern.text() + "  scan " + scan.index() + ", 1 -> " + next.rowsIn() + " rows");
     }
   }
 

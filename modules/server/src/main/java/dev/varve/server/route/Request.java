@@ -1,6 +1,5 @@
 package dev.varve.server.route;
 
-import java.util.regex.Pattern;
 import dev.varve.api.Basis;
 import dev.varve.api.Database;
 import dev.varve.model.Coercion;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,12 @@ public final class Request {
   private final @Nullable String traceparent;
   private final Duration timeout;
 
-  public Request(Route route, Map<?, ?> given, @Nullable Caller client, long startNs, @Nullable String traceparent) {
+  public Request(
+      Route route,
+      Map<?, ?> given,
+      @Nullable Caller client,
+      long startNs,
+      @Nullable String traceparent) {
     given.forEach((key, value) -> {
       String name = name(key);
       if (!route.fields().contains(name)) {
