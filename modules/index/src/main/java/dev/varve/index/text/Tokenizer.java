@@ -7,7 +7,7 @@ import com.ibm.icu.text.Normalizer2;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a text into words: runs of letters and digits, without case or accents. In a script that is
@@ -37,9 +37,8 @@ public final class Tokenizer {
   private static final Normalizer2 CASELESS =
       Normalizer2.getInstance(null, "nfkc_cf", Normalizer2.Mode.DECOMPOSE);
 
-  /** Reaches through Latin, Greek and Cyrillic. */
-  private static final Folded[] COMMON =
-      IntStream.range(0, 0x500).mapToObj(Tokenizer::fold).toArray(Folded[]::new);
+  /** Threads may race to fill a place, since they put equal records there. */
+  private static final @Nullable Folded[] KNOWN = new Folded[1 << 16];
 
   private Tokenizer() {}
 
@@ -55,7 +54,7 @@ public final class Tokenizer {
     for (int at = 0; at < text.length(); ) {
       int c = text.codePointAt(at);
       at += Character.charCount(c);
-      Folded next = c < COMMON.length ? COMMON[c] : fold(c);
+      Folded next = c < KNOWN.length ? known(c) : fold(c);
       if (next.kind != Kind.MARK) {
         if (!word.isEmpty() && !(takesLetters && next.kind == Kind.LETTER)) {
           taker.accept(word.toString());
@@ -74,6 +73,15 @@ public final class Tokenizer {
     if (!word.isEmpty()) {
       taker.accept(word.toString());
     }
+  }
+
+  private static Folded known(int c) {
+    Folded folded = KNOWN[c];
+    if (folded == null) {
+      folded = fold(c);
+      KNOWN[c] = folded;
+    }
+    return folded;
   }
 
   private static Folded fold(int c) {
