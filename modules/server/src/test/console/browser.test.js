@@ -804,7 +804,7 @@ test("words are found in a list on any date, and by Find if they have an index",
   await see("has a quote that is not closed");
   await turn(() => page.goto(`${start.origin}/#/find?q=blocked+gutter*`));
   await see("memo/text has the words blocked gutter*");
-  await follow("List all");
+  await turn(() => follow("List all"));
   assert.deepEqual(await texts("tbody td:last-child"), ["The gutters were blocked"]);
 });
 
