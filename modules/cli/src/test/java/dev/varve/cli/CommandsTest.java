@@ -165,7 +165,7 @@ class CommandsTest {
         """;
     assertThat(
             varve
-                .ok("query", ofType, "community.type/website", "food", "--as-of", then)
+                .ok("query", ofType, ":community.type/website", "food", "--as-of", then)
                 .at("result"))
         .isEqualTo(
             List.of(
