@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -30,10 +32,17 @@ final class BackupPieces implements SegmentReader {
   private static final long CACHE_BYTES = Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 8);
 
   /** A file that has been checked. */
-  private record Piece(byte[] file, SegmentFile.Head head) {}
+  private record Piece(byte[] file, SegmentFile.Head head) {
+    SegmentFolder.Copy asCopy(SegmentId id) {
+      return new SegmentFolder.Copy(id, file.length, Hash.of(file), "");
+    }
+  }
 
   private final ObjectStore store;
   private final UUID database;
+
+  /** The files that were sound when they were fetched. */
+  private final Map<SegmentId, SegmentFolder.Copy> sound = new ConcurrentHashMap<>();
 
   // Guarded by this.
   private final LinkedHashMap<SegmentId, Piece> recent = new LinkedHashMap<>(16, 0.75f, true);
@@ -57,12 +66,14 @@ final class BackupPieces implements SegmentReader {
 
   CompletableFuture<Unit> put(SegmentId id, List<Block> blocks) {
     forget(id);
+    sound.remove(id);
     store.put(path(id), new SegmentFile(database, id).encode(blocks));
     return Unit.done();
   }
 
   void delete(SegmentId id) {
     forget(id);
+    sound.remove(id);
     store.delete(path(id));
   }
 
@@ -73,7 +84,7 @@ final class BackupPieces implements SegmentReader {
       try {
         Piece piece = fetch(id);
         if (piece != null) {
-          copies.add(new SegmentFolder.Copy(id, piece.file.length, Hash.of(piece.file), ""));
+          copies.add(piece.asCopy(id));
         }
       } catch (VarveException e) {
         if (e.code() != ErrorCode.CORRUPT) {
@@ -81,6 +92,16 @@ final class BackupPieces implements SegmentReader {
         }
         copies.add(new SegmentFolder.Copy(id, 0, null, String.valueOf(e.getMessage())));
       }
+    }
+    return copies;
+  }
+
+  /** As {@link #inspect}, but fetches none that an earlier read has found sound. */
+  List<SegmentFolder.Copy> inspectOnce(List<SegmentId> ids) {
+    List<SegmentFolder.Copy> copies = new ArrayList<>();
+    for (SegmentId id : ids) {
+      SegmentFolder.Copy known = sound.get(id);
+      copies.addAll(known != null ? List.of(known) : inspect(List.of(id)));
     }
     return copies;
   }
@@ -122,6 +143,7 @@ final class BackupPieces implements SegmentReader {
     try {
       Piece piece = new Piece(file, new SegmentFile(database, id).verify(file));
       remember(id, piece);
+      sound.computeIfAbsent(id, piece::asCopy);
       return piece;
     } catch (VarveException e) {
       String why = String.valueOf(e.getMessage()).replace(id + " is damaged: ", "");

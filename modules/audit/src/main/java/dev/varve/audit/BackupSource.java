@@ -49,7 +49,7 @@ public final class BackupSource extends DatabaseSource {
 
     @Override
     public List<SegmentFolder.Copy> inspect(List<SegmentId> ids) {
-      return pieces.inspect(ids);
+      return pieces.inspectOnce(ids);
     }
   }
 

@@ -16,6 +16,8 @@ import dev.varve.model.merkle.Frontier;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.SegmentId;
 import java.util.List;
+import java.util.function.Consumer;
+import dev.varve.model.Frame;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -52,13 +54,17 @@ final class ContentCheck {
   private final Set<SegmentId.Job> trusted;
   private final Set<SegmentId.Job> read = ConcurrentHashMap.newKeySet();
   private final Map<Stretch, Replayed> replayed = new ConcurrentHashMap<>();
+  private final Consumer<Frame> witness;
   private final KeyedDigest key;
   private final Map<SegmentId.Job, Long> keyedDigests = new ConcurrentHashMap<>();
 
   /**
    * Takes the jobs that an earlier check has passed, and that need no reading for their own sake.
+   *
+   * @param witness sees each transaction that is read, on any thread and in any order
    */
-  ContentCheck(DatabaseSource source, Findings findings, Set<SegmentId.Job> trusted) {
+  ContentCheck(DatabaseSource source, Findings findings, Set<SegmentId.Job> trusted, Consumer<Frame> witness) {
+    this.witness = witness;
     this.source = source;
     this.findings = findings;
     this.sealed = new SealedReader(source.host, source.segments);
@@ -92,10 +98,10 @@ final class ContentCheck {
     LongConsumer runsDone =
         findings.stage(
             "Checking the indexes", unread.stream().mapToLong(RunRef::datoms).sum(), "facts");
-    // A run's four orders are read side by side.
+    // A large run fills the cores by itself, and a second fills them while that one ends.
     source.forEach(
         unread,
-        Math.ceilDiv(cores, 4),
+        Math.min(cores, 2),
         run -> {
           once(
               run.job(),
@@ -144,6 +150,7 @@ final class ContentCheck {
                     "transaction " + frame.t() + " is no later than the one before it");
               }
               instant[0] = frame.instantMicros();
+              witness.accept(frame);
               sums.merge(
                   ends.ceiling(frame.t()),
                   new Sum(frame.datomCount(), DatomDigest.of(frame), key.of(frame)),

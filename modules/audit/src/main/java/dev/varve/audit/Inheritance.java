@@ -1,12 +1,12 @@
 package dev.varve.audit;
 
 import dev.varve.model.DatabaseInfo;
-import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.IdRanges;
 import dev.varve.model.Ids;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.stream.Stream;
 import java.util.random.RandomGenerator;
 
 /**
@@ -14,46 +14,60 @@ import java.util.random.RandomGenerator;
  * agrees with the backup exactly, whichever release made that.
  */
 final class Inheritance {
-  private final Deque<DatabaseInfo.Fork> forks;
-  private long lastFamily;
-  private long lastNamed;
+  /** The highest ids in the transactions between two forks. */
+  private static final class Used {
+    final LongAccumulator family = new LongAccumulator(Math::max, 0);
+    final LongAccumulator named = new LongAccumulator(Math::max, 0);
+  }
+
+  private final List<DatabaseInfo.Fork> forks;
+  private final List<Used> used;
 
   /** Takes the identity of the database that was backed up. */
   Inheritance(DatabaseInfo parent) {
-    forks = new ArrayDeque<>(parent.forks());
+    this(parent.forks());
   }
 
   /** Starts part of the way through a log, with the last ids that may have been given by then. */
   Inheritance(long lastFamily, long lastNamed) {
-    this.forks = new ArrayDeque<>();
-    this.lastFamily = lastFamily;
-    this.lastNamed = lastNamed;
+    this(List.of());
+    used.getFirst().family.accumulate(lastFamily);
+    used.getFirst().named.accumulate(lastNamed);
   }
 
-  /** Takes each transaction in order. */
+  private Inheritance(List<DatabaseInfo.Fork> forks) {
+    this.forks = forks;
+    this.used = Stream.generate(Used::new).limit(forks.size() + 1L).toList();
+  }
+
+  /** Takes each transaction, on any thread and in any order. */
   void see(Frame frame) {
-    passForksBefore(frame.t());
-    for (Datom datom : frame.datoms()) {
-      if (Ids.isOrdinary(datom.e())) {
-        lastFamily = Math.max(lastFamily, Ids.family(datom.e()));
-      } else if (!Ids.isTransaction(datom.e())) {
-        lastNamed = Math.max(lastNamed, datom.e());
+    long lastFamily = 0;
+    long lastNamed = 0;
+    for (Frame.Cursor at = frame.cursor(); at.next(); ) {
+      if (Ids.isOrdinary(at.e())) {
+        lastFamily = Math.max(lastFamily, Ids.family(at.e()));
+      } else if (!Ids.isTransaction(at.e())) {
+        lastNamed = Math.max(lastNamed, at.e());
       }
     }
+    int passed = 0;
+    while (passed < forks.size() && forks.get(passed).t() < frame.t()) {
+      passed++;
+    }
+    used.get(passed).family.accumulate(lastFamily);
+    used.get(passed).named.accumulate(lastNamed);
   }
 
   IdRanges ranges(RandomGenerator random) {
-    passForksBefore(Long.MAX_VALUE);
-    return IdRanges.after(lastFamily, lastNamed, random);
-  }
-
-  /** An earlier restore has drawn ranges too, which the log shows only once they are used. */
-  private void passForksBefore(long t) {
-    while (!forks.isEmpty() && forks.getFirst().t() < t) {
-      forks.removeFirst();
+    long lastFamily = used.getFirst().family.get();
+    long lastNamed = used.getFirst().named.get();
+    for (Used next : used.subList(1, used.size())) {
+      // An earlier restore has drawn ranges too, which the log shows only once they are used.
       IdRanges highest = IdRanges.highestAfter(lastFamily, lastNamed);
-      lastFamily = highest.firstFamily() - 1;
-      lastNamed = highest.firstNamed() - 1;
+      lastFamily = Math.max(highest.firstFamily() - 1, next.family.get());
+      lastNamed = Math.max(highest.firstNamed() - 1, next.named.get());
     }
+    return IdRanges.after(lastFamily, lastNamed, random);
   }
 }

@@ -36,7 +36,7 @@ import java.util.function.Supplier;
  * again.
  */
 public final class Restore {
-  private static final int PUTS_AT_ONCE = 8;
+  private static final int FEWEST_PUTS_AT_ONCE = 8;
   private static final int APPEND_BYTES = 1 << 20;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Duration PAUSE = Duration.ofMillis(100);
@@ -45,10 +45,14 @@ public final class Restore {
   private final RestorePoint point;
   private final DatabaseInfo parent;
 
+  /** Of the whole backup, since ids that were given past the point must not be given again. */
+  private final Inheritance inheritance;
+
   private Restore(RestorePoint point) {
     this.backup = point.backup;
     this.point = point;
     this.parent = backup.catalog().root().database();
+    this.inheritance = new Inheritance(parent);
   }
 
   /**
@@ -57,12 +61,13 @@ public final class Restore {
    * @throws VarveException corrupt, naming all the damage
    */
   public static Restore checked(RestorePoint point, Consumer<String> progress) {
-    List<String> problems = Verifier.verify(point.backup, List.of(), progress).problems();
+    Restore restore = new Restore(point);
+    List<String> problems = Verifier.verify(point.backup, List.of(), restore.inheritance::see, progress).problems();
     if (!problems.isEmpty()) {
       throw VarveException.corrupt(
           "the backup is damaged, and nothing was restored:\n  " + String.join("\n  ", problems));
     }
-    return new Restore(point);
+    return restore;
   }
 
   /** Tells whether the database comes back importing. */
@@ -89,7 +94,7 @@ public final class Restore {
     long restoredMicros = patiently(admin, () -> fillLog(admin, quorum, catalog.log().lastT()));
     DatabaseInfo database =
         parent.upTo(point.end).restoredAs(cluster.database(), point.end, restoredMicros);
-    inherit(admin, quorum, progress);
+    set(admin, quorum.refs(), IdRanges.REF, inheritance.ranges(admin.random()).encode());
     listRefusals(admin, quorum.refs());
     Root root = catalog.root();
     // The epoch carries on, so that no new job takes the name of a restored one.
@@ -102,21 +107,6 @@ public final class Restore {
             catalog.tombstones());
     patiently(admin, () -> admin.await(restored.create(quorum.refs())));
     return database;
-  }
-
-  /** Reads past the point too, since ids that were given there must not be given again. */
-  private void inherit(Host admin, QuorumClient quorum, Consumer<String> progress) {
-    Inheritance found = new Inheritance(parent);
-    LongConsumer done =
-        new Findings(admin, progress).stage("Reading", backup.lastT(), "transactions");
-    backup.stored.replay(
-        0,
-        backup.lastT(),
-        frame -> {
-          found.see(frame);
-          done.accept(1);
-        });
-    set(admin, quorum.refs(), IdRanges.REF, found.ranges(admin.random()).encode());
   }
 
   private void listRefusals(Host admin, Refs refs) {
@@ -157,7 +147,7 @@ public final class Restore {
     LongConsumer done = new Findings(admin, progress).stage("Restoring", ids.size(), "segments");
     backup.forEach(
         ids,
-        PUTS_AT_ONCE,
+        Math.max(FEWEST_PUTS_AT_ONCE, admin.cores()),
         id -> {
           List<Block> blocks = backup.readAll(id);
           patiently(admin, () -> admin.await(store.put(id, blocks)));

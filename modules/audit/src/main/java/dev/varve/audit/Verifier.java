@@ -40,8 +40,10 @@ public final class Verifier {
   private final DatabaseSource source;
   private final Findings findings;
   private final TreeReader tree;
+  private final Consumer<Frame> witness;
 
-  private Verifier(DatabaseSource source, Consumer<String> progress) {
+  private Verifier(DatabaseSource source, Consumer<Frame> witness, Consumer<String> progress) {
+    this.witness = witness;
     this.source = source;
     this.findings = new Findings(source.host, progress);
     this.tree = new TreeReader(source.host, source.stored);
@@ -54,7 +56,13 @@ public final class Verifier {
    */
   public static Report verify(
       DatabaseSource source, List<Checkpoint> kept, Consumer<String> progress) {
-    Verifier verifier = new Verifier(source, progress);
+    return verify(source, kept, _ -> {}, progress);
+  }
+
+  /** The witness sees every transaction, on any thread and in any order. */
+  static Report verify(
+      DatabaseSource source, List<Checkpoint> kept, Consumer<Frame> witness, Consumer<String> progress) {
+    Verifier verifier = new Verifier(source, witness, progress);
     CopyCheck copies = new CopyCheck(source, verifier.findings);
     long lastT = source.lastT();
     source.disagreements().forEach(verifier.findings::add);
@@ -70,11 +78,14 @@ public final class Verifier {
               + (problems.isEmpty() ? "" : " " + problems),
           e);
     }
-    // Copies come first: a running node mends one as soon as a read meets damage in it.
+    long t = Math.max(lastT, first.log().lastT());
+    // Copies come first: a running node mends one as soon as a read meets damage in it. But a read
+    // of a backup checks the whole file, which leaves few to fetch for their own sake.
+    Catalog checked = source instanceof BackupSource ? verifier.content(t, kept, Set.of()) : null;
     copies.run(source.outlastCollection(verifier::needed));
     copies.reachable().forEach(holder -> verifier.tailOf(holder, lastT));
-    Report report =
-        verifier.content(Math.max(lastT, first.log().lastT()), kept, Set.of(), copies.files());
+    checked = checked != null ? checked : verifier.content(t, kept, Set.of());
+    Report report = verifier.report(checked, t, copies.files());
     if (!report.problems().isEmpty() && copies.holdersHaveChanged()) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE,
@@ -90,7 +101,9 @@ public final class Verifier {
       List<Checkpoint> kept,
       Set<SegmentId.Job> trusted,
       Consumer<String> progress) {
-    return new Verifier(source, progress).content(source.lastT(), kept, trusted, 0);
+    Verifier verifier = new Verifier(source, _ -> {}, progress);
+    long lastT = source.lastT();
+    return verifier.report(verifier.content(lastT, kept, trusted), lastT, 0);
   }
 
   private List<SegmentId> needed(Catalog catalog) {
@@ -105,9 +118,9 @@ public final class Verifier {
     return ids;
   }
 
-  private Report content(
-      long lastT, List<Checkpoint> kept, Set<SegmentId.Job> trusted, long files) {
-    ContentCheck content = new ContentCheck(source, findings, trusted);
+  /** Returns the catalog that it checked. */
+  private Catalog content(long lastT, List<Checkpoint> kept, Set<SegmentId.Job> trusted) {
+    ContentCheck content = new ContentCheck(source, findings, trusted, witness);
     Catalog catalog =
         source.outlastCollection(newest -> {
           content.run(newest);
@@ -120,10 +133,14 @@ public final class Verifier {
           "the checkpoint at t = " + checkpoint.size(),
           () -> compare(checkpoint, catalog.root().database(), t));
     }
+    return catalog;
+  }
+
+  private Report report(Catalog catalog, long lastT, long files) {
     List<RunRef> runs = catalog.root().runs();
     return new Report(
         catalog.root().database(),
-        t,
+        Math.max(lastT, catalog.log().lastT()),
         catalog.log().lastT(),
         runs.stream().mapToLong(RunRef::datoms).sum(),
         runs.size(),
@@ -139,6 +156,7 @@ public final class Verifier {
         lastT,
         frame -> {
           DatomDigest.of(frame);
+          witness.accept(frame);
           grown[0] = grown[0].plus(List.of(frame));
         });
     Frontier recorded = source.recordedTree();

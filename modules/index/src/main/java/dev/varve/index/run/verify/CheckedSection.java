@@ -10,7 +10,9 @@ import dev.varve.index.run.read.Cursor;
 import dev.varve.index.run.read.OpenRun;
 import dev.varve.model.VarveException;
 import dev.varve.storage.Block;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Iterator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,26 +21,69 @@ import org.jspecify.annotations.Nullable;
  * Walks one section of a run that may be forged, and proves the keys by which reads find its rows.
  * A block's keys must be those of its rows, the blocks must tile their extent, and the extent's
  * keys must be those of its blocks. With the directory in order, no seek can then pass over a row.
+ *
+ * <p>An instance proves the extents that start in one range of keys, so that ranges can be walked
+ * side by side. Extents that share a key stay together. The rows of two instances are then in order
+ * if the directory is.
  */
 final class CheckedSection extends Cursor {
   private final OpenRun run;
   private final Order order;
   private final int section;
   private final Consumer<DatomRows> witness;
+  private final byte[] to;
   private final BlockStream blocks;
   private final Iterator<Extent> extents;
   private @Nullable Extent extent;
   private byte[] nextKey = Key.LOWEST;
   private long rowsLeft;
+  private int end;
 
-  /** The witness sees each block as it is reached. */
-  CheckedSection(OpenRun run, Order order, int section, Consumer<DatomRows> witness) {
+  private CheckedSection(
+      OpenRun run, Order order, List<Extent> own, byte[] to, Consumer<DatomRows> witness) {
     this.run = run;
     this.order = order;
-    this.section = section;
+    this.section = own.getFirst().section();
+    this.to = to;
     this.witness = witness;
-    blocks = run.blocks(section, Key.LOWEST, Key.highest()).bulk();
-    extents = run.extents.stream().filter(next -> next.section() == section).iterator();
+    blocks =
+        run.blocks(section, start(own.getFirst()), Key.withoutSection(own.getLast().lastKey())).bulk();
+    extents = own.iterator();
+  }
+
+  /**
+   * Returns the rows whose keys lie in [from, to). Once ranges that tile all keys have been read to
+   * their ends, their witnesses have seen each block once between them.
+   */
+  static Cursor rows(
+      OpenRun run, Order order, int section, byte[] from, byte[] to, Consumer<DatomRows> witness) {
+    List<Extent> all = run.extents.stream().filter(next -> next.section() == section).toList();
+    List<Extent> own = all.subList(firstFrom(all, from), firstFrom(all, to));
+    List<Cursor> parts = new ArrayList<>();
+    // An earlier range proves the extent that reaches into this one, and so this seek.
+    byte[] ownFrom = own.isEmpty() ? to : Key.min(to, start(own.getFirst()));
+    if (firstFrom(all, from) > 0 && Key.compare(from, ownFrom) < 0) {
+      parts.add(run.blocks(section, from, ownFrom).bulk().rows(order));
+    }
+    if (!own.isEmpty()) {
+      parts.add(new CheckedSection(run, order, own, to, witness));
+    }
+    return Cursor.chain(parts.iterator());
+  }
+
+  /** Finds the first extent that starts at or after a key, and shares none with the one before. */
+  private static int firstFrom(List<Extent> all, byte[] key) {
+    int i = 0;
+    while (i < all.size()
+        && (Key.compare(start(all.get(i)), key) < 0
+            || (i > 0 && Arrays.equals(all.get(i - 1).lastKey(), all.get(i).firstKey())))) {
+      i++;
+    }
+    return i;
+  }
+
+  private static byte[] start(Extent extent) {
+    return Key.withoutSection(extent.firstKey());
   }
 
   /** Throws unless the directory can be searched: its extents are in order, each in one section. */
@@ -53,6 +98,7 @@ final class CheckedSection extends Cursor {
               && Key.compare(previous, first) <= 0
               && Key.compare(first, last) <= 0
               && first[0] == last[0]
+              && Key.compare(start(extent), Key.highest()) < 0
               && extent.blocks() > 0,
           "its directory");
       previous = last;
@@ -67,18 +113,20 @@ final class CheckedSection extends Cursor {
 
   @Override
   public boolean next() {
-    if (++at < rows.size) {
-      return true;
+    for (at++; at >= end; at = 0) {
+      Block block = blocks.next();
+      if (block == null) {
+        check(run, extent == null && !extents.hasNext(), "its directory");
+        return false;
+      }
+      rows = BlockDecoder.decode(block.payload());
+      checkKeys(block);
+      witness.accept(rows);
+      end =
+          Key.compare(Key.withoutSection(block.lastKey()), to) < 0
+              ? rows.size
+              : order.countBelow(to, rows, rows.size, i -> i);
     }
-    Block block = blocks.next();
-    if (block == null) {
-      check(run, extent == null && !extents.hasNext(), "its directory");
-      return false;
-    }
-    rows = BlockDecoder.decode(block.payload());
-    at = 0;
-    checkKeys(block);
-    witness.accept(rows);
     return true;
   }
 

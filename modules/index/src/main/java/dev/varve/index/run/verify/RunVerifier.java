@@ -24,6 +24,9 @@ import dev.varve.model.BuiltIns;
 import dev.varve.runtime.Host;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import dev.varve.runtime.Unit;
+import dev.varve.index.run.read.RunInput.Sample;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,16 +37,22 @@ import org.jspecify.annotations.Nullable;
  * Reads a run back in full, and holds each part of it against the others. That takes in everything
  * by which a read passes over datoms: the directory, the retired sections, filters, bitmaps, counts
  * and dates. Only the estimates of distinct and frequent values, which choose plans, are left out.
+ *
+ * <p>An instance reads one range of one order, and their findings add up.
  */
 public final class RunVerifier {
+  private static final int RANGES_PER_CORE = 2;
+
   private final OpenRun run;
   private final Layout layout;
   private final Census census = new Census();
   private final OrderCheck audit;
   private final @Nullable OrderCheck keyed;
+  private final SharedFilters shared;
   private final Map<Integer, ValueFilter> filters = new HashMap<>();
 
-  private RunVerifier(OpenRun run, @Nullable KeyedDigest key) {
+  private RunVerifier(OpenRun run, @Nullable KeyedDigest key, SharedFilters shared) {
+    this.shared = shared;
     this.run = run;
     this.layout = Layout.of(run.attributes());
     this.audit = new OrderCheck(layout);
@@ -72,11 +81,17 @@ public final class RunVerifier {
 
   private static long verify(Host host, OpenRun run, @Nullable KeyedDigest key) {
     CheckedSection.checkDirectory(run);
+    SharedFilters filters = new SharedFilters(host, run);
     List<Supplier<RunVerifier>> tasks = new ArrayList<>();
     for (Order order : Order.values()) {
-      tasks.add(() -> new RunVerifier(run, key).read(order));
+      List<byte[]> bounds = bounds(run, order, RANGES_PER_CORE * host.cores());
+      for (int i = 1; i < bounds.size(); i++) {
+        byte[] from = bounds.get(i - 1);
+        byte[] to = bounds.get(i);
+        tasks.add(() -> new RunVerifier(run, key, filters).read(order, from, to));
+      }
     }
-    RunVerifier all = new RunVerifier(run, key);
+    RunVerifier all = new RunVerifier(run, key, filters);
     for (RunVerifier part : ParallelTasks.run(host, host.cores(), tasks)) {
       all.audit.add(part.audit);
       all.census.add(part.census);
@@ -85,20 +100,37 @@ public final class RunVerifier {
       }
     }
     all.audit.check(run.ref.job(), run.ref.datoms(), run.ref.digest());
-    all.checkManifest();
+    all.checkManifest(host);
     TextIndexCheck.verify(run);
     OrderCheck strongest = all.keyed == null ? all.audit : all.keyed;
     strongest.check(run.ref.job(), run.ref.datoms(), strongest.digestOfEavt());
     return strongest.digestOfEavt();
   }
 
+  /** Cuts an order's keys into ranges, each with about one of so many shares of the run's rows. */
+  private static List<byte[]> bounds(OpenRun run, Order order, int shares) {
+    List<Sample> samples = new ArrayList<>(run.samples(order));
+    samples.sort(Comparator.comparing(Sample::key, Key::compare));
+    List<byte[]> bounds = new ArrayList<>(List.of(Key.LOWEST));
+    long rows = 0;
+    for (Sample sample : samples) {
+      if (rows > run.ref.datoms() / shares) {
+        bounds.add(sample.key());
+        rows = 0;
+      }
+      rows += sample.rows();
+    }
+    bounds.add(Key.highest());
+    return bounds;
+  }
+
   /**
    * A read of the present skips the retired section. That is right only if the section consists of
    * assertions, each followed by its retraction with no live row between them.
    */
-  private RunVerifier read(Order order) {
-    Cursor live = section(order, order.live());
-    Cursor retired = section(order, order.retired());
+  private RunVerifier read(Order order, byte[] from, byte[] to) {
+    Cursor live = section(order, order.live(), from, to);
+    Cursor retired = section(order, order.retired(), from, to);
     boolean moreLive = live.next();
     while (retired.next()) {
       DatomRows rows = retired.rows;
@@ -118,11 +150,12 @@ public final class RunVerifier {
     while (moreLive) {
       moreLive = live.next();
     }
+    filters.clear();
     return this;
   }
 
-  private Cursor section(Order order, int section) {
-    return new CheckedSection(run, order, section, rows -> see(order, section, rows));
+  private Cursor section(Order order, int section, byte[] from, byte[] to) {
+    return CheckedSection.rows(run, order, section, from, to, rows -> see(order, section, rows));
   }
 
   private void see(Order order, int section, DatomRows rows) {
@@ -159,11 +192,11 @@ public final class RunVerifier {
   /** The two sections take turns, so the last few filters are kept. All could take gigabytes. */
   private ValueFilter filterOf(AttributeStats stats) {
     filters.keySet().removeIf(a -> a < stats.a() && filters.size() > 2);
-    return filters.computeIfAbsent(stats.a(), unused -> ValueFilter.read(run, stats));
+    return filters.computeIfAbsent(stats.a(), unused -> shared.get(stats));
   }
 
   /** Checks what reads rely on to pass over a run or a section. */
-  private void checkManifest() {
+  private void checkManifest(Host host) {
     check(census.families.equals(run.families), "its bitmap of families");
     check(run.zones.isEmpty() || census.zones().equals(run.zones), "its ranges of entities");
     for (AttributeStats stats : run.attributes()) {
@@ -171,7 +204,14 @@ public final class RunVerifier {
       check(stats.inAvet() || stats.filterWords() == 0, "a filter");
       check(stats.inAvet() || stats.a() != BuiltIns.TX_INSTANT, "its dates");
     }
-    for (CommonValue common : run.commonValues) {
+    List<Supplier<Unit>> tasks = new ArrayList<>();
+    run.commonValues.forEach(common -> tasks.add(() -> checkHolders(common)));
+    ParallelTasks.run(host, host.cores(), tasks);
+    check(census.schemaDatoms().equals(run.schemaDatoms), "its schema");
+    check(exact(census.stats(layout, Map.of())).equals(exact(run.attributes())), "its counts");
+  }
+
+  private Unit checkHolders(CommonValue common) {
       Runs.Read history =
           CommonValue.history(common.a(), common.value(), layout.holds(Order.VAET, common.a()));
       check(
@@ -184,9 +224,7 @@ public final class RunVerifier {
           eras.equals(common.read(run, true).get())
               && List.of(Holding.joined(eras)).equals(common.read(run, false).get()),
           "the holders of a common value");
-    }
-    check(census.schemaDatoms().equals(run.schemaDatoms), "its schema");
-    check(exact(census.stats(layout, Map.of())).equals(exact(run.attributes())), "its counts");
+    return Unit.UNIT;
   }
 
   private static List<List<Object>> exact(List<AttributeStats> attributes) {
