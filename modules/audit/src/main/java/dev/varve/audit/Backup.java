@@ -12,6 +12,7 @@ import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.Frontier;
+import dev.varve.model.merkle.Hash;
 import dev.varve.runtime.Host;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.access.AccessList;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Brings a backup up to date. It adds pieces, checks them, and only then adds the manifest that
  * names them, so a crash at any point leaves a whole backup. Its methods block. One thread may
- * {@link #update} while another {@link #shipLog ships the log}.
+ * {@link #update} while another {@link #shipLog ships the log}. They take turns only to publish.
  */
 public final class Backup {
   private static final int SHIPPED_BYTES = 32 << 20;
@@ -61,6 +62,13 @@ public final class Backup {
           .formatted(database, end.t(), copied, segments, copiedBytes);
     }
   }
+
+  /**
+   * Where the backup ends after some log was added.
+   *
+   * @param full whether it had all that one may carry, so that more is waiting
+   */
+  record Shipment(Position end, boolean full) {}
 
   private final DatabaseSource source;
 
@@ -141,9 +149,7 @@ public final class Backup {
     BackupTail draft = plusLog(source.outlastCollection(_ -> copy(copier, checked)), goal);
     BackupSource made = new BackupSource(host, draft.contents(), pieces);
     check(made, previous, copier.copied, progress);
-    // Most of what was shipped meanwhile is added before the turn, which holds up shipping.
-    BackupTail nearly = inTurn(this::held).map(held -> plusLog(draft, held.end())).orElse(draft);
-    Position end = inTurn(() -> publish(overtake(nearly)));
+    Position end = overtake(draft);
     Catalog catalog = draft.contents().catalog();
     List<SegmentId> all = made.segmentsOf(catalog);
     return new Result(
@@ -156,15 +162,15 @@ public final class Backup {
   }
 
   /**
-   * Adds the newest transactions, and returns where the backup then ends. Returns nothing if that
+   * Adds the newest transactions. Returns nothing if that
    * takes an {@link #update} first: there is no backup yet, or it is from before a recovery.
    */
-  Optional<Position> shipLog() {
+  Optional<Shipment> shipLog() {
     UUID database = source.catalog().root().database().id();
     return inTurn(() ->
         Optional.ofNullable(published)
             .filter(tail -> tail.contents().catalog().root().database().id().equals(database))
-            .map(tail -> publish(plusRefs(plusNewestLog(tail)))));
+            .map(this::ship));
   }
 
   private Optional<BackupContents> held() {
@@ -192,7 +198,9 @@ public final class Backup {
     List<SegmentId> present = pieces.list();
     Catalog catalog = Catalog.decode(source.newest(Catalog.REF));
     RefusalRefs.Snapshot refused = source.refusals();
-    Set<SegmentId.Job> needed = inTurn(manifests::jobsInUse);
+    // A shipment that is under way may have put pieces, and has yet to name them.
+    inTurn(this::held);
+    Set<SegmentId.Job> needed = manifests.jobsInUse();
     needed.addAll(DatabaseSource.jobs(catalog));
     refused.tables().forEach(table -> needed.add(table.job()));
     source.forEach(
@@ -219,7 +227,7 @@ public final class Backup {
   }
 
   /** Reads from the backup's last transaction on, which shows that the history is the same. */
-  private BackupTail plusNewestLog(BackupTail tail) {
+  private Shipment ship(BackupTail tail) {
     BackupContents held = tail.contents();
     Position end = held.end();
     if (end.t() > 0) {
@@ -243,7 +251,8 @@ public final class Backup {
       more =
           !batch.frames().isEmpty() && bytes < SHIPPED_BYTES && end.settledMicros() < startMicros;
     }
-    return tail.plusLog(source, pieces, ownJob(), end, frames::forEach);
+    BackupTail longer = tail.plusLog(source, pieces, ownJob(), end, frames::forEach);
+    return new Shipment(publish(plusRefs(longer)), bytes >= SHIPPED_BYTES);
   }
 
   /** Adds the refusals and revocations that the cluster has by now. */
@@ -262,16 +271,38 @@ public final class Backup {
     return tail.plusRefusals(source, pieces, refused).withRef(AccessList.REF, revoked.encode());
   }
 
-  /** Extends a draft until it has all that the backup holds now. */
-  private BackupTail overtake(BackupTail draft) {
-    if (published == null) {
-      return plusRefs(draft);
+  /** Publishes a draft, with all that has been shipped meanwhile. */
+  private Position overtake(BackupTail draft) {
+    Optional<Position> end = Optional.empty();
+    while (end.isEmpty()) {
+      BackupContents held = inTurn(this::held).orElse(null);
+      BackupTail level = held == null ? draft : levelWith(draft, held);
+      long comparedT = held == null ? 0 : held.end().t();
+      end = inTurn(() -> plusShipped(level, comparedT).map(tail -> publish(plusRefs(tail))));
     }
-    BackupContents held = published.contents();
+    return end.get();
+  }
+
+  private BackupTail levelWith(BackupTail draft, BackupContents held) {
     BackupTail level = plusLog(draft, held.end());
-    TreeReader tree = new TreeReader(host, new BackupSource(host, level.contents(), pieces).stored);
-    requireSameHistory(tree.root(held.end().t()).equals(held.log().tree().root()), held);
-    return plusRefs(level);
+    BackupContents made = level.contents();
+    Hash root =
+        made.end().t() == held.end().t()
+            ? made.log().tree().root()
+            : new TreeReader(host, new BackupSource(host, made, pieces).stored).root(held.end().t());
+    requireSameHistory(root.equals(held.log().tree().root()), held);
+    return level;
+  }
+
+  /** Returns nothing if shipping has gone on from a transaction at which the draft does not end. */
+  private Optional<BackupTail> plusShipped(BackupTail draft, long comparedT) {
+    if (published == null) {
+      return Optional.of(draft);
+    }
+    BackupContents shipped = published.contents();
+    return shipped.end().t() == comparedT || draft.contents().end().t() == comparedT
+        ? Optional.of(draft.plusStretchesOf(shipped))
+        : Optional.empty();
   }
 
   private static void requireSameHistory(boolean same, BackupContents held) {

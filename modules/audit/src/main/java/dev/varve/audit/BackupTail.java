@@ -58,6 +58,23 @@ record BackupTail(BackupContents contents, Set<RefusedKey> sealedKeys) {
         sealedKeys);
   }
 
+  /** Adds the later stretches of the same history, one of which must start where this ends. */
+  BackupTail plusStretchesOf(BackupContents other) {
+    SealedLog own = contents.log();
+    SealedLog log =
+        other.log().lastT() <= own.lastT()
+            ? own
+            : new SealedLog(
+                Stream.concat(
+                        own.stretches().stream(),
+                        other.log().stretches().stream().filter(s -> s.afterT() >= own.lastT()))
+                    .toList(),
+                other.log().tree());
+    return new BackupTail(
+        new BackupContents(contents.refs(), log, contents.end().max(other.end()), contents.refusals()),
+        sealedKeys);
+  }
+
   /** Adds refused keys, whose tables have been copied. */
   BackupTail plusRefusals(
       DatabaseSource source, BackupPieces pieces, RefusalRefs.Snapshot refused) {

@@ -8,6 +8,7 @@ import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * after a large merge, and does not hold up the first.
  */
 public final class ContinuousBackup {
-  private static final Duration SHIP_EVERY = Duration.ofSeconds(2);
+  private static final Duration SHIP_EVERY = Duration.ofSeconds(1);
   static final Duration UPDATE_EVERY = Duration.ofMinutes(2);
   private static final Duration FIRST_RETRY = Duration.ofMillis(500);
   private static final Duration MOST_LAG = Duration.ofSeconds(30);
@@ -30,6 +31,7 @@ public final class ContinuousBackup {
   private final Consumer<String> report;
   private final LongAdder failures;
   private final CompletableFuture<VarveException> ended = new CompletableFuture<>();
+  private final CompletableFuture<Unit> caughtUp = new CompletableFuture<>();
 
   // Guarded by this.
   private long t;
@@ -52,14 +54,9 @@ public final class ContinuousBackup {
     Backup backup = new Backup(source, target);
     VarveException recovered = new VarveException(ErrorCode.FENCED, "the log has been recovered");
     host.network().era().next().thenRun(() -> ended.complete(recovered));
-    repeat(
-        "Shipping the log",
-        SHIP_EVERY,
-        () -> {
-          long startMicros = host.wallMicros();
-          backup.shipLog().ifPresent(end -> reached(end, startMicros));
-          return SHIP_EVERY.minusNanos(1000 * Math.max(0, host.wallMicros() - startMicros));
-        });
+    repeat("Shipping the log", SHIP_EVERY, () -> ship(backup));
+    // A backlog has the link and the cores to itself.
+    host.await(caughtUp);
     repeat(
         "Copying the indexes",
         UPDATE_EVERY,
@@ -72,6 +69,23 @@ public final class ContinuousBackup {
           return UPDATE_EVERY;
         });
     return host.await(ended);
+  }
+
+  /** Ships all that is waiting, and returns how long to rest. */
+  private Duration ship(Backup backup) {
+    try {
+      while (true) {
+        long startMicros = host.wallMicros();
+        Optional<Backup.Shipment> shipment = backup.shipLog();
+        shipment.ifPresent(shipped -> reached(shipped.end(), startMicros));
+        if (shipment.filter(Backup.Shipment::full).isEmpty()) {
+          return SHIP_EVERY.minusNanos(1000 * Math.max(0, host.wallMicros() - startMicros));
+        }
+      }
+    } finally {
+      // After a failure too, since an update may mend its cause.
+      caughtUp.complete(Unit.UNIT);
+    }
   }
 
   /** Repeats a step, which says how long to rest. After failures it rests up to {@code most}. */

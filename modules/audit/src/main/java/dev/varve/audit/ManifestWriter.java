@@ -5,16 +5,16 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.storage.SegmentId;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The right to add manifests to a backup. For one thread at a time, which it blocks.
+ * The right to add manifests to a backup. Its methods block. One thread may {@link #publish} while another asks for the {@link #jobsInUse}.
  *
  * <p>Each manifest takes the next generation by put-if-absent. Where there is no lock, a writer
  * begins by repeating the newest under its own name. That takes the generation which the writer
@@ -32,8 +32,13 @@ final class ManifestWriter {
   private final UUID database;
   private final long self;
 
-  /** The manifests in the store, oldest first. */
-  private final List<BackupManifest> kept = new ArrayList<>();
+  /** The newest generation that it found. Earlier ones are read late, since they may be many. */
+  private long inherited;
+
+  private boolean mayHaveOldFile = true;
+
+  /** The manifests in the store that have been read or written, by generation. */
+  private final NavigableMap<Long, BackupManifest> kept = new ConcurrentSkipListMap<>();
 
   ManifestWriter(Host host, ObjectStore store, UUID database) {
     this.host = host;
@@ -43,14 +48,10 @@ final class ManifestWriter {
     do {
       readNewest();
     } while (!store.isLocked() && !append(contents()));
-    if (!store.isLocked() && kept.getLast().write(store)) {
+    if (!store.isLocked() && kept.lastEntry().getValue().write(store)) {
       throw VarveException.invalid(
           "this store ignores If-None-Match, so it could not keep two backups from mixing");
     }
-    long newest = generation();
-    Stream.concat(BackupManifest.generations(store).reversed().stream(), Stream.of(0L))
-        .filter(generation -> generation < newest)
-        .forEach(this::readOlder);
   }
 
   private void readNewest() {
@@ -72,18 +73,19 @@ final class ManifestWriter {
     }
     kept.clear();
     if (newest != null) {
-      kept.add(newest);
+      keep(newest);
+      inherited = newest.generation();
     }
   }
 
   private void readOlder(long generation) {
-    if (generation >= kept.getFirst().generation()) {
+    if (generation >= inherited || kept.containsKey(generation)) {
       return;
     }
     try {
       BackupManifest older = BackupManifest.read(store, generation);
       if (older != null) {
-        kept.addFirst(older);
+        keep(older);
       }
     } catch (VarveException e) {
       if (e.code() != ErrorCode.CORRUPT) {
@@ -94,12 +96,12 @@ final class ManifestWriter {
   }
 
   long generation() {
-    return kept.isEmpty() ? 0 : kept.getLast().generation();
+    return kept.isEmpty() ? 0 : kept.lastKey();
   }
 
   /** Returns what the backup holds, or null if none has finished. */
   @Nullable BackupContents contents() {
-    return kept.isEmpty() ? null : kept.getLast().contents();
+    return kept.isEmpty() ? null : kept.lastEntry().getValue().contents();
   }
 
   /** Makes this what the backup holds, or fails with {@code FENCED}. */
@@ -109,37 +111,61 @@ final class ManifestWriter {
     }
     // After a long pause, the generation may have been free only because it was deleted.
     confirm();
-    if (kept.getFirst().generation() == 0) {
+    if (mayHaveOldFile) {
       // An older release would take it for the newest backup.
       drop(0);
+      mayHaveOldFile = false;
     }
-    int old = kept.size() - 1 - ALWAYS_KEPT;
-    if (old >= 0 && kept.get(old + 1).jobs().containsAll(kept.get(old).jobs())) {
-      drop(old);
+    List<BackupManifest> old =
+        kept.reversed().values().stream().skip(ALWAYS_KEPT - 1).limit(2).toList();
+    if (old.size() == 2 && old.getFirst().jobs().containsAll(old.getLast().jobs())) {
+      drop(old.getLast().generation());
     }
   }
 
-  /** Deletes the manifests that were replaced long ago, and returns the jobs that the rest name. */
+  /**
+   * Deletes the manifests that were replaced long ago, and returns the jobs that the rest name.
+   * Fails unless this was still the only writer at some moment during the call.
+   */
   Set<SegmentId.Job> jobsInUse() {
-    confirm();
-    long expiredMicros = host.wallMicros() - GRACE.toNanos() / 1000;
-    while (kept.size() > 1 && kept.get(1).writtenMicros() < expiredMicros) {
-      drop(0);
+    // It may be one whose put seemed to fail.
+    BackupManifest newest = BackupManifest.newest(store);
+    if (!store.isLocked() && (newest == null || newest.writer() != self)) {
+      throw fenced();
     }
-    Set<SegmentId.Job> jobs = new HashSet<>();
-    kept.forEach(manifest -> jobs.addAll(manifest.jobs()));
+    Set<SegmentId.Job> jobs = new HashSet<>(newest == null ? Set.of() : newest.jobs());
+    BackupManifest.generations(store).forEach(this::readOlder);
+    long expiredMicros = host.wallMicros() - GRACE.toNanos() / 1000;
+    List<BackupManifest> all = List.copyOf(kept.values());
+    for (int i = 1; i < all.size() && all.get(i).writtenMicros() < expiredMicros; i++) {
+      drop(all.get(i - 1).generation());
+    }
+    kept.values().forEach(manifest -> jobs.addAll(manifest.jobs()));
     return jobs;
   }
 
   private boolean append(@Nullable BackupContents contents) {
     BackupManifest next =
         new BackupManifest(generation() + 1, database, self, host.wallMicros(), contents);
-    return next.write(store) && kept.add(next);
+    if (!next.write(store)) {
+      return false;
+    }
+    keep(next);
+    return true;
   }
 
-  private void drop(int index) {
-    store.delete(BackupManifest.name(kept.get(index).generation()));
-    kept.remove(index);
+  private void keep(BackupManifest manifest) {
+    kept.put(manifest.generation(), manifest);
+  }
+
+  private void drop(long generation) {
+    store.delete(BackupManifest.name(generation));
+    kept.remove(generation);
+  }
+
+  private static VarveException fenced() {
+    return new VarveException(
+        ErrorCode.FENCED, "another backup has begun to write to the same place, so this one stops");
   }
 
   private void confirm() {
@@ -153,10 +179,8 @@ final class ManifestWriter {
   private void adoptNext() {
     BackupManifest found = BackupManifest.read(store, generation() + 1);
     if (found == null || found.writer() != self) {
-      throw new VarveException(
-          ErrorCode.FENCED,
-          "another backup has begun to write to the same place, so this one stops");
+      throw fenced();
     }
-    kept.add(found);
+    keep(found);
   }
 }

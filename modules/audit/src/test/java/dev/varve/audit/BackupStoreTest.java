@@ -12,6 +12,9 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.List;
+import java.util.Set;
+import java.util.HashSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -120,6 +123,31 @@ class BackupStoreTest {
     assertThat(open().lastT()).isEqualTo(t);
     assertThat(Rig.problems(open())).isEmpty();
     assertThat(store.list(BackupManifest.FOLDER)).hasSizeLessThan(7);
+  }
+
+  @Test
+  void shippingWaitsNeitherForOldManifestsToBeReadNorForThemToBeDeleted() {
+    for (int i = 0; i < 12; i++) {
+      rig.write(40);
+      backUp(store);
+    }
+    List<String> old = store.list(BackupManifest.FOLDER).subList(0, 6);
+    Set<String> slowed = new HashSet<>();
+    store.trouble =
+        what -> {
+          if (old.stream().anyMatch(what::endsWith) && slowed.add(what)) {
+            rig.admin.await(rig.admin.delay(Duration.ofSeconds(2)));
+          }
+        };
+    rig.admin.jumpClock(ManifestWriter.GRACE.plusMinutes(1));
+    follow(store);
+    for (int i = 0; i < 20; i++) {
+      long t = rig.write(3).t();
+      world.runFor(Duration.ofSeconds(3));
+      assertThat(open().lastT()).isEqualTo(t);
+    }
+    assertThat(slowed).hasSize(2 * old.size());
+    assertThat(Rig.problems(open())).isEmpty();
   }
 
   @Test

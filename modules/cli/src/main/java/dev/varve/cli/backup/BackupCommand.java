@@ -47,7 +47,7 @@ public final class BackupCommand implements Callable<Integer> {
           "A directory or s3://BUCKET/PREFIX: new, or an earlier backup of this database.")
   private BackupLocation to = BackupLocation.parse("");
 
-  @Option(names = "--follow", description = "Keep running, and add the newest log every 2 s.")
+  @Option(names = "--follow", description = "Keep running, and add the newest log every second.")
   private boolean follow;
 
   @Option(
