@@ -91,7 +91,7 @@ public final class Backup {
     this.source = source;
     this.urgent = source.withOwnRate();
     this.host = source.host;
-    this.pieces = new BackupPieces(target, database);
+    this.pieces = new BackupPieces(host, target, database);
     this.turns = new Turns(host, "manifests");
     this.manifests = new ManifestWriter(host, target, database);
     // No manifest so far names these jobs, and no writer that this one has fenced uses them.
@@ -128,6 +128,7 @@ public final class Backup {
     List<String> others = names.stream().filter(name -> !OWN_FILES.contains(name)).toList();
     boolean isBackup =
         names.contains(BackupManifest.OLD_FILE)
+            || names.contains(BackupManifest.COPY)
             || others.equals(List.of(BackupManifest.FOLDER))
             || !BackupManifest.generations(target).isEmpty();
     if (!isBackup && !others.isEmpty()) {
@@ -137,7 +138,7 @@ public final class Backup {
   }
 
   private static boolean hasManifest(Predicate<String> has) {
-    return has.test(BackupManifest.FOLDER) || has.test(BackupManifest.OLD_FILE);
+    return has.test(BackupManifest.FOLDER) || has.test(BackupManifest.COPY) || has.test(BackupManifest.OLD_FILE);
   }
 
   /** Moves the backup to the newest catalog, and past all that has been acknowledged. */

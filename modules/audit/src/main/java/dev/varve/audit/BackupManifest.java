@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * manifests/GENERATION = "VBAK" version:u8 (this record, as {@link Codec#of} writes it) sha256
+ * latest-manifest      = a copy of the newest, so that its loss shows and costs nothing
  * pieces/*.seg         = segments, as storage has them
  * </pre>
  *
@@ -54,6 +56,8 @@ record BackupManifest(
 
   static final String FOLDER = "manifests";
 
+  static final String COPY = "latest-manifest";
+
   /** The file of versions 1 and 2, which counts as generation 0. */
   static final String OLD_FILE = "manifest";
 
@@ -77,6 +81,30 @@ record BackupManifest(
 
   /** Returns null if there is none. */
   static @Nullable BackupManifest newest(ObjectStore store) {
+    return newest(store, _ -> {});
+  }
+
+  /** Returns null if there is none. Tells of the damage that it could do without. */
+  static @Nullable BackupManifest newest(ObjectStore store, Consumer<String> damage) {
+    // The copy is written last, so it is read first. It may lag, but never leads.
+    BackupManifest copy = null;
+    try {
+      copy = read(store, COPY);
+    } catch (VarveException e) {
+      if (e.code() != ErrorCode.CORRUPT) {
+        throw e;
+      }
+      damage.accept(String.valueOf(e.getMessage()));
+    }
+    BackupManifest listed = newestListed(store);
+    if (copy == null || (listed != null && listed.generation >= copy.generation)) {
+      return listed;
+    }
+    damage.accept("%s is missing, and only its copy in %s is left".formatted(name(copy.generation), COPY));
+    return copy;
+  }
+
+  private static @Nullable BackupManifest newestListed(ObjectStore store) {
     for (int look = 0; look < MOST_LOOKS; look++) {
       List<Long> generations = generations(store);
       BackupManifest found = read(store, generations.isEmpty() ? 0 : generations.getLast());
@@ -90,7 +118,15 @@ record BackupManifest(
 
   /** Returns null if there is none. */
   static @Nullable BackupManifest read(ObjectStore store, long generation) {
-    byte[] file = store.get(name(generation));
+    BackupManifest manifest = read(store, name(generation));
+    if (manifest != null && manifest.generation != generation) {
+      throw damaged(name(generation));
+    }
+    return manifest;
+  }
+
+  private static @Nullable BackupManifest read(ObjectStore store, String name) {
+    byte[] file = store.get(name);
     if (file == null) {
       return null;
     }
@@ -101,12 +137,13 @@ record BackupManifest(
     ByteReader in = new ByteReader(body);
     if (Arrays.equals(Hash.of(body).bytes(), 0, Hash.LENGTH, file, body.length, file.length)
         && in.readInt() == MAGIC) {
-      BackupManifest manifest = decode(in.readByte(), in.readRaw(in.remaining()));
-      if (manifest.generation == generation) {
-        return manifest;
-      }
+      return decode(in.readByte(), in.readRaw(in.remaining()));
     }
-    throw VarveException.corrupt("the backup's file \"" + name(generation) + "\" is damaged");
+    throw damaged(name);
+  }
+
+  private static VarveException damaged(String name) {
+    return VarveException.corrupt("the backup's file \"" + name + "\" is damaged");
   }
 
   private static BackupManifest decode(int version, byte[] bytes) {
@@ -122,10 +159,18 @@ record BackupManifest(
 
   /** Returns false if its generation is taken. */
   boolean write(ObjectStore store) {
+    return store.putIfAbsent(name(generation), encode());
+  }
+
+  void writeCopy(ObjectStore store) {
+    store.put(COPY, encode());
+  }
+
+  private byte[] encode() {
     ByteWriter out = new ByteWriter().writeInt(MAGIC).writeByte(VERSION);
     CODEC.write(out, this);
     out.writeRaw(Hash.of(out.toArray()).bytes());
-    return store.putIfAbsent(name(generation), out.toArray());
+    return out.toArray();
   }
 
   Set<SegmentId.Job> jobs() {

@@ -3,6 +3,7 @@ package dev.varve.audit;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Hash;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.segments.SegmentFolder;
 import dev.varve.storage.Block;
@@ -38,8 +39,10 @@ final class BackupPieces implements SegmentReader {
     }
   }
 
+  private final Host host;
   private final ObjectStore store;
   private final UUID database;
+  private final Map<SegmentId, CompletableFuture<Piece>> fetching = new ConcurrentHashMap<>();
 
   /** The files that were sound when they were fetched. */
   private final Map<SegmentId, SegmentFolder.Copy> sound = new ConcurrentHashMap<>();
@@ -48,7 +51,8 @@ final class BackupPieces implements SegmentReader {
   private final LinkedHashMap<SegmentId, Piece> recent = new LinkedHashMap<>(16, 0.75f, true);
   private long recentBytes;
 
-  BackupPieces(ObjectStore store, UUID database) {
+  BackupPieces(Host host, ObjectStore store, UUID database) {
+    this.host = host;
     this.store = store;
     this.database = database;
   }
@@ -123,16 +127,32 @@ final class BackupPieces implements SegmentReader {
   private BlockRequest.Reply blocks(
       SegmentId id, byte[] fromKey, byte @Nullable [] toKey, int firstBlock, int maxBytes) {
     Piece piece = remembered(id);
-    piece = piece != null ? piece : fetch(id);
-    if (piece == null) {
-      throw VarveException.corrupt(path(id) + " is missing");
-    }
+    piece = piece != null ? piece : fetchTogether(id);
     BlockDirectory.Extent found =
         piece.head.directory().select(fromKey, toKey, firstBlock, maxBytes);
     int start = piece.head.bytes() + found.offset();
     byte[] bytes = Arrays.copyOfRange(piece.file, start, start + found.bytes());
     return new BlockRequest.Reply(
         new SegmentFile(database, id).decodeBlocks(found.firstBlock(), bytes), found.more());
+  }
+
+  /** Readers that want one file at once share a fetch. */
+  private Piece fetchTogether(SegmentId id) {
+    CompletableFuture<Piece> own = new CompletableFuture<>();
+    CompletableFuture<Piece> first = fetching.putIfAbsent(id, own);
+    if (first == null) {
+      first = own.completeAsync(() -> fetchListed(id), Runnable::run);
+      fetching.remove(id);
+    }
+    return host.await(first);
+  }
+
+  private Piece fetchListed(SegmentId id) {
+    Piece piece = fetch(id);
+    if (piece == null) {
+      throw VarveException.corrupt(path(id) + " is missing");
+    }
+    return piece;
   }
 
   private @Nullable Piece fetch(SegmentId id) {

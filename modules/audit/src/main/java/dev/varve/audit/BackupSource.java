@@ -17,6 +17,12 @@ import dev.varve.storage.LogTail;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.access.AccessList;
 import java.util.List;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Optional;
+import dev.varve.index.log.Stretch;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.codec.ByteReader;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -55,10 +61,12 @@ public final class BackupSource extends DatabaseSource {
 
   final BackupContents contents;
   private final BackupPieces pieces;
+  private final List<String> manifestDamage;
 
   /** Opens the newest backup in a store. */
   public static BackupSource of(Host host, ObjectStore store) {
-    BackupManifest newest = BackupManifest.newest(store);
+    List<String> damage = new ArrayList<>();
+    BackupManifest newest = BackupManifest.newest(store, damage::add);
     BackupContents contents = newest == null ? null : newest.contents();
     if (newest == null || contents == null) {
       throw VarveException.invalid(
@@ -66,10 +74,14 @@ public final class BackupSource extends DatabaseSource {
               + BackupManifest.FOLDER
               + "\" says that it is");
     }
-    return new BackupSource(host, contents, new BackupPieces(store, newest.database()));
+    return new BackupSource(host, contents, new BackupPieces(host, store, newest.database()), damage);
   }
 
   BackupSource(Host host, BackupContents contents, BackupPieces pieces) {
+    this(host, contents, pieces, List.of());
+  }
+
+  private BackupSource(Host host, BackupContents contents, BackupPieces pieces, List<String> manifestDamage) {
     super(
         host,
         tail(host, contents, pieces),
@@ -77,6 +89,7 @@ public final class BackupSource extends DatabaseSource {
         pieces);
     this.contents = contents;
     this.pieces = pieces;
+    this.manifestDamage = manifestDamage;
   }
 
   private static LogTail tail(Host host, BackupContents contents, BackupPieces pieces) {
@@ -108,6 +121,41 @@ public final class BackupSource extends DatabaseSource {
   /** Returns text that tells this backup from any other that a restore could mix it up with. */
   String fingerprint() {
     return Hash.of(contents.ref(Catalog.REF).bytes()) + "-" + contents.log().tree().root();
+  }
+
+  /**
+   * Returns a warning if the store has transactions that the backup does not list. That cannot tell
+   * lost manifests from one that was never written.
+   */
+  public Optional<String> unlistedLog() {
+    return pieces.list().stream()
+        .map(SegmentId::job)
+        .filter(job -> job.epoch() == 0)
+        .max(Comparator.comparingLong(SegmentId.Job::number))
+        .filter(job -> !contents.jobs().contains(job))
+        .flatMap(job -> lastTIn(new Stretch(job, 0, 0, 0, 1).segments().getFirst()))
+        .filter(t -> t > lastT())
+        .map(t ->
+            ("The backup ends at t = %d, and yet its store has log up to t = %d or later. Unless a backup is"
+                    + " running or was interrupted there, its newest manifests have been lost")
+                .formatted(lastT(), t));
+  }
+
+  private Optional<Long> lastTIn(SegmentId part) {
+    try {
+      return Optional.of(new ByteReader(pieces.readAll(part).getLast().lastKey()).readLong());
+    } catch (VarveException e) {
+      if (e.code() != ErrorCode.CORRUPT) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** Of the newest manifest and its copy, one may be missing or damaged. */
+  @Override
+  List<String> disagreements() {
+    return manifestDamage;
   }
 
   @Override

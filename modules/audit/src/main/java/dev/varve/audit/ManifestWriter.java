@@ -111,6 +111,7 @@ final class ManifestWriter {
     }
     // After a long pause, the generation may have been free only because it was deleted.
     confirm();
+    kept.lastEntry().getValue().writeCopy(store);
     if (mayHaveOldFile) {
       // An older release would take it for the newest backup.
       drop(0);

@@ -82,6 +82,49 @@ class BackupStoreTest {
   }
 
   @Test
+  void aLostNewestManifestIsReportedAndLosesNothing() {
+    backUp(store);
+    long t = rig.write(5).t();
+    backUp(store);
+    String newest = BackupManifest.name(BackupManifest.generations(store).getLast());
+    files.remove(newest);
+    assertThat(Rig.problems(open())).singleElement().asString().contains(newest + " is missing");
+
+    Rig child = new Rig(world, "child-");
+    Restore restore = Restore.checked(RestorePoint.latest(open()), _ -> {});
+    assertThat(restore.into(child.admin, child.cluster, _ -> {}).forks().getLast().t()).isEqualTo(t);
+
+    backUp(store);
+    assertThat(Rig.problems(open())).isEmpty();
+  }
+
+  @Test
+  void logThatNoManifestListsIsPointedOut() {
+    rig.stop(Role.INDEXER);
+    rig.write(5);
+    backUp(store);
+    NavigableMap<String, byte[]> earlier = new TreeMap<>(files);
+    long t = rig.write(5).t();
+    backUp(store);
+    assertThat(open().unlistedLog()).isEmpty();
+
+    files.keySet().removeIf(name -> !name.startsWith(BackupPieces.FOLDER));
+    files.putAll(earlier);
+    assertThat(open().unlistedLog()).get().asString().contains("has log up to t = " + t);
+  }
+
+  @Test
+  void aCheckFetchesNoFileForItsOwnSakeThatItHasRead() {
+    rig.write(600);
+    rig.settle();
+    int segments = backUp(store).segments();
+    store.piecesRead = 0;
+    BackupSource backup = BackupSource.of(rig.admin, store);
+    assertThat(Rig.problems(backup)).isEmpty();
+    assertThat(store.piecesRead).isEqualTo(segments);
+  }
+
+  @Test
   void withNothingNewItRereadsOnlyASample() {
     rig.write(600);
     rig.settle();

@@ -84,7 +84,9 @@ public final class Sources implements AutoCloseable {
           case BackupLocation.Folder _ ->
               throw VarveException.invalid(from + " is not a directory");
         };
-    return BackupSource.of(host(), encryption.applyTo(store));
+    BackupSource backup = BackupSource.of(host(), encryption.applyTo(store));
+    backup.unlistedLog().ifPresent(Console::note);
+    return backup;
   }
 
   ObjectStore target(BackupLocation to, EncryptionOption encryption) throws IOException {
