@@ -1,44 +1,57 @@
 #!/usr/bin/env bash
-# Follows a cluster under the standard load, kills it, and times a restore from SeaweedFS on loopback.
-# From a checkout's root: drill.sh NEW_FOLDER FACTS WRITES_A_SECOND SECONDS FIRST_PORT
+# Follows a cluster under the standard load, kills it, restores it from SeaweedFS on loopback, and audits what came back.
+# From a checkout's root: drill.sh NEW_FOLDER FACTS WRITES_A_SECOND SECONDS FIRST_PORT [CHECKOUT...]
+# Each CHECKOUT's follower runs for SECONDS and is killed, in turn. By default only this one's does.
 set -uo pipefail
 work=$1 facts=$2 writes=$3 seconds=$4 port=$5
-export AWS_ENDPOINT_URL=http://127.0.0.1:$port AWS_REGION=us-east-1 AWS_EC2_METADATA_DISABLED=true
-export AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=test
+shift 5
+(($#)) || set -- .
 store=(--dir "$work" --facts "$facts" --port $((port + 20)))
 backup=(s3://claims/drill --encryption-key "$work/key")
 
-metric() { curl -s --noproxy '*' "http://127.0.0.1:$((port + 9))/metrics" | awk -v name="varve_$1" '$1 == name { print $2 }'; }
-stamped() { while read -r line; do echo "$SECONDS s: $line"; done; }
+lag() { curl -s -m 5 --noproxy '*' "http://127.0.0.1:$((port + 9))/metrics" | awk '$1 == "varve_backup_lag_seconds" && $2 < 1e9 { print $2 }'; }
 destroy() {
-  cat "$work"/cluster/run/*.pid | while read -r pid; do grep -qsF "$work" "/proc/$pid/cmdline" && kill -9 "$pid"; done
+  cat "$1"/run/*.pid | while read -r pid; do grep -qsF "$work" "/proc/$pid/cmdline" && kill -9 "$pid"; done
 }
 
-mkdir -p "$work/s3"
-openssl rand -hex 32 >"$work/key"
-~/.varve/seaweedfs/bin/weed server -dir="$work/s3" -s3 -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false \
-  -master.volumeSizeLimitMB=256 -volume.max=100 -volume.minFreeSpace=0 -s3.port="$port" -s3.port.iceberg=0 \
-  -s3.port.grpc=$((port + 1)) -master.port=$((port + 2)) -master.port.grpc=$((port + 3)) -volume.port=$((port + 4)) \
-  -volume.port.grpc=$((port + 5)) -filer.port=$((port + 6)) -filer.port.grpc=$((port + 7)) &>"$work/s3.log" &
-trap 'jobs -p | xargs kill -9' EXIT
+# shellcheck source=journal/experiments/backup-drill/s3.sh
+source "$(dirname "$0")/s3.sh"
 bin/bench run "${store[@]}" --seconds 0 &>"$work/import.log"
-curl -s --noproxy '*' -X PUT --aws-sigv4 aws:amz:us-east-1:s3 --user test:test "$AWS_ENDPOINT_URL/claims"
-time bin/varve backup --dir "$work/cluster" --to "${backup[@]}" 2>&1 | tail -n 1
+bin/varve backup --dir "$work/cluster" --to "${backup[@]}" 2>&1 | tail -n 1
 
-if ((seconds)); then
-  bin/bench run "${store[@]}" --peers 1 --writes "$writes" --reads 1 --warmup 40 --seconds $((seconds + 120)) &>"$work/load.log" &
-  load=$!
-  sleep 45
-  bin/varve backup --dir "$work/cluster" --follow --http "127.0.0.1:$((port + 9))" --to "${backup[@]}" 2>"$work/follow.log" &
+bin/bench run "${store[@]}" --peers 1 --writes "$writes" --reads 20 --warmup 40 --seconds $(($# * seconds + 120)) &>"$work/load.log" &
+load=$!
+sleep 60
+for ((turn = 1; turn <= $#; turn++)); do
+  "${!turn}/bin/varve" backup --dir "$work/cluster" --follow --http "127.0.0.1:$((port + 9))" --to "${backup[@]}" 2>"$work/follow-$turn.log" &
   follower=$!
   for ((SECONDS = 0; SECONDS < seconds; )); do
-    echo "$SECONDS $(metric backup_lag_seconds) $(metric backup_t)"
+    echo "$SECONDS $(lag)"
     sleep 0.3
-  done >"$work/lag"
-  echo "The follower used $(ps -o cputimes= -p $follower) s of processor. All is killed at $(date -u +%FT%T.%3NZ)"
+  done >"$work/lag-$turn"
+  used=$(ps -o cputimes= -p $follower) killed=$(date -u +%FT%T.%3NZ)
   kill -9 $follower
-  destroy
-  kill $load
-fi
-SECONDS=0
-time bin/varve restore --dir "$work/restored" --port $((port + 60)) --from "${backup[@]}" 2>&1 | grep --line-buffered -v '%$' | stamped
+  awk -v who="${!turn}" -v used="$used" '
+    NF == 2 && !first { first = $1 }
+    NF == 2 && $2 < 5 && !near { near = $1 }
+    NF == 2 && near { samples++; sum += $2; over += $2 > 5; worst = $2 > worst ? $2 : worst }
+    END { printf "%s: first shipment after %d s, within 5 s after %d s; then a mean lag of %.1f s, worst %.1f, %d of %d over 5; %d s of processor\n",
+      who, first, near, sum / samples, worst, over, samples, used }' "$work/lag-$turn"
+done
+destroy "$work/cluster"
+echo "All was killed at $killed"
+# The driver saves its evidence every 5 s.
+sleep 6
+kill $load
+rm -r "$work/cluster"
+bin/bench report --out "$work/results" | grep 'Done a second'
+
+time bin/varve restore --dir "$work/restored" --port $((port + 60)) --from "${backup[@]}" 2>&1 | grep -v '%$' | tee "$work/restore.log"
+bin/varve up --dir "$work/restored" >/dev/null
+# shellcheck source=bin/find-jdk.sh
+source bin/find-jdk.sh
+classes=$work/classes:$work/programs/lib/varve.jar:$work/programs/lib/bench.jar
+"$JAVA_HOME/bin/javac" -cp "$classes" -d "$work/classes" "$(dirname "$0")/Survivors.java"
+"$JAVA_HOME/bin/java" @conf/all.options -Xmx2g -cp "$classes" dev.varve.bench.Survivors "$work/results" "$work/restored" \
+  "$(sed -n 's/.*as the new database //p' "$work/restore.log")"
+bin/varve down --dir "$work/restored"
