@@ -138,7 +138,9 @@ public final class Backup {
   }
 
   private static boolean hasManifest(Predicate<String> has) {
-    return has.test(BackupManifest.FOLDER) || has.test(BackupManifest.COPY) || has.test(BackupManifest.OLD_FILE);
+    return has.test(BackupManifest.FOLDER)
+        || has.test(BackupManifest.COPY)
+        || has.test(BackupManifest.OLD_FILE);
   }
 
   /** Moves the backup to the newest catalog, and past all that has been acknowledged. */
@@ -163,8 +165,8 @@ public final class Backup {
   }
 
   /**
-   * Adds the newest transactions. Returns nothing if that
-   * takes an {@link #update} first: there is no backup yet, or it is from before a recovery.
+   * Adds the newest transactions. Returns nothing if that takes an {@link #update} first: there is
+   * no backup yet, or it is from before a recovery.
    */
   Optional<Shipment> shipLog() {
     UUID database = source.catalog().root().database().id();
@@ -290,7 +292,8 @@ public final class Backup {
     Hash root =
         made.end().t() == held.end().t()
             ? made.log().tree().root()
-            : new TreeReader(host, new BackupSource(host, made, pieces).stored).root(held.end().t());
+            : new TreeReader(host, new BackupSource(host, made, pieces).stored)
+                .root(held.end().t());
     requireSameHistory(root.equals(held.log().tree().root()), held);
     return level;
   }

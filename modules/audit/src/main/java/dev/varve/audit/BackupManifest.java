@@ -100,7 +100,8 @@ record BackupManifest(
     if (copy == null || (listed != null && listed.generation >= copy.generation)) {
       return listed;
     }
-    damage.accept("%s is missing, and only its copy in %s is left".formatted(name(copy.generation), COPY));
+    damage.accept(
+        "%s is missing, and only its copy in %s is left".formatted(name(copy.generation), COPY));
     return copy;
   }
 

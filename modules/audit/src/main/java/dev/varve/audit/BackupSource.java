@@ -1,13 +1,16 @@
 package dev.varve.audit;
 
 import dev.varve.index.log.SealedReader;
+import dev.varve.index.log.Stretch;
 import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.index.root.Catalog;
 import dev.varve.model.Batch;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
+import dev.varve.model.codec.ByteReader;
 import dev.varve.model.merkle.Frontier;
 import dev.varve.model.merkle.Hash;
 import dev.varve.runtime.Host;
@@ -16,13 +19,10 @@ import dev.varve.storage.Block;
 import dev.varve.storage.LogTail;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.access.AccessList;
-import java.util.List;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
-import dev.varve.index.log.Stretch;
-import dev.varve.model.ErrorCode;
-import dev.varve.model.codec.ByteReader;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -74,14 +74,16 @@ public final class BackupSource extends DatabaseSource {
               + BackupManifest.FOLDER
               + "\" says that it is");
     }
-    return new BackupSource(host, contents, new BackupPieces(host, store, newest.database()), damage);
+    return new BackupSource(
+        host, contents, new BackupPieces(host, store, newest.database()), damage);
   }
 
   BackupSource(Host host, BackupContents contents, BackupPieces pieces) {
     this(host, contents, pieces, List.of());
   }
 
-  private BackupSource(Host host, BackupContents contents, BackupPieces pieces, List<String> manifestDamage) {
+  private BackupSource(
+      Host host, BackupContents contents, BackupPieces pieces, List<String> manifestDamage) {
     super(
         host,
         tail(host, contents, pieces),

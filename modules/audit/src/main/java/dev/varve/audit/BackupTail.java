@@ -71,7 +71,8 @@ record BackupTail(BackupContents contents, Set<RefusedKey> sealedKeys) {
                     .toList(),
                 other.log().tree());
     return new BackupTail(
-        new BackupContents(contents.refs(), log, contents.end().max(other.end()), contents.refusals()),
+        new BackupContents(
+            contents.refs(), log, contents.end().max(other.end()), contents.refusals()),
         sealedKeys);
   }
 

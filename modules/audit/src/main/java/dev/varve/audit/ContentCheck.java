@@ -9,6 +9,7 @@ import dev.varve.index.run.DatomDigest;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.verify.KeyedDigest;
 import dev.varve.index.run.verify.RunVerifier;
+import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
@@ -16,14 +17,13 @@ import dev.varve.model.merkle.Frontier;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.SegmentId;
 import java.util.List;
-import java.util.function.Consumer;
-import dev.varve.model.Frame;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -63,7 +63,11 @@ final class ContentCheck {
    *
    * @param witness sees each transaction that is read, on any thread and in any order
    */
-  ContentCheck(DatabaseSource source, Findings findings, Set<SegmentId.Job> trusted, Consumer<Frame> witness) {
+  ContentCheck(
+      DatabaseSource source,
+      Findings findings,
+      Set<SegmentId.Job> trusted,
+      Consumer<Frame> witness) {
     this.witness = witness;
     this.source = source;
     this.findings = findings;

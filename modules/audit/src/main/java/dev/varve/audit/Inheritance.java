@@ -6,8 +6,8 @@ import dev.varve.model.IdRanges;
 import dev.varve.model.Ids;
 import java.util.List;
 import java.util.concurrent.atomic.LongAccumulator;
-import java.util.stream.Stream;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * What a restored database must know of its backup's log: which ids are used. Read from the log, it

@@ -5,16 +5,17 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.storage.SegmentId;
 import java.time.Duration;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The right to add manifests to a backup. Its methods block. One thread may {@link #publish} while another asks for the {@link #jobsInUse}.
+ * The right to add manifests to a backup. Its methods block. One thread may {@link #publish} while
+ * another asks for the {@link #jobsInUse}.
  *
  * <p>Each manifest takes the next generation by put-if-absent. Where there is no lock, a writer
  * begins by repeating the newest under its own name. That takes the generation which the writer

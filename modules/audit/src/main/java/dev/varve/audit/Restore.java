@@ -62,10 +62,16 @@ public final class Restore {
    */
   public static Restore checked(RestorePoint point, Consumer<String> progress) {
     Restore restore = new Restore(point);
-    List<String> problems = new ArrayList<>(Verifier.verify(point.backup, List.of(), restore.inheritance::see, progress).problems());
+    List<String> problems =
+        new ArrayList<>(
+            Verifier.verify(point.backup, List.of(), restore.inheritance::see, progress)
+                .problems());
     // Either copy of the manifest will do.
     problems.removeAll(point.backup.disagreements());
-    point.backup.disagreements().forEach(damage -> progress.accept("The backup is whole, though " + damage));
+    point
+        .backup
+        .disagreements()
+        .forEach(damage -> progress.accept("The backup is whole, though " + damage));
     if (!problems.isEmpty()) {
       throw VarveException.corrupt(
           "the backup is damaged, and nothing was restored:\n  " + String.join("\n  ", problems));

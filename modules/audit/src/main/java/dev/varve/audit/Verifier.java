@@ -61,7 +61,10 @@ public final class Verifier {
 
   /** The witness sees every transaction, on any thread and in any order. */
   static Report verify(
-      DatabaseSource source, List<Checkpoint> kept, Consumer<Frame> witness, Consumer<String> progress) {
+      DatabaseSource source,
+      List<Checkpoint> kept,
+      Consumer<Frame> witness,
+      Consumer<String> progress) {
     Verifier verifier = new Verifier(source, witness, progress);
     CopyCheck copies = new CopyCheck(source, verifier.findings);
     long lastT = source.lastT();

@@ -10,11 +10,11 @@ import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimWorld;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.List;
-import java.util.Set;
 import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -92,7 +92,8 @@ class BackupStoreTest {
 
     Rig child = new Rig(world, "child-");
     Restore restore = Restore.checked(RestorePoint.latest(open()), _ -> {});
-    assertThat(restore.into(child.admin, child.cluster, _ -> {}).forks().getLast().t()).isEqualTo(t);
+    assertThat(restore.into(child.admin, child.cluster, _ -> {}).forks().getLast().t())
+        .isEqualTo(t);
 
     backUp(store);
     assertThat(Rig.problems(open())).isEmpty();

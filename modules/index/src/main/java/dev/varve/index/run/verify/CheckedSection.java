@@ -12,8 +12,8 @@ import dev.varve.model.VarveException;
 import dev.varve.storage.Block;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +47,8 @@ final class CheckedSection extends Cursor {
     this.to = to;
     this.witness = witness;
     blocks =
-        run.blocks(section, start(own.getFirst()), Key.withoutSection(own.getLast().lastKey())).bulk();
+        run.blocks(section, start(own.getFirst()), Key.withoutSection(own.getLast().lastKey()))
+            .bulk();
     extents = own.iterator();
   }
 

@@ -16,17 +16,17 @@ import dev.varve.index.run.format.ValueFilter;
 import dev.varve.index.run.read.Cursor;
 import dev.varve.index.run.read.HoldingBuilder;
 import dev.varve.index.run.read.OpenRun;
+import dev.varve.index.run.read.RunInput.Sample;
 import dev.varve.index.run.read.RunOpener;
 import dev.varve.index.run.write.Census;
 import dev.varve.index.run.write.OrderCheck;
 import dev.varve.index.run.write.RunBuilder;
 import dev.varve.model.BuiltIns;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import dev.varve.runtime.Unit;
-import dev.varve.index.run.read.RunInput.Sample;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -212,18 +212,18 @@ public final class RunVerifier {
   }
 
   private Unit checkHolders(CommonValue common) {
-      Runs.Read history =
-          CommonValue.history(common.a(), common.value(), layout.holds(Order.VAET, common.a()));
-      check(
-          layout.holds(Order.of(history.scan().index()), common.a())
-              && KeyRange.of(history).from().length < Key.MAX_BYTES,
-          "the keys of a common value");
-      List<Holding> eras =
-          HoldingBuilder.gather(history, List.of(run), run.ref.afterT(), run.ref.lastT());
-      check(
-          eras.equals(common.read(run, true).get())
-              && List.of(Holding.joined(eras)).equals(common.read(run, false).get()),
-          "the holders of a common value");
+    Runs.Read history =
+        CommonValue.history(common.a(), common.value(), layout.holds(Order.VAET, common.a()));
+    check(
+        layout.holds(Order.of(history.scan().index()), common.a())
+            && KeyRange.of(history).from().length < Key.MAX_BYTES,
+        "the keys of a common value");
+    List<Holding> eras =
+        HoldingBuilder.gather(history, List.of(run), run.ref.afterT(), run.ref.lastT());
+    check(
+        eras.equals(common.read(run, true).get())
+            && List.of(Holding.joined(eras)).equals(common.read(run, false).get()),
+        "the holders of a common value");
     return Unit.UNIT;
   }
 

@@ -14,7 +14,8 @@ final class SharedFilters {
 
   private final Host host;
   private final OpenRun run;
-  private final SequencedMap<Integer, CompletableFuture<ValueFilter>> recent = new LinkedHashMap<>();
+  private final SequencedMap<Integer, CompletableFuture<ValueFilter>> recent =
+      new LinkedHashMap<>();
 
   SharedFilters(Host host, OpenRun run) {
     this.host = host;
