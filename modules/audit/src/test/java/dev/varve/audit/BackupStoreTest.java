@@ -3,6 +3,7 @@ package dev.varve.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.index.refusal.KeyTable;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Role;
@@ -230,7 +231,7 @@ class BackupStoreTest {
     assertThat(BackupTest.sendEach(rig, 3, 0)).allMatch(told -> told.contains("made/later"));
     rig.peer().transact("[{:db/ident :made/later}]");
     world.runFor(Duration.ofSeconds(10));
-    assertThat(open().refusalTables()).hasSize(1);
+    assertThat(open().refusalTables().stream().mapToLong(KeyTable::keys).sum()).isEqualTo(3);
 
     Rig child = new Rig(world, "child-");
     Restore.checked(RestorePoint.latest(open()), _ -> {}).into(child.admin, child.cluster, _ -> {});

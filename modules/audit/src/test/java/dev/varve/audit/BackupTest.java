@@ -422,9 +422,24 @@ class BackupTest {
       String name = file.getKey().replaceFirst("pieces/|/\\d+$", "");
       world.disk("b").restore(sound);
       world.disk("b").flipByte(file.getKey(), world.random().nextInt(file.getValue().length));
-      assertThatThrownBy(() -> checked(open("b"))).hasMessageContaining(name);
+      assertNamed(name, !name.equals(BackupManifest.COPY));
       world.host("b", Role.ADMIN).disk().delete(file.getKey());
-      assertThatThrownBy(() -> checked(open("b"))).hasMessageContaining(name);
+      if (name.equals(BackupManifest.COPY)) {
+        // A backup that was killed just before its last put looks the same.
+        checked(open("b"));
+      } else {
+        assertNamed(name, !name.equals(BackupManifest.FOLDER));
+      }
+    }
+  }
+
+  private void assertNamed(String file, boolean stopsRestore) throws IOException {
+    if (stopsRestore) {
+      assertThatThrownBy(() -> checked(open("b"))).hasMessageContaining(file);
+    } else {
+      assertThat(Rig.problems(open("b"))).singleElement().asString().contains(file);
+      assertThat(open("b").lastT()).isEqualTo(rig.running().lastT());
+      checked(open("b"));
     }
   }
 
