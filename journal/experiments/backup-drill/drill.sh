@@ -19,9 +19,10 @@ source "$(dirname "$0")/s3.sh"
 bin/bench run "${store[@]}" --seconds 0 &>"$work/import.log"
 bin/varve backup --dir "$work/cluster" --to "${backup[@]}" 2>&1 | tail -n 1
 
-bin/bench run "${store[@]}" --peers 1 --writes "$writes" --reads 20 --warmup 40 --seconds $(($# * seconds + 120)) &>"$work/load.log" &
+# The follower and the store stand for other machines, so on crowded cores they come first.
+nice -n 15 bin/bench run "${store[@]}" --peers 1 --writes "$writes" --reads 20 --warmup 40 --seconds $(($# * seconds + 120)) &>"$work/load.log" &
 load=$!
-sleep 60
+sleep 80
 for ((turn = 1; turn <= $#; turn++)); do
   "${!turn}/bin/varve" backup --dir "$work/cluster" --follow --http "127.0.0.1:$((port + 9))" --to "${backup[@]}" 2>"$work/follow-$turn.log" &
   follower=$!
@@ -31,6 +32,7 @@ for ((turn = 1; turn <= $#; turn++)); do
   done >"$work/lag-$turn"
   used=$(ps -o cputimes= -p $follower) killed=$(date -u +%FT%T.%3NZ)
   kill -9 $follower
+  wait $follower 2>/dev/null
   awk -v who="${!turn}" -v used="$used" '
     NF == 2 && !first { first = $1 }
     NF == 2 && $2 < 5 && !near { near = $1 }
