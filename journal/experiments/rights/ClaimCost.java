@@ -2,6 +2,7 @@ import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.model.TxRequest;
 import dev.varve.node.Embedded;
+import dev.varve.peer.Varve;
 import dev.varve.runtime.*;
 import dev.varve.server.Server;
 import dev.varve.server.auth.*;
@@ -19,7 +20,9 @@ import java.util.concurrent.*;
  * Times a whole claim, as of a past transaction, in a call and over HTTP, and then a write. It
  * compiles against builds with and without rights.
  *
- * <p>java -cp modules/cli/target/varve.jar ClaimCost.java EMPTY_FOLDER none|policy [only-calls]
+ * <p>java -cp modules/cli/target/varve.jar ClaimCost.java EMPTY_FOLDER none|policy [alone]
+ *
+ * <p>Given the folder of a new cluster with rights enabled, it times reads through a relay instead.
  */
 public class ClaimCost {
   static final int CLAIMS = 4000;
@@ -29,9 +32,13 @@ public class ClaimCost {
 
   public static void main(String[] args) throws Exception {
     boolean policy = args[1].equals("policy");
-    Connection varve = Embedded.open(Path.of(args[0], "db"));
+    boolean isCluster = Files.exists(Path.of(args[0], "cluster.json"));
+    Connection varve = isCluster ? Varve.connect(Path.of(args[0])) : Embedded.open(Path.of(args[0], "db"));
     long past = load(varve);
     Connection view = varve;
+    if (isCluster) {
+      firstReads(Path.of(args[0]), past);
+    }
     if (policy) {
       varve.transact("[[:db/enableRights]]");
       varve.transact(
@@ -39,16 +46,15 @@ public class ClaimCost {
           [[:db/setPolicy [{:group "*" :write ["claim/*" "note/*"] :except [:claim/medical] :whereGroup [:claim/region]}
                            {:group "*" :read [:party/name]}]]
            [:db/withhold [:party/name "p0"] :party/bank 2]]""");
-      Class<?> type = Class.forName("dev.varve.model.Viewer");
-      Object ann = type.getConstructors()[0].newInstance("ann", List.of("north"), false);
-      view = (Connection) Connection.class.getMethod("as", type).invoke(varve, ann);
+      view = forAnn(varve);
     }
     Connection reader = view;
-    double[] calls = micros(List.of(() -> pull(varve, past), () -> pull(reader, past)));
-    System.out.printf("%s: call %.2f us, against %.2f us unfiltered%n", args[1], calls[1], calls[0]);
     if (args.length > 2) {
+      System.out.printf("%s: call %.2f us%n", args[1], micros(List.of(() -> pull(reader, past)))[0]);
       System.exit(0);
     }
+    double[] calls = micros(List.of(() -> pull(varve, past), () -> pull(reader, past)));
+    System.out.printf("%s: call %.2f us, against %.2f us unfiltered%n", args[1], calls[1], calls[0]);
     double http = overHttp(varve, Path.of(args[0], "reads"), past);
     write(reader);
     double before = busyNs(varve);
@@ -56,6 +62,39 @@ public class ClaimCost {
     write(reader);
     System.out.printf("  http %.1f us, write %.1f us of wall, %.1f us of processor%n",
         http, (System.nanoTime() - start) / 4e7, (busyNs(varve) - before) / 4e7);
+    System.exit(0);
+  }
+
+  static Connection forAnn(Connection varve) throws Exception {
+    Class<?> type = Class.forName("dev.varve.model.Viewer");
+    Object ann = type.getConstructors()[0].newInstance("ann", List.of("north"), false);
+    return (Connection) Connection.class.getMethod("as", type).invoke(varve, ann);
+  }
+
+  /** Reads each claim once on each of many new peers, so that it comes from a relay. */
+  static void firstReads(Path dir, long past) throws Exception {
+    List<?> rules = List.of(
+        Map.of("group", "*", "read", List.of("claim/*", "note/*"), "whereGroup", List.of("claim/region")),
+        Map.of("group", "*", "read", List.of("party/name")));
+    try (Connection varve = Varve.connect(dir)) {
+      varve.transactAsAdmin(TxRequest.of(List.of(List.of("db/setPolicy", rules))), null,
+          Files.readString(dir.resolve("token")).strip(), Basis.DEFAULT_TIMEOUT).join();
+    }
+    for (int round = 0; round < 24; round++) {
+      try (Connection varve = Varve.connect(dir)) {
+        varve.db(Basis.NEWEST.synced());
+        Connection[] readers = {varve, forAnn(varve)};
+        long[][] ns = new long[2][CLAIMS / 2];
+        for (int n = 0; n < CLAIMS; n++) {
+          int who = (n + round) % 2;
+          long start = System.nanoTime();
+          Objects.requireNonNull(readers[who].db(Basis.NEWEST.asOf(past)).pull(PATTERN, List.of("claim/number", "C-" + n)));
+          ns[who][n / 2] = System.nanoTime() - start;
+        }
+        Arrays.stream(ns).forEach(Arrays::sort);
+        System.out.printf("median first read %.1f us, against %.1f us unfiltered%n", ns[1][CLAIMS / 4] / 1e3, ns[0][CLAIMS / 4] / 1e3);
+      }
+    }
     System.exit(0);
   }
 

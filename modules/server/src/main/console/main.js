@@ -173,7 +173,9 @@ function menu(current) {
         h("a", { href: link(page), "aria-current": page === current && "page" }, label),
       ),
     ),
-    policyApplies() ? h("span", { role: "note" }, "A policy applies: some facts may be hidden") : "",
+    policyApplies()
+      ? h("span", { role: "note" }, "A policy applies: some facts may be hidden")
+      : "",
     labelled("Dates and times in", zonePicker),
     h("button", { type: "button", click: signOut }, "Sign out"),
   ];

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.api.Connection;
+import dev.varve.api.Sender;
 import dev.varve.api.Transaction;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
+import dev.varve.model.TxRequest;
 import dev.varve.model.Viewer;
 import dev.varve.server.TestServer.Answer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -122,6 +125,31 @@ class PolicyTest {
     assertThat(notes("ann", "")).isEmpty();
     claims.admin("['db/add', PARTY, 'party/name', 'ann']");
     assertThat(notes("ann", "")).contains("Hail");
+  }
+
+  @Test
+  void norTheRightToWhatIsWithheld() {
+    claims.admin(
+        "['db/setPolicy', [{'group': '*', 'write': ['*']}, {'group': '*', 'read': ['party/*'], 'withheld': true}, {'group': '*', 'read': ['note/*'], 'withheld': true, 'where': ['claim/region', 'east']}]]");
+    assertThat(claims.transact("ann", "['db/add', OWN, 'claim/region', 'east']").text())
+        .contains("gain rights");
+    Answer renamed =
+        claims
+            .as("admin")
+            .ok(
+                "query",
+                "{"
+                    + NOTES
+                    + ", 'history': true, 'with': [['db/add', ':note/body', 'db/ident', 'party/body']]}");
+    assertThat(renamed.text()).contains("Hail").doesNotContain("card secret");
+  }
+
+  @Test
+  void theWriterRefusesATokenThatComesWithoutItsGroups() {
+    Sender bare = new Sender("ann", null, null, Duration.ZERO, 0L, "00");
+    TxRequest change = TxRequest.of(List.of(Map.of("claim/number", "C-2", "claim/status", "x")));
+    assertThatThrownBy(claims.connection.transactFor(bare, change, Duration.ofSeconds(2))::join)
+        .hasMessageContaining("not yet heard of the policy");
   }
 
   @Test

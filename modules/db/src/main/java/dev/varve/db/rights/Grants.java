@@ -39,6 +39,8 @@ final class Grants {
   final long unconditional;
 
   final boolean readsAll;
+
+  /** Whether every change is allowed, and none can gain a right. */
   final boolean writesAll;
 
   Grants(List<Rule> rules, Schema schema, BitSet allStarts) {
@@ -68,7 +70,9 @@ final class Grants {
 
     unconditional = plain;
     readsAll = schema.attributes().stream().allMatch(each -> isEverywhere(readers.get(each.id())));
-    writesAll = schema.attributes().stream().allMatch(each -> isEverywhere(writers.get(each.id())));
+    writesAll =
+        narrow.stream().noneMatch(Rule::withheld)
+            && schema.attributes().stream().allMatch(each -> isEverywhere(writers.get(each.id())));
   }
 
   static boolean isEverywhere(long rules) {

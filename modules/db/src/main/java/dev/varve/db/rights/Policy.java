@@ -60,7 +60,12 @@ final class Policy {
   @SuppressWarnings("ReferenceEquality")
   Grants grants(Viewer viewer, Schema current) {
     if (current != schema) {
-      return new Grants(rulesOf(viewer), current, (BitSet) starts.clone());
+      Grants tried = new Grants(rulesOf(viewer), current, (BitSet) starts.clone());
+      // Renaming an attribute in a speculation must not bring what is withheld under a rule.
+      schema.attributes().stream()
+          .filter(saved -> !saved.equals(current.attribute(saved.id())))
+          .forEach(changed -> tried.readersOfWithheld.remove(changed.id()));
+      return tried;
     }
     List<String> named = new ArrayList<>(viewer.groups());
     named.retainAll(groups);

@@ -111,6 +111,7 @@ public final class Rights {
     return grants.readsAll;
   }
 
+  /** Tells whether every change is allowed, and none can gain a right. */
   public boolean writesAll() {
     return grants.writesAll;
   }

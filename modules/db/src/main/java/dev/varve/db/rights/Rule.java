@@ -60,7 +60,10 @@ public record Rule(
 
   /** Checks the rules that a caller wrote, and returns them as they are stored. */
   public static String toText(Db db, @Nullable Object given) {
-    return Edn.print(parseAll(db, given).stream().map(Rule::toData).toList());
+    String text = Edn.print(parseAll(db, given).stream().map(Rule::toData).toList());
+    // Every call will need these rules. If reading them can fail, it must fail here.
+    var unused = parseAll(db, Edn.parse(text));
+    return text;
   }
 
   static List<Rule> parseAll(Db db, @Nullable Object given) {

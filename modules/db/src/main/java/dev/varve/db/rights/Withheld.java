@@ -138,7 +138,7 @@ public final class Withheld {
       }
     }
     for (Mark mark : own) {
-      if (mark.a == a && mark.t == assertedT) {
+      if (mark.a == a && (mark.t == assertedT || assertedT < 0)) {
         Object marked = assertions(db, e, a, mark.t).get(List.of(e, (long) a, mark.t, mark.nth));
         if (Values.compare(marked, v) == 0) {
           return true;
