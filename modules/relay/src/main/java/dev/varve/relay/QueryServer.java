@@ -5,6 +5,7 @@ import dev.varve.db.Snapshot;
 import dev.varve.db.changes.Changes;
 import dev.varve.db.changes.HistoryQuery;
 import dev.varve.db.history.HeapSize;
+import dev.varve.db.memory.Allowance;
 import dev.varve.feed.DataCodec;
 import dev.varve.feed.QueryProtocol;
 import dev.varve.feed.QueryProtocol.Answered;
@@ -12,6 +13,7 @@ import dev.varve.feed.QueryProtocol.Ask;
 import dev.varve.feed.QueryProtocol.AskHistory;
 import dev.varve.feed.QueryProtocol.At;
 import dev.varve.feed.Timed;
+import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
@@ -25,13 +27,16 @@ import dev.varve.storage.Backoff;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,22 +85,51 @@ final class QueryServer {
     return run(call, call.request().at(), false, value -> history(call.request().query(), value));
   }
 
-  private static HistoryQuery.Result<List<Datom>> history(HistoryQuery query, Db value) {
+  private HistoryQuery.Result<List<Datom>> history(HistoryQuery query, Db value) {
     Changes.Page page = query.upTo(MOST_HISTORY_ROWS + 1).page(value);
     if (page.datoms().size() > MOST_HISTORY_ROWS) {
       throw QueryBackend.tooLarge();
     }
-    long[] bytes = {HeapSize.ofDatoms(page.datoms())};
-    return HistoryQuery.stamped(
-        value,
-        page,
-        (_, facts) -> {
-          bytes[0] += HeapSize.ofDatoms(facts);
+    return new HistoryQuery.Result<>(value.t(), page, stamps(page.datoms(), value));
+  }
+
+  /** Takes rows that are in the order of time. */
+  private Map<Long, List<Datom>> stamps(List<Datom> rows, Db value) {
+    Map<Long, List<Datom>> stamps = new HashMap<>();
+    long[] bytes = {HeapSize.ofDatoms(rows)};
+    UnaryOperator<List<Datom>> counted =
+        stamp -> {
+          bytes[0] += HeapSize.ofDatoms(stamp);
           if (bytes[0] > MOST_HISTORY_BYTES) {
             throw QueryBackend.tooLarge();
           }
-          return facts;
-        });
+          return stamp;
+        };
+    List<Datom> unstamped = new ArrayList<>();
+    long lastT = -1;
+    for (Datom row : rows) {
+      if (row.t() != lastT) {
+        lastT = row.t();
+        List<Datom> cached = db.stamps.get(lastT);
+        if (cached == null) {
+          unstamped.add(row);
+        } else {
+          stamps.put(lastT, counted.apply(cached));
+        }
+      }
+    }
+    try (Allowance whileFetching = value.allowance()) {
+      whileFetching.take(bytes[0]);
+      stamps.putAll(
+          Changes.stamps(
+              value,
+              unstamped,
+              (t, stamp) -> {
+                db.stamps.add(t, PackedDatoms.of(counted.apply(stamp)));
+                return stamp;
+              }));
+    }
+    return stamps;
   }
 
   private Answered answer(Ask ask, Db value) {

@@ -145,7 +145,7 @@ public final class Relay implements AutoCloseable {
     }
     StoredDatabase.Opened root = restored.root();
     TieredDb tiered = new TieredDb(host, root.runs(), stored::newestRuns, config.db());
-    RelayDb db = new RelayDb(tiered, store, file, host.metrics());
+    RelayDb db = new RelayDb(tiered, store, file, host);
     feed.open(root.root().indexed(), null);
     Follower follower =
         Follower.start(

@@ -18,6 +18,7 @@ import dev.varve.model.Instants;
 import dev.varve.model.Position;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
 import java.time.Instant;
 import java.util.List;
@@ -52,6 +53,7 @@ final class RelayDb implements LiveDb {
 
   final TieredDb tiered;
   final FamilyStore families;
+  final StampCache stamps;
 
   final NamedFamilies named = new NamedFamilies();
 
@@ -66,11 +68,13 @@ final class RelayDb implements LiveDb {
   private volatile int jumps;
   private long publishedT;
 
-  RelayDb(TieredDb tiered, FamilyStore families, @Nullable SharedCache file, Metrics metrics) {
+  RelayDb(TieredDb tiered, FamilyStore families, @Nullable SharedCache file, Host host) {
     this.tiered = tiered;
     this.families = families;
     this.file = file;
     publishedT = tiered.latest().t();
+    stamps = new StampCache(host.heapBytes() / 32);
+    Metrics metrics = host.metrics();
     metrics.gauge(
         "relay_families", "Families held outside the heap", () -> (double) families.size());
     metrics.gauge(
@@ -85,7 +89,9 @@ final class RelayDb implements LiveDb {
   @Override
   public synchronized void append(Frame frame) {
     try {
-      addToFamilies(PackedDatoms.of(frame), tiered.latest().nextFamily());
+      PackedDatoms datoms = PackedDatoms.of(frame);
+      addToFamilies(datoms, tiered.latest().nextFamily());
+      stamps.add(frame.t(), datoms);
       tiered.append(frame);
     } catch (RuntimeException | Error e) {
       // The frame will come again, and some families have it already.

@@ -45,7 +45,7 @@ final class ScriptWriter {
     FamilyStore store = new FamilyStore(pages, 1 << 20, 1 << 20);
     store.shareIn(file.table);
     RelayDb db =
-        new RelayDb(TieredDb.empty(host, DbConfig.defaults()), store, file, host.metrics());
+        new RelayDb(TieredDb.empty(host, DbConfig.defaults()), store, file, host);
     SharedDates dates = new SharedDates(file);
     BitSet topics = new BitSet();
     topics.set(Key.family(1).topic());

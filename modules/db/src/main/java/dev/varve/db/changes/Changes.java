@@ -257,7 +257,7 @@ public final class Changes {
     return own;
   }
 
-  private static boolean isOfStamp(int a) {
+  public static boolean isOfStamp(int a) {
     return a == BuiltIns.TX_INSTANT
         || a == BuiltIns.TX_AUTHOR
         || a == BuiltIns.TX_USER
