@@ -94,6 +94,11 @@ public final class ManyPeers {
         turn(relay, peers.get(relay), Double.parseDouble(args[2]), Integer.parseInt(args[4]));
       }
     }
+    for (int round = 0; round < Integer.getInteger("idleRounds", 0); round++) {
+      for (String relay : peers.keySet()) {
+        turn(relay, peers.get(relay), 0, Integer.parseInt(args[4]));
+      }
+    }
     System.exit(0);
   }
 
@@ -108,7 +113,7 @@ public final class ManyPeers {
                 .toList());
     Credentials own = Credentials.load(dir.resolve("credentials/peer.pem"));
     Host host =
-        SystemHost.start("peer", cluster, null, null, own, Revocations.beside(file), Era.first());
+        SystemHost.start("p" + relay, cluster, null, null, own, Revocations.beside(file), Era.first());
     long cacheBytes = Long.getLong("cacheMiB", 8) << 20;
     return Peer.start(host, cluster, PeerConfig.defaults().withCacheBytes(cacheBytes), host::close);
   }
@@ -170,9 +175,9 @@ public final class ManyPeers {
           Thread.ofPlatform().name("reader").start(() -> read(peer, rate / peers.size())));
     }
     Thread.sleep(1000);
-    double[] before = figures(pid, peers);
+    double[] before = figures(relay, pid, peers);
     Thread.sleep(seconds * 1000L);
-    double[] spent = figures(pid, peers);
+    double[] spent = figures(relay, pid, peers);
     for (int i = 0; i < spent.length; i++) {
       spent[i] -= before[i];
     }
@@ -180,12 +185,12 @@ public final class ManyPeers {
     System.out.printf(
         "%s: %.0f reads/s, %.0f tx/s, %.0f failed. %s: relay %.1f us (network %.1f, follower %.1f,"
             + " collector %.1f) and compiling %.1f, peer %.0f us reading and %.1f beside,"
-            + " %.3f calls, %.3f polls, %.0f B in, %.0f out%n",
+            + " %.3f calls, %.3f polls, %.0f B in, %.0f out, %.2f hashes, %.4f gaps, %.2f wakings%n",
         relay, spent[0] / seconds, spent[1] / seconds, spent[2],
         rate > 0 ? "A read" : "A peer's second",
         (spent[3] - spent[7]) / each, spent[4] / each, spent[5] / each, spent[6] / each,
         spent[7] / each, spent[8] / each, spent[9] / each, spent[10] / each, spent[11] / each,
-        spent[12] / each, spent[13] / each);
+        spent[12] / each, spent[13] / each, spent[14] / each, spent[15] / each, spent[16] / each);
     reading = false;
     for (Thread thread : threads) {
       thread.join();
@@ -235,8 +240,8 @@ public final class ManyPeers {
     }
   }
 
-  private static double[] figures(String pid, List<Connection> peers) throws IOException {
-    double[] sums = new double[14];
+  private static double[] figures(String relay, String pid, List<Connection> peers) throws IOException {
+    double[] sums = new double[17];
     sums[0] = ANSWERED.sum();
     sums[1] = lastWrite[1];
     sums[2] = FAILED.sum();
@@ -258,14 +263,27 @@ public final class ManyPeers {
         }
       }
     }
+    try (var tasks = Files.list(Path.of("/proc/self/task"))) {
+      for (Path task : tasks.toList()) {
+        try {
+          if (Files.readString(task.resolve("comm")).startsWith("p" + relay)) {
+            String status = Files.readString(task.resolve("status"));
+            sums[16] += Long.parseLong(status.split("\nvoluntary_ctxt_switches:")[1].split("\n")[0].strip());
+          }
+        } catch (IOException ignored) {
+          // The thread has ended.
+        }
+      }
+    }
     var bean = ManagementFactory.getThreadMXBean();
     for (var thread : bean.getThreadInfo(bean.getAllThreadIds())) {
-      if (thread != null && thread.getThreadName().matches("reader|peer-.*")) {
+      if (thread != null && thread.getThreadName().matches("reader|p" + relay + "-.*")) {
         sums[thread.getThreadName().equals("reader") ? 8 : 9] += bean.getThreadCpuTime(thread.getThreadId()) / 1e3;
       }
     }
     List<String> names =
-        List.of("peer_relay_calls", "peer_news_polls", "network_received_bytes", "network_sent_bytes");
+        List.of("peer_relay_calls", "peer_news_polls", "network_received_bytes", "network_sent_bytes",
+            "peer_news_hashes", "peer_news_gaps");
     for (Connection peer : peers) {
       Map<String, Double> metrics = peer.metrics();
       for (int i = 0; i < names.size(); i++) {
