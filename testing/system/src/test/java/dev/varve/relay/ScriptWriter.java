@@ -44,8 +44,7 @@ final class ScriptWriter {
     Pages pages = new Pages(file.layout.pages() + PAGES * Pages.PAGE_BYTES, file);
     FamilyStore store = new FamilyStore(pages, 1 << 20, 1 << 20);
     store.shareIn(file.table);
-    RelayDb db =
-        new RelayDb(TieredDb.empty(host, DbConfig.defaults()), store, file, host);
+    RelayDb db = new RelayDb(TieredDb.empty(host, DbConfig.defaults()), store, file, host);
     SharedDates dates = new SharedDates(file);
     BitSet topics = new BitSet();
     topics.set(Key.family(1).topic());

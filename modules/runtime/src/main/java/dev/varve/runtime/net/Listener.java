@@ -14,7 +14,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -46,12 +46,12 @@ final class Listener implements AutoCloseable {
         credentials.holder().role() == Role.RELAY
             ? Math.max(2, host.cores())
             : Math.clamp(host.cores() / 2, 2, 4);
-    loops = new NetworkLoops(threads, host.threads("network"));
+    loops = new NetworkLoops(threads, host.name() + "-network");
     Inbound.Refusals refusals = new Inbound.Refusals(host.metrics());
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
-            .channel(NioServerSocketChannel.class)
+            .channel(EpollServerSocketChannel.class)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_REPLIES)
             .childHandler(

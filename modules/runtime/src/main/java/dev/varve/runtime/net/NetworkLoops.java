@@ -4,7 +4,8 @@ import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 
@@ -13,8 +14,17 @@ import java.util.concurrent.ThreadFactory;
  * the application around a peer may catch its own and go on.
  */
 final class NetworkLoops extends MultiThreadIoEventLoopGroup {
-  NetworkLoops(int count, ThreadFactory threads) {
-    super(count, threads, NioIoHandler.newFactory());
+  NetworkLoops(int count, String name) {
+    super(count, threads(name), EpollIoHandler.newFactory());
+  }
+
+  /** Netty pools buffers and small objects without locks only on its own kind of thread. */
+  private static ThreadFactory threads(String name) {
+    return task -> {
+      Thread thread = new FastThreadLocalThread(task, name);
+      thread.setDaemon(true);
+      return thread;
+    };
   }
 
   @Override
