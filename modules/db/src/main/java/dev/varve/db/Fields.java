@@ -19,6 +19,7 @@ import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Metrics;
+import dev.varve.runtime.NonBlockingAttempt;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,9 +35,10 @@ import org.jspecify.annotations.Nullable;
  * Reads a few single values of many families without fetching the families, as a list's rows want.
  * Thread-safe.
  *
- * <p>A value is the last datom of its attribute, which {@link Runs#latest} searches for. What it
- * finds is kept in a small table of its own, so a list pushes no family out of the cache. While the
- * cache has room, a family that is searched again and again is fetched whole after all.
+ * <p>A value is the last datom of its attribute, which {@link Runs#latest} searches for unless the
+ * runs have it at hand. What it finds is kept in a small table of its own, so a list pushes no
+ * family out of the cache. While the cache has room, a family that is searched again and again is
+ * fetched whole after all.
  */
 public final class Fields {
   private static final int MANY_FAMILIES = 4;
@@ -137,6 +139,7 @@ public final class Fields {
    */
   public CompletableFuture<Map<Field, List<Datom>>> load(List<Field> fields, int[] soon, long t) {
     Tiers now = tiers.get();
+    Runs indexed = runs.get();
     long sweptT = Math.min(t, now.sweptT());
     Map<Field, List<Datom>> found = HashMap.newHashMap(fields.size());
     Map<Field, Known> wanted = new LinkedHashMap<>();
@@ -145,13 +148,23 @@ public final class Fields {
     for (Field field : fields) {
       long e = field.e();
       Datom recent = Scanner.lastInNovelty(Scan.entity(e, field.a()), t, now);
-      Known kept = recent == null ? known.kept(field, sweptT) : null;
-      if (kept == null || kept.reaches(sweptT, runs.get())) {
-        found.put(field, holding(kept != null ? kept.last : recent));
-        bytes = counted(bytes, recent);
+      Datom atHand = recent != null ? recent : indexed.peekValue(e, field.a(), sweptT);
+      if (atHand != null) {
+        found.put(field, holding(atHand));
+        bytes = counted(bytes, atHand);
+        if (recent != null) {
+          costs.charge(Ids.family(e), 1);
+        }
+        continue;
+      }
+      Known kept = known.kept(field, sweptT);
+      if (kept.reaches(sweptT, indexed)) {
+        found.put(field, holding(kept.last));
         costs.charge(Ids.family(e), 1);
         continue;
       }
+      // Unlike a history's, this fetch could not be joined by a second attempt.
+      NonBlockingAttempt.beforeSlowWork();
       wanted.put(field, kept);
       if (e != lastSearched) {
         lastSearched = e;
@@ -159,7 +172,7 @@ public final class Fields {
         searched.increment();
         for (int a : soon) {
           Known other = known.kept(new Field(e, a), sweptT);
-          if (!other.reaches(sweptT, runs.get())) {
+          if (!other.reaches(sweptT, indexed) && indexed.peekValue(e, a, sweptT) == null) {
             wanted.put(other.field, other);
           }
         }

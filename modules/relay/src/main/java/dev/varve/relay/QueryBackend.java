@@ -142,10 +142,8 @@ final class QueryBackend implements Backend {
     return tiered.load(absent, t, taker);
   }
 
-  /** Unlike a history's, this fetch could not be joined by a second attempt. */
   @Override
   public CompletableFuture<Map<Field, List<Datom>>> values(List<Field> fields, int[] soon, long t) {
-    NonBlockingAttempt.beforeSlowWork();
     return tiered.values(fields, soon, t);
   }
 

@@ -64,6 +64,13 @@ public record RelayConfig(
 
   /** Returns the same for a relay that has a data directory. */
   public RelayConfig withDisk() {
-    return new RelayConfig(cacheBytes, indexBytes, noveltyBytes, db, runs, SAVE_AFTER, group);
+    return new RelayConfig(cacheBytes, indexBytes, noveltyBytes, db, runs, SAVE_AFTER, group)
+        .withDiskCacheBytes(Long.MAX_VALUE);
+  }
+
+  /** Limits the copies of segments, which in any case take no more disk than they leave free. */
+  public RelayConfig withDiskCacheBytes(long bytes) {
+    RunConfig copying = runs.withLocalCopies(bytes, runs.columnBytes());
+    return new RelayConfig(cacheBytes, indexBytes, noveltyBytes, db, copying, saveAfter, group);
   }
 }

@@ -99,6 +99,9 @@ final class Fleet implements AutoCloseable {
       if (node.group() == Layout.Group.RELAYS && !floor && !layout.relayCache.isEmpty()) {
         words.add("--cache=" + layout.relayCache);
       }
+      if (node.group() == Layout.Group.RELAYS && !floor && !layout.relayDiskCache.isEmpty()) {
+        words.add("--disk-cache=" + layout.relayDiskCache);
+      }
       int sharing = node.group() == Layout.Group.RELAYS ? nodes(node.group()).size() : 1;
       List<Integer> cores = layout.cores(node);
       launch(

@@ -59,6 +59,12 @@ final class Layout {
   String relayCache = "";
 
   @Option(
+      names = "--relay-disk-cache",
+      paramLabel = "SIZE",
+      description = "Each relay's --disk-cache, such as 100m.")
+  String relayDiskCache = "";
+
+  @Option(
       names = "--apart",
       description = "Give peers no relay's file, and each kind of process cores of its own.")
   boolean apart;

@@ -124,6 +124,8 @@ record Setup(
             "transactor.refusals.sweepEvery",
             Duration.ofMillis(500),
             Duration.ofSeconds(20));
+    config = vary(random, config, "relay.runs.diskCacheBytes", 0L, 20_000L, 1L << 30, 1L << 30);
+    config = vary(random, config, "relay.runs.columnBytes", 0L, 2000L, 1L << 20, 1L << 20);
     return new Setup(cluster, peers, config, peer, importing);
   }
 

@@ -153,7 +153,9 @@ final class ShrunkCluster {
         size(64, 1 << 20),
         size(64, 1 << 20),
         false,
-        0);
+        0,
+        0,
+        1 << 20);
   }
 
   private DbConfig db() {

@@ -18,6 +18,7 @@ import dev.varve.node.Nodes;
 import dev.varve.node.functions.Workers;
 import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
+import dev.varve.relay.RelayConfig;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
@@ -101,6 +102,13 @@ public class RunNode implements Callable<Integer> {
     private @Nullable String cache;
 
     @Option(
+        names = "--disk-cache",
+        paramLabel = "SIZE",
+        description =
+            "The most disk for copies of the index, such as 50g. Default, and upper limit: half of the room that other files leave.")
+    private @Nullable String diskCache;
+
+    @Option(
         names = "--cache-group",
         paramLabel = "GROUP",
         description =
@@ -113,16 +121,22 @@ public class RunNode implements Callable<Integer> {
 
     @Override
     NodeConfig configure(NodeConfig defaults) {
-      NodeConfig config = defaults.withRelay(defaults.relay().withGroup(cacheGroup));
-      if (cache == null) {
-        return config;
+      RelayConfig relay = defaults.relay().withGroup(cacheGroup);
+      if (cache != null) {
+        relay = relay.withCacheBytes(bytes("--cache", cache));
       }
-      Matcher size = Pattern.compile("(?i)(\\d{1,7})([mg])").matcher(cache);
+      if (diskCache != null) {
+        relay = relay.withDiskCacheBytes(bytes("--disk-cache", diskCache));
+      }
+      return defaults.withRelay(relay);
+    }
+
+    private static long bytes(String option, String text) {
+      Matcher size = Pattern.compile("(?i)(\\d{1,7})([mg])").matcher(text);
       if (!size.matches()) {
-        throw VarveException.invalid("--cache takes a size such as 800m or 12g, not " + cache);
+        throw VarveException.invalid(option + " takes a size such as 800m or 12g, not " + text);
       }
-      return config.withRelayCache(
-          Long.parseLong(size.group(1)) << (size.group(2).equalsIgnoreCase("g") ? 30 : 20));
+      return Long.parseLong(size.group(1)) << (size.group(2).equalsIgnoreCase("g") ? 30 : 20);
     }
   }
 

@@ -17,6 +17,8 @@ import dev.varve.model.VarveException;
  * @param filterCacheBytes the most that a reader keeps of filters of unique values
  * @param preloadFilters whether filters are loaded with their run, and not once they are in demand
  * @param filterFileBytes the size from which a preloaded filter is kept on disk, or 0 with no disk
+ * @param diskCacheBytes the most that copies of segments take in the data directory
+ * @param columnBytes the most that a reader keeps of the values that lists ask for
  */
 public record RunConfig(
     int blockBytes,
@@ -26,7 +28,9 @@ public record RunConfig(
     long blockCacheBytes,
     long filterCacheBytes,
     boolean preloadFilters,
-    long filterFileBytes) {
+    long filterFileBytes,
+    long diskCacheBytes,
+    long columnBytes) {
   /** The shard of an extent that may lie anywhere. */
   public static final long ANYWHERE = -1;
 
@@ -44,7 +48,7 @@ public record RunConfig(
 
   /** Returns the limits of a peer. */
   public static RunConfig defaults() {
-    return new RunConfig(8 << 10, 4 << 20, 4096, 16 << 20, 96L << 20, 40L << 20, false, 0);
+    return new RunConfig(8 << 10, 4 << 20, 4096, 16 << 20, 96L << 20, 40L << 20, false, 0, 0, 0);
   }
 
   /** Returns the limits of a transactor. Filters take only what they need of theirs. */
@@ -60,7 +64,9 @@ public record RunConfig(
 
   /** Returns the limits of a relay, which keeps blocks for all its peers. */
   public static RunConfig forRelay(long heapBytes) {
-    return defaults().withCaches(heapBytes / 4, heapBytes / 16);
+    return defaults()
+        .withCaches(heapBytes / 16, heapBytes / 16)
+        .withLocalCopies(0, heapBytes / 16 * 3);
   }
 
   /**
@@ -80,7 +86,9 @@ public record RunConfig(
         blockCacheBytes,
         filterCacheBytes,
         preloadFilters,
-        filterFileBytes);
+        filterFileBytes,
+        diskCacheBytes,
+        columnBytes);
   }
 
   public RunConfig withCaches(long newBlockCacheBytes, long newFilterCacheBytes) {
@@ -92,7 +100,9 @@ public record RunConfig(
         newBlockCacheBytes,
         newFilterCacheBytes,
         preloadFilters,
-        filterFileBytes);
+        filterFileBytes,
+        diskCacheBytes,
+        columnBytes);
   }
 
   /**
@@ -110,7 +120,9 @@ public record RunConfig(
         blockCacheBytes,
         filterCacheBytes,
         true,
-        filterFileBytes);
+        filterFileBytes,
+        diskCacheBytes,
+        columnBytes);
   }
 
   /**
@@ -128,7 +140,28 @@ public record RunConfig(
         blockCacheBytes,
         filterCacheBytes,
         preloadFilters,
-        leastBytes);
+        leastBytes,
+        diskCacheBytes,
+        columnBytes);
+  }
+
+  /**
+   * Copies the segments in most demand to the data directory, and keeps the values that lists ask
+   * for in columns. Each spares a read its round trips to storage. They are off because they need a
+   * directory and a large heap, and on for relays. See journal/cold-claims.md.
+   */
+  public RunConfig withLocalCopies(long newDiskCacheBytes, long newColumnBytes) {
+    return new RunConfig(
+        blockBytes,
+        segmentBytes,
+        familiesPerShard,
+        sortBytes,
+        blockCacheBytes,
+        filterCacheBytes,
+        preloadFilters,
+        filterFileBytes,
+        newDiskCacheBytes,
+        newColumnBytes);
   }
 
   /** Returns the size below which an extent is not worth a file of its own. */

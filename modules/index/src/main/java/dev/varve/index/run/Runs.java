@@ -119,6 +119,14 @@ public interface Runs {
    */
   CompletableFuture<List<Datom>> latest(List<Seek> seeks, long upToT);
 
+  /**
+   * Returns the assertion that holds at t for a single-valued attribute of a first member, or null
+   * if memory does not show one. It comes to show those that {@link #latest} is often asked for.
+   */
+  default @Nullable Datom peekValue(long e, int a, long upToT) {
+    return null;
+  }
+
   /** Fetches the last indexed transaction at or before an instant, or 0 if there is none. */
   CompletableFuture<Long> tAt(long instantMicros);
 

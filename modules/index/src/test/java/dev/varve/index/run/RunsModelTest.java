@@ -11,6 +11,7 @@ import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.ValueType;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,7 +44,9 @@ final class RunsModelTest {
             pick(random, 0, 5000, 1 << 20),
             pick(random, 0, 200, 1 << 20),
             random.nextBoolean(),
-            seed % 3 * 100);
+            seed % 3 * 100,
+            0,
+            0);
     Shelf shelf = new Shelf(seed, config);
     RunOpener opener = shelf.opener(config);
     while (shelf.indexedT() < history.t()) {
@@ -64,9 +67,34 @@ final class RunsModelTest {
       assertThat(run.digest()).isEqualTo(inRun.stream().mapToLong(DatomDigest::of).sum());
       check(history, shelf, shelf.host.await(opener.open(shelf.runs)), random);
     }
-    Runs relay = shelf.open(config.withCaches(1L << 30, 1 << 20));
-    check(history, shelf, relay, random);
-    check(history, shelf, relay, random);
+    Runs relay = shelf.open(config.withLocalCopies(pick(random, 20_000, 1 << 30), 1 << 20));
+    for (int round = 0; round < 3; round++) {
+      check(history, shelf, relay, random);
+      checkColumns(history, shelf, relay, random);
+      shelf.world.runFor(Duration.ofSeconds(3));
+    }
+  }
+
+  private static void checkColumns(
+      History history, Shelf shelf, Runs runs, RandomGenerator random) {
+    for (int i = 0; i < 40; i++) {
+      Datom some = history.datoms.get(random.nextInt(history.datoms.size()));
+      shelf.host.await(runs.latest(List.of(new Runs.Seek(some.e(), some.a(), 0)), history.t()));
+      shelf.world.runFor(Duration.ofMillis(10));
+      List<Datom> all =
+          history.answer(
+              new Runs.Read(Scan.entity(some.e(), some.a()), 0, history.t(), false),
+              history.schema);
+      for (int t = 0, count = 0; t <= history.t(); t++) {
+        while (count < all.size() && all.get(count).t() <= t) {
+          count++;
+        }
+        Datom known = runs.peekValue(some.e(), some.a(), t);
+        if (known != null) {
+          assertThat(all.subList(0, count)).endsWith(known);
+        }
+      }
+    }
   }
 
   private static void check(History history, Shelf shelf, Runs runs, RandomGenerator random) {

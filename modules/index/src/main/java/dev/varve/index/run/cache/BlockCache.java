@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * Those that arrived together are evicted together. Thread-safe, and finding takes no lock.
  */
 public final class BlockCache {
-  private static final long MOST_SMALL_BYTES = 256L << 20;
   private static final int MOST_SLAB_BLOCKS = 16;
   private static final Slab[] NONE = {};
 
@@ -28,8 +27,6 @@ public final class BlockCache {
 
   /** Each segment's slabs, in order. An array is replaced, under the lock of {@link #slabs}. */
   private final Map<SegmentId, Slab[]> bySegment = new ConcurrentHashMap<>();
-
-  private volatile long lentBytes;
 
   /** What the process's budget now leaves of the limit. */
   private volatile long roomBytes;
@@ -44,29 +41,14 @@ public final class BlockCache {
     return slabs.bytes();
   }
 
-  /** Leaves so much of its limit to blocks that are kept elsewhere. */
-  public void lend(long bytes) {
-    synchronized (slabs) {
-      lentBytes = bytes;
-      slabs.resize(Math.max(0, roomBytes - bytes));
-    }
-  }
-
   public void resize(long bytes) {
-    synchronized (slabs) {
-      roomBytes = bytes;
-      lend(lentBytes);
-    }
+    roomBytes = bytes;
+    slabs.resize(bytes);
   }
 
   /** Tells whether blocks can be put in on a guess, without pushing any out. */
   public boolean hasRoom() {
-    return bytes() + lentBytes < roomBytes - roomBytes / 8;
-  }
-
-  /** Tells whether it can hold much more than the blocks of look-ups, as a relay's does. */
-  public boolean isLarge() {
-    return limitBytes > MOST_SMALL_BYTES;
+    return bytes() < roomBytes - roomBytes / 8;
   }
 
   public @Nullable Block get(SegmentId segment, int number) {

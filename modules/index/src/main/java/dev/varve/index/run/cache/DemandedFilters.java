@@ -15,7 +15,7 @@ final class DemandedFilters implements FilterCache {
 
   DemandedFilters(Host host, long limitBytes) {
     this.host = host;
-    residents = new Residents(host, limitBytes, BYTES_PER_MISS, unused -> {});
+    residents = new Residents(host, limitBytes, BYTES_PER_MISS);
     host.heap().cache("filters", limitBytes, residents::resize);
   }
 

@@ -10,7 +10,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +56,6 @@ public final class Residents {
 
   private final Host host;
   private final long bytesPerMiss;
-  private final LongConsumer onResize;
 
   /** The slots that are loaded or loading. */
   private final Set<Slot<?>> resident = new LinkedHashSet<>();
@@ -67,13 +65,11 @@ public final class Residents {
 
   /**
    * @param bytesPerMiss what a read without its part is taken to waste, in a message and a wait
-   * @param onResize hears of the bytes in use, under this object's lock
    */
-  public Residents(Host host, long limitBytes, long bytesPerMiss, LongConsumer onResize) {
+  public Residents(Host host, long limitBytes, long bytesPerMiss) {
     this.host = host;
     this.limitBytes = limitBytes;
     this.bytesPerMiss = bytesPerMiss;
-    this.onResize = onResize;
   }
 
   public synchronized long bytes() {
@@ -154,7 +150,6 @@ public final class Residents {
     victims.forEach(this::drop);
     resident.add(slot);
     bytes += slot.bytes;
-    onResize.accept(bytes);
     slot.usedNs = nowNs;
     return true;
   }
@@ -163,7 +158,6 @@ public final class Residents {
     if (resident.remove(slot)) {
       slot.loaded = null;
       bytes -= slot.bytes;
-      onResize.accept(bytes);
     }
   }
 }

@@ -1,8 +1,8 @@
 /**
- * What a reader keeps of runs in memory, beyond their manifests.
+ * What a reader keeps of runs beyond their manifests.
  *
- * <p>{@code BlockCache} has the blocks that short reads fetched, {@code WholeExtents} the extents
- * in most demand, and {@code FilterCache} the filters of unique attributes.
+ * <p>{@code BlockCache} has the blocks that short reads fetched, {@code SegmentCache} the segments
+ * in most demand, on a disk, and {@code FilterCache} the filters of unique attributes.
  */
 @NullMarked
 package dev.varve.index.run.cache;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LongValues {
   /** The longest encoded value that AEVT holds. Part of the stored format. */
-  private static final int MAX_INLINE_BYTES = 36;
+  public static final int MAX_INLINE_BYTES = 36;
 
   private static final int POINTER_TAG = 0xFF;
 

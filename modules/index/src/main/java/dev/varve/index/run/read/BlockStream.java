@@ -1,7 +1,6 @@
 package dev.varve.index.run.read;
 
 import dev.varve.index.run.cache.BlockCache;
-import dev.varve.index.run.cache.Slab;
 import dev.varve.index.run.format.BlockDecoder;
 import dev.varve.index.run.format.Extent;
 import dev.varve.index.run.format.Key;
@@ -142,7 +141,7 @@ public final class BlockStream {
     return isPutOff;
   }
 
-  /** Lets a short read use what is kept for those like it, and add to that. */
+  /** Lets a short read fetch blocks for those like it too. */
   BlockStream as(Lookup shortRead) {
     lookup = shortRead;
     return this;
@@ -266,7 +265,7 @@ public final class BlockStream {
 
   private BlockRequest firstRequest() {
     BlockRequest exact = request();
-    return lookup != null && lookup.missed(extents.get(current))
+    return lookup != null && lookup.readsAround(extents.get(current))
         ? new BlockRequest(
             exact.segment(),
             exact.fromKey(),
@@ -300,14 +299,8 @@ public final class BlockStream {
   }
 
   private @Nullable Block cached(Extent extent, int number) {
-    Slab whole = lookup == null ? null : lookup.whole(extent);
-    if (number == UNKNOWN) {
-      return whole != null && whole.startsBelow(from)
-          ? whole.reaching(from)
-          : fetcher.cache.find(extent.segment(job), from);
-    }
-    return whole != null && whole.holds(number)
-        ? whole.block(number)
+    return number == UNKNOWN
+        ? fetcher.cache.find(extent.segment(job), from)
         : fetcher.cache.get(extent.segment(job), number);
   }
 

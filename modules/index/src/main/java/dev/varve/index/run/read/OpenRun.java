@@ -38,7 +38,7 @@ public final class OpenRun implements RunInput, FilteredRun {
   public final RoaringBitmap families;
   public final List<Zone> zones;
   public final List<CommonValue> commonValues;
-  final WholeExtents wholes;
+  final ValueColumns columns = new ValueColumns(this);
 
   /** Emptied once the opener has folded them into its schema. */
   public volatile SchemaDatoms schemaDatoms;
@@ -53,7 +53,6 @@ public final class OpenRun implements RunInput, FilteredRun {
   public OpenRun(BlockFetcher fetcher, RunRef ref, Manifest manifest) {
     this.fetcher = fetcher;
     this.ref = ref;
-    this.wholes = new WholeExtents(this, fetcher);
     this.firstInstantMicros = manifest.firstInstantMicros();
     this.lastInstantMicros = manifest.lastInstantMicros();
     this.schemaDatoms = manifest.schemaDatoms();
@@ -136,7 +135,7 @@ public final class OpenRun implements RunInput, FilteredRun {
 
   /** Returns the blocks of a short read, which may bring others into memory. */
   BlockStream lookUp(Scan scan, int section, KeyRange keys) {
-    return blocks(section, keys.from(), keys.to()).as(new Lookup(this, fetcher.cache, scan));
+    return blocks(section, keys.from(), keys.to()).as(new Lookup(this, scan));
   }
 
   /** Guesses whether an entity lies within a block of an earlier one in EAVT. */
@@ -178,7 +177,7 @@ public final class OpenRun implements RunInput, FilteredRun {
     }
     byte[] last = Key.min(key, extent.lastKey());
     BlockStream stream = new BlockStream(fetcher, ref.job(), List.of(extent), last, last);
-    return stream.knowing(large).as(new Lookup(this, fetcher.cache, scan));
+    return stream.knowing(large).as(new Lookup(this, scan));
   }
 
   private @Nullable Extent floor(byte[] key) {

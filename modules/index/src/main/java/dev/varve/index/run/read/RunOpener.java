@@ -6,6 +6,7 @@ import dev.varve.index.run.Runs;
 import dev.varve.index.run.cache.FilterCache;
 import dev.varve.index.run.format.AttributeStats;
 import dev.varve.index.run.format.Compression;
+import dev.varve.index.run.format.Extent;
 import dev.varve.index.run.format.Manifest;
 import dev.varve.index.run.format.SchemaDatoms;
 import dev.varve.model.Attribute;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
 /**
@@ -49,12 +51,14 @@ public final class RunOpener {
     Compression.load();
     this.host = host;
     this.config = config;
-    this.fetcher = new BlockFetcher(host, reader, config.blockCacheBytes());
+    this.fetcher =
+        new BlockFetcher(
+            host, reader, config.blockCacheBytes(), config.diskCacheBytes(), config.columnBytes());
     this.filters = FilterCache.of(host, config);
     host.metrics()
         .gauge("run_block_cache_bytes", "Memory that cached blocks take", fetcher.cache::bytes);
     host.metrics()
-        .gauge("run_whole_extent_bytes", "Memory of extents kept whole", fetcher.wholes::bytes);
+        .gauge("run_column_bytes", "Memory of the values kept for lists", fetcher.columns::bytes);
     host.metrics()
         .gauge("run_filter_bytes", "Memory that filters of unique values take", filters::bytes);
     host.metrics().gauge("run_filter_file_bytes", "Filters that are in files", filters::fileBytes);
@@ -72,6 +76,7 @@ public final class RunOpener {
         .thenCompose(unused -> {
           List<OpenRun> open = opening.stream().map(CompletableFuture::resultNow).toList();
           Runs tiled = new TiledRuns(host, open, schemaOf(runs, open), filters, config);
+          followWithCopies();
           return filters.follow(open).thenApply(unused2 -> tiled);
         });
   }
@@ -162,10 +167,23 @@ public final class RunOpener {
       if (lists - next.list() >= LISTS_KEPT) {
         all.remove();
         next.run().thenAccept(filters::release);
-        next.run().thenAccept(fetcher.wholes::release);
+        next.run().thenAccept(fetcher.columns::release);
       }
     }
     return opening;
+  }
+
+  /** Keeps the copies of the runs that are still open, since reads may be using the older list. */
+  private synchronized void followWithCopies() {
+    if (fetcher.segments != null) {
+      Map<RunRef, List<Extent>> open = new LinkedHashMap<>();
+      kept.forEach((ref, known) -> {
+        if (known.run().state() == Future.State.SUCCESS) {
+          open.put(ref, known.run().resultNow().extents);
+        }
+      });
+      fetcher.segments.follow(open);
+    }
   }
 
   /** Extends the newest schema, so that a new root costs only its own changes. */

@@ -434,24 +434,71 @@ final class TiledRuns implements Runs {
       List<BlockStream> streams,
       Supplier<T> work,
       Supplier<CompletableFuture<T>> again) {
-    boolean inMemory = streams.stream().allMatch(BlockStream::isFetched);
+    boolean inMemory = answered.isDone();
     return answered.thenCompose(unused -> {
       if (streams.stream().anyMatch(BlockStream::isPutOff)) {
         return again.get();
       }
-      return inMemory || isQuick(streams)
+      return isQuick(streams, inMemory)
           ? Unit.done().thenApply(unused2 -> work.get())
           : host.spawn(work::get);
     });
   }
 
-  private static boolean isQuick(List<BlockStream> streams) {
-    return streams.stream().mapToLong(BlockStream::readyBytes).sum() <= QUICK_BYTES
-        && streams.stream().allMatch(BlockStream::isFetched);
+  /** A caller that memory has answered does its own decoding, however much that is. */
+  private static boolean isQuick(List<BlockStream> streams, boolean inMemory) {
+    long bytes = 0;
+    for (BlockStream stream : streams) {
+      bytes += stream.readyBytes();
+      if (!stream.isFetched()) {
+        return false;
+      }
+    }
+    return inMemory || bytes <= QUICK_BYTES;
   }
 
   @Override
   public CompletableFuture<List<Datom>> latest(List<Seek> seeks, long upToT) {
-    return LatestSearch.of(this, seeks, upToT);
+    return LatestSearch.of(this, seeks, upToT)
+        .thenApply(found -> {
+          found.forEach(last -> noteSearch(last, upToT));
+          return found;
+        });
+  }
+
+  @Override
+  public @Nullable Datom peekValue(long e, int a, long upToT) {
+    if (hasColumns(e, a)) {
+      for (int i = runs.size() - 1; i >= 0; i--) {
+        OpenRun run = runs.get(i);
+        Datom last = run.overlaps(0, upToT) && run.mayHold(e, e, a) ? run.columns.last(e, a) : null;
+        if (last != null) {
+          return last.added() && last.t() <= upToT ? last : null;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Counts a search towards the columns that would surely have spared it. */
+  private void noteSearch(Datom found, long upToT) {
+    long e = found.e();
+    int a = found.a();
+    if (!found.added() || !hasColumns(e, a)) {
+      return;
+    }
+    for (OpenRun run : runs.reversed()) {
+      if (run.overlaps(found.t() - 1, upToT) && run.mayHold(e, e, a)) {
+        if (run.ref.lastT() > upToT) {
+          return;
+        }
+        run.columns.searched(e, a);
+      }
+    }
+  }
+
+  private boolean hasColumns(long e, int a) {
+    Attribute attribute = config.columnBytes() > 0 ? schema.attribute(a) : null;
+    return attribute != null && !attribute.everMany() && Ids.isOrdinary(e) && Ids.member(e) == 0;
   }
 }

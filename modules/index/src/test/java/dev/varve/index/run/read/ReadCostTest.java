@@ -8,8 +8,6 @@ import dev.varve.index.run.RunRef;
 import dev.varve.index.run.Runs;
 import dev.varve.index.run.Shelf;
 import dev.varve.index.run.format.BlockDecoder;
-import dev.varve.index.run.format.Key;
-import dev.varve.index.run.format.Manifest;
 import dev.varve.index.run.format.Order;
 import dev.varve.index.run.format.ValueFilter;
 import dev.varve.model.BuiltIns;
@@ -20,8 +18,6 @@ import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import dev.varve.model.ValueType;
 import dev.varve.storage.Block;
-import dev.varve.storage.BlockRequest;
-import dev.varve.storage.SegmentReader;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -29,8 +25,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -41,7 +35,7 @@ import org.junit.jupiter.api.Test;
 /** What reads cost in round trips and blocks, and runs in files and bytes. */
 final class ReadCostTest {
   private static final RunConfig SMALL =
-      new RunConfig(2000, 64_000, 1024, 1 << 26, 0, 1 << 20, false, 0);
+      new RunConfig(2000, 64_000, 1024, 1 << 26, 0, 1 << 20, false, 0, 0, 0);
   private static final Keyword OPEN = new Keyword("status/open");
   private static final Keyword CLOSED = new Keyword("status/closed");
 
@@ -96,49 +90,34 @@ final class ReadCostTest {
   }
 
   @Test
-  void aLargeCacheKeepsWholeTheExtentsThatLookUpsMissUntilTheirRunIsReplaced() {
-    addClaims(4000);
+  void theValuesThatListsSearchForComeToBeKnownFromMemoryUntilTheirRunIsReplaced() {
+    addClaims(300);
+    long firstT = shelf.flush(history).lastT();
+    history.set(claim(7), amount, -1L);
+    history.set(claim(8), note, "Its amount stays.");
+    history.commit();
+    history.set(claim(7), amount, -2L);
+    history.commit();
     shelf.flush(history);
-    addClaims(10);
-    shelf.flush(history);
-    RunOpener opener = shelf.opener(SMALL.withCaches(1L << 30, 1 << 20));
+    RunOpener opener = shelf.opener(SMALL.withLocalCopies(0, 1 << 20));
     Runs runs = shelf.host.await(opener.open(shelf.runs));
-    IntConsumer read =
-        i ->
-            Stream.of(Scan.value(number, "C-" + i), Scan.family(i))
-                .map(this::all)
-                .forEach(one ->
-                    assertThat(shelf.fetch(runs, one))
-                        .isNotEmpty()
-                        .isEqualTo(history.answer(one, history.schema)));
-    // Reading around goes forwards, so only a whole extent brings what lies before.
-    IntStream.of(999, 1023, 2047, 3071, 4000, 4010).forEach(read);
-    shelf.world.runFor(Duration.ofSeconds(1));
+    assertThat(runs.peekValue(claim(9), amount, history.t())).isNull();
 
-    assertThat(cost(() -> IntStream.iterate(1, i -> i < 4010, i -> i + 37).forEach(read)))
-        .isEqualTo(new Cost(0, 0));
-    assertThat(shelf.host.metrics().values().get("run_whole_extent_bytes")).isPositive();
+    shelf.host.await(runs.latest(List.of(new Runs.Seek(claim(7), amount, 0), new Runs.Seek(claim(8), amount, 0)), history.t()));
+    shelf.world.runFor(Duration.ofSeconds(1));
+    for (int i = 1; i <= claims; i++) {
+      for (long t : List.of(firstT, history.t())) {
+        Runs.Read field = new Runs.Read(Scan.entity(claim(i), amount), 0, t, false);
+        assertThat(runs.peekValue(claim(i), amount, t))
+            .isEqualTo(history.answer(field, history.schema).getLast());
+      }
+    }
+    assertThat(runs.peekValue(claim(7), amount, firstT + 1)).as("replaced in its run").isNull();
+
     shelf.merge(0, 2, history.schema);
     shelf.host.await(opener.open(shelf.runs));
     shelf.host.await(opener.open(shelf.runs));
-    assertThat(shelf.host.metrics().values()).containsEntry("run_whole_extent_bytes", 0.0);
-  }
-
-  @Test
-  void ofALargeRunALargeCacheKeepsWholeTheReferrersAndTheNamesThatListsAskFor() {
-    int party = history.define(ValueType.REF, false);
-    history.commit();
-    addClaims(4000);
-    for (int i = 1; i <= claims; i++) {
-      history.set(claim(i), party, claim(claims + i));
-    }
-    history.commit();
-    Runs runs = openAsIfLarge(shelf.flush(history), SMALL.withCaches(1L << 30, 1 << 20));
-
-    assertThat(costAfterMisses(runs, i -> Scan.refsTo(claim(claims + i), party)))
-        .isEqualTo(new Cost(0, 0));
-    assertThat(costAfterMisses(runs, i -> byEntity(number, i))).isEqualTo(new Cost(0, 0));
-    assertThat(costAfterMisses(runs, i -> byEntity(amount, i)).roundTrips()).isPositive();
+    assertThat(shelf.host.metrics().values()).containsEntry("run_column_bytes", 0.0);
   }
 
   @Test
@@ -263,7 +242,8 @@ final class ReadCostTest {
 
   @Test
   void aFilterThatIsMadeInPartsHoldsEveryValue() {
-    Shelf cramped = new Shelf(1, new RunConfig(2000, 64_000, 1024, 1024, 0, 1 << 20, true, 0));
+    Shelf cramped =
+        new Shelf(1, new RunConfig(2000, 64_000, 1024, 1024, 0, 1 << 20, true, 0, 0, 0));
     for (int half = 0; half < 2; half++) {
       for (int i = 0; i < 20_000; i++) {
         history.add(claim(1) + i + 20_000L * half, number, "C-" + half + "-" + i);
@@ -472,51 +452,6 @@ final class ReadCostTest {
       }
       history.commit();
     }
-  }
-
-  /** Overstates a run's count of datoms, since all of a small run would be kept whole. */
-  private Runs openAsIfLarge(RunRef run, RunConfig config) {
-    long datoms = 1_000_000_000;
-    Manifest real = shelf.host.await(Manifest.fetch(shelf.store, run));
-    Manifest large =
-        new Manifest(
-            real.afterT(),
-            real.lastT(),
-            datoms,
-            real.digest(),
-            real.firstInstantMicros(),
-            real.lastInstantMicros(),
-            real.schemaDatoms(),
-            real.attributes(),
-            real.extents(),
-            real.families(),
-            real.zones(),
-            real.commonValues());
-    SegmentReader reader =
-        (requests, priority) ->
-            requests.getFirst().fromKey()[0] == Key.MANIFEST
-                ? CompletableFuture.completedFuture(
-                    List.of(new BlockRequest.Reply(large.toBlocks(0), false)))
-                : shelf.store.read(requests, priority);
-    RunRef ref =
-        new RunRef(run.job(), run.afterT(), run.lastT(), datoms, run.digest(), run.bytes());
-    return shelf.host.await(new RunOpener(shelf.host, reader, config).open(List.of(ref)));
-  }
-
-  /** Misses on the last claim, and then returns the cost of reads from all over. */
-  private Cost costAfterMisses(Runs runs, IntFunction<Scan> scan) {
-    IntConsumer read =
-        i ->
-            assertThat(shelf.fetch(runs, all(scan.apply(i))))
-                .hasSize(1)
-                .isEqualTo(history.answer(all(scan.apply(i)), history.schema));
-    read.accept(claims);
-    shelf.world.runFor(Duration.ofSeconds(1));
-    return cost(() -> IntStream.iterate(1, i -> i < claims, i -> i + 97).forEach(read));
-  }
-
-  private static Scan byEntity(int a, int family) {
-    return Scan.attribute(a).entities(claim(family), claim(family));
   }
 
   private static long claim(long family) {
