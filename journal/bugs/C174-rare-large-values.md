@@ -37,7 +37,7 @@ The first large block that a process meets in an extent is fetched twice, and `r
 
 ## Limit
 
-A large block that lies past a full first reply is still not counted. That is C175, which is open, and has a test that is expected to fail. Only sizes in the run's directory would end the guessing.
+A large block that lay past a full first reply was still not counted, which is [C175](C175-late-large-blocks.md). Only sizes in the run's directory would end the guessing.
 
 ## Tests
 

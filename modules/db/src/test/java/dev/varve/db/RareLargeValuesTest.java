@@ -23,7 +23,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each shard has one document among many small facts, so the run's directory does not show it. */
 class RareLargeValuesTest {
@@ -33,6 +32,7 @@ class RareLargeValuesTest {
   private static final int MANY_SMALL_FACTS = 30_000;
 
   private final Host host = new SimWorld(1).host("peer", Role.PEER);
+  private final RealStorage storage = new RealStorage(host, RunConfig.defaults());
   private final Ledger ledger = new Ledger();
   private final List<Runs.Read> families = new ArrayList<>();
 
@@ -72,15 +72,28 @@ class RareLargeValuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C175: a large block past a full first reply is not counted",
-      withExceptions = AssertionError.class)
   void aScanAsksForRoomBeforeADocumentThatFollowsManyFacts() {
     Runs runs = write(false, MANY_SMALL_FACTS);
     AtomicLong room = new AtomicLong();
 
     assertThat(Ledger.list(runs.scan(families.get(DOCUMENTS / 2), room::set))).isNotEmpty();
     assertThat(room.get()).isGreaterThan(DOCUMENT_BYTES);
+  }
+
+  @Test
+  void aCrowdOfFetchesCountsDocumentsThatFollowManyFacts() {
+    write(false, MANY_SMALL_FACTS);
+    Runs runs = storage.open(DbConfig.defaults()).runs();
+    host.heap().export(host.metrics());
+    AtomicLong mostHeld = new AtomicLong();
+    storage.beforeRead = () -> mostHeld.accumulateAndGet(figure("heap_held_bytes"), Math::max);
+
+    var fetches = families.stream().map(family -> fetch(runs, List.of(family))).toList();
+    for (int i = 0; i < DOCUMENTS; i++) {
+      List<Datom> found = host.await(fetches.get(i)).getFirst().datoms();
+      assertThat(found.equals(expected(families.get(i)))).isTrue();
+    }
+    assertThat(mostHeld.get()).isBetween((long) DOCUMENT_BYTES, 6 * LargeBlocks.TOGETHER_BYTES);
   }
 
   private Runs write(boolean documentStartsItsFamily, int smallFacts) {
@@ -98,7 +111,7 @@ class RareLargeValuesTest {
       Scan scan = Scan.all(Index.EAVT).entities(Ids.of(family, 0), Ids.of(family + 1, 0) - 1);
       families.add(new Runs.Read(scan, 0, ledger.t(), false));
     }
-    return new RealStorage(host, config).flush(ledger.frames, ledger.schema(ledger.t()));
+    return storage.flush(ledger.frames, ledger.schema(ledger.t()));
   }
 
   private static CompletableFuture<List<Runs.Fetched>> fetch(Runs runs, List<Runs.Read> reads) {

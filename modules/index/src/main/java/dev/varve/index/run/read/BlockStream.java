@@ -36,7 +36,7 @@ public final class BlockStream {
   private static final int REMEMBERED_BLOCKS = 128;
   private static final int UNKNOWN = -1;
 
-  /** Stands for a first reply that showed large blocks which nobody had counted. */
+  /** Stands for a reply that showed large blocks which nobody had counted. */
   private static final BlockRequest.Reply PUT_OFF = new BlockRequest.Reply(List.of(), true);
 
   private final BlockFetcher fetcher;
@@ -55,8 +55,8 @@ public final class BlockStream {
   /** Set if its first block may be very large. */
   @Nullable LargeBlocks large;
 
-  /** Hears of large blocks that only the first reply shows, before they are fetched again. */
-  LongConsumer room = unused -> {};
+  /** Hears of large blocks that only a reply shows, before they are fetched again. */
+  @Nullable LongConsumer room;
 
   private @Nullable Map<Extent, LargeBlocks> largeInRun;
   private boolean isPutOff;
@@ -131,12 +131,12 @@ public final class BlockStream {
       return reply;
     }
     large = LargeBlocks.shown();
-    largeInRun.put(extents.getFirst(), large);
+    largeInRun.put(extents.get(current), large);
     isPutOff = true;
     return PUT_OFF;
   }
 
-  /** Tells whether it let go of its first reply. It asks again when it is read. */
+  /** Tells whether it let go of a reply. It asks again when it is read. */
   boolean isPutOff() {
     return isPutOff;
   }
@@ -188,9 +188,7 @@ public final class BlockStream {
   public @Nullable Block next() {
     while (ready.isEmpty() && !isFetched()) {
       if (pending == null && isPutOff) {
-        LargeBlocks.Tally tally = new LargeBlocks.Tally();
-        tally.add(this);
-        tally.report(room);
+        askForRoom();
         isPutOff = false;
       }
       readAhead();
@@ -253,12 +251,24 @@ public final class BlockStream {
     };
   }
 
+  private void askForRoom() {
+    if (room != null) {
+      LargeBlocks.Tally tally = new LargeBlocks.Tally();
+      tally.add(this);
+      tally.report(room);
+    }
+  }
+
   private void readAhead() {
     if (pending == null && !isFetched()) {
       readBytes = Math.min(readBytes * 2, LARGEST_READ_BYTES);
+      BlockRequest request = request();
       pending =
           fetcher
-              .read(List.of(request()), SegmentReader.Priority.SCAN, (unused, reply) -> reply)
+              .read(
+                  List.of(request),
+                  SegmentReader.Priority.SCAN,
+                  (unused, reply) -> room == null ? reply : keep(request, reply))
               .thenApply(List::getFirst);
     }
   }

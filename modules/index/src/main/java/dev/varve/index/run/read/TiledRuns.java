@@ -66,6 +66,15 @@ final class TiledRuns implements Runs {
   private static final Scan DATES =
       new Scan(Index.AVET, BuiltIns.TX_INSTANT, 0, Long.MAX_VALUE, null, null);
 
+  /** Unwinds a fetch that has come to large blocks, for which it has no room. */
+  private static final class Uncounted extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Uncounted() {
+      super(null, null, false, false);
+    }
+  }
+
   private final Host host;
   private final List<OpenRun> runs;
   private final Schema schema;
@@ -221,6 +230,12 @@ final class TiledRuns implements Runs {
 
   @Override
   public CompletableFuture<List<Fetched>> fetch(List<Read> reads, int maxDatoms) {
+    return fetch(reads, maxDatoms, false);
+  }
+
+  /** Takes whether an earlier try came to large blocks, which need not be among the first. */
+  private CompletableFuture<List<Fetched>> fetch(
+      List<Read> reads, int maxDatoms, boolean hasMetLarge) {
     ReadPlan plan = plan();
     LargeBlocks.Tally tally = new LargeBlocks.Tally();
     Deque<Supplier<Fetched>> drains = new ArrayDeque<>();
@@ -248,20 +263,38 @@ final class TiledRuns implements Runs {
                 BlockStream.FIRST_READ_BYTES,
                 BlockStream.LARGEST_READ_BYTES));
     Supplier<List<Fetched>> work = () -> drainSome(drains);
-    if (tally.largeBytes() > 0) {
+    long largeBytes = Math.max(hasMetLarge ? LargeBlocks.shown().bytes() : 0, tally.largeBytes());
+    if (largeBytes > 0) {
       return runs.getFirst()
           .fetcher
           .withLarge(
-              tally.largeBytes(),
+              largeBytes,
               () -> {
                 plan.start(firstReadBytes);
                 return work.get();
               });
     }
+    for (BlockStream stream : plan.streams()) {
+      stream.room =
+          unused -> {
+            throw new Uncounted();
+          };
+    }
+    Supplier<List<Fetched>> counted =
+        () -> {
+          try {
+            return work.get();
+          } catch (Uncounted ignored) {
+            // Only a task that may block reads past its first replies.
+            drains.clear();
+            plan.streams().forEach(BlockStream::drop);
+            return host.await(fetch(reads, maxDatoms, true));
+          }
+        };
     CompletableFuture<?> answered = plan.start(firstReadBytes);
     return plan.fetchesLater()
-        ? host.spawn(work::get)
-        : finish(answered, plan.streams(), work, () -> fetch(reads, maxDatoms));
+        ? host.spawn(counted::get)
+        : finish(answered, plan.streams(), counted, () -> fetch(reads, maxDatoms, true));
   }
 
   /** Lets go of each cursor once it has been read, since it holds a decoded block. */
