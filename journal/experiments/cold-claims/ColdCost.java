@@ -38,7 +38,7 @@ public final class ColdCost {
     long ticks = load.past().ticksAt(load.past().lastT());
     Dice dice = new Dice(1);
     try (Fleet fleet = new Fleet(new LocalCluster(Path.of(args[0], "bin/varve"), dir), layout, false)) {
-      fleet.start(fleet.nodes().stream().filter(n -> n.group() != Layout.Group.INDEXERS).toList());
+      fleet.start(fleet.nodes().stream().filter(n -> n.group() != Layout.Group.INDEXERS && n.group() != Layout.Group.PEERS).toList());
       Node relay = fleet.nodes(Layout.Group.RELAYS).getFirst();
       while (!fleet.isWarm(relay) || !fleet.isWarm(fleet.nodes(Layout.Group.TRANSACTORS).getFirst())) {
         Thread.sleep(500);

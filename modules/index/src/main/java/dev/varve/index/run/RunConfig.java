@@ -46,9 +46,32 @@ public record RunConfig(
     }
   }
 
+  /** Makes one with no {@link #withLocalCopies local copies}. */
+  public RunConfig(
+      int blockBytes,
+      int segmentBytes,
+      int familiesPerShard,
+      int sortBytes,
+      long blockCacheBytes,
+      long filterCacheBytes,
+      boolean preloadFilters,
+      long filterFileBytes) {
+    this(
+        blockBytes,
+        segmentBytes,
+        familiesPerShard,
+        sortBytes,
+        blockCacheBytes,
+        filterCacheBytes,
+        preloadFilters,
+        filterFileBytes,
+        0,
+        0);
+  }
+
   /** Returns the limits of a peer. */
   public static RunConfig defaults() {
-    return new RunConfig(8 << 10, 4 << 20, 4096, 16 << 20, 96L << 20, 40L << 20, false, 0, 0, 0);
+    return new RunConfig(8 << 10, 4 << 20, 4096, 16 << 20, 96L << 20, 40L << 20, false, 0);
   }
 
   /** Returns the limits of a transactor. Filters take only what they need of theirs. */

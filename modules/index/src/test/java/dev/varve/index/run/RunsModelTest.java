@@ -44,9 +44,7 @@ final class RunsModelTest {
             pick(random, 0, 5000, 1 << 20),
             pick(random, 0, 200, 1 << 20),
             random.nextBoolean(),
-            seed % 3 * 100,
-            0,
-            0);
+            seed % 3 * 100);
     Shelf shelf = new Shelf(seed, config);
     RunOpener opener = shelf.opener(config);
     while (shelf.indexedT() < history.t()) {

@@ -26,7 +26,7 @@ final class SegmentCacheTest {
   private static final int PER_SHARD = 64;
   private static final int FAMILIES = 8 * PER_SHARD;
   private static final RunConfig SMALL =
-      new RunConfig(500, 16_000, PER_SHARD, 1 << 26, 0, 1 << 20, false, 0, 0, 0);
+      new RunConfig(500, 16_000, PER_SHARD, 1 << 26, 0, 1 << 20, false, 0);
 
   /** Two runs that each have a part of every family, and a reader with a disk. */
   private static final class Reader {

@@ -35,7 +35,7 @@ import org.junit.jupiter.api.Test;
 /** What reads cost in round trips and blocks, and runs in files and bytes. */
 final class ReadCostTest {
   private static final RunConfig SMALL =
-      new RunConfig(2000, 64_000, 1024, 1 << 26, 0, 1 << 20, false, 0, 0, 0);
+      new RunConfig(2000, 64_000, 1024, 1 << 26, 0, 1 << 20, false, 0);
   private static final Keyword OPEN = new Keyword("status/open");
   private static final Keyword CLOSED = new Keyword("status/closed");
 
@@ -103,7 +103,10 @@ final class ReadCostTest {
     Runs runs = shelf.host.await(opener.open(shelf.runs));
     assertThat(runs.peekValue(claim(9), amount, history.t())).isNull();
 
-    shelf.host.await(runs.latest(List.of(new Runs.Seek(claim(7), amount, 0), new Runs.Seek(claim(8), amount, 0)), history.t()));
+    shelf.host.await(
+        runs.latest(
+            List.of(new Runs.Seek(claim(7), amount, 0), new Runs.Seek(claim(8), amount, 0)),
+            history.t()));
     shelf.world.runFor(Duration.ofSeconds(1));
     for (int i = 1; i <= claims; i++) {
       for (long t : List.of(firstT, history.t())) {
@@ -242,8 +245,7 @@ final class ReadCostTest {
 
   @Test
   void aFilterThatIsMadeInPartsHoldsEveryValue() {
-    Shelf cramped =
-        new Shelf(1, new RunConfig(2000, 64_000, 1024, 1024, 0, 1 << 20, true, 0, 0, 0));
+    Shelf cramped = new Shelf(1, new RunConfig(2000, 64_000, 1024, 1024, 0, 1 << 20, true, 0));
     for (int half = 0; half < 2; half++) {
       for (int i = 0; i < 20_000; i++) {
         history.add(claim(1) + i + 20_000L * half, number, "C-" + half + "-" + i);
