@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -146,7 +147,7 @@ final class SegmentCopier {
   }
 
   private void forget(RunRef run) {
-    for (CachedSegment segment : runs.remove(run)) {
+    for (CachedSegment segment : Objects.requireNonNull(runs.remove(run))) {
       segments.remove(segment.id);
       drop(segment);
       segment.shard.segments.remove(segment);
