@@ -43,6 +43,8 @@ class SeedsTest {
             "metric indexer_collected_jobs",
             "metric indexer_merges",
             "metric log_copied_bytes",
+            "metric run_disk_reads",
+            "metric run_disk_waits",
             "metric segment_repairs",
             "metric transactor_retries",
             "metric transactor_shed",
