@@ -104,7 +104,7 @@ record Setup(
     config =
         vary(random, config, "relay.cacheBytes", 0L, 4096L, 16_384L, 1L << 16, 1L << 18, 1L << 20);
     config = Parts.with(config, "relay.db", db(random));
-    config = Parts.with(config, "relay.runs", runs(random));
+    config = Parts.with(config, "relay.runs", withCopies(runs(random)));
     config = vary(random, config, "relay.noveltyBytes", 120_000L, 16L << 20);
     PeerConfig peer = Parts.with(PeerConfig.defaults(), "db", db(random));
     peer = Parts.with(peer, "runs", runs(random));
@@ -124,8 +124,6 @@ record Setup(
             "transactor.refusals.sweepEvery",
             Duration.ofMillis(500),
             Duration.ofSeconds(20));
-    config = vary(random, config, "relay.runs.diskCacheBytes", 0L, 20_000L, 1L << 30, 1L << 30);
-    config = vary(random, config, "relay.runs.columnBytes", 0L, 2000L, 1L << 20, 1L << 20);
     return new Setup(cluster, peers, config, peer, importing);
   }
 
@@ -171,6 +169,12 @@ record Setup(
   private static RunConfig runs(RandomGenerator random) {
     return RunConfig.defaults()
         .withCaches(Chance.among(random, 1, 8000, 1 << 20), Chance.among(random, 1, 1 << 20));
+  }
+
+  /** Sizes a relay's disk and columns by its other caches, from too small for anything to ample. */
+  private static RunConfig withCopies(RunConfig runs) {
+    return runs.withLocalCopies(
+        (160L << 20) / runs.blockCacheBytes(), Math.max(2000, runs.filterCacheBytes()));
   }
 
   private static FeedConfig feed(RandomGenerator random) {
