@@ -33,7 +33,7 @@ The price is space: six hours of merged-away runs, and for a nightly backup thos
 
 ## Following
 
-Copying a large merge can take an hour, and the log cannot wait for it. So one task seals the newest log every 2 s, and another moves the backup to a new catalog.
+Copying a large merge can take an hour, and the log cannot wait for it. So one task seals the newest log every second, and another moves the backup to a new catalog.
 They take turns only to publish. The second seals the log after its catalog anew, which costs a little upload and spares cutting a stretch in two.
 Each shipment rereads the last transaction that the backup has, so another history is never appended to it.
 
@@ -48,7 +48,7 @@ The backup holds all history, so no older manifest is needed. A restore keeps th
 Cutting the spanning run in the restore itself would spare the log group that backlog. It was not built.
 The ids to skip still come from the whole backup, since applications have seen the later ones.
 
-## Figures
+## Figures of the first version
 
 One run of each, with [drill.sh](experiments/backup-drill/drill.sh): the standard load, encrypted, to SeaweedFS on loopback. Every node, the driver and the store shared three cores.
 
@@ -78,3 +78,61 @@ Checking took about 30 of those 48 s. The slope is 2.1 µs a fact, which makes *
 The rest is arithmetic. Five billion facts are 110 GB. A restore fetches that a little over twice, and sends three copies, which takes a 10 Gbit/s link about 5 minutes.
 Each of 38 keepers writes 9 GB, which takes under a minute. The processor time would fill 32 cores for 10 minutes.
 But one run is checked on only four threads, and one of 3.2 billion facts would keep them busy for about 40 minutes. Meeting the aim takes checking a run by ranges.
+
+## Shipping that waits for nothing
+
+The first version shipped every 2 s, and four things could hold it up.
+
+| It waited for | Now |
+| --- | --- |
+| Every old manifest to be read, at its start | The update reads them |
+| Expired manifests to be deleted, in the update's turn | They are deleted outside any turn |
+| The update to replay all the log after its catalog in its turn, at the bulk copy's rate | The update stops where a shipment ended, and compares two tree roots. In its turn it takes over the later stretches as they are |
+| A rest after each 32 MB of a backlog, while the first update read the same backlog | It does not rest, and the update starts once it has caught up |
+
+I guessed that these caused the 15 s with no shipment. They did not. With everything on three cores at 3,015 tx/s, a follower got 6 to 11 s of processor in 30 s.
+Old and new alike then shipped after 22 s or never, and **none came within 5 s**. A JVM that is starting needs that much.
+
+`drill.sh` now lets the follower and the store come first. That starves the cluster, which then committed only **about 1,600 tx/s**. Six followers ran for 30 s each, old and new in turn, and each made one update.
+
+| | Old | New |
+| --- | --- | --- |
+| From its start to a lag under 5 s | 9, 7 and 4 s | 8, 5 and 6 s |
+| Mean lag after that | 2.1, 1.5 and 1.5 s | 1.6, 0.9 and 1.4 s |
+| Worst lag | 5.5, 2.9 and 2.9 s | 3.3, 2.3 and 4.3 s |
+| Processor time | 21, 18 and 26 s | 26, 24 and 31 s |
+
+Then every node was killed. The restore lost 0.9 s. Its 349,898 new transactions, and the 7,692 answers given before the fork, agreed with what the driver had been told.
+The changes were not timed one by one, and 3,000 tx/s with cores to spare is still untried.
+
+## Checking by ranges
+
+| Step | Before | Now |
+| --- | --- | --- |
+| Checksums | Every file was fetched for them, on two threads | They are checked when the content is |
+| A run | Four threads | Ranges of keys, on every core |
+| Finding the used ids | The log was fetched and replayed again, on one thread | Part of checking the log |
+
+A range proves the extents that start in it, and seeks the rows that an earlier extent has in it. Extents that share a key stay together, so ranges need no comparing with each other.
+Storing still fetches each file a second time. Storing during the check would spare that, but a damaged backup would then leave half a cluster.
+
+With [restores.sh](experiments/backup-drill/restores.sh), old and new in turn. The store and three storage nodes shared the restore's three cores. The small size has only two pairs: the third was cut short.
+
+| Facts | Bytes | Old, s | New, s | Old user time, s | New user time, s |
+| --- | --- | --- | --- | --- | --- |
+| 2 million | 51 MB | 15.5, 11.8 | 14.7, 12.3 | 36, 27 | 34, 29 |
+| 20 million | 524 MB | 50.7, 44.0, 44.1 | 42.7, 41.9, 45.6 | 99, 73, 79 | 88, 78, 89 |
+
+**On three cores that is no gain beyond the noise**, since four threads filled them already. The slope is 1.7 µs a fact, or 2.3 hours for 5 billion.
+The change is for more cores, and **has not been timed on more**. Processor time is about 3.3 µs a fact, which would fill 32 cores for 9 minutes.
+Checking the log took 12 s against 6 before. It now comes first and so may bear the warming of the cipher, but that was not profiled.
+
+Five billion facts are 131 GB. The restoring machine receives that twice and sends it three times, and the check comes before the sending. So its link carries four times the backup in a row.
+
+| Limit | Time for 5 billion facts |
+| --- | --- |
+| A link of 10 Gbit/s | 7 minutes |
+| A link of 145 MB/s | 60 minutes. The aim needs 2.3 Gbit/s |
+| 38 keepers that each write 200 MB/s | 1 minute |
+
+A run's full-text index is still checked on one thread.
