@@ -58,15 +58,8 @@ public record Sender(
     this(client, adminToken, database, age, attempt, tokenHash, null);
   }
 
-  public Sender withViewer(@Nullable Viewer other) {
-    return new Sender(
-        other == null ? client : other.name(),
-        adminToken,
-        database,
-        age,
-        attempt,
-        tokenHash,
-        other);
+  public Sender withViewer(Viewer other) {
+    return new Sender(other.name(), adminToken, database, age, attempt, tokenHash, other);
   }
 
   @Override

@@ -125,7 +125,7 @@ public final class Peer implements Connection {
       throw e;
     }
     this.freshness = Freshness.start(host, tail, follower::position);
-    this.writer = new WriterClient(host, cluster, this::acknowledged);
+    this.writer = new WriterClient(host, cluster, this::acknowledged, this::hasRightsEnabled);
     this.exports = new Exports(host, cluster, stored);
     this.bases = new Bases(host, info, numbering, follower, writer);
     this.shared =
@@ -203,14 +203,7 @@ public final class Peer implements Connection {
   public CompletableFuture<TxResult> transactFor(
       Sender sender, TxRequest request, Duration timeout) {
     requireOpen();
-    // Until rights are enabled, the writer may be of a release that knows no viewers. One that has
-    // a policy refuses a token that comes without its viewer.
-    boolean omitsViewer =
-        sender.tokenHash() != null && !shared.policies().isEnabled(follower.view().db().schema());
-    return writer.transactFor(
-        omitsViewer ? sender.withViewer(null) : sender,
-        numbering.checked(request, sender.database()),
-        timeout);
+    return writer.transactFor(sender, numbering.checked(request, sender.database()), timeout);
   }
 
   @Override
@@ -292,6 +285,10 @@ public final class Peer implements Connection {
     Db held = bases.held();
     return shared.policies().isEnabled(held.schema())
         && TimeLimit.usual(host).read(() -> shared.policies().rights(held, viewer) != null);
+  }
+
+  private boolean hasRightsEnabled() {
+    return shared.policies().isEnabled(bases.held().schema());
   }
 
   Host host() {

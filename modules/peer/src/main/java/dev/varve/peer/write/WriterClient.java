@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ public final class WriterClient implements AutoCloseable {
   private final Host host;
   private final WriterSearch search;
   private final LongConsumer onSaved;
+  private final BooleanSupplier hasRightsEnabled;
 
   /** Apart from the host's timers, one of which may be kept sending all that is due. */
   private final Loop deadlines;
@@ -56,11 +58,13 @@ public final class WriterClient implements AutoCloseable {
   private boolean closed;
 
   public WriterClient(Host host, Cluster cluster) {
-    this(host, cluster, unused -> {});
+    this(host, cluster, unused -> {}, () -> true);
   }
 
   /** Takes who is to hear the number of each saved transaction, before its caller does. */
-  public WriterClient(Host host, Cluster cluster, LongConsumer onSaved) {
+  public WriterClient(
+      Host host, Cluster cluster, LongConsumer onSaved, BooleanSupplier hasRightsEnabled) {
+    this.hasRightsEnabled = hasRightsEnabled;
     this.host = host;
     this.onSaved = onSaved;
     this.deadlines = host.newLoop("write-deadlines");
@@ -147,7 +151,11 @@ public final class WriterClient implements AutoCloseable {
     String adminToken = sender.adminToken();
     Long attempt = sender.attempt();
     Viewer viewer = sender.viewer();
-    if (viewer != null) {
+    // Until rights are enabled, the writer may be of a release that knows no viewers. One that has
+    // a
+    // policy refuses a token that comes without its viewer, and the offer is then made again.
+    boolean isOfToken = attempt != null && sender.tokenHash() != null;
+    if (viewer != null && (!isOfToken || hasRightsEnabled.getAsBoolean())) {
       TxProtocol.ForViewer call =
           new TxProtocol.ForViewer(offer, viewer, attempt, adminToken, sender.tokenHash());
       return host.network().call(writer, TxProtocol.FOR_VIEWER, call, limit);
