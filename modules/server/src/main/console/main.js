@@ -174,7 +174,7 @@ function menu(current) {
       ),
     ),
     policyApplies()
-      ? h("span", { role: "note" }, "A policy applies: some facts may be hidden")
+      ? h("span", { role: "note", title: "Some facts may be hidden from you" }, "A policy applies")
       : "",
     labelled("Dates and times in", zonePicker),
     h("button", { type: "button", click: signOut }, "Sign out"),

@@ -62,6 +62,7 @@ class CallsTest {
             "tx.hail",
             "tx.load",
             "tx.offer",
+            "tx.offerForViewer",
             "tx.savedDigests",
             "tx.savedKeys",
             "tx.sync",
