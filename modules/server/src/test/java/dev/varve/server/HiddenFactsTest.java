@@ -103,7 +103,7 @@ class HiddenFactsTest {
     Probe search =
         new Probe(
             "/v1/query",
-            "{'query': '[:find ?e :in $ ?w :where [(fulltext $ :note/body ?w) [[?e]]]]', 'args': ['card ses*'], 'asOf': 2, 'explain': true}");
+            "{'query': '[:find ?e :in $ ?w ?none :where [(fulltext $ :note/body ?w) [[?e]]] [(fulltext $ :note/body ?none) [[?e]]]]', 'args': ['card ses*', 'zzz'], 'asOf': 2, 'explain': true}");
     assertThat(reply(guessed, caller, search))
         .contains("plan")
         .isEqualTo(reply(other, caller, search));
