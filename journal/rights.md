@@ -32,7 +32,7 @@ A write is judged twice. All that it mentions must be readable before any rule r
 redundant assertion confirms a guess. What it changes must then be writable. Such a write has no draft, because its verdict rests on
 facts that a draft does not watch.
 
-These would have leaked, and are closed:
+By reading the code, these would have leaked, and are closed:
 
 - A stored refusal was repeated to whoever sent the same key and data.
 - A composite holds the values of its sources, and a new constraint's refusal quotes two values.
@@ -76,3 +76,6 @@ The replies must be the same. The same reads must differ for somebody who sees a
 
 The test in a browser found one bug. An idle peer had not yet heard that rights were enabled, so it sent a write without its groups, and kept
 doing so until the write timed out. That choice is now made for each attempt.
+
+Five guards were then removed together. Tests failed for four: the pull's filter, the check for gains, the stored refusal and the cursor. None failed
+without the guard on full-text candidates, in three shapes of query, so that leak is reasoned and has not been shown.
