@@ -71,9 +71,7 @@ class LogCopiesTest {
   private static byte[] rewritten(long file, byte[] content, String from, String to) {
     byte[] changed = bytes(new String(content, StandardCharsets.ISO_8859_1).replace(from, to));
     ByteBuffer view = ByteBuffer.wrap(changed);
-    for (int at = 0;
-        at < changed.length && changed[at] == 'V';
-        at += HEADER + view.getInt(at + 4)) {
+    for (int at = 0; at < changed.length; at += HEADER + view.getInt(at + 4)) {
       view.putInt(at + 20, crc(view.slice(at + HEADER, view.getInt(at + 4))));
       ByteBuffer salted = ByteBuffer.allocate(12 + HEADER - 4).putLong(file).putInt(at);
       view.putInt(at + 24, crc(salted.put(changed, at, HEADER - 4).flip()));

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,14 +33,6 @@ final class Journal {
   private static final long SLOW_SYNC_NS = Duration.ofMillis(100).toNanos();
 
   private static final Duration TURN = Duration.ofMillis(200);
-
-  /** A file grows by this share of its size, up to the most filler that one sync should carry. */
-  private static final int GROWTH_DIVISOR = 8;
-
-  private static final int MOST_FILLER_BYTES = 512 << 10;
-
-  /** Longer writes, such as an import's, would gain too little for being written twice. */
-  private static final int SHORT_WRITE_BYTES = 32 << 10;
 
   /** Entries that share a sync. */
   private static final class Write {
@@ -78,11 +69,6 @@ final class Journal {
   private @Nullable Reach synced;
   private long unsyncedBytes;
   private volatile Disk.@Nullable OpenFile open;
-
-  /** Where the open file's entries end, and its filler. The disk's loop owns them. */
-  private int writtenEnd;
-
-  private int fillerEnd;
 
   Journal(Host host, Executor loop, Loop diskLoop, long lastFile, long states) {
     this.host = host;
@@ -270,12 +256,7 @@ final class Journal {
   private void sync(Write write) throws IOException {
     long startNs = host.nowNs();
     if (write.offset == 0) {
-      try {
-        dropFiller();
-      } finally {
-        // Or a failed write would be cut off the file before its own.
-        closeFile();
-      }
+      closeFile();
       open = host.disk().create(JournalFormat.path(write.file));
     }
     Disk.OpenFile target = open;
@@ -283,8 +264,6 @@ final class Journal {
       throw new IOException("the journal is closed");
     }
     target.write(write.offset, write.bytes.buffer(), 0, write.bytes.size());
-    writtenEnd = write.offset + write.bytes.size();
-    addFiller(target, write.bytes.size());
     target.sync();
     target.checkInPlace();
     if (write.offset == 0) {
@@ -302,26 +281,6 @@ final class Journal {
           write.offset,
           queuedNs / 1_000_000);
     }
-  }
-
-  private void addFiller(Disk.OpenFile target, int lastWriteBytes) throws IOException {
-    int length = Math.min(writtenEnd / GROWTH_DIVISOR, MOST_FILLER_BYTES);
-    if (writtenEnd > fillerEnd && lastWriteBytes <= SHORT_WRITE_BYTES) {
-      byte[] filler = new byte[length];
-      Arrays.fill(filler, JournalFormat.FILLER);
-      target.write(writtenEnd, filler, 0, length);
-      fillerEnd = writtenEnd + length;
-    }
-  }
-
-  /** Only the last file may have filler, so that in any other a lost write shows. */
-  private void dropFiller() throws IOException {
-    Disk.OpenFile full = open;
-    if (full != null && fillerEnd > writtenEnd) {
-      full.truncate(writtenEnd);
-      full.sync();
-    }
-    fillerEnd = 0;
   }
 
   /** After a failed sync the kernel may go on showing bytes that it will never write. */

@@ -10,14 +10,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
- * The bytes of the journal's files, {@code log/<number>}. No entry is ever written over.
+ * The bytes of the journal's files, {@code log/<number>}. They are only ever appended to.
  *
  * <pre>
- * file   = entry* filler*
+ * file   = entry*
  * entry  = header body
  * header = "VLG" version:u8 length:i32 synced:i32 states:i64 bodyCrc:i32 headerCrc:i32
  * </pre>
@@ -27,18 +26,9 @@ import java.util.zip.CRC32C;
  * the states written so far, which shows when the last one is missing. The header's CRC-32C also
  * covers the file's number and the entry's offset, so a scan can find its footing after bad bytes,
  * and does not take a misplaced write for an entry.
- *
- * <p>The last file may end in filler, over which the next entries are written. Their sync then has
- * no new size or block to record. Filler is not zero, which is what damage often leaves, and no
- * write ends in that byte, since each ends in a varint.
  */
 final class JournalFormat {
   static final String DIRECTORY = "log";
-
-  static final byte FILLER = (byte) 0xA5;
-
-  /** A power loss keeps or drops each sector of a write whole. */
-  private static final int SECTOR = 512;
 
   private static final int MAGIC = 0x564C47;
   private static final int VERSION = 1;
@@ -70,60 +60,25 @@ final class JournalFormat {
   }
 
   /**
-   * Returns where the first entry starts that is not sound, or -1. The last file may end in filler,
-   * and in part of a write that is under way or was cut short.
+   * Returns where the first entry starts that is not sound, or -1. The last file may end in part of
+   * one, which a write that is under way or was cut short explains.
    */
   static int firstDamage(long file, byte[] bytes, boolean last) {
     int end = 0;
     for (Found found : scan(file, 0, bytes)) {
-      if (found.synced() > end
+      if (found.place().offset() != end
           || (found.entry() instanceof Entry.Logged logged && !logged.record().isIntact())) {
         return end;
       }
-      end = found.place().offset() == end ? found.place().end() : end;
+      end = found.place().end();
     }
-    return end == bytes.length || (last && isUnfinished(file, bytes, end)) ? -1 : end;
-  }
-
-  /** Tells whether the end or a sector of the entry at an offset has yet to be written. */
-  private static boolean isUnfinished(long file, byte[] bytes, int start) {
-    int written = withoutFiller(bytes);
-
     ByteBuffer view = ByteBuffer.wrap(bytes);
-    boolean hasHeader =
-        written - start >= HEADER
-            && view.getInt(start + 24) == headerCrc(bytes, start, file, start);
-    if (!hasHeader && IntStream.range(start, written).anyMatch(at -> isStray(bytes, start, at))) {
-      return false;
-    }
-    int length = hasHeader ? view.getInt(start + 4) : 0;
-    if (length > written - start - HEADER) {
-      return true;
-    }
-    for (int from = start, to; from < start + HEADER + length; from = to) {
-      to = Math.min(bytes.length, (from / SECTOR + 1) * SECTOR);
-      if (IntStream.range(from, to).allMatch(at -> bytes[at] == FILLER)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Tells whether a byte has only filler around it, and so is no part of a write. */
-  private static boolean isStray(byte[] bytes, int start, int at) {
-    return bytes[at] != FILLER
-        && (at > start || bytes[at] != MAGIC >> 16)
-        && IntStream.range(Math.max(start, at - 2), Math.min(bytes.length, at + 3))
-            .allMatch(near -> near == at || bytes[near] == FILLER);
-  }
-
-  /** Returns the size of a file without the filler at its end. */
-  static int withoutFiller(byte[] bytes) {
-    int size = bytes.length;
-    while (size > 0 && bytes[size - 1] == FILLER) {
-      size--;
-    }
-    return size;
+    int room = bytes.length - end - HEADER;
+    boolean partial =
+        room < 0
+            || (view.getInt(end + 24) == headerCrc(bytes, end, file, end)
+                && view.getInt(end + 4) > room);
+    return end == bytes.length || (last && partial) ? -1 : end;
   }
 
   /**

@@ -25,10 +25,8 @@ public final class LogFiles {
     for (long file : files) {
       String path = JournalFormat.path(file);
       try {
-        int at = firstDamage(disk, file, files);
-        // A running node may have overtaken the reading, which then saw filler before later
-        // entries.
-        if (at >= 0 && at == firstDamage(disk, file, files)) {
+        int at = JournalFormat.firstDamage(file, disk.readAll(path), file == files.getLast());
+        if (at >= 0) {
           damaged.add(path + " is damaged in the entry at byte " + at);
         }
       } catch (NoSuchFileException trimmed) {
@@ -38,10 +36,5 @@ public final class LogFiles {
       }
     }
     return new Damaged(damaged);
-  }
-
-  private static int firstDamage(Disk disk, long file, List<Long> files) throws IOException {
-    return JournalFormat.firstDamage(
-        file, disk.readAll(JournalFormat.path(file)), file == files.getLast());
   }
 }

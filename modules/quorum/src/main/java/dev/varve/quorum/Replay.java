@@ -208,10 +208,7 @@ final class Replay {
     int end = JournalFormat.untornEnd(scan(last));
     try (Disk.OpenFile file = disk.open(JournalFormat.path(last))) {
       if (file.size() > end) {
-        int torn = JournalFormat.withoutFiller(file.read(end, Math.toIntExact(file.size() - end)));
-        if (torn > 0) {
-          LOG.info("cutting {} torn bytes off {}", torn, JournalFormat.path(last));
-        }
+        LOG.info("cutting {} torn bytes off {}", file.size() - end, JournalFormat.path(last));
         file.truncate(end);
       }
       file.sync();

@@ -142,25 +142,6 @@ class DiskTest {
   }
 
   @Test
-  void mostWritesGoOverFillerWhichOnlyTheLastFileHas() {
-    Rig rig = Rig.of(3);
-    LogWriter writer = rig.writer("a");
-    SimDisk disk = rig.world.disk("s1");
-    int growths = 0;
-    for (long t = 1; t <= 300; t++) {
-      long before = disk.usedBytes();
-      rig.write(writer, t, t);
-      rig.run(5);
-      growths += disk.usedBytes() == before ? 0 : 1;
-    }
-    assertThat(growths).isLessThan(150);
-    List<byte[]> files = List.copyOf(disk.copy().files().values());
-    assertThat(files.subList(0, files.size() - 1))
-        .hasSizeGreaterThan(2)
-        .allMatch(file -> JournalFormat.withoutFiller(file) == file.length);
-  }
-
-  @Test
   void membersDamagedInDifferentPlacesHealEachOther() {
     Rig rig = filled(3, 100);
     damage(rig, "s1", 10);
