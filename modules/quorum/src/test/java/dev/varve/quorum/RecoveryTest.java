@@ -2,9 +2,11 @@ package dev.varve.quorum;
 
 import static dev.varve.quorum.Rig.batch;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimDisk;
 import dev.varve.storage.LogWriter;
@@ -14,6 +16,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator gives up s1, which alone holds transactions 2 to 6 and is only frozen. */
 class RecoveryTest {
@@ -143,5 +146,23 @@ class RecoveryTest {
     five.await(five.admin().recoverWithout("s2"));
     five.run(500);
     assertThat(five.writer("b").start().t()).isEqualTo(5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C176: the client keeps a group that no member saved",
+      withExceptions = VarveException.class)
+  void aRecoveryThatNoMemberSavedCanBeRunAgainByTheSameClient() {
+    loseTheEnd();
+    SimDisk.Image second = rig.world.disk("s2").copy();
+    SimDisk.Image third = rig.world.disk("s3").copy();
+    QuorumClient admin = rig.admin();
+    assertThatCode(() -> rig.await(admin.recoverWithout("s1"))).doesNotThrowAnyException();
+    rig.startFrom("s2", second);
+    rig.startFrom("s3", third);
+    rig.run(500);
+    rig.await(admin.recoverWithout("s1"));
+    rig.run(500);
+    assertThat(rig.votes("s2")).isTrue();
   }
 }

@@ -15,6 +15,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How much a transaction reads and holds, above all while others wait for it. */
 class EffortTest {
@@ -60,6 +61,34 @@ class EffortTest {
     assertThat(serial.facts).isLessThan(20);
     ledger.tx("[:db/retractEntity " + Ids.of(1001, 0) + "]");
     assertThat(apply(plan).datomCount()).isPositive();
+  }
+
+  @Test
+  void anAttributeWithNoIndexIsNotReadInItsTurnToBecomeUnique() {
+    assertThat(readInTurnToBecomeUnique(4 << 20)).isLessThan(20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C177: the serial stage reads all its values",
+      withExceptions = AssertionError.class)
+  void norIsOneThatOutgrowsTheWritersMemory() {
+    assertThat(readInTurnToBecomeUnique(4 << 10)).isLessThan(20);
+  }
+
+  private long readInTurnToBecomeUnique(long presentBytes) {
+    Ledger writer = new Ledger(true, presentBytes);
+    writer.tx(Ledger.CLAIMS);
+    writer.tx(many(1000, i -> "{:note/body \"" + i + "\"}"));
+    Plan plan =
+        writer.rules.plan(
+            writer.db(),
+            EncodedRequest.of(Ledger.request("[:db/add :note/body :db/unique :value]")));
+    writer.rules.rehearse(writer.db(), plan, writer.recent);
+    writer.tx("{:note/body \"meanwhile\"}");
+    Stamp stamp = new Stamp(writer.author, writer.position, Ledger.NOW_MICROS);
+    writer.rules.apply(serial.of(writer.db()), plan, stamp, writer.recent);
+    return serial.facts;
   }
 
   @Test
