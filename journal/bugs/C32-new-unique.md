@@ -18,7 +18,17 @@ The writer knows which indexes are still being built. It finds all of a transact
 
 ## Cost
 
-An admin may have to send `db/unique` again. An attribute that is made unique with no index still costs one pass for each transaction that writes it, until it is indexed. Not measured.
+An admin may have to send `db/unique` again. Those passes held up all writes for 6 to 13 s in [a record](../record-53c627b0.md). After a change of the schema every transaction in flight is judged again in the serial stage, and each made its own.
+
+## The second fix
+
+The writer now keeps an `InterimIndex` until the runs have theirs: for each value's hash, all who may hold it. One pass fills it before the change takes its turn, and the appender adds what comes.
+The serial stage checks only the hashes that several entities have had. A successor fills its own at the first write of the attribute.
+
+Seeding the filter of seen values was passed over, by arithmetic: one new value in a thousand would still cost a pass.
+
+With 300,000 values and 16 clients that write the attribute, [`stalls.py unique`](../experiments/serial-stage/stalls.py) had a slowest write of 2.83 s before and 0.09 s after, in one run each on five cores.
+It takes up to 44 bytes a value. An attribute that outgrows it is [C177](C177-large-new-unique.md). A function that looks a value up still reads the runs.
 
 ## Tests
 
