@@ -50,7 +50,7 @@ final class HedgedRead<T> implements Relays.Via {
   private static final long SOONEST_STORAGE_NS = Duration.ofSeconds(1).toNanos();
 
   /** Takes the place of that wait for a while, once one has proved to be in vain. */
-  private static final long WARY_NS = Duration.ofMillis(50).toNanos();
+  private static final long WARY_NS = Duration.ofMillis(500).toNanos();
 
   private static final long WARY_FOR_NS = Duration.ofSeconds(5).toNanos();
 
@@ -236,7 +236,7 @@ final class HedgedRead<T> implements Relays.Via {
         throw new NoRelay();
       }
       RelayLink second = used.isSilent() ? relays.second(used) : null;
-      return second != null && used.isSilentBeside(second) ? second : used;
+      return second != null && !second.isBehind() && used.isSilentBeside(second) ? second : used;
     }
 
     private R send(RelayLink to) {
@@ -314,6 +314,7 @@ final class HedgedRead<T> implements Relays.Via {
     private void blame(RelayLink to, VarveException failure) {
       if (failure.code() == ErrorCode.NOT_READY) {
         behind = true;
+        to.setBehind(true);
       } else if (failure.code() == ErrorCode.TIMEOUT && breaks++ == 0) {
         to.forgetClock();
       } else if (failure.code() == ErrorCode.TIMEOUT) {
@@ -351,7 +352,7 @@ final class HedgedRead<T> implements Relays.Via {
 
     /** Blocks until the next try is due, and paid for. */
     private void pause(RelayLink to, VarveException failure) {
-      boolean isPaid = shared.budget.isExhausted();
+      boolean isPaid = isInVain(failure);
       if (isPaid && !shared.budget.trySpend()) {
         throw failure;
       }
@@ -370,11 +371,15 @@ final class HedgedRead<T> implements Relays.Via {
         if (isPaid || shared.budget.trySpend()) {
           retried = true;
           return;
-        } else if (!backoff.left().isPositive() || shared.budget.isExhausted()) {
+        } else if (!backoff.left().isPositive() || isInVain(failure)) {
           throw failure;
         }
         over = host.delay(BUDGET_WATCH);
       }
+    }
+
+    private boolean isInVain(VarveException failure) {
+      return failure.code() == ErrorCode.OVERLOADED && shared.budget.isExhausted();
     }
 
     /** Looks after the call while no answer comes. Any thread may ask. */
@@ -413,7 +418,7 @@ final class HedgedRead<T> implements Relays.Via {
       long dueNs = Math.min(HEDGE_AFTER_NS, limitNs / 2);
       boolean silent = from.isSilent();
       RelayLink to = hedge == null && (silent || waitedNs >= dueNs) ? relays.second(from) : null;
-      if (to != null && (!to.isBusy() || waitedNs >= dueNs) && shared.budget.trySpend()) {
+      if (to != null && (!(to.isBusy() || to.isBehind()) || waitedNs >= dueNs) && shared.budget.trySpend()) {
         shared.calls.increment();
         shared.hedges.increment();
         long sentNs = host.nowNs();

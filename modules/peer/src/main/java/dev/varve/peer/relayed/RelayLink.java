@@ -45,6 +45,7 @@ final class RelayLink {
   private volatile long heardNs;
   private volatile long lastTripNs;
   private volatile boolean reachable;
+  private volatile boolean behind;
   private volatile boolean owesAnswer;
   private volatile long owedSinceNs;
   private long pingedNs;
@@ -68,6 +69,13 @@ final class RelayLink {
 
   /** Asks for its load, and whether it has reached a position. */
   CompletableFuture<RelayLoad> ask(Position goal) {
+    return send(goal).thenApply(answer -> {
+      behind = !answer.upToDate();
+      return answer;
+    });
+  }
+
+  private CompletableFuture<RelayLoad> send(Position goal) {
     long sentNs = host.nowNs();
     return host.network()
         .call(address, RelayLoad.ASK, goal, ASK_TIMEOUT)
@@ -95,7 +103,7 @@ final class RelayLink {
         owesAnswer = true;
       }
     }
-    return ask(Position.start(false));
+    return send(Position.start(false));
   }
 
   /** Notes any answer. */
@@ -137,6 +145,15 @@ final class RelayLink {
   /** Tells whether it answers at once and has no queue, so that a long wait has another cause. */
   boolean isIdle() {
     return reachable && !isSilent() && !isBusy() && lastTripNs - roundTripNs < PROMPT_NS;
+  }
+
+  /** Tells whether it lacked what the peer last asked it for. */
+  boolean isBehind() {
+    return behind;
+  }
+
+  void setBehind(boolean lacks) {
+    behind = lacks;
   }
 
   boolean isCold() {
