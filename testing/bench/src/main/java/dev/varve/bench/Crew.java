@@ -38,7 +38,7 @@ final class Crew {
 
   /**
    * @param arrivals gives rising times to one thread at a time, and then {@link Long#MAX_VALUE}
-   * @param calls prepares the call for a time, ahead of it. Neither may throw
+   * @param calls prepares the call for a time, on any thread. Neither may throw
    */
   Crew(RunClock clock, LongSupplier arrivals, LongFunction<Runnable> calls) {
     this.clock = clock;
@@ -89,13 +89,18 @@ final class Crew {
         long ns;
         do {
           ns = arrivals.getAsLong();
-          prepared.add(new Call(ns, ns == Long.MAX_VALUE ? () -> {} : calls.apply(ns)));
+          prepared.add(new Call(ns, prepare(ns)));
         } while (ns != Long.MAX_VALUE
             && ns - prepared.getFirst().intendedNs < BATCH_NS
             && prepared.size() < LARGEST_BATCH);
       }
       return prepared.remove();
     }
+  }
+
+  /** A late call is prepared outside the lock, or all workers would queue there. */
+  private Runnable prepare(long ns) {
+    return ns == Long.MAX_VALUE ? () -> {} : behind ? () -> calls.apply(ns).run() : calls.apply(ns);
   }
 
   private void awaitTurn() {

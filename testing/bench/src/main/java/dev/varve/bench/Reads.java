@@ -30,6 +30,11 @@ final class Reads {
 
   private static final List<Question> QUESTIONS = List.of(Question.values());
 
+  /** Made once, since a stack trace for each would take the cores from the other reads. */
+  @SuppressWarnings("StaticAssignmentOfThrowable")
+  private static final VarveException HOPELESS = new VarveException(
+              ErrorCode.OVERLOADED, "the driver is " + Calls.MOST_IN_FLIGHT + " reads behind");
+
   private final Seat seat;
   private final Plan plan;
   private final Checker checker;
@@ -213,8 +218,7 @@ final class Reads {
     public void run() {
       try {
         if (seat.clock().nowNs() > hopelessNs) {
-          throw new VarveException(
-              ErrorCode.OVERLOADED, "the driver is " + Calls.MOST_IN_FLIGHT + " reads behind");
+          throw HOPELESS;
         }
         Basis owed = owed(basis);
         DriverMeter.Stopwatch stopwatch = seat.meter().start();

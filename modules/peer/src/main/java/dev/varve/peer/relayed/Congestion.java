@@ -12,9 +12,7 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>A <em>surge</em>. For a second it has had clearly more reads than usual, and most calls for
  *       claims were slow or many reads were under way. A young process has no usual rate yet.
- *   <li>A <em>backlog</em>. For three seconds, three seconds' worth of reads have been waiting
- *       although others were being answered. Those count that have stayed away, since they wait for
- *       the application's threads.
+ *   <li>A <em>backlog</em>. For three seconds, many reads have been under way, and either they are three seconds' work or new ones begin only as others end. Then all the application's threads are busy, and the queue is in front of them.
  * </ul>
  *
  * <p>So a crowd that arrives all at once is no overload. Nor is an outage, the catching up after
@@ -22,8 +20,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>While it sheds, it keeps as many reads under way as it finishes in {@link #TARGET_NS}. By
  * Little's law, that is then how long they take. Where calls are slow for another reason, that
- * alone would choke the peer, so it also lets in the usual rate as long as those reads need not
- * queue.
+ * alone would choke the peer, so it also lets in the usual rate as long as few reads are under way.
  */
 final class Congestion {
   private static final Logger LOG = LoggerFactory.getLogger(Congestion.class);
@@ -94,14 +91,14 @@ final class Congestion {
   }
 
   /** Tells whether a new read may join so many. */
-  boolean admits(long nowNs, long underWay, boolean fetchesQueue) {
+  boolean admits(long nowNs, long underWay) {
     if (!shedding) {
       return true;
     }
     double earned = allowance + SPARE * usualPerNs * (nowNs - allowanceNs);
     double left = Math.min(earned, usualPerNs * SURGE_BORNE_NS);
     boolean admitted =
-        underWay < Math.max(LEAST_IN_FLIGHT, mostInFlight) || (left >= 1 && !fetchesQueue);
+        underWay < Math.max(LEAST_IN_FLIGHT, mostInFlight) || (left >= 1 && underWay < CROWD / 2);
     refused += admitted ? 0 : 1;
     allowance = Math.max(0, admitted ? left - 1 : left);
     allowanceNs = nowNs;
@@ -130,21 +127,23 @@ final class Congestion {
     startNs = nowNs;
     readsBefore += reads;
     if (shedding) {
-      stopIfCalm(lengthNs, reads);
+      stopIfCalm(lengthNs, reads, underWay.getAsLong());
     } else {
-      startIfOverloaded(lengthNs, reads, (double) finished / lengthNs, underWay.getAsLong());
+      startIfOverloaded(lengthNs, reads, finished, underWay.getAsLong());
     }
     refused = 0;
     answers = 0;
     slowLessPrompt = 0;
   }
 
-  private void startIfOverloaded(long lengthNs, long reads, double finishedPerNs, long underWay) {
+  private void startIfOverloaded(long lengthNs, long reads, long finished, long underWay) {
+    double finishedPerNs = (double) finished / lengthNs;
     boolean crowded = answers > 0 && underWay > Math.max(CROWD, finishedPerNs * SLOW_NS);
     boolean surge = isSurge(lengthNs, reads) && (slowLessPrompt > 0 || crowded);
     surgeNs = lasting(surgeNs, surge, lengthNs, SURGE_BORNE_NS);
-    boolean backlog =
-        crowded && underWay + overdueReads > Math.max(usualPerNs, finishedPerNs) * BACKLOG_WAIT_NS;
+    boolean poolIsFull = Math.abs(reads - finished) <= finished / 5;
+    double borne = Math.max(usualPerNs, finishedPerNs) * BACKLOG_WAIT_NS;
+    boolean backlog = crowded && (poolIsFull || underWay > borne);
     backlogNs = lasting(backlogNs, backlog, lengthNs, BACKLOG_BORNE_NS);
     if (surgeNs == SURGE_BORNE_NS || backlogNs == BACKLOG_BORNE_NS) {
       LOG.warn("More reads are asked for than can be made, so some are now refused");
@@ -176,9 +175,9 @@ final class Congestion {
   }
 
   /** How long the overload lasted is kept, so shedding resumes at once if it stops too soon. */
-  private void stopIfCalm(long lengthNs, long reads) {
+  private void stopIfCalm(long lengthNs, long reads, long underWay) {
     calmNs = refused > FEW * reads ? lengthNs - PERIOD_NS : calmNs + lengthNs;
-    if (calmNs >= CALM_NS) {
+    if (calmNs >= CALM_NS && underWay < CROWD) {
       LOG.info("Reads are no longer refused");
       shedding = false;
     }

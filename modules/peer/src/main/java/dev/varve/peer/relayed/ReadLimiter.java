@@ -96,7 +96,7 @@ public final class ReadLimiter {
   private synchronized boolean admits() {
     long nowNs = host.nowNs();
     congestion.advance(nowNs, this::underWay);
-    boolean admits = congestion.admits(nowNs, underWay(), waiting > 0);
+    boolean admits = congestion.admits(nowNs, underWay());
     refusals.add(admits ? 0 : 1);
     return admits;
   }
