@@ -31,16 +31,7 @@ record TimeLimit(Host host, Duration limit) {
 
   /** Makes a read that starts new work, such as a pull or a query, and so may be shed. */
   <T extends @Nullable Object> T request(Supplier<T> work) {
-    if (host.deadline() != null) {
-      return work.get();
-    }
-    ReadLimiter limiter = ReadLimiter.of(host);
-    limiter.begin();
-    try {
-      return read(work);
-    } finally {
-      limiter.end();
-    }
+    return host.deadline() != null ? work.get() : ReadLimiter.of(host).admit(() -> read(work));
   }
 
   /** Makes a read. One that is part of another has that one's deadline. */

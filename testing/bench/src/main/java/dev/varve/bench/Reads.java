@@ -32,8 +32,9 @@ final class Reads {
 
   /** Made once, since a stack trace for each would take the cores from the other reads. */
   @SuppressWarnings("StaticAssignmentOfThrowable")
-  private static final VarveException HOPELESS = new VarveException(
-              ErrorCode.OVERLOADED, "the driver is " + Calls.MOST_IN_FLIGHT + " reads behind");
+  private static final VarveException HOPELESS =
+      new VarveException(
+          ErrorCode.OVERLOADED, "the driver is " + Calls.MOST_IN_FLIGHT + " reads behind");
 
   private final Seat seat;
   private final Plan plan;

@@ -55,6 +55,8 @@ class PeerOverloadTest {
     onNarrowLink(load -> {
       int best = load.capacity();
       load.offer(USUAL, 25);
+      Consumer<Database> cached = db -> assertThat(db.pull("[*]", Claims.claim(1))).isNotNull();
+      load.stage.world.await(load.start(cached));
       load.stage.network.limit("p1", BYTES_A_SECOND * USUAL / best / 3);
 
       List<CompletableFuture<Result>> reads = new ArrayList<>();
@@ -67,6 +69,10 @@ class PeerOverloadTest {
         reads.addAll(begun);
         load.stage.world.runFor(Duration.ofSeconds(1).dividedBy(USUAL));
       }
+      load.stage.world.runFor(PROMPT.multipliedBy(2));
+      reads.addAll(load.atOnce(15));
+      assertThat(load.stage.world.await(load.start(cached)))
+          .isEqualTo(new Result(null, Duration.ZERO));
       assertThat(reads.size()).as("reads that have had a thread").isEqualTo(14 * USUAL);
       assertThat(load.results(reads))
           .filteredOn(result -> !result.isAnswered())
@@ -185,6 +191,24 @@ class PeerOverloadTest {
       assertThat(afterKill).allMatch(Result::isPrompt);
       assertThat(load.figure("peer_relay_hedges")).isBetween(1.0, 20.0);
       stage.rig.start("r1");
+    });
+  }
+
+  @Test
+  void aMomentsSilenceSendsNoReadToARelayThatIsBehind() {
+    Stage.play(stage -> {
+      Load load = new Load(stage);
+      try (var _ = stage.network.hold(message -> message.to().equals("r2") && message.reply())) {
+        stage.trial.write("p1", Claims.setReserve(0, 5));
+        load.results(load.offer(USUAL, 3));
+        try (var detours =
+            stage.network.hold(Stage.from("p1", Timed.READ.name()).and(m -> m.to().equals("r2")))) {
+          stage.rig.host("r1").pause();
+          stage.world.schedule(Duration.ofMillis(80), stage.rig.host("r1")::resume);
+          assertThat(load.results(load.offer(USUAL, 1))).allMatch(Result::isAnswered);
+          assertThat(detours.caught()).isZero();
+        }
+      }
     });
   }
 

@@ -12,7 +12,9 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>A <em>surge</em>. For a second it has had clearly more reads than usual, and most calls for
  *       claims were slow or many reads were under way. A young process has no usual rate yet.
- *   <li>A <em>backlog</em>. For three seconds, many reads have been under way, and either they are three seconds' work or new ones begin only as others end. Then all the application's threads are busy, and the queue is in front of them.
+ *   <li>A <em>backlog</em>. For three seconds, many reads have been under way, and either they are
+ *       three seconds' work or new ones begin only as others end. Then all the application's
+ *       threads are busy, and the queue is in front of them.
  * </ul>
  *
  * <p>So a crowd that arrives all at once is no overload. Nor is an outage, the catching up after
@@ -20,9 +22,16 @@ import org.slf4j.LoggerFactory;
  *
  * <p>While it sheds, it keeps as many reads under way as it finishes in {@link #TARGET_NS}. By
  * Little's law, that is then how long they take. Where calls are slow for another reason, that
- * alone would choke the peer, so it also lets in the usual rate as long as few reads are under way.
+ * alone would choke the peer, so it also lets in the usual rate as long as few reads are under way,
+ * and otherwise those of them that are cached.
  */
 final class Congestion {
+  enum Verdict {
+    ADMITTED,
+    ONLY_IF_CACHED,
+    REFUSED
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Congestion.class);
 
   private static final long PERIOD_NS = Duration.ofMillis(250).toNanos();
@@ -90,19 +99,24 @@ final class Congestion {
     return shedding;
   }
 
-  /** Tells whether a new read may join so many. */
-  boolean admits(long nowNs, long underWay) {
+  /** Says what becomes of a new read that would join so many. */
+  Verdict judge(long nowNs, long underWay) {
     if (!shedding) {
-      return true;
+      return Verdict.ADMITTED;
     }
     double earned = allowance + SPARE * usualPerNs * (nowNs - allowanceNs);
     double left = Math.min(earned, usualPerNs * SURGE_BORNE_NS);
+    boolean usual = left >= 1;
     boolean admitted =
-        underWay < Math.max(LEAST_IN_FLIGHT, mostInFlight) || (left >= 1 && underWay < CROWD / 2);
+        underWay < Math.max(LEAST_IN_FLIGHT, mostInFlight) || (usual && underWay < CROWD / 2);
     refused += admitted ? 0 : 1;
-    allowance = Math.max(0, admitted ? left - 1 : left);
+    allowance = Math.max(0, admitted || usual ? left - 1 : left);
     allowanceNs = nowNs;
-    return admitted;
+    return admitted ? Verdict.ADMITTED : usual ? Verdict.ONLY_IF_CACHED : Verdict.REFUSED;
+  }
+
+  void refusedByRelay() {
+    refused++;
   }
 
   void answered() {

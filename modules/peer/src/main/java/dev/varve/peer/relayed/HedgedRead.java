@@ -283,7 +283,7 @@ final class HedgedRead<T> implements Relays.Via {
           return second;
         } else if (to.isCold() && direct != null && isWary() && shared.limiter.hasRoomInStorage()) {
           throw new NoRelay();
-        } else if (shared.limiter.isShedding()) {
+        } else if (shared.limiter.passesRefusalOn()) {
           throw failure;
         }
       } else if (!backoff.left().isPositive()) {
@@ -418,7 +418,9 @@ final class HedgedRead<T> implements Relays.Via {
       long dueNs = Math.min(HEDGE_AFTER_NS, limitNs / 2);
       boolean silent = from.isSilent();
       RelayLink to = hedge == null && (silent || waitedNs >= dueNs) ? relays.second(from) : null;
-      if (to != null && (!(to.isBusy() || to.isBehind()) || waitedNs >= dueNs) && shared.budget.trySpend()) {
+      if (to != null
+          && (!(to.isBusy() || to.isBehind()) || waitedNs >= dueNs)
+          && shared.budget.trySpend()) {
         shared.calls.increment();
         shared.hedges.increment();
         long sentNs = host.nowNs();

@@ -1,7 +1,9 @@
 package dev.varve.peer.relayed;
 
 import dev.varve.feed.Timed.Priority;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.peer.relayed.Congestion.Verdict;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.runtime.Unit;
@@ -15,6 +17,8 @@ import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the fetches that a peer has in flight. Thread-safe.
@@ -76,29 +80,46 @@ public final class ReadLimiter {
     return host.shared(ReadLimiter.class, () -> new ReadLimiter(host));
   }
 
-  /** Begins a read, which must {@link #end}, or fails as overloaded. */
-  public void begin() {
+  /** Makes a read, or fails at once as overloaded. */
+  public <T extends @Nullable Object> T admit(Supplier<T> read) {
     reads.increment();
-    if (isShedding() && !admits()) {
-      throw VarveException.shed("this peer is asked for more reads than it can make: try again");
+    Verdict verdict = congestion.isShedding() ? judge() : Verdict.ADMITTED;
+    if (verdict == Verdict.REFUSED) {
+      throw shed();
+    } else if (verdict == Verdict.ONLY_IF_CACHED) {
+      return withoutWaiting(read);
     }
     admitted.increment();
+    try {
+      return read.get();
+    } finally {
+      finished.increment();
+    }
   }
 
-  public void end() {
-    finished.increment();
+  private <T extends @Nullable Object> T withoutWaiting(Supplier<T> read) {
+    try {
+      return host.limited(Duration.ZERO, this::shed, read);
+    } catch (VarveException e) {
+      throw e.code() == ErrorCode.TIMEOUT ? shed() : e;
+    }
   }
 
-  boolean isShedding() {
+  private VarveException shed() {
+    refusals.increment();
+    return VarveException.shed("this peer is asked for more reads than it can make: try again");
+  }
+
+  /** Notes a relay's refusal, and tells whether to pass it on. */
+  synchronized boolean passesRefusalOn() {
+    congestion.refusedByRelay();
     return congestion.isShedding();
   }
 
-  private synchronized boolean admits() {
+  private synchronized Verdict judge() {
     long nowNs = host.nowNs();
     congestion.advance(nowNs, this::underWay);
-    boolean admits = congestion.admits(nowNs, underWay());
-    refusals.add(admits ? 0 : 1);
-    return admits;
+    return congestion.judge(nowNs, underWay());
   }
 
   private long underWay() {
@@ -117,6 +138,7 @@ public final class ReadLimiter {
 
   private Turn enter(Lane lane) {
     NonBlockingAttempt.beforeSlowWork();
+    host.checkDeadline();
     Turn turn = new Turn(lane);
     join(turn, host.timeLeftNs());
     if (!turn.granted.isDone()) {

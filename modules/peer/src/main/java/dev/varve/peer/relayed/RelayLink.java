@@ -69,10 +69,11 @@ final class RelayLink {
 
   /** Asks for its load, and whether it has reached a position. */
   CompletableFuture<RelayLoad> ask(Position goal) {
-    return send(goal).thenApply(answer -> {
-      behind = !answer.upToDate();
-      return answer;
-    });
+    return send(goal)
+        .thenApply(answer -> {
+          behind = !answer.upToDate();
+          return answer;
+        });
   }
 
   private CompletableFuture<RelayLoad> send(Position goal) {
