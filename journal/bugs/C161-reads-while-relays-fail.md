@@ -74,6 +74,20 @@ The whole command ran on six cores of a crowded machine, where it is meant for t
 
 In the last, peers had no relay for 54 s, and most failed reads were waiting for a turn at storage. Turns have since been given by deadline. That has not been run.
 
+## Why peers left a relay that was not hurt
+
+A hedge that won counted as a failed read. After one such read a peer hedged at 50 ms, so on busy cores any relay "kept failing". [With cold relays](../cold-and-overloaded-relays.md) that moved a peer over 40 times in a minute.
+That the same happened in [the record of 53c627b0](../record-53c627b0.md) is inferred. The detector is deleted, and the log now says how a relay failed.
+
+Three smaller runs then logged every failed call, on six crowded cores. No embedded peer left an unhurt relay for a failed read. They showed two more causes, which are fixed:
+
+- When its relay was 10 ms late with a ping, a peer sent reads to the second, although that one was cut off. Each waited there for 400 ms.
+- Once storage had answered a read, it raced every call from 50 ms on, and each win renewed that. Queries were taken back as soon, and then cost the relay several calls. It now ends after 5 s if the relay answers others.
+  The last two runs waited 500 ms instead, which failed reads of several calls in the simulation.
+
+**Reads still failed:** 466 in two rounds at 500 reads a second, before those two fixes, and none of them in the second round. Then 89 in one round at 600, and 1,308 while threads were being dumped.
+The dumps show reads waiting for turns while the JVMs compile. Once, a peer's connection to the unhurt relay was silent for 3 s while another peer's was not. That was not explained.
+
 ## Cost
 
 A hedge makes one more call, at the same time as its read. A patient peer whose relay is over 2 s behind a read now leaves it sooner, perhaps for storage.

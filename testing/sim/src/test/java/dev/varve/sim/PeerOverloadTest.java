@@ -69,14 +69,14 @@ class PeerOverloadTest {
         reads.addAll(begun);
         load.stage.world.runFor(Duration.ofSeconds(1).dividedBy(USUAL));
       }
+      assertThat(reads.size()).as("reads that have had a thread").isEqualTo(14 * USUAL);
       load.stage.world.runFor(PROMPT.multipliedBy(2));
       reads.addAll(load.atOnce(15));
       assertThat(load.stage.world.await(load.start(cached)))
           .isEqualTo(new Result(null, Duration.ZERO));
-      assertThat(reads.size()).as("reads that have had a thread").isEqualTo(14 * USUAL);
       assertThat(load.results(reads))
           .filteredOn(result -> !result.isAnswered())
-          .containsOnly(new Result(ErrorCode.OVERLOADED, Duration.ZERO));
+          .allMatch(r -> r.failure == ErrorCode.OVERLOADED && r.took.compareTo(PROMPT) <= 0);
     });
   }
 

@@ -50,7 +50,7 @@ final class HedgedRead<T> implements Relays.Via {
   private static final long SOONEST_STORAGE_NS = Duration.ofSeconds(1).toNanos();
 
   /** Takes the place of that wait for a while, once one has proved to be in vain. */
-  private static final long WARY_NS = Duration.ofMillis(500).toNanos();
+  private static final long WARY_NS = Duration.ofMillis(50).toNanos();
 
   private static final long WARY_FOR_NS = Duration.ofSeconds(5).toNanos();
 
@@ -87,12 +87,15 @@ final class HedgedRead<T> implements Relays.Via {
     /** When storage last answered a read that no relay had. */
     private volatile long storageWonNs;
 
+    private volatile long relayAnsweredNs;
+
     Shared(Host host, Relays relays) {
       this.host = host;
       this.relays = relays;
       budget = RetryBudget.of(host);
       limiter = ReadLimiter.of(host);
       storageWonNs = host.nowNs() - WARY_FOR_NS;
+      relayAnsweredNs = storageWonNs;
       calls = host.metrics().counter("peer_relay_calls", "Calls that reads made to relays");
       refusals =
           host.metrics().counter("peer_relay_refusals", "Of those, the ones refused as overload");
@@ -166,6 +169,15 @@ final class HedgedRead<T> implements Relays.Via {
 
   private boolean isWary() {
     return host.nowNs() - shared.storageWonNs < WARY_FOR_NS;
+  }
+
+  /**
+   * Storage often wins an early race with a relay that works, which must not prolong those races.
+   */
+  private void noteStorageWon() {
+    if (!isWary() || host.nowNs() - shared.relayAnsweredNs > SOONEST_STORAGE_NS) {
+      shared.storageWonNs = host.nowNs();
+    }
   }
 
   private static boolean succeeded(@Nullable CompletableFuture<?> future) {
@@ -252,6 +264,7 @@ final class HedgedRead<T> implements Relays.Via {
               backoff.left(),
               () -> isWorthWaiting(to, place));
       relays.heard(to);
+      shared.relayAnsweredNs = sentNs;
       turn.answered(sentNs, to.roundTripNs());
       return reply;
     }
@@ -462,7 +475,7 @@ final class HedgedRead<T> implements Relays.Via {
                 T answer = read.get();
                 own.answeredByStorage();
                 if (!turn.isClosed()) {
-                  shared.storageWonNs = host.nowNs();
+                  noteStorageWon();
                   shared.budget.refund();
                 }
                 return answer;
