@@ -58,7 +58,7 @@ class ClosedClaimsTest {
     String query = "[:find (sum ?r) . :with ?c :in $ [?c ...] :where [?c :claim/reserve ?r]]";
     return new Question(
         "the sum of the reserves",
-        db -> String.valueOf((Object) db.query(query, claims)),
+        db -> String.valueOf(db.query(query, claims)),
         (model, t) ->
             String.valueOf(
                 model.asOf(t).facts().stream()
