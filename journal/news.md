@@ -38,7 +38,7 @@ Five of the wakings are the lag detector's timer, which also tells a peer that i
 Two guesses were wrong:
 
 - **That every reader with old news should wait.** Under overload replies are slow, so the news is always old, and the simulation's reads waited 10 ms only to be refused.
-  Now nobody waits while a fetch that asked in time is under way.
+  Now nobody waits while a fetch that asked in time is under way, or while the peer is shedding reads.
 - **That a poll a second would often fall behind what the relay can list,** and so need a ring of changes. None of 96 idle polls did, so there is no ring.
 
 ## What to send
@@ -83,4 +83,8 @@ The guess is wasted on a reader who presents a new t and then reads something el
 Only relays read a call's age, and it is on the relay's clock, which a peer learns by asking for the load. In the header it would replace one small codec.
 But storage nodes and transactors of `8a3900f3` must still be called during an upgrade, so every connection would need to agree on a version first. That adds more than it deletes.
 
-Five calls without a deadline, which no peer of this release made, are deleted.
+Five calls without a deadline, which no peer of this release made, are deleted. A peer of `8a3900f3` turned from a new relay to storage, and read its writes there.
+
+## The simulation
+
+Seeds 1 to 300 broke no invariant at `1f96d526`. `NewsTest` shows a commit to a reader and to a subscriber within 50 ms. That was not timed on a quiet machine.

@@ -80,6 +80,10 @@ public final class ReadLimiter {
     return host.shared(ReadLimiter.class, () -> new ReadLimiter(host));
   }
 
+  boolean isShedding() {
+    return congestion.isShedding();
+  }
+
   /** Makes a read, or fails at once as overloaded. */
   public <T extends @Nullable Object> T admit(Supplier<T> read) {
     reads.increment();

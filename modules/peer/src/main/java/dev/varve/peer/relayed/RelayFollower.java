@@ -147,7 +147,7 @@ public final class RelayFollower implements Following {
   /**
    * News that is a pace old is asked for again, and a reader waits for that once it is a third
    * older. A relay that is silent holds up readers only for the first pace, and one that was asked
-   * in time not at all.
+   * in time not at all. Nor do they wait while the peer is shedding reads.
    */
   @Override
   public void refresh(Duration limit) {
@@ -173,7 +173,8 @@ public final class RelayFollower implements Following {
             refresh.startNs + paceNs - nowNs,
             Math.min(TimeUnit.NANOSECONDS.convert(limit), host.timeLeftNs()) / 2);
     long staleNs = nowNs - ageNs + paceNs + paceNs / 3;
-    if (!followsFile && nowNs - staleNs > 0 && waitNs > 0 && !db.awaitsNewsSince(staleNs)) {
+    boolean mayWait = !followsFile && !ReadLimiter.of(host).isShedding();
+    if (mayWait && nowNs - staleNs > 0 && waitNs > 0 && !db.awaitsNewsSince(staleNs)) {
       try {
         host.awaitAtMost(Duration.ofNanos(waitNs), refresh.done);
       } catch (VarveException e) {
