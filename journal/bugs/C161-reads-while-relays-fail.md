@@ -87,6 +87,7 @@ Three smaller runs then logged every failed call, on six crowded cores. No embed
 
 **Reads still failed:** 466 in two rounds at 500 reads a second, before those two fixes, and none of them in the second round. Then 89 in one round at 600, and 1,308 while threads were being dumped.
 The dumps show reads waiting for turns while the JVMs compile. Once, a peer's connection to the unhurt relay was silent for 3 s while another peer's was not. That was not explained.
+With both fixes, two rounds at 500 failed 2, just after the first turn to storage. The machine may have been quieter by then.
 
 ## Cost
 
