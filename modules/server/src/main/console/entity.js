@@ -2,7 +2,15 @@
 
 /** @import { Basis } from "./api.js" */
 /** @import { SharedValue } from "./holders.js" */
-import { attributeById, basis, newestBasis, parseExactly, parseToSend, send } from "./api.js";
+import {
+  attributeById,
+  basis,
+  newestBasis,
+  parseExactly,
+  parseToSend,
+  policyApplies,
+  send,
+} from "./api.js";
 import { count, h, problem, saveButton } from "./dom.js";
 import {
   formerNotice,
@@ -51,9 +59,8 @@ export async function entityPage(view, params, left) {
   }
   const story = await Story.of(e, newest);
   if (story.steps.length === 0) {
-    throw new Error(
-      `Entity ${e} has never had any facts. Choose Find, and type the claim number there.`,
-    );
+    const lack = policyApplies() ? "has no facts that you may see" : "has never had any facts";
+    throw new Error(`Entity ${e} ${lack}. Choose Find, and type the claim number there.`);
   }
   // The page itself reports a moment that cannot be read.
   const shown = await resolve(params[view.moment], newest, params.db).catch(() => newest);

@@ -1,7 +1,7 @@
 // Finds an entity by a unique value, past or present, and lists the latest transactions.
 
 /** @import { Attribute, Basis, Change, Fact, Stamp } from "./api.js" */
-import { attributeById, call, newestBasis, Refusal } from "./api.js";
+import { attributeById, call, newestBasis, policyApplies, Refusal } from "./api.js";
 import { typedAs } from "./conditions.js";
 import { count, form, h, labelled, problem, table } from "./dom.js";
 import { tenureBy, tenures } from "./holders.js";
@@ -82,10 +82,11 @@ async function search({ q, only, at, db }, newest, left) {
     const missed = only
       ? ` as its ${only}. The whole value must match, capitals included. `
       : " as a unique value or an id, and no indexed text starts with it. ";
+    const none = policyApplies() ? "No record that you may see" : "No record";
     const notice = h(
       "p",
       { class: "notice" },
-      !others && ["No record has had ", h("q", {}, text(q)), missed],
+      !others && [`${none} has had `, h("q", {}, text(q)), missed],
       "For other attributes, dates or a word within a text, use ",
       h("a", { href: link("list", { v: q, at }) }, "a list"),
       ".",

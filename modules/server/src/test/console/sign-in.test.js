@@ -168,6 +168,12 @@ test("a policy hides from a person what their groups may not see, and the consol
     const text = await page.locator("main").innerText();
     assert.equal(/C-1001|Repairs paid in full/.test(text), name === "auditors-1", text);
   }
+  const hidden = { entity: ["claim/number", "C-1001"], pattern: ["db/id"] };
+  const { result } = await call(operator, "pull", hidden);
+  const page = await logIn("adjusters-1", `#/timeline?e=${result["db/id"]}`);
+  await page.getByText("has no facts that you may see").waitFor();
+  await page.goto(`${peer}/#/find?q=C-1001`);
+  await page.getByText("No record that you may see has had").waitFor();
 });
 
 test("while the provider is down its tokens work, until it is changed or revoked", async () => {

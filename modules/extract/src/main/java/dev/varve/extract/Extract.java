@@ -156,6 +156,9 @@ public final class Extract {
       throw VarveException.invalid(
           "the database has no policy, so --group would leave nothing out");
     }
+    if (rights != null && !rights.hasOwnRules()) {
+      throw VarveException.invalid("the policy has no rule for " + groups);
+    }
     Db db = rights == null ? whole : rights.filter(whole);
     NavigableMap<Long, Set<Integer>> restated = Withheld.changedAfter(source.db(), since);
     Tables tables =

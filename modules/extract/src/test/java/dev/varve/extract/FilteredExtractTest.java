@@ -48,6 +48,8 @@ class FilteredExtractTest {
     Extract.Request south =
         new Extract.Request(warehouse.books, null, null, null, Map.of(), List.of("s"));
     assertThatThrownBy(() -> warehouse.extract(south)).hasMessageContaining("no policy");
+    warehouse.transact("[[:db/setPolicy [{:group \"south\" :read [\"*\"]}]]]");
+    assertThatThrownBy(() -> warehouse.extract(south)).hasMessageContaining("no rule for [s]");
     warehouse.transact(
         "[[:db/setPolicy [{:group \"*\" :read [\"claim/*\"] :whereGroup [:claim/region]}]]]");
     warehouse.extract(south);

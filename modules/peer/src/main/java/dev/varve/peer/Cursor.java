@@ -10,6 +10,7 @@ import dev.varve.model.Frame;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.ValueCodec;
+import dev.varve.model.text.Edn;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,6 +33,16 @@ record Cursor(long t, Matcher place, String speculation, @Nullable UUID database
   /** Writes a cursor, all but the identity. */
   static String bare(Db basis, String place) {
     return basis.t() + "-" + place + speculationOf(basis);
+  }
+
+  /** Returns the end of a place under a policy, by which the next page knows the last row. */
+  static String hashOf(@Nullable Object row) {
+    return "-" + Integer.toUnsignedString(Edn.print(row).hashCode());
+  }
+
+  static VarveException rowsMoved() {
+    return VarveException.invalid(
+        "the caller's rights have changed since the last page, and its rows have moved: start again without the cursor");
   }
 
   boolean unsaved() {

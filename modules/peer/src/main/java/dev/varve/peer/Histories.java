@@ -28,8 +28,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Histories and diffs as rows that say who made each change. */
 final class Histories {
-  /** A cursor's place is the transaction at which to go on, then the rows of it to skip. */
-  private static final Pattern PLACE = Pattern.compile("(\\d{1,18})-(\\d{1,9})");
+  /**
+   * A cursor's place is the transaction at which to go on, then the rows of it to skip, and under a
+   * policy a hash of the last of those.
+   */
+  private static final Pattern PLACE = Pattern.compile("(\\d{1,18})-(\\d{1,9})(-\\d{1,10}|)");
 
   private Histories() {}
 
@@ -42,6 +45,10 @@ final class Histories {
       start =
           new Changes.Start(
               Long.parseLong(cursor.place().group(1)), Integer.parseInt(cursor.place().group(2)));
+      String hash = cursor.place().group(3);
+      if (start.skipped() > 0 && (basis.isFiltered() || !hash.isEmpty())) {
+        requireSamePlace(basis.db(), request, start, hash);
+      }
     }
     HistoryQuery query =
         new HistoryQuery(
@@ -52,12 +59,31 @@ final class Histories {
       result = query.run(db, Provenance::of);
     }
     Changes.Start next = result.page().next();
+    String hash =
+        next != null && next.skipped() > 0 && basis.isFiltered() ? hashOfLast(result.page()) : "";
     return new HistoryRequest.Page(
         db.t(),
         changes(db.schema(), result.page().datoms(), result.stamps()),
         next == null
             ? null
-            : basis.numbering().cursor(Cursor.bare(db, next.t() + "-" + next.skipped())));
+            : basis.numbering().cursor(Cursor.bare(db, next.t() + "-" + next.skipped() + hash)));
+  }
+
+  /** Rights follow the newest facts, so rows can come and go even at a cursor's basis. */
+  private static void requireSamePlace(
+      Db db, HistoryRequest request, Changes.Start start, String hash) {
+    Changes.Start before = new Changes.Start(start.t(), start.skipped() - 1);
+    HistoryQuery last =
+        new HistoryQuery(request.entity(), request.attribute(), request.components(), before, 1);
+    if (!hashOfLast(last.run(db, Provenance::of).page()).equals(hash)) {
+      throw Cursor.rowsMoved();
+    }
+  }
+
+  private static String hashOfLast(Changes.Page page) {
+    Datom last = page.datoms().isEmpty() ? null : page.datoms().getLast();
+    return Cursor.hashOf(
+        last == null ? null : List.of(last.e(), (long) last.a(), last.v(), last.t(), last.added()));
   }
 
   private static HistoryQuery.@Nullable Result<Provenance> fromRelay(

@@ -9,7 +9,6 @@ import dev.varve.feed.QueryProtocol;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ValueCodec;
-import dev.varve.model.text.Edn;
 import dev.varve.peer.relayed.RelayedQueries;
 import dev.varve.query.Answer;
 import dev.varve.query.Datalog;
@@ -138,13 +137,12 @@ final class Queries {
       Query query, long skip, String hash, List<@Nullable Object> arguments) {
     Datalog.Limits last = new Datalog.Limits(skip - 1, 1, query.timeout(), query.maxBytes());
     if (!hashOfLast(datalog().run(query.query(), arguments, last)).equals(hash)) {
-      throw VarveException.invalid(
-          "the caller's rights have changed since the last page, and its rows have moved: start again without the cursor");
+      throw Cursor.rowsMoved();
     }
   }
 
   private static String hashOfLast(Answer answer) {
-    return "-" + Integer.toUnsignedString(Edn.print(answer.lastRow()).hashCode());
+    return Cursor.hashOf(answer.lastRow());
   }
 
   private static String cursor(PeerDatabase main, long rows, String hash) {

@@ -21,6 +21,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PolicyTest {
   private static final String FORBIDDEN = "403 forbidden";
@@ -49,6 +52,20 @@ class PolicyTest {
     assertThat(claims.transact("ann", "").at("policy")).isEqualTo(true);
     assertThat(claims.as("pia").get("/v1/schema").at("policy")).isEqualTo(true);
     assertThat(notes("nobody", "")).isEmpty();
+  }
+
+  @Test
+  void aWholeClaimGoesOnPastAHiddenAttribute() {
+    claims.admin(
+        """
+        ['db/setPolicy', [{'group': '*', 'read': ['*'], 'except': ['claim/status']}]]
+        """);
+    String whole = GuardedClaims.withIds("{'entity': FOREIGN, 'pattern': ['*']}");
+    assertThat(claims.as("sam").ok("pull", whole).at("result"))
+        .isEqualTo(
+            TestServer.json(
+                GuardedClaims.withIds(
+                    "{'db/id': FOREIGN, 'claim/number': 'C-2', 'claim/region': 'south', 'claim/notes': [{'db/id': FOREIGN_NOTE, 'note/body': 'secret', 'note/pair': [null, 'secret']}]}")));
   }
 
   @Test
@@ -125,6 +142,65 @@ class PolicyTest {
     assertThat(notes("ann", "")).isEmpty();
     claims.admin("['db/add', PARTY, 'party/name', 'ann']");
     assertThat(notes("ann", "")).contains("Hail");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "['db/add', NOTE, 'claim/region', 'north']",
+        "{'claim/region': 'north', 'claim/notes': [NOTE]}",
+        "{'db/id': OWN, 'claim/notes': [{'db/id': 'n', 'note/body': 'x'}]}, {'claim/region': 'north', 'claim/notes': ['n']}"
+      })
+  void norARightThatWouldOutlastTheClaimsMove(String change) {
+    claims.admin(
+        "['db/setPolicy', [{'group': '*', 'write': ['claim/*', 'note/*'], 'whereGroup': ['claim/region']}]]");
+    assertThat(claims.transact("ann", change).outcome()).isEqualTo(FORBIDDEN);
+  }
+
+  @Test
+  void onlyWhoMayWriteAnEntityMakesItAComponent() {
+    String move =
+        "['db/retract', OWN, 'claim/notes', NOTE], {'claim/region': 'north', 'claim/notes': [NOTE]}";
+    assertThat(claims.transact("ann", move).outcome()).isEqualTo("200");
+    claims.admin("['db/setPolicy', [{'group': '*', 'write': ['claim/medical', 'note/*']}]]");
+    assertThat(claims.transact("ann", "['db/add', OWN, 'claim/medical', FOREIGN]").outcome())
+        .isEqualTo(FORBIDDEN);
+  }
+
+  @Test
+  void aRetractionDoesNotPutAClaimOutOfReach() {
+    assertThat(claims.transact("ann", "['db/retract', OWN, 'claim/region']").outcome())
+        .isEqualTo(FORBIDDEN);
+  }
+
+  @Test
+  void anExceptionHidesAComponentThatMeetsTheConditionItself() {
+    claims.admin(
+        """
+        {'db/id': MEDICAL, 'claim/region': 'north', 'claim/notes': [{'claim/region': 'north', 'note/body': 'Scan'}]},
+        ['db/add', NOTE, 'claim/region', 'north']
+        """);
+    assertThat(notes("ann", "")).containsExactly("Hail", "card");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S47: nothing looks for the owners of an entity that was made by itself",
+      withExceptions = AssertionError.class)
+  void evenIfItBecameAComponentLater() {
+    Object note =
+        claims
+            .admin("{'db/id': 'n', 'claim/region': 'north', 'note/body': 'Scan'}")
+            .at("tempids", "n");
+    claims.admin("['db/add', OWN, 'claim/medical', " + note + "]");
+    assertThat(notes("ann", "")).doesNotContain("Scan");
+  }
+
+  @Test
+  void aWriteMayFollowTheKeyOfAnEarlierOne() {
+    claims.as("ann").ok("transact", "{'key': 'first', 'data': []}");
+    assertThat(claims.transact("ann", "{'db/id': ['db/txKey', 'first']}").outcome())
+        .isEqualTo("200");
   }
 
   @Test
@@ -223,6 +299,17 @@ class PolicyTest {
   }
 
   @Test
+  void soIsThatOfAHistory() {
+    String history = GuardedClaims.withIds("{'entity': OWN, 'limit': 2%s}");
+    Object next = claims.as("ann").ok("history", history.formatted("")).at("next");
+    String second = history.formatted(", 'cursor': '" + next + "'");
+    assertThat(claims.as("ann").ok("history", second).column("a"))
+        .containsExactly("claim/status", "claim/tags");
+    claims.admin("['db/withhold', OWN, 'claim/number', 2]");
+    assertThat(claims.as("ann").post("history", second).text()).contains("start again");
+  }
+
+  @Test
   void mistakenRulesAreRefused() {
     Map.of(
             "{'group': 'a', 'read': ['*'], 'exept': []}", "unknown field exept",
@@ -233,6 +320,7 @@ class PolicyTest {
             "{'group': 'a', 'read': ['*'], 'where': ['claim/region', 'north', 'south']}",
                 "not a ref",
             "{'group': 'a', 'read': ['*'], 'whereGroup': ['claim/party']}", "of type string",
+            "{'group': 'a', 'read': ['*'], 'except': ['db/txAuthor']}", "everybody sees",
             "{'read': ['*']}", "needs a group")
         .forEach((rule, message) ->
             assertThat(claims.transact("admin", "['db/setPolicy', [" + rule + "]]").text())

@@ -90,7 +90,7 @@ final class RowBuilder {
         if (stored != null) {
           add(attribute, stored, isSelected ? base + place : -1);
         }
-      } else if (place == selected.length) {
+      } else if (!plan.wildcard && place == selected.length) {
         return;
       }
     }

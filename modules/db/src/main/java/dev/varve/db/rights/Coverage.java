@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Works out which of a viewer's rules cover each entity of one database value. Thread-safe.
  *
- * <p>An entity that has the first attribute of a rule's condition is judged by that condition. Any
- * other is covered if an owner is, unless the rule excepts the ref from that owner or the viewer
- * cannot read it. A rule with no condition also covers whatever has no owner.
+ * <p>An entity that has the first attribute of a rule's condition is judged by that condition,
+ * unless it was made as a component and lies beneath an attribute that the rule excepts. Any other
+ * is covered if an owner is, unless the rule excepts the ref from that owner or the viewer cannot
+ * read it. A rule with no condition also covers whatever has no owner.
  *
  * <p>The owners of a component are those in its own family, which cost no further fetch. If it has
  * none there, they are those elsewhere, or failing that its last ones.
@@ -107,6 +108,9 @@ final class Coverage {
         rules |= 1L << bit;
       }
     }
+    if ((rules & grants.exceptingAny) != 0) {
+      rules &= ~excepting(e, new Climb());
+    }
     if (undecided != 0) {
       rules |= undecided & inherited(e, climb, depth);
     }
@@ -131,6 +135,29 @@ final class Coverage {
     return rules;
   }
 
+  /** Returns the rules that except some ref on every way up from a component. */
+  private long excepting(long e, Climb climb) {
+    if (!isMember(e)) {
+      return 0;
+    }
+    if (climb.below.contains(e) || ++climb.visited > MOST_OWNERS_VISITED) {
+      return grants.exceptingAny;
+    }
+    List<Datom> links = owners(e);
+    long rules = links.isEmpty() ? 0 : grants.exceptingAny;
+    climb.below.add(e);
+    for (Datom link : links) {
+      rules &= grants.excepting.get(link.a()) | excepting(link.e(), climb);
+    }
+    climb.below.removeLast();
+    return rules;
+  }
+
+  /** Tells whether an entity was made as a component. */
+  private static boolean isMember(long e) {
+    return Ids.isOrdinary(e) && Ids.member(e) > 0;
+  }
+
   /** Returns those of an owner's rules that reach the components of one of its attributes. */
   private long passed(long rules, int a) {
     return (rules & grants.readers.get(a)) == 0 ? 0 : rules & ~grants.excepting.get(a);
@@ -152,7 +179,7 @@ final class Coverage {
   private List<Datom> owners(long e) {
     // One that was not made as a component may be referred to by millions, in other ways.
     List<Scan> scans =
-        Ids.isOrdinary(e) && Ids.member(e) > 0
+        isMember(e)
             ? List.of(Scan.refsTo(e, Scan.ANY))
             : grants.components.stream().map(link -> Scan.refsTo(e, link.id())).toList();
     var unused = db.prefetch(scans);

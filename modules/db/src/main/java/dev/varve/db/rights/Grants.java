@@ -27,6 +27,8 @@ final class Grants {
   /** The rules that stop at each attribute of components. */
   final IntLongHashMap excepting = new IntLongHashMap();
 
+  final long exceptingAny;
+
   /** The rules whose conditions start with each attribute. */
   final IntLongHashMap starting = new IntLongHashMap();
 
@@ -69,6 +71,8 @@ final class Grants {
     schema.attributes().forEach(each -> add(readers, each, EVERYWHERE, isPublic(each.id())));
 
     unconditional = plain;
+    exceptingAny =
+        components.stream().mapToLong(each -> excepting.get(each.id())).reduce(0, (x, y) -> x | y);
     readsAll = schema.attributes().stream().allMatch(each -> isEverywhere(readers.get(each.id())));
     writesAll =
         narrow.stream().noneMatch(Rule::withheld)

@@ -81,7 +81,7 @@ final class Policy {
     return known;
   }
 
-  private List<Rule> rulesOf(Viewer viewer) {
+  List<Rule> rulesOf(Viewer viewer) {
     List<Rule> own = new ArrayList<>();
     if (rules == null || viewer.admin()) {
       own.add(Rule.EVERYTHING);

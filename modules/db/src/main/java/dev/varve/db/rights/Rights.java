@@ -106,6 +106,11 @@ public final class Rights {
     return policy.hasRules();
   }
 
+  /** Tells whether any rule is for the viewer. */
+  public boolean hasOwnRules() {
+    return !policy.rulesOf(viewer).isEmpty();
+  }
+
   /** Tells whether nothing but what is withheld can be hidden. */
   public boolean readsAll() {
     return grants.readsAll;
@@ -129,12 +134,13 @@ public final class Rights {
 
   /**
    * Tells whether a change to a field of an existing entity brings anything under a rule. An entity
-   * far up a path can do that to records that the change never mentions.
+   * far up a path can do that to records that the change never mentions. So does a component that
+   * comes to meet a condition itself, since it would stay behind when its owner left.
    */
   public boolean gains(Rights after, long e, int a) {
     for (Rule rule : grants.narrow) {
       Rule.Condition condition = rule.condition();
-      for (int step = 1; condition != null && step < condition.path().size(); step++) {
+      for (int step = 0; condition != null && step < condition.path().size(); step++) {
         if (condition.path().get(step).id() == a
             && after.coverage.leads(e, condition, step)
             && !coverage.leads(e, condition, step)) {

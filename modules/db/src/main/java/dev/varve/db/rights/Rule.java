@@ -60,7 +60,16 @@ public record Rule(
 
   /** Checks the rules that a caller wrote, and returns them as they are stored. */
   public static String toText(Db db, @Nullable Object given) {
-    String text = Edn.print(parseAll(db, given).stream().map(Rule::toData).toList());
+    List<Rule> rules = parseAll(db, given);
+    for (int i = 0; i < rules.size(); i++) {
+      for (String name : rules.get(i).except) {
+        if (!name.endsWith(ALL) && Grants.isPublic(attribute(db, name).id())) {
+          throw VarveException.invalid(
+              "rule %d: everybody sees %s, so it cannot be left out".formatted(i + 1, name));
+        }
+      }
+    }
+    String text = Edn.print(rules.stream().map(Rule::toData).toList());
     // Every call will need these rules. If reading them can fail, it must fail here.
     var unused = parseAll(db, Edn.parse(text));
     return text;

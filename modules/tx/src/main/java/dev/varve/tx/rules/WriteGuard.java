@@ -3,14 +3,17 @@ package dev.varve.tx.rules;
 import dev.varve.db.Db;
 import dev.varve.db.rights.Rights;
 import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
+import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import dev.varve.tx.Author;
 import dev.varve.tx.Place;
 import dev.varve.tx.Verdicts;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -56,10 +59,14 @@ final class WriteGuard {
     return rights == null ? after : rights.after(after).filter(after);
   }
 
-  /** Tells whether the holder of a unique value, if it has one, is hidden. */
+  /**
+   * Tells whether the holder of a unique value, if it has one, is hidden. That of a key never is,
+   * since writes keep their order by keys, and reusing one names its transaction anyway.
+   */
   boolean hidesHolder(int a, Object v, long holder) {
     return rights != null
         && holder != Ids.NONE
+        && a != BuiltIns.TX_KEY
         && (!rights.reads(holder, a)
             || (rights.mayWithhold(holder) && seen.lookup(a, v) != holder));
   }
@@ -147,14 +154,15 @@ final class WriteGuard {
   }
 
   /**
-   * Judges the net changes. An entity must be the sender's to write before it is changed, and after
-   * it is given a fact.
+   * Judges the net changes. An entity must be the sender's to write before it is changed, and
+   * afterwards too, unless the change is part of a deletion.
    */
   void checkChanges(List<Change> changes, Supplier<Frame> frame) {
     if (rights == null || rights.writesAll()) {
       return;
     }
-    Rights after = rights.after(db.with(frame.get()));
+    Db later = db.with(frame.get());
+    Rights after = rights.after(later);
     Set<Long> created = new HashSet<>();
     changes.stream().filter(Change::newEntity).forEach(change -> created.add(change.e()));
     for (Change change : changes) {
@@ -162,7 +170,7 @@ final class WriteGuard {
       boolean existed = !created.contains(e);
       if (change.attribute().tupleAttributes().isEmpty()
           && ((existed && !rights.writes(e, change.a()))
-              || (change.added() && !after.writes(e, change.a())))) {
+              || (!after.writes(e, change.a()) && !isOfDeletion(change, later)))) {
         throw mayNotChange(change.attribute(), change.place());
       }
     }
@@ -180,6 +188,38 @@ final class WriteGuard {
         throw forbidden(change.place(), "gain rights by changing " + change.attribute().ident());
       }
     }
+    Set<Long> adopted = new HashSet<>();
+    for (Change change : changes) {
+      if (change.added()
+          && change.attribute().component()
+          && change.v() instanceof Long part
+          && (!adopted.add(part) || (!created.contains(part) && !mayAdopt(part, later)))) {
+        throw forbidden(
+            change.place(),
+            "make a component of an entity that has another owner, or is not theirs to write");
+      }
+    }
+  }
+
+  private static boolean isOfDeletion(Change change, Db later) {
+    return !change.added()
+        && (!later.exists(change.e())
+            || (change.attribute().isRef() && !later.exists((Long) change.v())));
+  }
+
+  /** An owner decides who sees a part, and takes it along when it is deleted. */
+  private boolean mayAdopt(long part, Db later) {
+    Rights own = Objects.requireNonNull(rights);
+    List<Datom> links = new ArrayList<>();
+    for (Attribute attribute : later.schema().attributes()) {
+      if (attribute.component()) {
+        later.scan(Scan.refsTo(part, attribute.id())).forEachRemaining(links::add);
+      }
+    }
+    return links.size() == 1
+        && db.facts(part).stream()
+            .filter(fact -> db.schema().attributeOf(fact.a()).tupleAttributes().isEmpty())
+            .allMatch(fact -> own.writes(part, fact.a()));
   }
 
   /** Judges changes to the schema, before its own rules read the facts that they bear on. */
