@@ -43,7 +43,16 @@ public final class ColdCost {
       while (!fleet.isWarm(relay) || !fleet.isWarm(fleet.nodes(Layout.Group.TRANSACTORS).getFirst())) {
         Thread.sleep(500);
       }
+      double idle = 0;
       for (int round = 1; round <= Integer.parseInt(args[5]); round++) {
+        if (round > 1) {
+          Map<String, Double> before = sample(fleet, relay);
+          Thread.sleep(2000);
+          Map<String, Double> after = sample(fleet, relay);
+          idle =
+              (after.get("varve_storage") - before.get("varve_storage"))
+                  / (after.get("varve_clock") - before.get("varve_clock"));
+        }
         for (String kind : kinds) {
           try (Target peer =
               new EmbeddedTarget(
@@ -110,7 +119,7 @@ public final class ColdCost {
                 each.applyAsDouble("segment_client_ranges_total"),
                 each.applyAsDouble("segment_client_read_bytes_total") / 1e3,
                 each.applyAsDouble("relay"),
-                each.applyAsDouble("storage"),
+                each.applyAsDouble("storage") - idle * each.applyAsDouble("clock"),
                 waits[count / 2] / 1000,
                 after.getOrDefault("varve_run_disk_bytes", 0.0) / 1e6,
                 after.getOrDefault("varve_run_column_bytes", 0.0) / 1e6);
@@ -127,6 +136,7 @@ public final class ColdCost {
         .processorTimes()
         .forEach((name, time) ->
             all.merge("varve_" + name.replaceAll("-\\d+", ""), time.toNanos() / 1e3, Double::sum));
+    all.put("varve_clock", System.nanoTime() / 1e3);
     return all;
   }
 }

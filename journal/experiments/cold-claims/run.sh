@@ -5,6 +5,9 @@
 #   run.sh programs CHECKOUT INTO      copies a build, and lets -Dscaled=BYTES stand for the relay's heap
 #   run.sh store PROGRAMS DIR FACTS    imports, onto twelve keepers
 #   run.sh cost PROGRAMS DIR FACTS DISK_CACHE ROUNDS READS [KIND...]
+#   run.sh mixed PROGRAMS DIR FACTS [FLAG...]    the standard load on 16 cores, with round trips of 2 ms
+#
+# With FEW_CORES set, "programs" gives the keepers the cheapest compiler and collector.
 set -euo pipefail
 here=$(dirname "$(readlink -f "$0")")
 home=$here/../../..
@@ -27,6 +30,10 @@ programs)
   javac -proc:none -cp "$3/lib/varve.jar:$(find ~/.m2 -name 'jspecify-1*.jar' | head -1)" -d "$3/classes" "$3"/src/*.java
   jar uf "$3/lib/varve.jar" -C "$3/classes" .
   rm -f "$3/lib/varve.aot"
+  if [[ -n ${FEW_CORES:-} ]]; then
+    # shellcheck disable=SC2016
+    sed -i 's/^export LC_ALL/[[ $1 != storage ]] || extra+=(-XX:TieredStopAtLevel=1 -XX:-UseZGC -XX:+UseSerialGC -Xmx400m)\n&/' "$3/bin/varve"
+  fi
   javac -proc:none -cp "$3/lib/varve.jar:$3/lib/bench.jar" -d "$3/probe" "$here/ColdCost.java"
   ;;
 store)
@@ -44,5 +51,12 @@ cost)
   export VARVE_JAVA_OPTS="${VARVE_JAVA_OPTS:-} -Dscaled=$4"
   java -Xmx1g --enable-native-access=ALL-UNNAMED -cp "$2/lib/varve.jar:$2/lib/bench.jar:$2/probe" \
     dev.varve.bench.ColdCost "$2" "$3" "$4" "$(($4 >> 19))m" "${@:5}"
+  ;;
+mixed)
+  export VARVE_JAVA_OPTS="${VARVE_JAVA_OPTS:-} -Dscaled=$4"
+  "$2/bin/bench" run delay --dir "$3" --port "${PORT:-0}" --facts "$4" --open-claims $(($4 / 10000)) \
+    --relays 1 --relay-cache "$(($4 >> 19))m" --peers 5 --writers 1 --writes 300 --reads 3000 \
+    --cores peers=6,relays=3,storage=3,transactors=1,indexers=1,writers=1,network=1 \
+    --warmup 40 --ramp 15 --seconds 20 "${@:5}"
   ;;
 esac

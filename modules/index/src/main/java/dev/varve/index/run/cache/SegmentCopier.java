@@ -44,6 +44,7 @@ final class SegmentCopier {
   private static final Duration PAUSE = Duration.ofMillis(500);
   private static final long LONGEST_PASS_NS = Duration.ofSeconds(2).toNanos();
   private static final long RETRY_NS = Duration.ofMinutes(1).toNanos();
+  private static final long ROOM_WINDOW_NS = Duration.ofHours(1).toNanos();
   private static final double HALF_LIFE_NS = (double) Duration.ofMinutes(5).toNanos();
 
   /** About a fifth of what a small keeper can send. */
@@ -72,6 +73,9 @@ final class SegmentCopier {
   private boolean hasReopened;
   private long rankedNs;
   private long restsUntilNs;
+  private long windowNs;
+  private long leastRoom = Long.MAX_VALUE;
+  private long leastRoomBefore = Long.MAX_VALUE;
 
   SegmentCopier(Host host, SegmentReader storage, long limitBytes) {
     this.host = host;
@@ -84,6 +88,7 @@ final class SegmentCopier {
     this.pace = new Pace(host, BYTES_PER_SECOND);
     this.rankedNs = host.nowNs();
     this.restsUntilNs = rankedNs;
+    this.windowNs = rankedNs;
     this.copiedBytes =
         host.metrics().counter("run_disk_copied_bytes", "Bytes of segments copied to this disk");
     host.metrics()
@@ -178,7 +183,7 @@ final class SegmentCopier {
 
   /** Drops the copies that have lost their place, and returns those to make, the best first. */
   private List<CachedSegment> choose() throws IOException {
-    long diskLeft = Math.min(limitBytes, usedBytes / 2 + host.disk().room().spareBytes() / 2);
+    long diskLeft = Math.min(limitBytes, steadyRoom() / 2);
     long heapLeft = host.heapBytes() / SHARE_OF_HEAP;
     long filesLeft = mostFiles;
     long heldHeap = 0;
@@ -210,6 +215,22 @@ final class SegmentCopier {
     }
     host.heap().hold("directories of segments", heldHeap);
     return lacking;
+  }
+
+  /**
+   * Returns the least room that other files have left lately, or half of what they leave now. A
+   * relay rewrites a large file every few minutes, and copies must not come and go with that.
+   */
+  private long steadyRoom() throws IOException {
+    long spare = Math.min(host.disk().room().spareBytes(), Long.MAX_VALUE - usedBytes);
+    long room = usedBytes + spare;
+    if (host.nowNs() - windowNs > ROOM_WINDOW_NS) {
+      windowNs = host.nowNs();
+      leastRoomBefore = leastRoom;
+      leastRoom = room;
+    }
+    leastRoom = Math.min(leastRoom, room);
+    return Math.max(room / 2, Math.min(leastRoom, leastRoomBefore));
   }
 
   /** Returns the shards that have a copy or more than one recent read, by reads for each byte. */

@@ -143,6 +143,24 @@ final class SegmentCacheTest {
   }
 
   @Test
+  void copiesDoNotComeAndGoWithAnotherFile() {
+    Reader reader = new Reader(1).warm();
+    long all = reader.disk.usedBytes();
+    reader.disk.capacity(all);
+    reader.settle();
+    long squeezed = reader.disk.usedBytes();
+
+    reader.disk.capacity(all * 3 / 2);
+    reader.settle();
+    assertThat(reader.disk.usedBytes()).isEqualTo(squeezed);
+
+    reader.shelf.world.runFor(Duration.ofHours(2));
+    reader.read(1, FAMILIES);
+    reader.settle();
+    assertThat(reader.disk.usedBytes()).isGreaterThan(squeezed);
+  }
+
+  @Test
   void damagedCopiesAreReadFromStorageAndMadeAgain() {
     Reader reader = new Reader(1).warm();
     reader.disk.files().forEach((path, size) -> reader.disk.flipByte(path, size / 2));
