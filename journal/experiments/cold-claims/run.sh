@@ -56,7 +56,7 @@ mixed)
   export VARVE_JAVA_OPTS="${VARVE_JAVA_OPTS:-} -Dscaled=$4"
   "$2/bin/bench" run delay --dir "$3" --port "${PORT:-0}" --facts "$4" --open-claims $(($4 / 10000)) \
     --relays 1 --relay-cache "$(($4 >> 19))m" --peers 5 --writers 1 --writes 300 --reads 3000 \
-    --cores peers=6,relays=3,storage=3,transactors=1,indexers=1,writers=1,network=1 \
-    --warmup 40 --ramp 15 --seconds 20 "${@:5}"
+    --cores peers=5,relays=3,storage=3,transactors=2,indexers=1,writers=1,network=1 \
+    --warmup 35 --ramp 15 --seconds 20 "${@:5}"
   ;;
 esac
