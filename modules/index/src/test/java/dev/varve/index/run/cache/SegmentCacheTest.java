@@ -107,13 +107,14 @@ final class SegmentCacheTest {
   }
 
   @Test
-  void aBusierShardTakesThePlaceOfAnotherButAnEqualOneDoesNot() {
+  void onlyAFarBusierShardTakesThePlaceOfAnother() {
     Reader reader = new Reader(1).start(Long.MAX_VALUE);
     reader.readShard(1);
     reader.settle();
     long limit = reader.disk.usedBytes() * 5 / 4;
     reader.start(limit).readShard(1);
 
+    reader.readShard(2);
     reader.readShard(2);
     reader.settle();
     assertThat(reader.readShard(1)).isZero();
