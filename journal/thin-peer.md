@@ -5,7 +5,7 @@
 At 160 reads a second, a peer took [650 to 1,000 µs a read](read-path-measured.md), where the yardstick takes 200. The aims were 200 µs in the call, 300 in all, and 5 s of compiling,
 with no flag or cache that an application must set up.
 
-**All three are missed.** The changes here take about a tenth off a peer's first 160 s, and a sixth off its start.
+**All three are missed.** On a quiet machine a read now takes about 490 µs, where it took 630. Of that, 280 is in the call, and a peer compiles for 8.9 s.
 
 ## Method
 
@@ -56,6 +56,34 @@ In an earlier run, on a busier machine, the old build took 1,416 µs with 688 of
 | --- | --- | --- |
 | `000cff41` | 5,110 | 3.7, 3.4, 3.8 |
 | `6b8c9228` | 4,580 | 3.0, 2.9, 3.2 |
+
+## Together, on a quiet machine
+
+The two builds ran in turn on 32 cores, with 40 readers at 160 reads/s each and 3,000 tx/s. No read failed, no answer was wrong, and every audit passed.
+The new build lacks only the change to the cache's entries.
+
+```sh
+bin/bench run steady quick --peers 42 --reads 6400 --warmup 75 --ramp 20 --seconds 20
+```
+
+| Runs 1, 2, 3 | Before, `000cff41` | After, `6b8c9228` |
+| --- | --- | --- |
+| Peer, µs a read | 628, 595, 652 | 491, 525, 488 |
+| Of that, in the call | 314, 322, 355 | 279, 300, 272 |
+| Compiling | 216, 165, 183 | 139, 150, 145 |
+| Collecting | 24, 34, 33 | 12, 11, 10 |
+| Other threads | 74, 74, 81 | 61, 63, 60 |
+| A peer's compiling since its start, s | 10.9, 10.4, 11.6 | 8.9, 8.7, 8.9 |
+| First answer with all starting at once, median s | 11.5, 10.9, 13.7 | 10.6, 10.1, 10.9 |
+| Whole claim p50, ms | 0.74, 0.74, 0.89 | 0.68, 0.73, 0.67 |
+| Whole claim p99 | 5.0, 5.6, 6.8 | 4.5, 6.3, 4.7 |
+| Commit p50 | 2.2, 2.2, 4.4 | 2.2, 2.4, 2.2 |
+| Commit p99 | 10.2, 10.5, 15.7 | 8.4, 10.7, 10.0 |
+| Relay, µs a read | 352, 366, 392 | 348, 378, 358 |
+| Storage's cores | 1.4, 1.4, 1.4 | 1.5, 1.5, 1.5 |
+| Cores that the host took | 0.0, 0.0, 1.1 | 0.0, 0.3, 0.0 |
+
+The p99s overlap. Storage took a tenth of a core more in each run, for a cause that was not traced. Twenty seconds hold only a few collections, so that row's gain may come from where they fell.
 
 ## What was not kept
 
