@@ -16,7 +16,13 @@ and also read the code of rights to choose what to try. Each value carried a mar
 | `varve extract`, for an admin and for groups | The adjusters' had the marks that those writes had exposed. A misspelt group got an extract with no claims, and no error |
 | 29 mistaken or odd policies and withholdings | Clear errors, but an exception of `db/txAuthor` was accepted and hid nothing. A `where` may name an entity id that does not exist |
 | A policy changed while the only relay was frozen | Peers had the old one after 2 s, and the new one after 22 s |
+| Every node but the peers frozen | HTTP and the view in Java answered at 288 s, and refused at 300 s. HTTP answered again after the thaw |
 
 All of those are fixed but S47 and the `where`.
 
 A search for marks finds only what is shown wrongly. It passed over W162, which was noticed by eye in a later reply.
+So after the fixes, four callers' answers were compared exactly with a model of the rules in Python, while 149 random writes moved, shared,
+deleted and withheld notes. One claim had 6,500 notes. All 2,268 answers agreed: scans, the log, pulls, histories, their pages, diffs and two queries.
+The model took from the code how owners are ranked, and shares S47.
+
+Not tried: `whereCaller`, paths through refs, `varve check` on an export, and rights under load.
