@@ -26,7 +26,7 @@ No read failed, no answer was wrong, and every audit passed.
 
 ## Decision
 
-**The file stays.** Peer and relay together cost only 5 to 40% more apart, but the p99 is 36 to 73% higher at the lower rate, and the median is twice as high.
+**The file stays.** Peer and relay together cost only 3 to 39% more apart, but the p99 is 36 to 73% higher at the lower rate, and the median is twice as high.
 The guess had been that packed replies would close the gap.
 
 ## One run that collapsed
