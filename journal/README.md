@@ -28,6 +28,8 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Prefetching in an import](import-prefetch.md) | Overlapping cache misses, and what still limits the rate |
 | [Replacing a slow writer](slow-writer.md) | A standby tries once, and both remember the result |
 | [The feed](feed.md) | Why peers pull new transactions |
+| [The serial stage](serial-stage.md) | Appending on three cores, a commit without hand-overs, and why the journal is not written over filler |
+| [A function's reads](function-reads.md) | Checking what a function read in place of running it again |
 
 ## Storing
 
@@ -75,6 +77,13 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Finding records](finding-records.md) | The console's lists, and `starts-with?` as a range |
 | [Parquet extracts](parquet-extract.md) | The library, one rename for exactly once, decimal types and speed |
 | [Types in queries](query-types.md) | Typing a query before it runs, and how its answers compare with the last release's |
+| [The thin peer](thin-peer.md) | Calls without Netty, smaller units of compilation and a shorter path |
+| [The news](news.md) | Asking only when a reader needs it, and why neither way of sending fewer keys was kept |
+| [Cold claims](cold-claims.md) | Closed claims and lists from the relay's own disk and memory |
+| [Cold relays and overload](cold-and-overloaded-relays.md) | Why loading starved, and why peers did not shed on real processes |
+| [Keeping the shared file](shared-file-kept.md) | Peers beside their relay, against peers apart from it |
+| [About 70 cores](seventy-cores.md) | The new read path and a zone's loss on separate machines |
+| [Full-text search](full-text.md) | A pure test of the text, and an index that only proposes |
 
 ## Auditing and operating
 
@@ -100,6 +109,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Local processes](local-processes.md) | Keeping track of ten processes with no supervisor |
 | [Zones](zones.md) | Where copies go, and repairs and trimming while a zone is down |
 | [Naming a forked database](forks.md) | Why a request must name a restored database, and what no rule can catch |
+| [Rights](rights.md) | Where the policy lives, how older releases are shut out, and what a claim costs |
 
 ## Testing
 
@@ -120,6 +130,8 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Three checks that had been loosened](loosened-checks.md) | Reads by date, the plant that never syncs, repeated conflicts, and reads that fail between faults |
 | [Failures that nobody has explained](unexplained-failures.md) | Rare sightings with no proved cause |
 | [Bugs](bugs/) | One file for each bug: who found it, its cause, its fix and its test |
+| [Rights, tried](rights-tried.md) | What an independent try of rights and sign-in found |
+| [The fixes after 0.4.0](fixes-after-0.4.0.md) | What users could notice of each |
 | [Checking answers](checking-answers.md) | Checking every answer of a benchmark without a copy of the store |
 | [Comparing with Datomic](datomic-comparison.md) | Random queries on both systems, and what they found in each |
 | [The baseline](baseline.md) | The first whole system under the standard load |
