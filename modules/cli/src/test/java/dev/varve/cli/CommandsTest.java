@@ -175,6 +175,33 @@ class CommandsTest {
 
   @Test
   @Order(4)
+  void quotesThatCouldMarkAPhraseOrAJsonStringAreRefused() throws Exception {
+    String memos =
+        """
+        [{:db/ident :memo/words :db/valueType :db.type/string
+          :db/cardinality :db.cardinality/one :db/fulltext true}]
+        [{:memo/words "sustainable food"}]
+        """;
+    varve.ok("transact", Files.writeString(home.resolve("memos.edn"), memos).toString());
+    String search =
+        "[:find [?v ...] :in $ ?words :where [(fulltext $ :memo/words ?words) [[_ ?v]]]]";
+    assertThat(varve.run("query", search, "\"food sustainable\"").err())
+        .contains("may mark a phrase", "'\"\\\"food sustainable\\\"\"'");
+    String rules = "[[(found ?words ?v) [(fulltext $ :memo/words ?words) [[_ ?v]]]]]";
+    String byRule = "[:find ?v :in $ % ?words :where (found ?words ?v)]";
+    assertThat(varve.run("query", byRule, rules, "\"food sustainable\"").status()).isEqualTo(1);
+
+    assertThat(varve.ok("query", search, "\"\\\"food sustainable\\\"\"").at("result"))
+        .isEqualTo(List.of());
+    List<String> found = List.of("sustainable food");
+    assertThat(varve.ok("query", search, "food sustainable").at("result")).isEqualTo(found);
+    assertThat(varve.ok("query", search, "\"food-sustainable\"").at("result")).isEqualTo(List.of());
+    String equal = "[:find [?v ...] :in $ ?v :where [?a :db/fulltext true] [_ ?a ?v]]";
+    assertThat(varve.ok("query", equal, "\"sustainable food\"").at("result")).isEqualTo(found);
+  }
+
+  @Test
+  @Order(4)
   void anUnlistedPeerServesHttpsOffLoopbackAndStopsGracefully() throws Exception {
     varve.ok("credentials", "edge", "--host", "127.0.0.1");
     String token = varve.ok("token add", "auditor", "--role", "read").out().strip();

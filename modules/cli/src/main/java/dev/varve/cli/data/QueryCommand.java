@@ -11,6 +11,7 @@ import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,6 +21,9 @@ import picocli.CommandLine.Parameters;
 /** Runs a Datalog query. */
 @Command(name = "query", description = "Run a Datalog query, now or on a past date.")
 public final class QueryCommand extends Reads.Read {
+  private static final Pattern FULLTEXT_CALL = Pattern.compile("[(\\[][\\s,\"]*fulltext[\\s,\"]");
+  private static final Pattern QUOTED_WORDS = Pattern.compile("\"[^\"\\\\\\s]*+\\s[^\\\\]*");
+
   @Parameters(
       index = "0",
       paramLabel = "QUERY",
@@ -62,6 +66,7 @@ public final class QueryCommand extends Reads.Read {
     } else {
       put("query", query);
     }
+    refuseAmbiguousQuotes();
     put("args", args.isEmpty() ? null : args.stream().map(Reads.Read::argument).toList());
     view.putIn(this);
     put("with", with == null ? null : data(with));
@@ -85,6 +90,20 @@ public final class QueryCommand extends Reads.Read {
       }
       Console.print(options.format(), page.body());
       put("cursor", next);
+    }
+  }
+
+  /** Read as JSON, a phrase would lose its quotes, and find its words in any order. */
+  private void refuseAmbiguousQuotes() {
+    if (!FULLTEXT_CALL.matcher(fields.get("query") + " " + String.join(" ", args)).find()) {
+      return;
+    }
+    for (String arg : args) {
+      if (QUOTED_WORDS.matcher(arg).matches()) {
+        throw VarveException.invalid(
+            "the quotes in %s may mark a phrase or a JSON string. For a phrase, give '\"%s\"'. Otherwise leave them out"
+                .formatted(arg, arg.replace("\"", "\\\"")));
+      }
     }
   }
 
