@@ -78,10 +78,10 @@ async function search({ q, only, at, db }, newest, left) {
     return null;
   }
   if (found.length === 0) {
-    const others = !only && q.trim() !== "" && (await suggestions(q.trim(), moment));
+    const { others, refusal } = !only && q.trim() !== "" ? await suggestions(q.trim(), moment) : {};
     const missed = only
       ? ` as its ${only}. The whole value must match, capitals included. `
-      : " as a unique value or an id, and no indexed text starts with it. ";
+      : ` as a unique value or an id${refusal ? "" : ", and no indexed text starts with it"}. `;
     const none = policyApplies() ? "No record that you may see" : "No record";
     const notice = h(
       "p",
@@ -91,7 +91,10 @@ async function search({ q, only, at, db }, newest, left) {
       h("a", { href: link("list", { v: q, at }) }, "a list"),
       ".",
     );
-    return h("section", {}, !only && h("h2", {}, moment.note), others, notice);
+    const problem =
+      refusal &&
+      h("p", { class: "problem" }, text(`Texts were not searched for these words. ${refusal}`));
+    return h("section", {}, !only && h("h2", {}, moment.note), others, problem, notice);
   }
   const known = await names(
     found.map(({ e }) => e),

@@ -23,7 +23,10 @@ function spellings(typed) {
   ];
 }
 
-/** Returns a table of where a text was found, or nothing. @param {string} typed @param {Basis} basis */
+/**
+ * Returns a table of where a text was found, if anywhere, and any refusal of it as a search for words.
+ * @param {string} typed @param {Basis} basis
+ */
 export async function suggestions(typed, basis) {
   const { t, db, attributes } = basis;
   const query = "[:find [?a ...] :in $ ?flag :where [?a ?flag true]]";
@@ -33,6 +36,7 @@ export async function suggestions(typed, basis) {
     ),
   );
   const found = [];
+  let refusal = "";
   for (const attribute of [...attributes.values()].filter(isDeclared)) {
     const { id, type, unique } = attribute;
     const byStart = (unique || indexed.includes(id)) && CONDITION_OF_TYPE[type];
@@ -42,7 +46,16 @@ export async function suggestions(typed, basis) {
     }
     const searches = tries.map(async ([condition, v]) => {
       const search = searchFor(attribute, condition, v);
-      const { matches } = await someMatches(search, basis, RECORDS_SHOWN).catch(unlessUnfit);
+      const { matches } = await someMatches(search, basis, RECORDS_SHOWN).catch((error) => {
+        // Not every text can be a keyword, or a search for words.
+        if (!(error instanceof Refusal && error.code === "invalid")) {
+          throw error;
+        }
+        if (condition === "words") {
+          refusal = error.message;
+        }
+        return { matches: [] };
+      });
       return { attribute, condition, v, records: matches.map(({ e }) => e) };
     });
     found.push(...(await Promise.all(searches)).filter(({ records }) => records.length > 0));
@@ -51,7 +64,7 @@ export async function suggestions(typed, basis) {
     found.flatMap(({ records }) => records),
     basis,
   );
-  return (
+  const others =
     found.length > 0 &&
     table("list", ["Found where", "Records", ""], found, ({ attribute, condition, v, records }) =>
       h(
@@ -73,14 +86,6 @@ export async function suggestions(typed, basis) {
           ),
         ),
       ),
-    )
-  );
-}
-
-/** Not every text can be a keyword, or a search for words. @param {unknown} error */
-function unlessUnfit(error) {
-  if (error instanceof Refusal && error.code === "invalid") {
-    return { matches: [] };
-  }
-  throw error;
+    );
+  return { others, refusal };
 }

@@ -808,6 +808,18 @@ test("words are found in a list on any date, and by Find if they have an index",
   assert.deepEqual(await texts("tbody td:last-child"), ["The gutters were blocked"]);
 });
 
+test("Find says why it could not search for words, and does not deny the text", async () => {
+  await transact({ data: [{ "memo/text": '12" pipe burst' }] });
+  for (const [typed, cause] of [
+    ['12" pipe', "has a quote that is not closed"],
+    ["pipe OR gutters", "has an operator in OR"],
+  ]) {
+    await find(typed);
+    await see(cause);
+    assert.doesNotMatch(await page.locator("main").innerText(), /no indexed text/);
+  }
+});
+
 test("what refers to a record includes the refs in tuples", async () => {
   const tuple = { "db/valueType": "tuple", "db/cardinality": "one" };
   await transact({
