@@ -25,7 +25,8 @@ public record Import(
   /**
    * How far a run has got.
    *
-   * @param repeated how many of the saved transactions were saved before this run
+   * @param repeated how many of the saved transactions were saved before this run, or by a call of
+   *     this run whose reply was lost
    * @param facts how many facts this run is known to have added
    * @param t the highest number among its transactions that are saved, or 0
    */
