@@ -140,6 +140,39 @@ class TlsNetworkTest {
   }
 
   @Test
+  @Timeout(120)
+  void aHandshakeThatIsNeverAnsweredIsGivenUpAndTheNextCallConnectsAnew() throws IOException {
+    Host peer = client(Role.PEER);
+    CompletableFuture<String> lost;
+    Socket mute;
+    try (ServerSocket listener = listenInSilence()) {
+      lost = peer.network().call(address, WHO, "", Duration.ofDays(1));
+      mute = listener.accept();
+    }
+    try (mute) {
+      assertFails(() -> peer.await(lost), ErrorCode.UNAVAILABLE, "handshake timed out");
+      assertThat(mute.getInputStream().readAllBytes()).as("up to the hang-up").isNotEmpty();
+    }
+    assertReachesANewServer(peer);
+  }
+
+  @Test
+  @Timeout(120)
+  void aConnectionThatIsNeverAcceptedIsGivenUpAndTheNextCallConnectsAnew() throws IOException {
+    Host peer = client(Role.PEER);
+    // Linux queues one connection more than the backlog, and then drops the attempts.
+    try (ServerSocket _ = listenInSilence();
+        Socket _ = new Socket(address.host(), address.port());
+        Socket _ = new Socket(address.host(), address.port())) {
+      assertFails(
+          () -> peer.await(peer.network().call(address, WHO, "", Duration.ofDays(1))),
+          ErrorCode.UNAVAILABLE,
+          "connection timed out");
+    }
+    assertReachesANewServer(peer);
+  }
+
+  @Test
   void anInterruptedCallerBreaksNoConnection() {
     Host peer = client(Role.PEER);
     call(peer, WHO, "");
@@ -433,6 +466,20 @@ class TlsNetworkTest {
                 .disk()
                 .readAll("log/meta"))
         .containsExactly(7);
+  }
+
+  /** Moves the address under test to a socket that answers nothing. */
+  private ServerSocket listenInSilence() throws IOException {
+    ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    address = new Address("127.0.0.1", listener.getLocalPort(), "server");
+    return listener;
+  }
+
+  private void assertReachesANewServer(Host peer) {
+    serve(Role.STORAGE);
+    // After a failed attempt, the next waits for a moment.
+    peer.await(peer.delay(Duration.ofMillis(100)));
+    assertThat(call(peer, WHO, "")).isEqualTo(" client PEER");
   }
 
   private Host serve(Role role) {

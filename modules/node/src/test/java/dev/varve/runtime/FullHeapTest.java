@@ -7,16 +7,18 @@ import dev.varve.node.CertificateAuthority;
 import dev.varve.runtime.flow.Polling;
 import dev.varve.runtime.system.LocalNetwork;
 import dev.varve.runtime.system.SystemHost;
+import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
-import io.netty.channel.nio.NioIoOps;
-import io.netty.channel.nio.NioSelectableChannelIoHandle;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.epoll.Native;
+import io.netty.channel.unix.FileDescriptor;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.internal.ThreadExecutorMap;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.channels.Pipe;
-import java.nio.channels.SelectionKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -129,24 +131,31 @@ class FullHeapTest {
   /** Has the error thrown where the loop handles its sockets, outside of any task. */
   private static void failOnce(IoEventLoop loop) throws IOException {
     CompletableFuture<Unit> thrown = new CompletableFuture<>();
-    Pipe pipe = Pipe.open();
-    try (Pipe.SourceChannel _ = pipe.source();
-        Pipe.SinkChannel writable = pipe.sink()) {
-      writable.configureBlocking(false);
+    FileDescriptor writable = Native.newEventFd();
+    try {
       loop.register(
-              new NioSelectableChannelIoHandle<>(writable) {
+              new EpollIoHandle() {
                 @Override
-                protected void handle(Pipe.SinkChannel channel, SelectionKey key) {
-                  key.cancel();
+                public FileDescriptor fd() {
+                  return writable;
+                }
+
+                @Override
+                public void handle(IoRegistration registration, IoEvent event) {
+                  registration.cancel();
                   thrown.complete(Unit.UNIT);
                   throw new OutOfMemoryError("as if");
                 }
+
+                @Override
+                public void close() {}
               })
           .syncUninterruptibly()
           .getNow()
-          .submit(NioIoOps.WRITE);
-      loop.execute(() -> {});
+          .submit(EpollIoOps.EPOLLOUT);
       thrown.join();
+    } finally {
+      writable.close();
     }
   }
 }
