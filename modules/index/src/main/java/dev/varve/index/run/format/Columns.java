@@ -25,6 +25,7 @@ final class Columns implements AutoCloseable {
 
   private static final int LEVEL = 1;
   private static final int SHORTEST_WORTH_COMPRESSING = 48;
+  private static final int MOST_SPARE_BYTES = 64 << 10;
 
   /** Holds as many contexts as have ever been in use at once. None is held across a wait. */
   private static final Queue<ZstdDecompressCtx> IDLE = new ConcurrentLinkedQueue<>();
@@ -33,12 +34,16 @@ final class Columns implements AutoCloseable {
       new ZstdCompressCtx().setLevel(LEVEL).setMagicless(true).setContentSize(false);
   private byte[] scratch = new byte[0];
 
+  /** The longest column that {@link #scratch} has room for. */
+  private int scratchFits;
+
   void write(ByteWriter out, ByteWriter column) {
     int length = column.size();
     out.writeVarLong(length);
     if (length >= SHORTEST_WORTH_COMPRESSING) {
-      if (scratch.length < 2 * length + 512) {
-        scratch = new byte[(int) Zstd.compressBound(2L * length) + 512];
+      if (scratchFits < length) {
+        scratchFits = length + Math.min(length, MOST_SPARE_BYTES);
+        scratch = new byte[(int) Zstd.compressBound(scratchFits) + 512];
       }
       int stored =
           compressor.compressByteArray(scratch, 0, scratch.length, column.buffer(), 0, length);

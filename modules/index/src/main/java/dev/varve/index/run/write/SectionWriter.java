@@ -30,6 +30,9 @@ public final class SectionWriter {
    */
   private static final int LIST_BLOCK_DIVISOR = 16;
 
+  /** Buffers that have grown to hold a block of this weight are not kept for the next. */
+  private static final int LARGE_BLOCK_BYTES = 256 << 10;
+
   private final Order order;
   private final Layout layout;
   private final int section;
@@ -37,7 +40,7 @@ public final class SectionWriter {
   private final BlockEncoder encoder;
   private final Consumer<DatomRows> witness;
   private final ExtentWriter extents;
-  private final DatomRows block = new DatomRows();
+  private DatomRows block = new DatomRows();
   private int weight;
   private long lastE = Ids.NONE;
   private boolean startsFamily;
@@ -114,15 +117,26 @@ public final class SectionWriter {
 
   private void flush() {
     if (block.size > 0) {
-      byte[] payload = encoder.encode(block);
+      boolean isLarge = weight >= LARGE_BLOCK_BYTES;
+      byte[] payload = isLarge ? encodeApart(block) : encoder.encode(block);
       witness.accept(BlockDecoder.decode(payload));
-      extents.add(
-          Key.stored(section, startsFamily ? Key.beforeFamily(block.e[0]) : order.key(block, 0)),
-          Key.stored(section, order.key(block, block.size - 1)),
-          payload,
-          block.size);
-      block.clear();
+      byte[] first =
+          Key.stored(section, startsFamily ? Key.beforeFamily(block.e[0]) : order.key(block, 0));
+      byte[] last = Key.stored(section, order.key(block, block.size - 1));
+      int rows = block.size;
+      if (isLarge) {
+        block = new DatomRows();
+      } else {
+        block.clear();
+      }
       weight = 0;
+      extents.add(first, last, payload, rows);
+    }
+  }
+
+  private static byte[] encodeApart(DatomRows rows) {
+    try (BlockEncoder once = new BlockEncoder()) {
+      return once.encode(rows);
     }
   }
 }
