@@ -5,6 +5,7 @@ import dev.varve.storage.SegmentId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.DoubleAdder;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** The place of one segment in a {@link SegmentCache}, whether or not it has been copied. */
@@ -17,9 +18,13 @@ final class CachedSegment {
     /** The reads since {@link #demand} was last brought up to date. */
     final DoubleAdder reads = new DoubleAdder();
 
+    /** The same reads, counted whole however many shards each of them needed. */
+    final LongAdder visits = new LongAdder();
+
     // For the copier's thread.
     final List<CachedSegment> segments = new ArrayList<>(1);
     double demand;
+    double recentVisits;
     double worth;
   }
 

@@ -125,7 +125,10 @@ public final class SegmentCache {
         }
       }
       // A batch is spared its wait only by all of its shards together, so they share the credit.
-      shards.forEach(shard -> shard.reads.add(1.0 / shards.size()));
+      for (CachedSegment.Shard shard : shards) {
+        shard.reads.add(1.0 / shards.size());
+        shard.visits.increment();
+      }
       askStorage(remote);
       local.removeIf(this::readIfCached);
       if (!local.isEmpty()) {

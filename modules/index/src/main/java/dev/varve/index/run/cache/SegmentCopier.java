@@ -242,13 +242,14 @@ final class SegmentCopier {
     List<Shard> ranked = new ArrayList<>();
     for (Shard shard : shards.values()) {
       shard.demand = kept * shard.demand + shard.reads.sumThenReset();
+      shard.recentVisits = kept * shard.recentVisits + (double) shard.visits.sumThenReset();
       long bytes = 0;
       boolean isHeld = false;
       for (CachedSegment segment : shard.segments) {
         bytes += segment.bytes;
         isHeld |= segment.copy != null;
       }
-      if (isHeld || shard.demand > 1) {
+      if (isHeld || shard.recentVisits > 1) {
         shard.worth = (isHeld ? 2 * shard.demand + HEAD_START : shard.demand) / (double) bytes;
         ranked.add(shard);
       }

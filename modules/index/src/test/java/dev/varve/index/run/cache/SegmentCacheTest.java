@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Every read here is checked against the history that was written. */
@@ -104,6 +105,23 @@ final class SegmentCacheTest {
     assertThat(reader.readShard(1)).isZero();
     assertThat(reader.start(Long.MAX_VALUE).readShard(1)).isZero();
     assertThat(reader.readShard(2)).isPositive();
+  }
+
+  @Test
+  void shardsThatAreOnlyReadTogetherAreCopiedAfterTheSecondReadToo() {
+    Reader reader = new Reader(1).start(Long.MAX_VALUE);
+    List<Runs.Read> list =
+        IntStream.range(0, 3)
+            .mapToObj(shard -> Scan.family(shard * PER_SHARD + PER_SHARD / 2))
+            .map(family -> new Runs.Read(family, 0, reader.history.t(), false))
+            .toList();
+    reader.host.await(reader.runs.fetch(list, 1000));
+    reader.settle();
+    assertThat(reader.disk.files()).isEmpty();
+
+    reader.host.await(reader.runs.fetch(list, 1000));
+    reader.settle();
+    assertThat(reader.readShard(1)).isZero();
   }
 
   @Test
