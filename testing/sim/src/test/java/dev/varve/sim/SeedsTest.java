@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,7 +22,8 @@ class SeedsTest {
     List<Fault> faults = List.of(Fault.values());
     Stream<Outcome> alone = faults.stream().map(fault -> LAB.run(faults.indexOf(fault), fault));
     Stream<Outcome> mixed = LongStream.rangeClosed(1, MIXED_SEEDS).mapToObj(LAB::run);
-    List<Outcome> outcomes = Stream.concat(alone.parallel(), mixed.parallel()).toList();
+    List<Outcome> outcomes = new ArrayList<>(List.of(leaveARelayBehind(1)));
+    outcomes.addAll(Stream.concat(alone.parallel(), mixed.parallel()).toList());
 
     assertThat(outcomes).filteredOn(outcome -> outcome.broken() != null).isEmpty();
     Set<String> reached = new TreeSet<>();
@@ -50,6 +52,37 @@ class SeedsTest {
             "metric transactor_shed",
             "write conflict",
             "write resent, in doubt");
+  }
+
+  @Test
+  void aRelayThatIsLeftBehindJumpsWhateverTheSeed() {
+    assertThat(LongStream.rangeClosed(2, 5).parallel().mapToObj(SeedsTest::leaveARelayBehind))
+        .allSatisfy(outcome -> {
+          assertThat(outcome.broken()).isNull();
+          assertThat(outcome.coverage().get("metric feed_jumps")).isPositive();
+        });
+  }
+
+  /** Random faults seldom keep a follower from more facts than it has room for. This one does. */
+  private static Outcome leaveARelayBehind(long seed) {
+    Setup cramped = Parts.with(Setup.plain(), "nodes.relay.noveltyBytes", 120_000L);
+    return Trial.run(
+        seed,
+        _ -> cramped,
+        trial -> {
+          Rig rig = trial.rig;
+          trial.recovery.demand();
+          try (var _ =
+              rig.world
+                  .network()
+                  .drop(Stage.from("r1", "feed.poll").or(Stage.from("r1", "log.read")))) {
+            for (int i = 0; i < 2000 && rig.figure("r1", "feed_jumps") == 0; i++) {
+              trial.write(
+                  "p3", Claims.change(rig.world.random(), i % Claims.CLAIMS, 1_000_000 + i));
+            }
+          }
+          trial.recovery.demand();
+        });
   }
 
   @Test
