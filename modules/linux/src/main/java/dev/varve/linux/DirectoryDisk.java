@@ -288,6 +288,13 @@ public final class DirectoryDisk implements DataDirectory {
     }
 
     @Override
+    public void evictBefore(long position) throws IOException {
+      try (NativeFile same = new NativeFile(path, _ -> {})) {
+        same.evictBefore(position);
+      }
+    }
+
+    @Override
     public void close() {
       release(channel);
     }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class NativeFile implements Disk.LookupFile {
   private static final int FADV_RANDOM = 1;
   private static final int FADV_WILLNEED = 3;
+  private static final int FADV_DONTNEED = 4;
   private static final int RWF_NOWAIT = 8;
   private static final int IOVEC_BYTES = 16;
   private static final int EINTR = 4;
@@ -76,6 +77,12 @@ final class NativeFile implements Disk.LookupFile {
   @Override
   public void prefetch(long position, int length) {
     advise(position, length, FADV_WILLNEED);
+  }
+
+  void evictBefore(long position) {
+    if (position > 0) {
+      advise(0, position, FADV_DONTNEED);
+    }
   }
 
   @Override

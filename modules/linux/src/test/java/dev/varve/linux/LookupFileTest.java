@@ -47,6 +47,17 @@ final class LookupFileTest {
   }
 
   @Test
+  void evictingLosesNoBytesWhetherOrNotTheyWereSynced() throws IOException {
+    try (Disk.OpenFile file = disk.open("f")) {
+      file.write(content.length, content, 0, content.length);
+      file.evictBefore(file.size());
+
+      assertThat(file.read(0, content.length)).isEqualTo(content);
+      assertThat(file.read(content.length, content.length)).isEqualTo(content);
+    }
+  }
+
+  @Test
   void aReadPastTheEndGivesNoBytes() throws IOException {
     Disk.LookupFile file = disk.openForLookups("f");
 

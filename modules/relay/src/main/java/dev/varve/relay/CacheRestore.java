@@ -155,12 +155,12 @@ final class CacheRestore {
   /** Returns the t that the source covered, or else 0 and leaves the store empty. */
   private long restore(String name, Source source) {
     long startNs = host.nowNs();
-    try {
+    try (ChunkPrefetcher chunks = new ChunkPrefetcher(host, source, store)) {
       NavigableMap<Long, Long> instants = new TreeMap<>();
       long coversT = Long.MAX_VALUE;
       long nextFamily = 0;
-      for (long below = CacheChunk.TOP; below > 0; ) {
-        CacheChunk chunk = source.below(below);
+      for (ChunkPrefetcher.Ready ready; (ready = chunks.next()) != null; ) {
+        CacheChunk chunk = ready.chunk();
         Long micros = instants.put(chunk.lastT(), chunk.lastMicros());
         if (!chunk.database().equals(database)
             || (micros != null && micros != chunk.lastMicros())) {
@@ -173,8 +173,7 @@ final class CacheRestore {
           coversT = chunk.coversT();
           nextFamily = chunk.nextFamily();
         }
-        chunk.forEach(store::put);
-        below = chunk.below();
+        ready.puts().forEach(Runnable::run);
       }
       long copiedNs = host.nowNs();
       root = host.await(stored.newest().thenCompose(AccessVersion.of(host)::release));

@@ -259,6 +259,11 @@ final class FamilyStore {
     return replace(unborn(whole.header().family()), whole.header(), 0, whole.layers(), t);
   }
 
+  /** See {@link Pages#reserve}. */
+  synchronized Runnable reserve(long bytes) {
+    return pages.reserve(bytes);
+  }
+
   /** Tells whether a further family would soon push out another. */
   synchronized boolean isNearlyFull() {
     return pages.available() <= pages.capacity() / 64 || size >= maxFamilies;

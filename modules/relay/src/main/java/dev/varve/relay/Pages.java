@@ -115,6 +115,27 @@ final class Pages {
     return free.take(count);
   }
 
+  /**
+   * Takes memory until so many bytes are free, or there is no more.
+   *
+   * @return a task for any thread, which spares the writer the page faults of that memory
+   */
+  Runnable reserve(long bytes) {
+    int first = Math.ceilDiv(backed, SLAB_PAGES);
+    while (backed < capacity && free.size() < bytes / PAGE_BYTES) {
+      grow();
+    }
+    int end = Math.ceilDiv(backed, SLAB_PAGES);
+    return () -> {
+      for (int i = first; i < end; i++) {
+        MemorySegment slab = slabs[i];
+        if (slab != null && slab.isMapped()) {
+          slab.load();
+        }
+      }
+    };
+  }
+
   void free(int[] runs) {
     for (int i = 0; i < runs.length; i += 2) {
       free.add(runs[i], runs[i] + runs[i + 1]);

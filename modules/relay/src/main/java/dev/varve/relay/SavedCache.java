@@ -31,6 +31,9 @@ final class SavedCache {
   /** Syncing in small steps keeps short the waits of a log on the same disk. */
   private static final int SYNCED_BYTES = 4 << 20;
 
+  /** The system would otherwise find memory for a second copy of the whole cache. */
+  private static final int EVICTED_BYTES = 16 << 20;
+
   /** A save rests so many times as long as it works. */
   private static final int REST = 2;
 
@@ -64,6 +67,7 @@ final class SavedCache {
     }
     return new CacheRestore.Source() {
       private long position = HEAD_BYTES;
+      private long evicted;
 
       @Override
       public CacheChunk below(long family) throws IOException {
@@ -77,6 +81,10 @@ final class SavedCache {
           throw new IOException("it is damaged after byte " + position);
         }
         position += HEAD_BYTES + length;
+        if (position - evicted >= EVICTED_BYTES) {
+          file.evictBefore(position);
+          evicted = position;
+        }
         return CHUNKS.read(new ByteReader(chunk));
       }
     };

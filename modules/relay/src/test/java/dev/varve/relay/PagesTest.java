@@ -91,6 +91,19 @@ class PagesTest {
   }
 
   @Test
+  void reservingTakesOnlyWhatIsLackingAndStopsWhereTheFolderIsFull() {
+    Cramped memory = new Cramped(5 << 20);
+    Pages pages = new Pages(8 << 20, new SharedCache(memory, () -> 0, new Metrics()));
+
+    pages.reserve(2 << 20).run();
+    pages.reserve(2 << 20).run();
+    assertThat(memory.room).isEqualTo(3 << 20);
+
+    pages.reserve(1 << 30).run();
+    assertThat(pages.available()).isEqualTo(Pages.needed(5 << 20));
+  }
+
+  @Test
   void aFolderThatFillsUpStopsTheStoreFromGrowing() {
     Metrics metrics = new Metrics();
     SharedCache file = new SharedCache(new Cramped(2 << 20), () -> 0, metrics);

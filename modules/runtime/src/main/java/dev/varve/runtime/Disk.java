@@ -25,6 +25,12 @@ public interface Disk {
     /** Makes the content and the size durable. After a failure, unsynced writes may be lost. */
     void sync() throws IOException;
 
+    /**
+     * Lets the system reuse the memory in which it keeps a copy of the bytes before a position. It
+     * keeps those that have not been synced.
+     */
+    default void evictBefore(long position) throws IOException {}
+
     /** Throws unless the path by which this file was opened still leads to it. */
     default void checkInPlace() throws IOException {}
 
