@@ -46,7 +46,8 @@ final class ChunkPrefetcher implements AutoCloseable {
           below.thenCompose(family -> host.spawnHeavy("relay-restore", () -> read(family)));
       below = read.thenApply(chunk -> chunk.map(CacheChunk::below).orElse(0L));
       ahead.add(
-          read.thenCompose(chunk -> host.spawnHeavy("relay-restore", () -> chunk.map(this::ready))));
+          read.thenCompose(
+              chunk -> host.spawnHeavy("relay-restore", () -> chunk.map(this::ready))));
     }
     return host.await(ahead.remove()).orElse(null);
   }
