@@ -41,3 +41,30 @@ A commit needs only a majority, so one member's delay is free. Reusing the files
 
 - The warm file was the first suspect, since it was written every 167 s and each timed run lasts 150. It is not cleared, but a save is now much smaller.
 - Allocation stalls were the second. The one run whose logs were searched had none.
+
+## What a save does to its process
+
+On real machines, five and a half minutes after a restart, a writer that was saving took up to 1,090 ms over a commit. Its timer was 311 ms late, with no pause by the collector.
+**That was not reproduced, and nothing was changed.** [A small program](experiments/save-cost/) restored 500,000 families in 773 MB, changed 75,000 at random before each of nine saves, and watched another thread.
+It ran once, at a load average near 100.
+
+| Save after the restart | Written, MB | Allocated, MB | The heap grew, MB | A timer was late, ms | Longest wait for a family's lock, ms |
+| --- | --- | --- | --- | --- | --- |
+| 1 to 5 | 115 | 43 to 46 | 0 | 5 to 10 | 0 |
+| 6 | 324 | 474 | 236 | 15 | 0 |
+| 7 | 247 | 228 | 48 | 12 | 1 |
+| 8 and 9 | 159 | 44 | 0 | 6 and 9 | 0 |
+
+Between saves the timer was 5 to 12 ms late.
+
+| Suspect | What was seen |
+| --- | --- |
+| A burst of allocation | Real, once after each restart. When the first chunks are half empty, a save moves their families, and so brings into the heap those that nobody has read. That fits the time of the stop, but stopped nothing here |
+| New page cache | Each save writes new files. First touches cost 0.6 ms a MB in small pages and 3 to 4 ms in huge ones, probably because the host had taken those back. Whether they hold up other cores was not measured |
+| ZGC giving memory back after 300 s | Two real transactors gave none back in over seven minutes, with 80,000 open claims at 1,000 tx/s |
+| Dirty pages, and virtual threads' carriers | By reading alone: a save syncs each file every 8 MB, and has a platform thread |
+
+Those two transactors took up to 280 and 748 ms to reach a safepoint, and the 280 came during a save, as the heap grew. But their cores were crowded, and only 4 of their 47 warnings came during a save.
+
+Next, run real machines with `-Xlog:safepoint,gc+heap`, which tells a slow safepoint from a slow machine. Two remedies were not built. Copying an unread record from chunk to chunk would end the burst, but the family
+must stay readable until the new chunk is written. Dropping saved chunks from the page cache would make a restart read each record from the disk, under its family's lock.

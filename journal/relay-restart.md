@@ -65,3 +65,22 @@ A relay that had its families still took 700 to 1,000 µs for each of its first 
 | Its whole process | 754, 838 | 824, 934, 858 |
 
 A third run without was lost to a fault in the measuring program. So calls are quicker, but the rest of the process is as busy as before, and **they are not yet as quick as later ones.** It costs 10 processor seconds. Queries and dates are not rehearsed.
+
+## A large file
+
+On a real machine a relay took 44 s to read 5.9 GB and 2.5 million families. [A small program](experiments/relay-restore/) had the same pace with a million made-up families in 2.1 GB.
+
+It was one thread, and most of its time was the kernel's. The disk alone gives that file in 3.1 s, and a second pass over memory that was already in use took 3.3 s in all.
+The first pass touches new memory for the cache, for the heap's garbage and for the system's copy of the file. On this virtual machine a first touch cost 0.6 to 4 ms of processor a MB.
+
+Each row adds to the one above. They ran in turn, three times, with the file not in memory, on four cores of a shared machine at a load average of 16 to 50.
+
+| | Seconds | Processor seconds | Of those, the kernel's |
+| --- | --- | --- | --- |
+| As it was | 17.6, 16.1, 16.7 | 22.8, 20.7, 21.2 | 15.2, 13.5, 14.0 |
+| What has been read leaves the page cache | 9.8, 9.3, 8.1 | 14.4, 13.6, 13.1 | 7.5, 7.1, 7.0 |
+| Other threads read and decode, 16 chunks ahead | 7.5, 7.2, 7.1 | 18.1, 16.7, 17.7 | 9.4, 8.9, 8.8 |
+| They also touch the cache's new pages (kept) | 6.4, 6.1, 6.5 | 17.7, 17.0, 17.4 | 8.8, 8.6, 8.7 |
+
+**By proportion the real file would take about 17 s, and the aim is 10.** That was not run. The one thread that puts families now takes 5.7 to 5.9 s, against 2.6 s on a second pass.
+New slabs are still reserved under the store's lock, which is the next suspect. The price of the change is that a second restart before the next save reads from the disk again.
