@@ -131,6 +131,9 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Failures that nobody has explained](unexplained-failures.md) | Rare sightings with no proved cause |
 | [Bugs](bugs/) | One file for each bug: who found it, its cause, its fix and its test |
 | [Rights, tried](rights-tried.md) | What an independent try of rights and sign-in found |
+| [Search and the upgrade, tried](search-and-upgrade-tried.md) | A rolling upgrade, search and extracts, tried from the manual |
+| [The record of 0eddef55](record-0eddef55.md) | Two fault runs, and which changed checks are as strict as before |
+| [The figures of 0.4.0](figures-0.4.0.md) | What that release's manual gave |
 | [The fixes after 0.4.0](fixes-after-0.4.0.md) | What users could notice of each |
 | [Checking answers](checking-answers.md) | Checking every answer of a benchmark without a copy of the store |
 | [Comparing with Datomic](datomic-comparison.md) | Random queries on both systems, and what they found in each |

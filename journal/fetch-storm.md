@@ -14,7 +14,7 @@ second. Every answer is checked, histories by their counts only. Time is simulat
 do not depend on the machine. A *request* is for a range of one segment. A *message* carries a fetch's requests to one of 28 nodes. A *round* is a fetch that a read waits for.
 
 It leaves out waits, queues and hedges, merges take no time, and the store has a thirtieth of the full past. The tables here are single runs of whole-claim and history
-reads, with a fan-in of six, on the engines of commits `43babf4` to `54f80e8`. [Performance](../docs/performance.md#the-fetch-storm) has today's, with Datalog.
+reads, with a fan-in of six, on the engines of commits `43babf4` to `54f80e8`. [Performance](figures-0.4.0.md#the-fetch-storm) has today's, with Datalog.
 
 ## The 3.7 times was the benchmark's fault
 

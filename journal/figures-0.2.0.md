@@ -58,7 +58,7 @@ The rest of the target table follows. Events are from the second run and a third
 | 5 billion facts imported within 60 minutes | 54.8 minutes, saved and indexed, at `41bd843`. That is 5.9 billion with the transactions' own, at 1.8 million a second, with three indexers of 8 cores | Met |
 | 30 bytes a fact | 29.5, or 24.9 counting the transactions' own, from 458 GB in three copies, replaced runs included | Met |
 | A peer within 768 MiB | At most 630 MiB | Met |
-| New roots: storage reads within 1.2 times a frozen root's | Not run at this size. [A replay](../docs/performance.md#the-fetch-storm) has it | Not measured |
+| New roots: storage reads within 1.2 times a frozen root's | Not run at this size. [A replay](figures-0.4.0.md#the-fetch-storm) has it | Not measured |
 | New roots: no 10 s with a p99 over 2 times the run's | The worst had refusals. Slow machines hid whatever roots did | **Missed** |
 | The writer paused: writes resume in 2 s, and no read fails | Commit p99 1.4 s and the slowest 2.8 s. None of those machines' calls failed, but their reads' p99 was 1.4 s | **Missed** |
 | The writer killed | The slowest commit took 1.0 s, and no claim failed. Six queries failed, as some did in other windows | Met for writes |
@@ -67,7 +67,7 @@ The rest of the target table follows. Events are from the second run and a third
 | All peers restarted cold: first answers in 15 s, the target in 60 s, commits undisturbed | With warm relays, first answers took 14.6 s at the median and 36 at worst. The median read was back to 13 ms after 110 s, and some machines were still behind at 150 s. Commits waited up to half a minute, in the starting peers | **Missed** |
 | Three times the load for 60 s, with no refusal | Writes kept up, at 8,900 tx/s with a p99 of 2.8 s and 11 failures. Reads stayed at 79,500 a second, and 8.6 million were refused | **Missed** |
 | 30,000 tx/s through the one writer | 29,700 tx/s for 30 s beside 8,000 reads/s, with no write refused. Commit p50 46 ms and p99 1.9 s. At 10,000 tx/s, 7 and 48 ms | Just short |
-| 3 million facts/s imported on one machine | [1.8 million](../docs/performance.md#import) | **Missed** |
+| 3 million facts/s imported on one machine | [1.8 million](figures-0.4.0.md#import) | **Missed** |
 
 | Also run | Measured |
 | --- | --- |

@@ -6,7 +6,7 @@ The aim is twice PostgreSQL's whole claims for a CPU-second of client and server
 0.2 for a worklist, although an embedded read took 6 µs for a small claim and 45 µs for a large one.
 
 The figures here are from a shared 32-core virtual machine, at a load average of 40 to 110, and are processor time. The same code
-varied by half from one minute to the next, so variants were timed in turn. [Performance](../docs/performance.md#against-other-databases) has a quiet run.
+varied by half from one minute to the next, so variants were timed in turn. [Performance](figures-0.4.0.md#against-other-databases) has a quiet run.
 
 ## Where the time goes
 

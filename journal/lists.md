@@ -8,7 +8,7 @@ about 900 facts for an open claim. It did so for all 2,100 claims of an adjuster
 history of the open status, and for 125 after. The earlier benchmark had hidden this: its claims have four facts.
 
 The aim for a cold worklist was 2 ms of processor time and a few tens of requests and KB. **That was missed by four to five
-times in processor time, and by more in requests.** The figures are in [Performance](../docs/performance.md#datalog).
+times in processor time, and by more in requests.** The figures are in [Performance](figures-0.4.0.md#datalog).
 
 The load was looked at first, and left alone. A party has about 13 claims, which is one page. Ordering the worklist by entity id would
 have made it far cheaper, but adjusters sort by a number or a date.

@@ -90,8 +90,27 @@ A longer warm-up was not tried. In no run were the relays warm within the 35 s t
 
 The guess was that the timer cost 30 µs a read. In that program, the other threads took about 50 µs a call with or without it.
 
-The deadline is still in the relay's calls, and not in the wire's header. An idle peer still asks for the news every 30 ms.
-
 ## The simulation
 
 Seeds 1 to 2,000 broke no invariant at `1012f7b3`. The full 10,000 were not run.
+
+## After the thin peer, the news and the relay's disk
+
+[The manual's run on one machine](../docs/performance.md#on-one-machine) had 12,000 reads a second and 500,000 open claims. It took turns with `48d812ae`, each with its own driver.
+
+| Runs 1, 2, 3 | `48d812ae` | `0eddef55` |
+| --- | --- | --- |
+| Whole claim p50, ms | 2.51, 0.89, 0.93 | 0.86, 0.84, 0.83 |
+| Whole claim p99 | 59.7, 10.2, 10.9 | 10.9, 8.3, 7.3 |
+| Own write p99 | 90.6, 24.2, 24.8 | 15.6, 12.5, 11.9 |
+| Commit p99 | 17.5, 12.7, 12.5 | 39.2, 13.9, 16.5 |
+| Commit p99.9 | 42, 19, 20 | 93, 22, 73 |
+| Peer, µs a read | 999, 654, 646 | 537, 507, 486 |
+| Of that, in the call | 358, 342, 344 | 301, 299, 295 |
+| A peer's compiling since its start, s | 14.5, 13.0, 13.8 | 10.8, 10.5, 9.7 |
+| Calls a read | 0.85 | 0.75 |
+| Relay, µs a read | 331, 268, 289 | 286, 257, 271 |
+| Relays' calls to storage for 1,000 reads | 2, 2, 5 | 10, 10, 14 |
+
+A peer is about a quarter cheaper. The relay's gain is within the noise. **Commits have a longer tail,** and relays call storage more.
+Neither was traced. Here relays copy segments to the same disk as the log is synced on, which may explain both.

@@ -13,7 +13,7 @@ that followed, and what each led to. A and B are the two machines of peers. B wa
 | 4 | `086755f0`, with hints and the three changes below. The relay was 35 s old | 0.30, 4.7, 3.5 | 0.37, 6.2, 4.2 |
 | 5 | The same, with half of the peers varied. Warm relays, 220 s of warm-up and 180 s timed | 0.33, 4.9, 3.7 | 0.40, 191, 4.7 |
 
-Run 3 had 20 pauses of the writer in its warm-up, and run 4 had 20 cuts. [The manual](../docs/performance.md#the-density-test) has the four runs after these. The machines' speed changed between runs, so only run 5 compares like with like.
+Run 3 had 20 pauses of the writer in its warm-up, and run 4 had 20 cuts. [The manual](figures-0.4.0.md#the-density-test) has the four runs after these. The machines' speed changed between runs, so only run 5 compares like with like.
 
 ## Where the slowest hundredth comes from
 
@@ -86,7 +86,7 @@ A peer also closed the relay's file when it left, and read by call for up to two
 
 ## Losing a relay, at density
 
-[The manual](../docs/performance.md#under-stress) has the figures. With four peers on one machine, a lost relay had cost a p99 of 4 ms. With 25, the first pause cost 10 s on that machine and 6 s on the
+[The manual](figures-0.4.0.md#under-stress) has the figures. With four peers on one machine, a lost relay had cost a p99 of 4 ms. With 25, the first pause cost 10 s on that machine and 6 s on the
 other. The relay that was left refused lists, and its reads waited in its queue for one storage node. The same fault 80 s later cost 130 ms, and a kill after that 210.
 So the likely cause is code that had never run: the file spares a peer nearly every call for a claim, so that path is compiled only when it is first needed, on a machine with no cores to spare.
 That was not profiled.

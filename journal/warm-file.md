@@ -86,4 +86,4 @@ A queue that lasted a second used to count as overload, and the backlog after a 
 That made no clear difference when both transactors restarted (8,372 and 8,056 failed, one run each), since most of those were sent over 4 s before any writer was warm.
 
 On one machine, 20 kills then had 20 takeovers and no failed commit, and the worst was back at the full rate in 0.55 s. With both restarted it took 3.9 s in that run, and 8.7 and 9.9 s in the two above.
-[Performance](../docs/performance.md#failover) has the trials on separate machines.
+[Performance](figures-0.4.0.md#failover) has the trials on separate machines.

@@ -29,7 +29,7 @@ A standby used to play what it received of an import. Those were all cold reads,
 
 ## Measured
 
-[Performance](../docs/performance.md#writes) has a restart with and without it, at 200,000 open claims. The full size has about ten times the facts in open claims,
+[Performance](figures-0.4.0.md#writes) has a restart with and without it, at 200,000 open claims. The full size has about ten times the facts in open claims,
 so expect minutes and 10 GB for each transactor. That is an estimate.
 
 One run imported the same store and went straight on to 3,000 tx/s with `--losses`, with every process on 8 cores of a shared machine. The standby warmed up under that
