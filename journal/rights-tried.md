@@ -18,7 +18,7 @@ and also read the code of rights to choose what to try. Each value carried a mar
 | A policy changed while the only relay was frozen | Peers had the old one after 2 s, and the new one after 22 s |
 | Every node but the peers frozen | HTTP and the view in Java answered at 288 s, and refused at 300 s. HTTP answered again after the thaw |
 
-All of those are fixed but S47 and the `where`.
+All of those are fixed.
 
 A search for marks finds only what is shown wrongly. It passed over W162, which was noticed by eye in a later reply.
 So after the fixes, four callers' answers were compared exactly with a model of the rules in Python, while 149 random writes moved, shared,

@@ -14,12 +14,17 @@ Nothing in an entity's own family says that it has gained an owner elsewhere, an
 
 ## Fix
 
-Open. Create such a note in the same transaction as the ref to it, or retract its own region. Looking for the owners of every claim would fix it, with one more fetch for each claim that a rule with an exception reads.
+Every entity that meets a condition is checked for an excepted ref above it, however and whenever it was made. If there is one, it
+follows its owners. Once unlinked it follows its last owner, until another takes it.
+
+A mark written into the note's family would save the look, but old data has none, and an attribute can become a component at any time.
+Letting an entity's own value always decide would bring back [S44](S44-exception-and-condition.md).
 
 ## Cost
 
-None so far.
+Under a rule with a condition that excepts a component attribute, each claim costs a lookup for every component attribute. They share one
+more fetch, and are then cached. This has not been timed, and the figures in [rights](../rights.md) are from before it.
 
 ## Tests
 
-`PolicyTest.evenIfItBecameAComponentLater`, which is expected to fail.
+`PolicyTest.evenIfItBecameAComponentLater` and `RandomPolicyTest`.

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PolicyTest {
   private static final String FORBIDDEN = "403 forbidden";
@@ -184,9 +183,6 @@ class PolicyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S47: nothing looks for the owners of an entity that was made by itself",
-      withExceptions = AssertionError.class)
   void evenIfItBecameAComponentLater() {
     Object note =
         claims
@@ -194,6 +190,27 @@ class PolicyTest {
             .at("tempids", "n");
     claims.admin("['db/add', OWN, 'claim/medical', " + note + "]");
     assertThat(notes("ann", "")).doesNotContain("Scan");
+    claims.admin("['db/retract', OWN, 'claim/medical', " + note + "]");
+    assertThat(notes("ann", "")).doesNotContain("Scan");
+    claims.admin("['db/add', OWN, 'claim/notes', " + note + "]");
+    claims.admin("['db/retract', OWN, 'claim/notes', " + note + "]");
+    assertThat(notes("ann", "")).contains("Scan");
+  }
+
+  @Test
+  void aWhereNeedsItsEntityOnlyWhenItIsSet() {
+    claims.admin(
+        "{'db/ident': 'claim/role', 'db/valueType': 'tuple', 'db/tupleTypes': ['long', 'ref'], 'db/cardinality': 'one'}");
+    String policy = "['db/setPolicy', [{'group': '*', 'read': ['*'], 'where': [%s]}]]";
+    for (String where : List.of("'claim/party', 99999999", "'claim/role', [7777777, 99999999]")) {
+      assertThat(claims.transact("admin", policy.formatted(where)).text())
+          .contains("invalid", "rule 1", "99999999, which does not exist");
+    }
+    claims.admin(policy.formatted("'claim/party', PARTY"));
+    assertThat(notes("ann", "")).contains("Hail");
+    claims.admin("['db/retractEntity', PARTY]");
+    claims.admin("{'db/ident': 'claim/more', 'db/valueType': 'long', 'db/cardinality': 'one'}");
+    assertThat(notes("ann", "")).isEmpty();
   }
 
   @Test

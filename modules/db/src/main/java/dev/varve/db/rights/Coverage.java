@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Works out which of a viewer's rules cover each entity of one database value. Thread-safe.
  *
- * <p>An entity that has the first attribute of a rule's condition is judged by that condition,
- * unless it was made as a component and lies beneath an attribute that the rule excepts. Any other
- * is covered if an owner is, unless the rule excepts the ref from that owner or the viewer cannot
- * read it. A rule with no condition also covers whatever has no owner.
+ * <p>An entity that has the first attribute of a rule's condition must meet that condition. That is
+ * enough, unless it lies beneath a ref that the rule excepts. Otherwise an entity is covered if an
+ * owner is, unless the rule excepts the ref from that owner or the viewer cannot read it. A rule
+ * with no condition also covers whatever has no owner.
  *
  * <p>The owners of a component are those in its own family, which cost no further fetch. If it has
  * none there, they are those elsewhere, or failing that its last ones.
@@ -109,7 +109,9 @@ final class Coverage {
       }
     }
     if ((rules & grants.exceptingAny) != 0) {
-      rules &= ~excepting(e, new Climb());
+      long beneath = rules & exceptingAbove(e);
+      rules &= ~beneath;
+      undecided |= beneath;
     }
     if (undecided != 0) {
       rules |= undecided & inherited(e, climb, depth);
@@ -125,7 +127,7 @@ final class Coverage {
       climb.isCut = true;
       return 0;
     }
-    List<Datom> links = owners(e);
+    List<Datom> links = nearest(owners(e));
     long rules = links.isEmpty() ? grants.unconditional : 0;
     climb.below.add(e);
     for (Datom link : links) {
@@ -135,21 +137,24 @@ final class Coverage {
     return rules;
   }
 
-  /** Returns the rules that except some ref on every way up from a component. */
-  private long excepting(long e, Climb climb) {
-    if (!isMember(e)) {
-      return 0;
+  /**
+   * Returns the rules that except some ref above an entity. Any entity can become a component
+   * without a change to its own family, so even a claim costs a look for its owners.
+   */
+  private long exceptingAbove(long e) {
+    long rules = 0;
+    List<Long> found = new ArrayList<>(List.of(e));
+    for (int i = 0; i < found.size(); i++) {
+      for (Datom link : owners(found.get(i))) {
+        rules |= grants.excepting.get(link.a());
+        if (!found.contains(link.e())) {
+          found.add(link.e());
+        }
+        if (found.size() > MOST_OWNERS_VISITED) {
+          return grants.exceptingAny;
+        }
+      }
     }
-    if (climb.below.contains(e) || ++climb.visited > MOST_OWNERS_VISITED) {
-      return grants.exceptingAny;
-    }
-    List<Datom> links = owners(e);
-    long rules = links.isEmpty() ? 0 : grants.exceptingAny;
-    climb.below.add(e);
-    for (Datom link : links) {
-      rules &= grants.excepting.get(link.a()) | excepting(link.e(), climb);
-    }
-    climb.below.removeLast();
     return rules;
   }
 
@@ -176,12 +181,17 @@ final class Coverage {
     return links;
   }
 
-  private List<Datom> owners(long e) {
+  /** Returns the reads that find an entity's owners. */
+  List<Scan> ownerScans(long e) {
     // One that was not made as a component may be referred to by millions, in other ways.
-    List<Scan> scans =
-        isMember(e)
-            ? List.of(Scan.refsTo(e, Scan.ANY))
-            : grants.components.stream().map(link -> Scan.refsTo(e, link.id())).toList();
+    return isMember(e)
+        ? List.of(Scan.refsTo(e, Scan.ANY))
+        : grants.components.stream().map(link -> Scan.refsTo(e, link.id())).toList();
+  }
+
+  /** Returns the refs that hold a component, or failing that the last that did. */
+  private List<Datom> owners(long e) {
+    List<Scan> scans = ownerScans(e);
     var unused = db.prefetch(scans);
     Map<Field, Datom> last = new HashMap<>();
     for (Scan scan : scans) {
@@ -192,12 +202,22 @@ final class Coverage {
             }
           });
     }
+    if (last.isEmpty()) {
+      return List.of();
+    }
     long best = last.values().stream().mapToLong(Coverage::rank).max().orElse(0);
     return last.values().stream().filter(link -> rank(link) == best).toList();
   }
 
   private static long rank(Datom link) {
-    boolean isNear = Ids.family(link.e()) == Ids.family((Long) link.v());
-    return link.added() ? Long.MAX_VALUE - (isNear ? 0 : 1) : link.t();
+    return link.added() ? Long.MAX_VALUE : link.t();
+  }
+
+  private static List<Datom> nearest(List<Datom> links) {
+    List<Datom> near =
+        links.stream()
+            .filter(link -> link.added() && Ids.family(link.e()) == Ids.family((Long) link.v()))
+            .toList();
+    return near.isEmpty() ? links : near;
   }
 }

@@ -192,7 +192,10 @@ public final class FilteredDb implements Filtering {
   /** Every withheld text is a candidate, so that no plan shows which words it has. */
   @Override
   public long @Nullable [] candidates(TextRead read) {
-    long[] found = rights.readsAny(read.a()) ? whole.candidates(read) : new long[0];
+    if (!rights.readsAny(read.a())) {
+      return new long[0];
+    }
+    long[] found = whole.candidates(read);
     if (found == null || !rights.withholdsAny(read.a())) {
       return found;
     }

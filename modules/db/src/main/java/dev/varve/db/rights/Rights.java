@@ -8,6 +8,7 @@ import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.Viewer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 
@@ -176,7 +177,13 @@ public final class Rights {
 
   /** Starts to fetch together what judging some entities will read. */
   void prefetch(List<Scan> entities) {
-    var unused = newest.prefetch(entities);
+    List<Scan> scans = new ArrayList<>(entities);
+    for (Scan entity : entities) {
+      if (grants.exceptingAny != 0 && Ids.member(entity.firstE()) == 0) {
+        scans.addAll(coverage.ownerScans(entity.firstE()));
+      }
+    }
+    var unused = newest.prefetch(scans);
   }
 
   private boolean covers(long rules, long e) {

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,29 +61,55 @@ public record Rule(
 
   /** Checks the rules that a caller wrote, and returns them as they are stored. */
   public static String toText(Db db, @Nullable Object given) {
-    List<Rule> rules = parseAll(db, given);
-    for (int i = 0; i < rules.size(); i++) {
-      for (String name : rules.get(i).except) {
-        if (!name.endsWith(ALL) && Grants.isPublic(attribute(db, name).id())) {
-          throw VarveException.invalid(
-              "rule %d: everybody sees %s, so it cannot be left out".formatted(i + 1, name));
-        }
-      }
-    }
+    List<Rule> rules = parseAll(db, given, rule -> rule.checkNew(db));
     String text = Edn.print(rules.stream().map(Rule::toData).toList());
     // Every call will need these rules. If reading them can fail, it must fail here.
     var unused = parseAll(db, Edn.parse(text));
     return text;
   }
 
+  /** A stored rule is not held to this, since it must outlast the entities that it names. */
+  private void checkNew(Db db) {
+    for (String name : except) {
+      if (!name.endsWith(ALL) && Grants.isPublic(attribute(db, name).id())) {
+        throw VarveException.invalid("everybody sees " + name + ", so it cannot be left out");
+      }
+    }
+    if (condition == null) {
+      return;
+    }
+    Attribute last = condition.path().getLast();
+    if (condition.value() instanceof List<?> slots) {
+      List<ValueType> types = last.tupleTypes();
+      for (int i = 0; i < slots.size(); i++) {
+        requireTarget(db, types.get(types.size() == 1 ? 0 : i), slots.get(i));
+      }
+    } else {
+      requireTarget(db, last.type(), condition.value());
+    }
+  }
+
+  /** An id that is free today would open the rule to whichever entity took it. */
+  private static void requireTarget(Db db, ValueType type, @Nullable Object value) {
+    if (type == ValueType.REF && value instanceof Long e && !db.exists(e)) {
+      throw VarveException.invalid("where names the entity " + e + ", which does not exist");
+    }
+  }
+
   static List<Rule> parseAll(Db db, @Nullable Object given) {
+    return parseAll(db, given, unused -> {});
+  }
+
+  private static List<Rule> parseAll(Db db, @Nullable Object given, Consumer<Rule> check) {
     if (!(given instanceof List<?> rules)) {
       throw VarveException.invalid("a policy is a list of rules, not " + Coercion.describe(given));
     }
     List<Rule> parsed = new ArrayList<>();
     for (Object rule : rules) {
       try {
-        parsed.add(parse(db, rule));
+        Rule next = parse(db, rule);
+        check.accept(next);
+        parsed.add(next);
       } catch (VarveException e) {
         throw new VarveException(
             e.code(), "rule " + (parsed.size() + 1) + ": " + e.getMessage(), e);
