@@ -79,3 +79,8 @@ doing so until the write timed out. That choice is now made for each attempt.
 
 Five guards were then removed together. Tests failed for four: the pull's filter, the check for gains, the stored refusal and the cursor. None failed
 without the guard on full-text candidates, in three shapes of query, so that leak is reasoned and has not been shown.
+`HiddenTextTest` now checks the candidates themselves. There are none until a run has a full-text index, which may be why those queries showed nothing.
+
+`RandomPolicyTest` compares scans, queries, pulls, entities, histories, diffs and the log with a plain model, over random histories, policies and bases.
+The model first let a rule with no condition cover all that is not beneath its exception. The code showed less: if such a rule excepts a component
+attribute, it starts from entities with no owner and follows readable refs, so it misses a cycle of owners. The model now has that stricter meaning.
