@@ -89,6 +89,23 @@ Three smaller runs then logged every failed call, on six crowded cores. No embed
 The dumps show reads waiting for turns while the JVMs compile. Once, a peer's connection to the unhurt relay was silent for 3 s while another peer's was not. That was not explained.
 With both fixes, two rounds at 500 failed 2, just after the first turn to storage. The machine may have been quieter by then.
 
+## A run with 639 failed reads
+
+An earlier run had 180. Each was made once. Only the later one's logs were read, chiefly their first 30 s.
+
+What the logs show, in seconds from the first fault:
+
+- At 0 and at 11, a relay was cut off and the writer's loss followed. Writes stopped for 3.7 s from 2, and for 7.1 s from 15.
+- The second stop had no warm standby. The first writer was up again at 16.6, took over cold at 19.0, and wrote at 19.5. Requests then waited up to 5.4 s for the log.
+- 479 reads timed out from 5 to 10, and 573 from 10 to 15, at any basis. So these came before the long stop.
+- The first ten failures are all on one embedded peer, and were sent 3 to 5 s into the load. Queries then took up to 1 s on the unhurt relay.
+- The first relay warmed up on an empty database, with no calls to itself.
+- Before any fault, a storage node's write queued for 200 ms and then took 8 ms.
+
+Guesses: the cores were full while cold code compiled, as in cause 4.
+Nothing read points to the new client transport, writes on the network thread, news on demand or `DutyCycle`. Nothing clears them either: these lines do not time them.
+Earlier runs differed more than 180 and 639 do. Only alternate runs beside `48d812ae` can tell whether this is a regression.
+
 ## Cost
 
 A hedge makes one more call, at the same time as its read. A patient peer whose relay is over 2 s behind a read now leaves it sooner, perhaps for storage.

@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two relays in each of two zones, whose queues grow with their peers, and 80 unlisted peers. */
 class LoadBalancerTest {
@@ -25,6 +26,7 @@ class LoadBalancerTest {
   private final SimWorld world = new SimWorld(1);
   private final List<Relays> peers = new ArrayList<>();
   private final int[] capacity = {50, 50, 50, 50};
+  private final long[] slowerNs = new long[NAMES.size()];
   private final boolean[] warm = {true, true, true, true};
 
   LoadBalancerTest() {
@@ -61,6 +63,16 @@ class LoadBalancerTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "C181: unlisted peers leave their zone for a queue of 4 ms",
+      withExceptions = AssertionError.class)
+  void aShortQueueSendsNoPeerOutOfItsZone() {
+    slowerNs[0] = slowerNs[1] = Duration.ofMillis(4).toNanos();
+    world.runFor(Duration.ofMinutes(2));
+    assertThat(share(0) + share(1)).as("peers in the zone").isEqualTo(PEERS / 2);
+  }
+
+  @Test
   void aLoadingRelayIsLeftToLoad() {
     warm[0] = false;
     world.runFor(Duration.ofSeconds(30));
@@ -78,7 +90,7 @@ class LoadBalancerTest {
             RelayLoad.ASK,
             (_, _) -> {
               double busy = Math.min(0.998, (double) share(place) / capacity[place]);
-              long queuedNs = (long) (100_000 * busy / (1 - busy));
+              long queuedNs = slowerNs[place] + (long) (100_000 * busy / (1 - busy));
               return CompletableFuture.completedFuture(
                   new RelayLoad(host.nowNs(), true, warm[place], queuedNs));
             });
