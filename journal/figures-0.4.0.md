@@ -368,7 +368,7 @@ These ran in [density tests](#the-density-test), at 3,000 tx/s over 500,000 open
 The aims are 2 s until writes resume and 5 s until the full rate, or 15 s when both restart. There was no takeover in the 30 unbroken minutes of run 3, its burst included, nor in an import of
 400 million facts on four machines. In those 30 minutes commits stopped four times with no fault of the writer, for 0.12 to 0.44 s, besides the burst. The cause of those stops was not found.
 
-Since these runs, a standby [waits longer](../docs/operations.md#takeovers) for a writer that still answers it, or that has lately been slow.
+Since these runs, a standby [waits longer](../docs/transactor.md#takeovers) for a writer that still answers it, or that has lately been slow.
 
 ## Indexing falls behind
 
