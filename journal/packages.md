@@ -17,7 +17,14 @@ The manual's API is still only `dev.varve.api` and the few classes that it names
 | Make every moved class and member public | Simpler, but it hides what each package offers |
 | Keep `cache`, `format`, `read` and `write` tangled, or merge them | Three small interfaces were enough to part them: `PageSource`, `PageSink` and `FilteredRun` |
 
-`ArchitectureTest` now refuses a cycle between packages. It excepts one: `model` and `model.codec`.
+`ArchitectureTest` now refuses a cycle between packages.
+
+The last one was between `model` and `model.codec`: a `Frame` is read with a `ByteReader`, which throws `VarveException`, and the manual names that. No move of a little-used class could end it.
+
+| Option | Files whose imports change |
+| --- | --- |
+| Move `Frame`, `FrameTemplate`, `Batch` and `IdRanges` above the codecs | 165 |
+| Move `ByteReader`, `ByteWriter` and `ValueCodec` into `model`, and let `IdRanges` write its four numbers itself. Chosen | 109 |
 
 ## Old names
 

@@ -1,8 +1,8 @@
 package dev.varve.feed;
 
 import dev.varve.feed.RelayProtocol.Status;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import java.util.BitSet;
 
 /**

@@ -2,14 +2,14 @@ package dev.varve.feed;
 
 import dev.varve.db.changes.Changes;
 import dev.varve.db.changes.HistoryQuery;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.TimeZoneVersions;
+import dev.varve.model.ValueCodec;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.Codec;
-import dev.varve.model.codec.ValueCodec;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package dev.varve.feed;
 
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Position;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;

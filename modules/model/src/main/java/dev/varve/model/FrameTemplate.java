@@ -1,8 +1,5 @@
 package dev.varve.model;
 
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
-import dev.varve.model.codec.ValueCodec;
 import java.util.List;
 import java.util.Map;
 

@@ -1,6 +1,5 @@
 package dev.varve.model;
 
-import dev.varve.model.codec.Codec;
 import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 
@@ -24,14 +23,11 @@ public record IdRanges(long firstFamily, long annexes, long firstNamed) {
   public static final IdRanges ALL = new IdRanges(0, 0, Ids.FIRST_USER_MEMBER);
 
   private static final int FORMAT = 1;
-  private static final Codec<Stored> CODEC = Codec.of(Stored.class);
 
   /** A restore skips one or two such parts of the ids that are left. */
   private static final int FAMILY_PARTS = 64;
 
   private static final int NAMED_PARTS = 32;
-
-  private record Stored(int format, IdRanges ranges) {}
 
   /** Draws the ranges that follow a backup with this last family and last member of family 0. */
   public static IdRanges after(long lastFamily, long lastNamed, RandomGenerator random) {
@@ -65,16 +61,24 @@ public record IdRanges(long firstFamily, long annexes, long firstNamed) {
     if (bytes.length == 0) {
       return ALL;
     }
-    Stored stored = CODEC.decode(bytes);
-    if (stored.format != FORMAT) {
+    ByteReader in = new ByteReader(bytes);
+    long format = in.readSigned();
+    if (format != FORMAT) {
       throw VarveException.invalid(
-          "the ranges of ids have format " + stored.format + ", which needs a later release");
+          "the ranges of ids have format " + format + ", which needs a later release");
     }
-    return stored.ranges;
+    IdRanges ranges = new IdRanges(in.readSigned(), in.readSigned(), in.readSigned());
+    in.requireEnd();
+    return ranges;
   }
 
   public byte[] encode() {
-    return CODEC.encode(new Stored(FORMAT, this));
+    return new ByteWriter()
+        .writeSigned(FORMAT)
+        .writeSigned(firstFamily)
+        .writeSigned(annexes)
+        .writeSigned(firstNamed)
+        .toArray();
   }
 
   /** Returns the family that takes a family's new members. Several may share an annex. */

@@ -2,7 +2,6 @@ package dev.varve.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.varve.model.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;

@@ -3,9 +3,6 @@ package dev.varve.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
-import dev.varve.model.codec.ValueCodec;
 import dev.varve.model.text.Edn;
 import java.math.BigDecimal;
 import java.math.BigInteger;

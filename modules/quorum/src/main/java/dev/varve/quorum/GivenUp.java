@@ -1,6 +1,6 @@
 package dev.varve.quorum;
 
-import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.ByteWriter;
 import dev.varve.quorum.JournalFormat.Found;
 import dev.varve.runtime.Disk;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package dev.varve.quorum;
 
+import dev.varve.model.ByteWriter;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteWriter;
 import dev.varve.quorum.JournalFormat.Place;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;

@@ -1,11 +1,11 @@
 package dev.varve.quorum;
 
 import dev.varve.model.Batch;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.merkle.Hash;
 import java.util.ArrayList;
 import java.util.List;

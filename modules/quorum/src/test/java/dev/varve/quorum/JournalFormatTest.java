@@ -2,7 +2,7 @@ package dev.varve.quorum;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.ByteWriter;
 import org.junit.jupiter.api.Test;
 
 class JournalFormatTest {

@@ -1,8 +1,8 @@
 package dev.varve.relay;
 
 import dev.varve.db.Db;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import java.util.ArrayList;

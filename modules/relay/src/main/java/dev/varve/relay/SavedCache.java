@@ -1,9 +1,9 @@
 package dev.varve.relay;
 
 import dev.varve.feed.Cell;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;

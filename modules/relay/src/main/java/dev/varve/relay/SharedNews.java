@@ -8,7 +8,7 @@ import dev.varve.feed.CacheFile;
 import dev.varve.feed.Cell;
 import dev.varve.feed.FileHeader;
 import dev.varve.feed.RelayProtocol.Status;
-import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.ByteWriter;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.function.LongSupplier;

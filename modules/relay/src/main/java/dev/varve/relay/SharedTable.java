@@ -8,7 +8,7 @@ import dev.varve.db.history.Key;
 import dev.varve.feed.CacheFile;
 import dev.varve.feed.CacheFile.Kind;
 import dev.varve.feed.Cell;
-import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.ByteWriter;
 import dev.varve.runtime.Metrics;
 import java.util.BitSet;
 import java.util.concurrent.atomic.LongAdder;

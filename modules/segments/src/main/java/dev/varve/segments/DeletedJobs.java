@@ -1,8 +1,8 @@
 package dev.varve.segments;
 
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Disk;
 import dev.varve.storage.RefReader;

@@ -1,6 +1,6 @@
 package dev.varve.transactor;
 
-import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.ByteWriter;
 import dev.varve.runtime.Contents;
 import dev.varve.runtime.Disk;
 import dev.varve.tx.cache.CurrentValueFile;

@@ -8,10 +8,10 @@ import static dev.varve.sim.Invariant.PEERS_HEAR_ONLY_OF_COMMITS;
 import static dev.varve.sim.Invariant.SETTLED_DATES_STAY;
 
 import dev.varve.model.Batch;
+import dev.varve.model.ByteReader;
 import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.model.TxResult;
-import dev.varve.model.codec.ByteReader;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.simhost.SimWorld;

@@ -1,8 +1,8 @@
 package dev.varve.simhost;
 
+import dev.varve.model.ByteReader;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteReader;
 import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Dispatcher;

@@ -106,14 +106,7 @@ class ArchitectureTest {
 
   @Test
   void noPackagesDependOnEachOther() {
-    // The one exception: frames use the codecs, which use the values beside the frames.
-    slices()
-        .matching("dev.varve.(**)")
-        .should()
-        .beFreeOfCycles()
-        .ignoreDependency(
-            resideInAPackage("dev.varve.model"), resideInAPackage("dev.varve.model.codec"))
-        .check(ALL);
+    slices().matching("dev.varve.(**)").should().beFreeOfCycles().check(ALL);
   }
 
   @Test

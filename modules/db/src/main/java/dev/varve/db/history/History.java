@@ -2,6 +2,8 @@ package dev.varve.db.history;
 
 import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.Attribute;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
@@ -9,8 +11,6 @@ import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.Search;
 import dev.varve.model.Values;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;

@@ -1,9 +1,9 @@
 package dev.varve.db.history;
 
 import com.carrotsearch.hppc.IntArrayList;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ValueCodec;
 import dev.varve.model.Values;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ValueCodec;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,10 +2,10 @@ package dev.varve.db.history;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
+import dev.varve.model.ValueCodec;
 import dev.varve.model.Values;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
-import dev.varve.model.codec.ValueCodec;
 import java.math.BigDecimal;
 import java.util.List;
 

@@ -1,13 +1,13 @@
 package dev.varve.db.novelty;
 
 import dev.varve.db.history.Key;
+import dev.varve.model.ByteReader;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.Search;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ValueCodec;
+import dev.varve.model.ValueCodec;
 import dev.varve.runtime.HeapBudget;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

@@ -4,10 +4,10 @@ import com.carrotsearch.hppc.IntArrayList;
 import dev.varve.db.history.Datoms;
 import dev.varve.db.history.Key;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.ByteReader;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Schema;
-import dev.varve.model.codec.ByteReader;
 import java.util.Arrays;
 import java.util.BitSet;
 

@@ -2,11 +2,11 @@ package dev.varve.index.log;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.Codec;
 import dev.varve.model.merkle.Frontier;
 import dev.varve.runtime.Network;

@@ -1,8 +1,8 @@
 package dev.varve.index.refusal;
 
 import dev.varve.index.run.format.ValueFilter;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.storage.Block;
 import dev.varve.storage.BlockRequest;
 import dev.varve.storage.SegmentId;

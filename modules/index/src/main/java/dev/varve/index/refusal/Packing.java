@@ -1,8 +1,8 @@
 package dev.varve.index.refusal;
 
 import com.github.luben.zstd.Zstd;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 
 /** Compressed bytes, after their plain length as a varint. */
 public final class Packing {

@@ -1,8 +1,8 @@
 package dev.varve.index.refusal;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 
 /**
  * All that is kept for good of a refusal.

@@ -2,10 +2,10 @@ package dev.varve.index.run;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
-import dev.varve.model.codec.ByteWriter;
-import dev.varve.model.codec.ValueCodec;
+import dev.varve.model.ValueCodec;
 
 /**
  * An order-free digest of datoms: the sum, modulo 2^64, of a hash of each. It catches bugs and

@@ -1,6 +1,8 @@
 package dev.varve.model.codec;
 
-import dev.varve.model.VarveException;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
+import dev.varve.model.ValueCodec;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -33,9 +35,7 @@ public interface Codec<T> {
   default T decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     T value = read(in);
-    if (in.remaining() != 0) {
-      throw VarveException.corrupt(in.remaining() + " bytes are left over after a record");
-    }
+    in.requireEnd();
     return value;
   }
 

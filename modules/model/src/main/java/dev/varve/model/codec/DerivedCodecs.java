@@ -1,7 +1,10 @@
 package dev.varve.model.codec;
 
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
+import dev.varve.model.ValueCodec;
 import dev.varve.model.VarveException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;

@@ -1,4 +1,4 @@
-/** Binary encodings. Every reader here checks its bounds and reports bad bytes as corrupt. */
+/** Binary encodings that are derived from the components of records. */
 @NullMarked
 package dev.varve.model.codec;
 

@@ -1,7 +1,7 @@
 package dev.varve.model.merkle;
 
+import dev.varve.model.ByteWriter;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteWriter;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;

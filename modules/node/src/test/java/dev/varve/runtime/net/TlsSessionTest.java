@@ -3,7 +3,7 @@ package dev.varve.runtime.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.varve.model.codec.ByteReader;
+import dev.varve.model.ByteReader;
 import dev.varve.node.CertificateAuthority;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;

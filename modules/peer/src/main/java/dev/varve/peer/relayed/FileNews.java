@@ -6,7 +6,7 @@ import dev.varve.feed.Cell;
 import dev.varve.feed.FileHeader;
 import dev.varve.feed.RelayProtocol.Heard;
 import dev.varve.feed.RelayProtocol.News;
-import dev.varve.model.codec.ByteReader;
+import dev.varve.model.ByteReader;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

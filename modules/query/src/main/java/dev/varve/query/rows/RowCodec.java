@@ -1,10 +1,10 @@
 package dev.varve.query.rows;
 
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Keyword;
+import dev.varve.model.ValueCodec;
 import dev.varve.model.ValueSet;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
-import dev.varve.model.codec.ValueCodec;
 import dev.varve.query.value.Nil;
 import dev.varve.query.value.Ordering;
 import java.math.BigDecimal;

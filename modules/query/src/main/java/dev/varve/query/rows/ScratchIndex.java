@@ -1,9 +1,9 @@
 package dev.varve.query.rows;
 
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Search;
 import dev.varve.model.Values;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
 import dev.varve.query.budget.Budget;
 import dev.varve.runtime.ScratchFile;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.varve.query.rows;
 
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.runtime.ScratchFile;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -1,9 +1,9 @@
 package dev.varve.query.rows;
 
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Coercion;
 import dev.varve.model.ValueType;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
 import dev.varve.query.value.Aggregate;
 import dev.varve.query.value.Numbers;
 import dev.varve.query.value.Ordering;

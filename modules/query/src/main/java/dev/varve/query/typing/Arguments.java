@@ -1,8 +1,8 @@
 package dev.varve.query.typing;
 
 import dev.varve.model.Symbol;
+import dev.varve.model.ValueCodec;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ValueCodec;
 import dev.varve.query.ast.Binding;
 import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Context;

@@ -1,6 +1,6 @@
 package dev.varve.runtime.net;
 
-import dev.varve.model.codec.ByteReader;
+import dev.varve.model.ByteReader;
 import dev.varve.runtime.Address;
 import java.io.IOException;
 import java.io.InterruptedIOException;

@@ -1,7 +1,7 @@
 package dev.varve.runtime.net;
 
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.runtime.Dispatcher;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Network;

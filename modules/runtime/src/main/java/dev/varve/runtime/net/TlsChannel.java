@@ -1,7 +1,7 @@
 package dev.varve.runtime.net;
 
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Network;

@@ -1,9 +1,9 @@
 package dev.varve.runtime.net;
 
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
 import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Network;

@@ -2,8 +2,8 @@ package dev.varve.server.format;
 
 import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.ValueCodec;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ValueCodec;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -3,7 +3,7 @@ package dev.varve.server.reply;
 import dev.varve.api.QueryResult;
 import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
-import dev.varve.model.codec.ValueCodec;
+import dev.varve.model.ValueCodec;
 import dev.varve.server.format.Format;
 import dev.varve.server.format.JsonWriter;
 import dev.varve.server.format.ReplyBuffer;

@@ -1,7 +1,7 @@
 package dev.varve.storage.segment;
 
+import dev.varve.model.ByteReader;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;

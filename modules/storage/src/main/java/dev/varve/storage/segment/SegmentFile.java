@@ -1,9 +1,9 @@
 package dev.varve.storage.segment;
 
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
 import dev.varve.storage.Block;
 import dev.varve.storage.SegmentId;
 import java.nio.ByteBuffer;

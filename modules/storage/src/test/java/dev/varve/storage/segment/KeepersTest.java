@@ -2,7 +2,7 @@ package dev.varve.storage.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.varve.model.codec.ByteReader;
+import dev.varve.model.ByteReader;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;

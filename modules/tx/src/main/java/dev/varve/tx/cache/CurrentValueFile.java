@@ -1,7 +1,7 @@
 package dev.varve.tx.cache;
 
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.runtime.Contents;
 import java.io.IOException;
 import java.util.ArrayList;

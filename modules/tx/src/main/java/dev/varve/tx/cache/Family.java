@@ -2,13 +2,13 @@ package dev.varve.tx.cache;
 
 import com.carrotsearch.hppc.LongArrayList;
 import dev.varve.db.history.ValueHash;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
+import dev.varve.model.ValueCodec;
 import dev.varve.model.Values;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
-import dev.varve.model.codec.ValueCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

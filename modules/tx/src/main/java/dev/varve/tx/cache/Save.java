@@ -1,7 +1,7 @@
 package dev.varve.tx.cache;
 
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Frame;
-import dev.varve.model.codec.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -2,13 +2,13 @@ package dev.varve.tx.functions;
 
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Datom;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
+import dev.varve.model.ValueCodec;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
-import dev.varve.model.codec.ValueCodec;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.ArrayList;

@@ -1,15 +1,15 @@
 package dev.varve.tx.protocol;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
+import dev.varve.model.ValueCodec;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.Codec;
-import dev.varve.model.codec.ValueCodec;
 import dev.varve.tx.Limits;
 import dev.varve.tx.Place;
 import java.time.Instant;

@@ -1,7 +1,7 @@
 package dev.varve.index.run.cache;
 
 import dev.varve.index.run.RunRef;
-import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.ByteWriter;
 import dev.varve.runtime.Disk;
 import dev.varve.storage.Block;
 import dev.varve.storage.BlockRequest;

@@ -2,11 +2,11 @@ package dev.varve.index.run.cache;
 
 import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.LongValues;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
-import dev.varve.model.codec.ValueCodec;
+import dev.varve.model.ValueCodec;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

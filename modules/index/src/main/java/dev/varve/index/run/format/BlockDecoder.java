@@ -35,10 +35,10 @@ import static dev.varve.index.run.format.BlockFormat.hasLength;
 import static dev.varve.index.run.format.BlockFormat.isText;
 import static dev.varve.index.run.format.BlockFormat.unit;
 
+import dev.varve.model.ByteReader;
 import dev.varve.model.Ids;
+import dev.varve.model.ValueCodec;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ValueCodec;
 import java.util.Arrays;
 
 /** Reads one block, as {@link BlockFormat} describes it, into arrays. */

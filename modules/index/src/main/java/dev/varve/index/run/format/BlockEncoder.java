@@ -36,10 +36,10 @@ import static dev.varve.index.run.format.BlockFormat.isText;
 import static dev.varve.index.run.format.BlockFormat.unit;
 
 import com.carrotsearch.hppc.LongIntHashMap;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Ids;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
-import dev.varve.model.codec.ValueCodec;
+import dev.varve.model.ValueCodec;
 import java.util.Arrays;
 
 /** Writes blocks as {@link BlockFormat} describes. An instance is for one thread. */

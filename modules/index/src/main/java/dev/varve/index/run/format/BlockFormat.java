@@ -1,8 +1,8 @@
 package dev.varve.index.run.format;
 
 import dev.varve.model.Ids;
+import dev.varve.model.ValueCodec;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ValueCodec;
 
 /**
  * The layout of a block of datoms, which is the same in every order. Storage adds the checksum, and

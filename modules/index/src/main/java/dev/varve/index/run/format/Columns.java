@@ -4,10 +4,10 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 

@@ -2,10 +2,10 @@ package dev.varve.index.run.format;
 
 import dev.varve.index.run.Holding;
 import dev.varve.index.run.Runs;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteWriter;
 import dev.varve.storage.Block;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;

@@ -1,10 +1,10 @@
 package dev.varve.index.run.format;
 
 import dev.varve.index.run.DatomDigest;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Datom;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
-import dev.varve.model.codec.ValueCodec;
+import dev.varve.model.ValueCodec;
 import java.util.Arrays;
 
 /**

@@ -1,13 +1,13 @@
 package dev.varve.index.run.format;
 
 import dev.varve.index.run.DatomDigest;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Bytes;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
+import dev.varve.model.ValueCodec;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteWriter;
-import dev.varve.model.codec.ValueCodec;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;

@@ -1,6 +1,6 @@
 package dev.varve.index.run.format;
 
-import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,10 +2,10 @@ package dev.varve.index.run.format;
 
 import dev.varve.index.run.DatomDigest;
 import dev.varve.index.run.RunRef;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.Codec;
 import dev.varve.storage.Block;
 import dev.varve.storage.BlockRequest;

@@ -1,10 +1,10 @@
 package dev.varve.index.run.format;
 
+import dev.varve.model.ByteReader;
 import dev.varve.model.Index;
 import dev.varve.model.Search;
+import dev.varve.model.ValueCodec;
 import dev.varve.model.Values;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ValueCodec;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 

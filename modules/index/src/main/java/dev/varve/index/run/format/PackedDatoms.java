@@ -1,12 +1,12 @@
 package dev.varve.index.run.format;
 
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Search;
-import dev.varve.model.codec.ByteWriter;
-import dev.varve.model.codec.ValueCodec;
+import dev.varve.model.ValueCodec;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.varve.index.run.format;
 
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Ids;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
 
 /**
  * Reads a block of a {@link TextPartition}, by word and then by entity. A long list goes on in the

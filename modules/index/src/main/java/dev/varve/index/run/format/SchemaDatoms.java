@@ -1,8 +1,8 @@
 package dev.varve.index.run.format;
 
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Datom;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.Codec;
 import java.nio.ByteBuffer;
 import java.util.Iterator;

@@ -3,8 +3,8 @@ package dev.varve.index.run.write;
 import com.carrotsearch.hppc.LongArrayList;
 import dev.varve.index.run.format.TextPartition;
 import dev.varve.index.text.Tokenizer;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import java.util.Arrays;
 import java.util.function.ObjLongConsumer;
 

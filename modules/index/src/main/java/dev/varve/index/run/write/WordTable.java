@@ -4,7 +4,7 @@ import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.carrotsearch.hppc.sorting.IndirectSort;
 import dev.varve.index.run.DatomDigest;
-import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.ByteWriter;
 import java.util.Arrays;
 
 /** Numbers distinct words from 0, with no object for any. For one thread. */

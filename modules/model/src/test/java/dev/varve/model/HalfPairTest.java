@@ -1,9 +1,7 @@
-package dev.varve.model.codec;
+package dev.varve.model;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.varve.model.Keyword;
-import dev.varve.model.Symbol;
 import java.net.URI;
 import java.util.List;
 import org.junit.jupiter.api.Test;

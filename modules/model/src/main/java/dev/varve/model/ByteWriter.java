@@ -1,4 +1,4 @@
-package dev.varve.model.codec;
+package dev.varve.model;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

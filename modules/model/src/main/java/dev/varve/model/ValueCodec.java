@@ -1,14 +1,5 @@
-package dev.varve.model.codec;
+package dev.varve.model;
 
-import dev.varve.model.Bytes;
-import dev.varve.model.Coercion;
-import dev.varve.model.ErrorCode;
-import dev.varve.model.Instants;
-import dev.varve.model.Keyword;
-import dev.varve.model.Symbol;
-import dev.varve.model.TempId;
-import dev.varve.model.ValueType;
-import dev.varve.model.VarveException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;

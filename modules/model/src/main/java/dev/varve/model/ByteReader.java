@@ -1,6 +1,5 @@
-package dev.varve.model.codec;
+package dev.varve.model;
 
-import dev.varve.model.VarveException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -134,6 +133,13 @@ public final class ByteReader {
 
   public int remaining() {
     return end - position;
+  }
+
+  /** Throws unless all the bytes have been read. */
+  public void requireEnd() {
+    if (remaining() != 0) {
+      throw VarveException.corrupt(remaining() + " bytes are left over after a record");
+    }
   }
 
   private VarveException endsEarly(int wanted) {
