@@ -83,6 +83,8 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Cold relays and overload](cold-and-overloaded-relays.md) | Why loading starved, and why peers did not shed on real processes |
 | [Keeping the shared file](shared-file-kept.md) | Peers beside their relay, against peers apart from it |
 | [About 70 cores](seventy-cores.md) | The new read path and a zone's loss on separate machines |
+| [Cold starts, timed](cold-starts-timed.md) | A cold writer, cold relays and the backup drill on 32 cores |
+| [5 billion facts](five-billion.md) | This release on a store of the full size |
 | [Starved peers](starved-peers.md) | Why a peer that is short of cores blames its relays, and a remedy that failed |
 | [Full-text search](full-text.md) | A pure test of the text, and an index that only proposes |
 

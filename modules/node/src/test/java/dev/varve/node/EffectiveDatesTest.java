@@ -23,7 +23,7 @@ class EffectiveDatesTest {
   void theTableIsWhatWasTrueOnEachDayAsKnownAfterEachTransaction(@TempDir Path directory)
       throws IOException {
     String page = Files.readString(PAGE);
-    List<String> blocks = blocks("clojure");
+    List<String> blocks = blocks(PAGE, "clojure");
     List<String[]> table =
         page.lines()
             .filter(line -> line.startsWith("|") && !line.contains("---"))
@@ -56,8 +56,8 @@ class EffectiveDatesTest {
   @ValueSource(booleans = {false, true})
   void entriesWithDatesAsTextAreUpgraded(boolean keyedByNumber, @TempDir Path directory)
       throws IOException {
-    List<String> blocks = blocks("clojure");
-    String upgrade = blocks("edn").getFirst();
+    List<String> blocks = blocks(PAGE, "clojure");
+    String upgrade = blocks(PAGE.resolveSibling("upgrading.md"), "edn").getFirst();
     String key =
         keyedByNumber
             ? ":db/tupleTypes [:string :string]}"
@@ -108,9 +108,9 @@ class EffectiveDatesTest {
     }
   }
 
-  private static List<String> blocks(String language) throws IOException {
+  private static List<String> blocks(Path page, String language) throws IOException {
     return Pattern.compile("(?s)```" + language + "\n(.*?)```")
-        .matcher(Files.readString(PAGE))
+        .matcher(Files.readString(page))
         .results()
         .map(block -> block.group(1))
         .toList();
