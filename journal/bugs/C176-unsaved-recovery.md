@@ -1,7 +1,5 @@
 # C176: a client keeps a recovery that no member saved
 
-Open.
-
 ## Found by
 
 Seed 251 of the simulation at `1ef1ca33`, which broke `PROGRESS`.
@@ -12,12 +10,23 @@ The operator went on without a lost member. One survivor's disk was full and the
 After a power loss both came back in the old group, and waited for the lost member. The client believes the highest generation that it has heard of. So its status no longer listed
 the member to go without, and nothing told the survivors.
 
-Nothing was lost. By reading, each `varve recover` is a new process and would succeed. That was not tried, nor was a transactor that had heard of the unsaved group.
+Nothing was lost.
 
 ## Fix
 
-None yet. Running `recover` again should tell the members of any group that they lack, after the same check that nobody is ahead.
+If the client's group is the start of a recovery that no answering member has, its status gives the group that they do have, as a new process's would.
+`recover` works from that status, so it makes every check again, and arrives at the same smaller group.
+
+The first plan was only to tell the members of the group that they lack. That would have given up a member that had come back meanwhile.
+
+## Cost
+
+One more round of probes, in that state alone.
+
+## Limit
+
+By reading, a process that heard of the smaller group waits for it. So if the lost member comes back in place of a second `recover`, that process must be restarted.
 
 ## Tests
 
-`RecoveryTest.aRecoveryThatNoMemberSavedCanBeRunAgainByTheSameClient` in `quorum`, which is expected to fail.
+`RecoveryTest.aRecoveryThatNoMemberSavedCanBeRunAgainByTheSameClient` and `butNotOnceTheMemberIsBack`, in `quorum`.

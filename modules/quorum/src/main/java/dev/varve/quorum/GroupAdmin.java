@@ -15,10 +15,12 @@ import dev.varve.storage.tail.Group.Member;
 import dev.varve.storage.tail.GroupView;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +57,32 @@ final class GroupAdmin {
     if (view.group().generation() > group.generation()) {
       return status();
     }
+    return group.beginsRecovery() ? statusAsSaved(group, probed) : summarize(group, probed);
+  }
+
+  /** This client may have heard of a recovery that no member saved. */
+  private LogStatus statusAsSaved(Group group, List<Probed> probed) {
+    Group saved = newestGroup(probed).orElse(group);
+    if (saved.generation() == group.generation()) {
+      return summarize(group, probed);
+    }
+    while (true) {
+      List<Probed> members = probe(saved.everyone());
+      Group newest = newestGroup(members).orElse(saved);
+      if (newest.generation() <= saved.generation()) {
+        return summarize(saved, members);
+      }
+      saved = newest;
+    }
+  }
+
+  private static Optional<Group> newestGroup(List<Probed> probed) {
+    return reports(probed).stream()
+        .map(report -> report.stamp().group())
+        .max(Comparator.comparingLong(Group::generation));
+  }
+
+  private static LogStatus summarize(Group group, List<Probed> probed) {
     Map<String, String> writers = new TreeMap<>();
     for (Probed node : probed) {
       String writer = node.report == null ? null : node.report.writer();

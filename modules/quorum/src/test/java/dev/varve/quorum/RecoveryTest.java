@@ -2,11 +2,9 @@ package dev.varve.quorum;
 
 import static dev.varve.quorum.Rig.batch;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.ErrorCode;
-import dev.varve.model.VarveException;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimDisk;
 import dev.varve.storage.LogWriter;
@@ -16,7 +14,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator gives up s1, which alone holds transactions 2 to 6 and is only frozen. */
 class RecoveryTest {
@@ -149,20 +146,36 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C176: the client keeps a group that no member saved",
-      withExceptions = VarveException.class)
   void aRecoveryThatNoMemberSavedCanBeRunAgainByTheSameClient() {
+    QuorumClient admin = recoverUnsaved();
+    assertThat(rig.await(admin.status()).group().includes("s1")).isTrue();
+    assertThatThrownBy(() -> rig.await(admin.recoverWithout("s1", Map.of("p1", 6L))))
+        .hasMessageContaining("transactions 2 to 6");
+    rig.await(admin.recoverWithout("s1"));
+    rig.run(500);
+    assertThat(rig.votes("s2")).isTrue();
+    assertThat(Rig.text(rig.await(admin.refs().read("r")))).isEqualTo("1:kept");
+  }
+
+  @Test
+  void butNotOnceTheMemberIsBack() {
+    QuorumClient admin = recoverUnsaved();
+    rig.host("s1").resume();
+    rig.run(1000);
+    assertThatThrownBy(() -> rig.await(admin.recoverWithout("s1")))
+        .hasMessageContaining("s1 is answering");
+    assertThat(rig.writer("b").start().t()).isEqualTo(6);
+  }
+
+  private QuorumClient recoverUnsaved() {
     loseTheEnd();
     SimDisk.Image second = rig.world.disk("s2").copy();
     SimDisk.Image third = rig.world.disk("s3").copy();
     QuorumClient admin = rig.admin();
-    assertThatCode(() -> rig.await(admin.recoverWithout("s1"))).doesNotThrowAnyException();
+    rig.await(admin.recoverWithout("s1"));
     rig.startFrom("s2", second);
     rig.startFrom("s3", third);
     rig.run(500);
-    rig.await(admin.recoverWithout("s1"));
-    rig.run(500);
-    assertThat(rig.votes("s2")).isTrue();
+    return admin;
   }
 }
