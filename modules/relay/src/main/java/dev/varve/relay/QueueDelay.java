@@ -2,6 +2,7 @@ package dev.varve.relay;
 
 import dev.varve.feed.Timed.Priority;
 import java.time.Duration;
+import java.util.Arrays;
 
 /**
  * Follows how long calls wait before a relay comes to them, and says which to shed. As in CoDel, a
@@ -21,6 +22,14 @@ final class QueueDelay {
   /** Fewer calls than this in a second were late for some other reason than a queue. */
   private static final int FEWEST_IN_QUEUE = 3;
 
+  /**
+   * So many calls in a row all count as their median. A queue delays them all, and a caller that is
+   * slow to send only its own.
+   */
+  private static final int CALLS_PER_GROUP = 32;
+
+  private final long[] groupWaitsNs = new long[CALLS_PER_GROUP];
+  private int groupCalls;
   private long overdueCalls;
   private long promptNs;
   private long lastCallNs;
@@ -39,8 +48,10 @@ final class QueueDelay {
   /** Takes note of a call's wait, and tells whether to serve it. */
   synchronized boolean admits(Priority priority, long waitedNs, long nowNs) {
     endPeriodIfDue(nowNs);
-    periodWaitsNs += Math.min(waitedNs, MOST_COUNTED_NS);
-    periodCalls++;
+    if (groupCalls == CALLS_PER_GROUP) {
+      endGroup();
+    }
+    groupWaitsNs[groupCalls++] = Math.min(waitedNs, MOST_COUNTED_NS);
     if (waitedNs < LATE_NS || nowNs - lastCallNs > STANDING_NS / 2) {
       promptNs = nowNs;
     }
@@ -56,8 +67,16 @@ final class QueueDelay {
     return lastingNs;
   }
 
+  private void endGroup() {
+    Arrays.sort(groupWaitsNs, 0, groupCalls);
+    periodWaitsNs += groupCalls * groupWaitsNs[groupCalls / 2];
+    periodCalls += groupCalls;
+    groupCalls = 0;
+  }
+
   private void endPeriodIfDue(long nowNs) {
     if (nowNs - periodStartNs >= STANDING_NS) {
+      endGroup();
       boolean idle = periodCalls < FEWEST_IN_QUEUE || nowNs - lastCallNs > STANDING_NS;
       long meanNs = idle ? 0 : periodWaitsNs / periodCalls;
       lastingNs = Math.min(lastMeanNs, meanNs);

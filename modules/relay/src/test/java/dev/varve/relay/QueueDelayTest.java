@@ -36,6 +36,25 @@ class QueueDelayTest {
     assertThat(queue.lastingNs(nowNs)).isLessThanOrEqualTo(MS);
   }
 
+  @Test
+  void callersThatAreSlowToSendMakeNoLoad() {
+    for (int ms = 0; ms < 3500; ms++) {
+      nowNs += MS;
+      assertThat(queue.admits(SCAN, ms % 10 < 3 ? 60 * MS : 0, nowNs)).isTrue();
+    }
+    assertThat(queue.lastingNs(nowNs)).isZero();
+  }
+
+  @Test
+  void aRelayThatStallsForAThirdOfTheTimeHasALoad() {
+    for (int call = 0; call < 17_500; call++) {
+      nowNs += MS / 5;
+      long waitedNs = Math.max(0, 33 * MS - nowNs % (100 * MS));
+      assertThat(queue.admits(SCAN, waitedNs, nowNs + waitedNs)).isTrue();
+    }
+    assertThat(queue.lastingNs(nowNs)).isBetween(4 * MS, 7 * MS);
+  }
+
   /** Returns the kinds that are shed in a stretch of calls that have all waited so long. */
   private Set<Priority> shed(int lastingMs, int waitedMs) {
     Set<Priority> shed = EnumSet.noneOf(Priority.class);

@@ -82,9 +82,14 @@ final class LoadBalancer {
 
   private void weigh(RelayLink used, RelayLink other) {
     int nearer = Integer.signum(used.distance.compareTo(other.distance));
+    long nearnessNs = nearer * NEARNESS_NS;
+    long shorterNs = used.roundTripNs() - other.roundTripNs();
+    if (areApart(used, other)) {
+      // Only a real gain brings such a peer back, or it would keep returning to a full zone.
+      nearnessNs += shorterNs - (nearer == 0 && shorterNs < 0 ? NEARNESS_NS : 0);
+    }
     // The other's queue counts twice, since it grows as peers come. That stops them swinging.
-    long gainNs =
-        costNs(used) - costNs(other) + nearer * NEARNESS_NS - (nearer > 0 ? 0 : other.queuedNs());
+    long gainNs = costNs(used) - costNs(other) + nearnessNs - (nearer > 0 ? 0 : other.queuedNs());
     if (gainNs <= MARGIN_NS || relays.hasLeft(other)) {
       return;
     }
@@ -96,7 +101,16 @@ final class LoadBalancer {
     }
   }
 
+  /**
+   * Tells whether one is twice as far away as the other, and so most likely in another zone. A
+   * smaller difference would draw every peer to whichever machine is a little quicker.
+   */
+  private static boolean areApart(RelayLink one, RelayLink other) {
+    long shortestNs = Math.min(one.roundTripNs(), other.roundTripNs());
+    return Math.abs(one.roundTripNs() - other.roundTripNs()) > Math.max(MARGIN_NS, shortestNs);
+  }
+
   private static long costNs(RelayLink link) {
-    return link.roundTripNs() + link.queuedNs() + (link.isCold() ? COLD_NS : 0);
+    return link.queuedNs() + (link.isCold() ? COLD_NS : 0);
   }
 }

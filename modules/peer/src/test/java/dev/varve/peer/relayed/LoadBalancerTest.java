@@ -16,7 +16,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two relays in each of two zones, whose queues grow with their peers, and 80 unlisted peers. */
 class LoadBalancerTest {
@@ -63,13 +62,31 @@ class LoadBalancerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C181: unlisted peers leave their zone for a queue of 4 ms",
-      withExceptions = AssertionError.class)
   void aShortQueueSendsNoPeerOutOfItsZone() {
     slowerNs[0] = slowerNs[1] = Duration.ofMillis(4).toNanos();
     world.runFor(Duration.ofMinutes(2));
     assertThat(share(0) + share(1)).as("peers in the zone").isEqualTo(PEERS / 2);
+  }
+
+  @Test
+  void aRelayThatIsALittleNearerDrawsNoPeers() {
+    world.network().distance((_, to) -> Duration.ofMillis(to.equals(NAMES.getFirst()) ? 1 : 2));
+    world.runFor(Duration.ofMinutes(5));
+    assertThat(share(0)).isLessThan(PEERS / 3);
+  }
+
+  @Test
+  void aFullZoneSpillsOverWithoutFlappingAndGetsItsPeersBack() {
+    capacity[0] = capacity[1] = 16;
+    world.runFor(Duration.ofMinutes(2));
+    List<Integer> settled = peers.stream().map(Relays::current).toList();
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(peers.stream().map(Relays::current)).isEqualTo(settled);
+    assertThat(share(0) + share(1)).isBetween(24L, 30L);
+
+    capacity[0] = capacity[1] = 50;
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(share(0) + share(1)).isEqualTo(PEERS / 2);
   }
 
   @Test
