@@ -3,6 +3,7 @@ package dev.varve.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.model.Viewer;
@@ -51,6 +52,11 @@ class FilteredViewTest {
       varve.transact("[[:db/setPolicy []]]");
       long startNs = host.nowNs();
       assertThatThrownBy(() -> past.as(ann)).hasMessageContaining("has not been reached");
+      assertThat(Duration.ofNanos(host.nowNs() - startNs)).isBetween(limit, limit.plusMillis(50));
+
+      startNs = host.nowNs();
+      assertThatThrownBy(() -> varve.as(ann).db(Basis.NEWEST.asOf(past.t()).within(limit)))
+          .hasMessageContaining("has not been reached");
       assertThat(Duration.ofNanos(host.nowNs() - startNs)).isBetween(limit, limit.plusMillis(50));
     }
     assertThat(past.within(Duration.ofMinutes(1)).as(ann).pull("[*]", note)).isNull();

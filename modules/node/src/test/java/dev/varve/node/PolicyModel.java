@@ -104,11 +104,16 @@ final class PolicyModel {
         return true;
       }
     } else if (!values(e, rule.condition.getFirst()).isEmpty()) {
-      if (!meets(rule, e)) {
+      if (!meets(rule, values(e, rule.condition.getFirst()))) {
         return false;
       }
       if (!isBeneathException(rule, e, new HashSet<>())) {
         return true;
+      }
+    } else {
+      List<Object> lost = lastValues(e, rule.condition.getFirst());
+      if (!lost.isEmpty() && !meets(rule, lost)) {
+        return false;
       }
     }
     return owners(e).stream()
@@ -119,10 +124,16 @@ final class PolicyModel {
                 && (viewer.admin() || rules.stream().anyMatch(any -> grants(any, ref))));
   }
 
-  private boolean meets(Rule rule, long e) {
+  private List<Object> lastValues(long e, String a) {
+    List<Fact> ever =
+        log.stream().filter(fact -> fact.e() == e && fact.a().text().equals(a)).toList();
+    return ever.stream().filter(fact -> fact.t() == ever.getLast().t()).map(Fact::v).toList();
+  }
+
+  private boolean meets(Rule rule, List<Object> first) {
     List<String> path = rule.condition;
-    List<Object> ends = List.of(e);
-    for (String a : rule.kind.equals("where") ? path.subList(0, path.size() - 1) : path) {
+    List<Object> ends = first;
+    for (String a : path.subList(1, path.size() - (rule.kind.equals("where") ? 1 : 0))) {
       ends = ends.stream().flatMap(from -> values((Long) from, a).stream()).toList();
     }
     return switch (rule.kind) {

@@ -72,7 +72,7 @@ public final class FilteredConnection implements Connection {
 
   @Override
   public Database db(Basis basis) {
-    Database db = whole.db(basis).as(viewer);
+    Database db = whole.db(basis).within(basis.timeout()).as(viewer).within(Basis.DEFAULT_TIMEOUT);
     if (db.isFiltered()) {
       hasFiltered = true;
     }

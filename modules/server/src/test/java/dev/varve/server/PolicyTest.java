@@ -156,11 +156,43 @@ class PolicyTest {
     assertThat(claims.transact("ann", change).outcome()).isEqualTo(FORBIDDEN);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "['db/retract', OWN, 'claim/notes', NOTE], {'claim/region': 'north', 'claim/notes': [NOTE]}",
+        "['db/retract', OWN, 'claim/notes', NOTE], {'db/id': OWN, 'claim/notes': [{'claim/region': 'north', 'claim/notes': [NOTE]}]}",
+        "['db/add', OWN, 'claim/notes', ['claim/number', 'C-3']]",
+        "['db/add', ['claim/number', 'C-3'], 'claim/notes', ['claim/number', 'C-3']]"
+      })
+  void anAdjusterGivesNoExistingEntityAnOwner(String change) {
+    claims
+        .as("ann")
+        .ok("transact", GuardedClaims.data("{'claim/number': 'C-3', 'claim/region': 'north'}"));
+    assertThat(claims.transact("ann", change).text()).contains("forbidden", "ask an admin");
+    claims.admin(change);
+  }
+
   @Test
-  void onlyWhoMayWriteAnEntityMakesItAComponent() {
-    String move =
-        "['db/retract', OWN, 'claim/notes', NOTE], {'claim/region': 'north', 'claim/notes': [NOTE]}";
-    assertThat(claims.transact("ann", move).outcome()).isEqualTo("200");
+  void aDeletionShowsNothingThatWasHidden() {
+    claims.admin(
+        "['db/add', NOTE, 'claim/region', 'south'], ['db/add', OWN, 'claim/notes', FOREIGN]");
+    claims.admin("['db/retract', OWN, 'claim/notes', FOREIGN]");
+    claims.admin("['db/add', CORRECTED, 'claim/region', 'north']");
+    claims.admin(
+        "['db/retractEntity', FOREIGN], ['db/retractEntity', NOTE], ['db/retractEntity', CORRECTED]");
+    assertThat(notes("ann", ", 'history': true")).containsExactly("card");
+  }
+
+  @Test
+  void aSharedComponentFollowsTheRecordInWhichItWasMadeWhileThatHoldsIt() {
+    claims.admin("['db/add', FOREIGN, 'claim/notes', NOTE]");
+    assertThat(notes("sam", "")).containsExactly("secret");
+    claims.admin("['db/retract', OWN, 'claim/notes', NOTE]");
+    assertThat(notes("sam", "")).containsExactly("Hail", "secret");
+  }
+
+  @Test
+  void aNurseMakesNoClaimAComponent() {
     claims.admin("['db/setPolicy', [{'group': '*', 'write': ['claim/medical', 'note/*']}]]");
     assertThat(claims.transact("ann", "['db/add', OWN, 'claim/medical', FOREIGN]").outcome())
         .isEqualTo(FORBIDDEN);

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An entity that has the first attribute of a rule's condition must meet that condition. That is
  * enough, unless it lies beneath a ref that the rule excepts. Otherwise an entity is covered if an
  * owner is, unless the rule excepts the ref from that owner or the viewer cannot read it. A rule
- * with no condition also covers whatever has no owner.
+ * with no condition also covers whatever has no owner. An entity that has lost the attribute
+ * follows its owners only if its last value met the condition, so that a deletion shows nothing.
  *
  * <p>The owners of a component are those in its own family, which cost no further fetch. If it has
  * none there, they are those elsewhere, or failing that its last ones.
@@ -102,7 +103,7 @@ final class Coverage {
       Rule.Condition condition = grants.narrow.get(bit).condition();
       List<Datom> first =
           condition == null ? List.of() : linksOf(e).start(db, e, condition.path().getFirst().id());
-      if (condition == null || first.isEmpty()) {
+      if (condition == null || (first.isEmpty() && !lastFailed(e, condition))) {
         undecided |= 1L << bit;
       } else if (leads(first, condition, 0)) {
         rules |= 1L << bit;
@@ -120,6 +121,17 @@ final class Coverage {
       known[slotOf(e)] = new Known(e, rules);
     }
     return rules;
+  }
+
+  /**
+   * Tells whether an entity has lost values that start a condition, and the last did not meet it.
+   */
+  private boolean lastFailed(long e, Rule.Condition condition) {
+    List<Datom> changes = new ArrayList<>();
+    db.history(Scan.entity(e, condition.path().getFirst().id()), -1).forEachRemaining(changes::add);
+    long lastT = changes.stream().mapToLong(Datom::t).max().orElse(0);
+    changes.removeIf(change -> change.t() < lastT);
+    return !changes.isEmpty() && !leads(changes, condition, 0);
   }
 
   private long inherited(long e, Climb climb, int depth) {

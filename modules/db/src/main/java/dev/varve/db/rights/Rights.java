@@ -149,13 +149,13 @@ public final class Rights {
         }
       }
     }
-    return grants.starting.containsKey(a) && exceeds(after, e, e);
+    return grants.starting.containsKey(a) && exceeds(after, e);
   }
 
-  /** Tells whether some rule that does not cover an entity now covers another afterwards. */
-  public boolean exceeds(Rights after, long other, long e) {
+  /** Tells whether some rule that does not cover an entity now covers it afterwards. */
+  public boolean exceeds(Rights after, long e) {
     return !after.grants.narrow.equals(grants.narrow)
-        || (!grants.narrow.isEmpty() && (after.coverage.of(other) & ~coverage.of(e)) != 0);
+        || (!grants.narrow.isEmpty() && (after.coverage.of(e) & ~coverage.of(e)) != 0);
   }
 
   /** Tells whether any fact of an attribute, or of {@link Scan#ANY}, is withheld. */

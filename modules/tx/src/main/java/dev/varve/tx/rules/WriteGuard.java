@@ -8,12 +8,10 @@ import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
-import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import dev.varve.tx.Author;
 import dev.varve.tx.Place;
 import dev.varve.tx.Verdicts;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -179,10 +177,11 @@ final class WriteGuard {
       if (change.attribute().component()
           && change.v() instanceof Long part
           && !created.contains(part)) {
-        // An owner that does not count yet would, once the others had let go.
-        gains |=
-            rights.exceeds(after, part, part)
-                || (change.added() && rights.exceeds(after, change.e(), part));
+        if (change.added()) {
+          throw mayNotAdopt(change);
+        }
+        // Its other owners may count now.
+        gains |= rights.exceeds(after, part);
       }
       if (gains) {
         throw forbidden(change.place(), "gain rights by changing " + change.attribute().ident());
@@ -193,10 +192,8 @@ final class WriteGuard {
       if (change.added()
           && change.attribute().component()
           && change.v() instanceof Long part
-          && (!adopted.add(part) || (!created.contains(part) && !mayAdopt(part, later)))) {
-        throw forbidden(
-            change.place(),
-            "make a component of an entity that has another owner, or is not theirs to write");
+          && !adopted.add(part)) {
+        throw mayNotAdopt(change);
       }
     }
   }
@@ -208,18 +205,10 @@ final class WriteGuard {
   }
 
   /** An owner decides who sees a part, and takes it along when it is deleted. */
-  private boolean mayAdopt(long part, Db later) {
-    Rights own = Objects.requireNonNull(rights);
-    List<Datom> links = new ArrayList<>();
-    for (Attribute attribute : later.schema().attributes()) {
-      if (attribute.component()) {
-        later.scan(Scan.refsTo(part, attribute.id())).forEachRemaining(links::add);
-      }
-    }
-    return links.size() == 1
-        && db.facts(part).stream()
-            .filter(fact -> db.schema().attributeOf(fact.a()).tupleAttributes().isEmpty())
-            .allMatch(fact -> own.writes(part, fact.a()));
+  private VarveException mayNotAdopt(Change link) {
+    return forbidden(
+        link.place(),
+        "make a component of an existing entity, or give one two owners: create a new one, or ask an admin");
   }
 
   /** Judges changes to the schema, before its own rules read the facts that they bear on. */
