@@ -3,8 +3,8 @@
 A model that had not written the code used the archive of 862309bf, on a cluster of nine processes. It followed the manual, and read the
 code of rights to choose what to try. [The first try](rights-tried.md) was before S47's fix.
 
-The guard held where only claims have a region and each part has one owner. It failed in four ways outside that shape, and adjusters can
-make such shapes themselves. A policy also costs an embedded peer far more than a fifth.
+The guard held where only claims have a region and each part has one owner. It failed in four ways outside that shape, and adjusters could
+make some such shapes themselves. [Three were then fixed](#after-the-fixes). A policy also costs an embedded peer far more than a fifth.
 
 ## What held
 
@@ -73,6 +73,27 @@ owners. Cached claims still took 9.0 and 37.
 | Rights | "replies have `"policy": true`" | Exports do not |
 | Data model | "Families affect only speed" | W165 |
 | Java | "`db(Basis)` waits until the peer has reached what you ask for, by default for up to 5 s" | C182 |
+
+## After the fixes
+
+The same cluster was opened with the archive of 0092e3f9. The costs were not timed again.
+
+| Tried | Seen |
+| --- | --- |
+| The scripts of S48, S49 and S50 | All pass |
+| Adopting by upsert, reverse ref, function or new owner, and giving a new part two owners | Refused. Asserting a link again, or editing through it, still works |
+| A southern part of a northern claim, emptied or deleted, made inside it or alone. Also among 7,000 notes, and after a restart | The north never saw it |
+| C182 | A limit of 200 ms ended at 218 ms. One of 30 s ended at 5.5 s as `UNAVAILABLE`, since no log member answered |
+| The marks over HTTP and in Java, the guesses, the 14 writes, and a new random run of 4,368 comparisons | As before |
+
+W165 is unchanged, and is now described in [edge cases](../docs/edge-cases.md#rights). That is acceptable: only somebody who may write everything
+can share a part, and the second owner's readers see too little, not too much. They still get the part's bare id, with no error.
+
+These remain:
+
+- An adjuster can create a new claim as a note of itself or of another claim. Nurses do not see it. She can no longer do that to an existing claim.
+- "An `except` above a component always hides it" is untrue of a plain note that an admin also links as a medical note. Adjusters went on seeing such a note in the first run, and that code is unchanged.
+- "Families affect only speed" is untrue under a policy.
 
 ## Not tried
 
