@@ -126,6 +126,21 @@ public final class BackupSource extends DatabaseSource {
   }
 
   /**
+   * Returns a warning if the newest manifest has no copy. A first backup that was killed just
+   * before its last put looks the same, so this is not counted as damage.
+   */
+  public static Optional<String> missingCopy(ObjectStore store) {
+    if (store.list("").contains(BackupManifest.COPY)
+        || BackupManifest.generations(store).isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "The backup's file \""
+            + BackupManifest.COPY
+            + "\" is missing, so the loss of its newest manifest might not show. The next backup writes it again");
+  }
+
+  /**
    * Returns a warning if the store has transactions that the backup does not list. That cannot tell
    * lost manifests from one that was never written.
    */

@@ -101,6 +101,17 @@ class BackupStoreTest {
   }
 
   @Test
+  void aLostCopyOfTheManifestIsPointedOutUntilTheNextBackup() {
+    rig.write(5);
+    backUp(store);
+    assertThat(BackupSource.missingCopy(store)).isEmpty();
+    files.remove(BackupManifest.COPY);
+    assertThat(BackupSource.missingCopy(store)).get().asString().contains("latest-manifest");
+    backUp(store);
+    assertThat(BackupSource.missingCopy(store)).isEmpty();
+  }
+
+  @Test
   void logThatNoManifestListsIsPointedOut() {
     rig.stop(Role.INDEXER);
     rig.write(5);

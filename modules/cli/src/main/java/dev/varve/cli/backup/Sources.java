@@ -84,7 +84,9 @@ public final class Sources implements AutoCloseable {
           case BackupLocation.Folder _ ->
               throw VarveException.invalid(from + " is not a directory");
         };
-    BackupSource backup = BackupSource.of(host(), encryption.applyTo(store));
+    ObjectStore readable = encryption.applyTo(store);
+    BackupSource backup = BackupSource.of(host(), readable);
+    BackupSource.missingCopy(readable).ifPresent(Console::note);
     backup.unlistedLog().ifPresent(Console::note);
     return backup;
   }
