@@ -29,8 +29,13 @@ public record Import(
    *     this run whose reply was lost
    * @param facts how many facts this run is known to have added
    * @param t the highest number among its transactions that are saved, or 0
+   * @param resent how many of the repeated ones this run may have saved, since it sent them twice
    */
-  public record Progress(Mark saved, long repeated, long facts, long t) {}
+  public record Progress(Mark saved, long repeated, long facts, long t, long resent) {
+    public Progress(Mark saved, long repeated, long facts, long t) {
+      this(saved, repeated, facts, t, 0);
+    }
+  }
 
   public static Import of(String name, Iterable<? extends ImportItem> items) {
     return new Import(name, items, Mark.START, unused -> {}, true);

@@ -277,6 +277,26 @@ class ImportTest {
   }
 
   @Test
+  void whatItSavedWithNoReplyIsToldFromWhatWasSavedBefore() {
+    assertThat(run(rig, job(story(5))).resent()).isZero();
+    rig.world
+        .network()
+        .drop(
+            SimNetwork.replies(TxProtocol.LOAD.name())
+                .and(reply -> reply.from().equals("a") && rig.log.end().t() > 6));
+    CompletableFuture<Import.Progress> loading = start(rig, rig.peer, job(story(8)));
+    rig.world.runUntil(() -> rig.log.end().t() == 9);
+    rig.a.host.kill();
+    rig.failOver();
+
+    Import.Progress done = rig.world.await(loading);
+
+    assertThat(done.repeated()).isEqualTo(8);
+    assertThat(done.resent()).isEqualTo(3);
+    assertHoldsExactly(rig, 8);
+  }
+
+  @Test
   void survivesCrashesOfTheImporterAndTheWriter() {
     for (int seed = 0; seed < 6; seed++) {
       Random random = new Random(seed);

@@ -89,14 +89,19 @@ final class FileImport {
   }
 
   private void report(Import.Progress done) {
+    long earlier = done.repeated() - done.resent();
     Console.print(
-        "%s: imported %,d transactions and %,d facts%s%s"
+        "%s: imported %,d transactions and %,d facts%s%s%s"
             .formatted(
                 files.name(),
                 done.saved().transactions() - done.repeated(),
                 done.facts(),
                 done.t() == 0 ? "" : ", up to t = " + done.t(),
-                done.repeated() == 0 ? "" : "; %,d were saved before".formatted(done.repeated())));
+                earlier == 0 ? "" : "; %,d were saved before".formatted(earlier),
+                done.resent() == 0
+                    ? ""
+                    : "; %,d more were found saved after a reply was lost"
+                        .formatted(done.resent())));
   }
 
   /** Other errors may leave calls unanswered. */

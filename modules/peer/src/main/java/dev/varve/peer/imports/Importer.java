@@ -80,6 +80,9 @@ public final class Importer {
   private long bytesInFlight;
   private int callTransactions = CALL_TRANSACTIONS;
 
+  /** How many of the next transactions were sent in a session that was given up. */
+  private long inDoubt;
+
   /** Starts at one call, so that little is sent to a standby or to a transactor that is full. */
   private long windowBytes;
 
@@ -307,7 +310,9 @@ public final class Importer {
             mark,
             progress.repeated() + loaded.repeated(),
             progress.facts() + loaded.facts(),
-            Math.max(progress.t(), loaded.t()));
+            Math.max(progress.t(), loaded.t()),
+            progress.resent() + Math.min(loaded.repeated(), inDoubt));
+    inDoubt = Math.max(0, inDoubt - saved.size());
     progressNs = host.nowNs();
     listener.accept(progress);
   }
@@ -342,6 +347,8 @@ public final class Importer {
     if (failed > 0) {
       callTransactions = Math.clamp(failed / 4, 1, SMALL_CALL_TRANSACTIONS);
     }
+    long unanswered = inFlight.stream().mapToLong(sent -> sent.entries().size()).sum() - saved;
+    inDoubt = Math.max(inDoubt, unanswered);
     while (!inFlight.isEmpty()) {
       List<ImportEncoder.Entry> entries = inFlight.removeLast().entries();
       entries
