@@ -1,6 +1,7 @@
 package dev.varve.bench;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -50,8 +51,7 @@ final class Fleet implements AutoCloseable {
     token = Files.readString(cluster.dir().resolve("token")).strip();
     Files.createDirectories(cluster.dir().resolve("logs"));
     Files.createDirectories(cluster.dir().resolve("run"));
-    Runtime.getRuntime()
-        .addShutdownHook(new Thread(() -> processes.values().forEach(Process::destroyForcibly)));
+    Runtime.getRuntime().addShutdownHook(new Thread(this::killAll));
   }
 
   List<Node> nodes() {
@@ -92,7 +92,7 @@ final class Fleet implements AutoCloseable {
           new ArrayList<>(
               floor ? List.of(bench(), "floor") : List.of(cluster.command().toString()));
       words.addAll(List.of(node.role(), "--dir=" + cluster.dir(), "--name=" + node.name()));
-      words.add("--pid-file=" + cluster.dir().resolve("run", node.name() + ".pid"));
+      words.add("--pid-file=" + cluster.pidFile(node));
       if (layout.roundTripMs > 0) {
         words.add("--listen=" + node.behindProxy());
       }
@@ -230,6 +230,18 @@ final class Fleet implements AutoCloseable {
   void kill(List<Node> victims) {
     victims.forEach(node -> process(node).destroyForcibly());
     victims.forEach(node -> process(node).onExit().join());
+    try {
+      for (Node node : victims) {
+        Files.deleteIfExists(cluster.pidFile(node));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void killAll() {
+    processes.values().forEach(process -> process.destroyForcibly().onExit().join());
+    kill(nodes.stream().filter(node -> processes.containsKey(node.name())).toList());
   }
 
   @Override
@@ -239,7 +251,7 @@ final class Fleet implements AutoCloseable {
         cluster.varve("down");
       }
     } finally {
-      processes.values().forEach(process -> process.destroyForcibly().onExit().join());
+      killAll();
       http.shutdownNow();
     }
   }

@@ -3,6 +3,7 @@ package dev.varve.bench;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,5 +38,12 @@ public record LocalCluster(Path command, Path dir) implements AutoCloseable {
   @Override
   public void close() throws IOException {
     varve("down");
+    for (Node node : Node.listedIn(dir.resolve("cluster.json"))) {
+      Files.deleteIfExists(pidFile(node));
+    }
+  }
+
+  Path pidFile(Node node) {
+    return dir.resolve("run").resolve(node.name() + ".pid");
   }
 }
