@@ -82,6 +82,9 @@ class FullHeapTest {
             .succeedsWithin(PATIENT)
             .isEqualTo("here");
       }
+      // The calls would also succeed over a new connection, on another loop.
+      assertThat(client.await(loop).submit(() -> "alive")).succeedsWithin(PATIENT);
+      assertThat(client.await(loop).isShuttingDown()).isFalse();
     }
   }
 
