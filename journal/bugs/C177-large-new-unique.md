@@ -1,15 +1,30 @@
-# C177: making a large attribute unique, with no index, holds up writes
+# C177: making a large attribute unique, with no index, held up writes
 
-Open. It is what is left of [C32](C32-new-unique.md).
+It was what was left of [C32](C32-new-unique.md).
 
 ## Cause
 
-The writer's interim index holds a million values for each GiB of heap, and 3 million at most. With more, the serial stage reads every value for the check, and for each write of the attribute that it judges again.
+The writer's interim index holds a million values for each GiB of heap, and 3 million at most. With more, the serial stage read every value for the check, and for each write of the attribute that it judged again.
 
 ## Fix
 
-None yet. Adding `db/index` first avoids it. Refusing the change until then would end it, but would break programs that follow the released manual.
+The rehearsal counts the values up to that limit. Past it the change is `too-large`, and the message says to add `db/index` first, as the released manual advised.
+While that index is being built, the change is `overloaded`. The count is kept with the request, so the serial stage reads nothing to refuse it.
+
+The limit is never under 100,000, so that a small embedded database is not refused what costs it little.
+
+With 4 million values and a limit of 1.6 million, on three cores, `varve transact` was refused in 2.1 s, its start included. The slowest of 40 writes beside it took 34 ms.
+Straight after the import, while the indexer was merging on the same cores, the refusal took 19 s and the slowest write 1.3 s.
+
+## Cost
+
+One more pass, outside the serial stage. A program that made such an attribute unique in one step must now take two.
+
+## Limit
+
+Attributes that become unique together share the room: each gets half of what the one before had. One that is under the limit, but over its share, is still read in the serial stage.
+So is one that outgrows a successor's smaller heap. To refuse by the share would have broken a migration of a dozen small attributes.
 
 ## Tests
 
-`EffortTest.norIsOneThatOutgrowsTheWritersMemory`, which is expected to fail.
+`EffortTest.norIsOneThatOutgrowsTheWritersMemory` and `moreMemoryAllowsMoreValues`.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
 import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.rules.Plan;
 import dev.varve.tx.rules.Stamp;
@@ -15,7 +16,6 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How much a transaction reads and holds, above all while others wait for it. */
 class EffortTest {
@@ -65,30 +65,51 @@ class EffortTest {
 
   @Test
   void anAttributeWithNoIndexIsNotReadInItsTurnToBecomeUnique() {
-    assertThat(readInTurnToBecomeUnique(4 << 20)).isLessThan(20);
+    makeUnique(writerWith(1000, 4 << 20));
+    assertThat(serial.facts).isLessThan(20);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C177: the serial stage reads all its values",
-      withExceptions = AssertionError.class)
   void norIsOneThatOutgrowsTheWritersMemory() {
-    assertThat(readInTurnToBecomeUnique(4 << 10)).isLessThan(20);
+    Ledger writer = writerWith(101_000, 4 << 10);
+    assertThatThrownBy(() -> makeUnique(writer))
+        .hasMessageContainingAll(":note/body has over 100000 values", "add db/index");
+    assertThat(serial.facts).isLessThan(20);
+    writer.tx("[:db/add :note/body :db/index true]");
+    serial.facts = 0;
+    makeUnique(writer);
+    assertThat(serial.facts).isLessThan(20);
   }
 
-  private long readInTurnToBecomeUnique(long presentBytes) {
+  @Test
+  void moreMemoryAllowsMoreValues() {
+    makeUnique(writerWith(101_000, 40 << 20));
+    assertThat(serial.facts).isLessThan(20);
+  }
+
+  private static Ledger writerWith(int values, long presentBytes) {
     Ledger writer = new Ledger(true, presentBytes);
     writer.tx(Ledger.CLAIMS);
-    writer.tx(many(1000, i -> "{:note/body \"" + i + "\"}"));
+    for (int saved = 0; saved < values; saved += 1000) {
+      int first = saved;
+      writer.tx(many(1000, i -> "{:note/body \"" + (first + i) + "\"}"));
+    }
+    return writer;
+  }
+
+  private void makeUnique(Ledger writer) {
     Plan plan =
         writer.rules.plan(
             writer.db(),
             EncodedRequest.of(Ledger.request("[:db/add :note/body :db/unique :value]")));
-    writer.rules.rehearse(writer.db(), plan, writer.recent);
-    writer.tx("{:note/body \"meanwhile\"}");
+    try {
+      writer.rules.rehearse(writer.db(), plan, writer.recent);
+    } catch (VarveException ignored) {
+      // As in a transactor, only the serial stage's refusal counts.
+    }
+    writer.tx("{:note/body \"after " + writer.db().t() + "\"}");
     Stamp stamp = new Stamp(writer.author, writer.position, Ledger.NOW_MICROS);
     writer.rules.apply(serial.of(writer.db()), plan, stamp, writer.recent);
-    return serial.facts;
   }
 
   @Test

@@ -278,6 +278,11 @@ public final class CurrentValueCache implements LiveDb {
     return index;
   }
 
+  /** Returns the most values that an {@link #interimIndex} can hold. */
+  public long mostInterimValues() {
+    return interim.mostValues(0);
+  }
+
   /** Returns the t at which the summary last started empty, which it does again at each jump. */
   public long startT() {
     return startT;

@@ -40,11 +40,14 @@ final class InterimIndexes {
     return index;
   }
 
-  /** Each takes half of the room that those before it have left. */
+  /** Each takes half of the room that those before it have left. This needs no lock. */
+  long mostValues(int earlierIndexes) {
+    long roomBytes = limitBytes >> Math.min(earlierIndexes + 1, Long.SIZE - 1);
+    return Math.min(MOST_VALUES, roomBytes / InterimIndex.BYTES_PER_VALUE);
+  }
+
   private InterimIndex begin(int a, Db db) {
-    long roomBytes = limitBytes >> Math.min(indexes.size() + 1, Long.SIZE - 1);
-    InterimIndex index =
-        new InterimIndex(Math.min(MOST_VALUES, roomBytes / InterimIndex.BYTES_PER_VALUE));
+    InterimIndex index = new InterimIndex(mostValues(indexes.size()));
     host.spawnHeavy("interim-index", () -> fill(index, db.scan(Scan.attribute(a))))
         .whenComplete((unused, failure) -> {
           if (failure == null) {

@@ -36,6 +36,9 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
   /** More values might outgrow an {@link InterimIndex}, and each write would then read them all. */
   private static final int MOST_UNINDEXED = 1_000_000;
 
+  /** So many values need no index however small the heap, since a pass over them is short. */
+  private static final int ALWAYS_ALLOWED = 100_000;
+
   /** Two facts that cannot both hold. */
   record Clash(Datom one, Datom other) {}
 
@@ -45,10 +48,9 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
     if (kind == Kind.UNIQUE
         && reads.isBeingIndexed(attribute.id())
         && db.estimate(Scan.attribute(attribute.id())) > MOST_UNINDEXED) {
-      throw new VarveException(
-          ErrorCode.OVERLOADED,
-          "the index of " + attribute.ident() + " is still being built: add db/unique once it is");
+      throw stillBeingIndexed();
     }
+    requireIndexIfLarge(reads, surveys);
     surveys.findings.put(subject(), new Surveys.Finding(db.t(), firstClash(db, everything())));
     if (lacksIndex(reads)) {
       reads.interimIndex(attribute.id());
@@ -60,6 +62,7 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
    * attribute if there was no survey, or what that found has been mended.
    */
   void check(Reads before, Frame frame, Surveys surveys) {
+    requireIndexIfLarge(before, surveys);
     Db after = before.db.with(frame);
     Surveys.Finding found = surveys.findings.get(subject());
     Clash known = found == null ? null : found.clash();
@@ -82,6 +85,34 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
       return;
     }
     check(after, everything());
+  }
+
+  private void requireIndexIfLarge(Reads reads, Surveys surveys) {
+    int a = attribute.id();
+    long most = Math.max(ALWAYS_ALLOWED, reads.mostInterimValues());
+    if (lacksIndex(reads)
+        && surveys.needsIndex.computeIfAbsent(a, unused -> hasMore(reads.db, most))) {
+      throw attribute.indexed()
+          ? stillBeingIndexed()
+          : new VarveException(
+              ErrorCode.TOO_LARGE,
+              "%s has over %s values, too many to become unique without an index: add db/index in an earlier transaction"
+                  .formatted(attribute.ident(), most));
+    }
+  }
+
+  private boolean hasMore(Db db, long values) {
+    Iterator<Datom> facts = db.scan(Scan.attribute(attribute.id()));
+    for (long seen = 0; seen < values && facts.hasNext(); seen++) {
+      facts.next();
+    }
+    return facts.hasNext();
+  }
+
+  private VarveException stillBeingIndexed() {
+    return new VarveException(
+        ErrorCode.OVERLOADED,
+        "the index of " + attribute.ident() + " is still being built: add db/unique once it is");
   }
 
   private boolean lacksIndex(Reads reads) {

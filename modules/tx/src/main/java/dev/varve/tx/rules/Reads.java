@@ -206,6 +206,11 @@ final class Reads {
     return present == null ? null : present.interimIndex(a);
   }
 
+  /** A speculation holds up nobody, and has no limit. */
+  long mostInterimValues() {
+    return present == null ? Long.MAX_VALUE : present.mostInterimValues();
+  }
+
   /** Notes the holders of the expected values, in one pass over each attribute at most. */
   void sweep() {
     unindexed.forEach((a, holders) -> {

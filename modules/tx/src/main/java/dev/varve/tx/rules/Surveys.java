@@ -24,5 +24,9 @@ public final class Surveys {
   record Subject(int a, Constraint.Kind kind) {}
 
   public final Map<Subject, Finding> findings = new HashMap<>();
+
+  /** Whether each attribute had too many values to become unique without an index. */
+  final Map<Integer, Boolean> needsIndex = new HashMap<>();
+
   @Nullable Holders holders;
 }
