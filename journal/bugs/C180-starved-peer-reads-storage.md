@@ -1,7 +1,18 @@
 # C180: a starved peer reads storage although a relay is healthy
-Status: open.
 
-In `StarvedPeerTest`, a peer runs for 0.5 ms between pauses of 1.1 s. One relay is killed, and the peer reads storage although the other is healthy.
-The likely cause is that its waits for relays include the time in which it did not run.
+## Cause
 
-A [trial](../starved-peers.md) passed this case, but did worse when a relay was paused, so it was not kept.
+Its waits for a relay included the time in which it did not run itself. So pings were overdue after 10 ms, the other relays missed the roll call, and the relay seemed to hold back its news.
+
+## Fix
+
+`PauseDetector` adds up how late the peer's last few timers were, and each of those waits is that much longer. A relay's own word that it is behind counts as before.
+A hedge that beats a relay with a queue no longer moves the whole peer. [Starved peers](../starved-peers.md) has the figures, and a remedy that failed.
+
+## Cost
+
+A starved peer goes round a paused relay later: by 0.2 s if its timers run 25 ms late. After a single pause of its own, a peer is slower by up to that pause, and that halves each second.
+
+## Tests
+
+`StarvedPeerTest`, and `RelayLossTest.aReadThatWaitsInAQueueMovesNoPeerToAnotherQueue`.

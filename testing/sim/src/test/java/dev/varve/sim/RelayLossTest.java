@@ -3,6 +3,7 @@ package dev.varve.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
+import dev.varve.feed.RelayLoad;
 import dev.varve.feed.RelayProtocol;
 import dev.varve.feed.Timed;
 import dev.varve.model.ErrorCode;
@@ -113,6 +114,30 @@ class RelayLossTest {
       slow.close();
       feed.close();
       assertThat(stage.world.await(answered)).isTrue();
+    });
+  }
+
+  @Test
+  void aReadThatWaitsInAQueueMovesNoPeerToAnotherQueue() {
+    Stage.play(stage -> {
+      for (String name : List.of("r1", "r2")) {
+        SimHost relay = stage.rig.host(name);
+        relay
+            .network()
+            .serve(
+                RelayLoad.ASK,
+                (_, _) ->
+                    CompletableFuture.completedFuture(
+                        new RelayLoad(relay.nowNs(), true, true, RUNNING.toNanos())));
+      }
+      settle(stage).close();
+      try (var _ =
+          stage.network.hold(Stage.from("p1", Timed.READ.name()).and(m -> m.to().equals("r1")))) {
+        assertThat(stage.world.await(read(stage, 3))).isTrue();
+        assertThat(stage.rig.figure("p1", "peer_relay_hedges")).isPositive();
+        assertThat(stage.rig.figure("p1", "peer_relays_passed")).isZero();
+      }
+      List.of("r1", "r2").forEach(stage.rig::start);
     });
   }
 

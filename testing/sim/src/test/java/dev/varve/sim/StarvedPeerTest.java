@@ -9,14 +9,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Computing takes no simulated time, so pauses stand for a peer's waits for a core. */
 class StarvedPeerTest {
+  private static final Duration SHORT = Duration.ofMillis(60);
+
   @Test
-  @ExpectedToFail(
-      value = "C180: a starved peer reads storage although a relay is healthy",
-      withExceptions = AssertionError.class)
   void aKilledRelayIsLeftForTheOtherAndNotForStorage() {
     Stage.play(stage -> {
       Database db = stage.restart("p1").peer().db().within(Duration.ofMinutes(1));
@@ -39,5 +37,57 @@ class StarvedPeerTest {
           .isZero();
       stage.rig.start("r1");
     });
+  }
+
+  @Test
+  void shortWaitsForACoreBringNoHedges() {
+    Stage.play(stage -> {
+      starve(stage, 20, SHORT).forEach(stage.world::await);
+      double hedges = stage.rig.figure("p1", "peer_relay_hedges");
+      starve(stage, 200, SHORT).forEach(stage.world::await);
+      assertThat(stage.rig.figure("p1", "peer_relay_hedges") - hedges).as("hedges").isZero();
+    });
+  }
+
+  @Test
+  void longWaitsForACoreSendNoReadElsewhere() {
+    Stage.play(stage -> {
+      stage.restart("p1");
+      stage.world.runFor(Duration.ofSeconds(2));
+      starve(stage, 20, Duration.ofMillis(1600)).forEach(stage.world::await);
+      assertThat(stage.rig.figure("p1", "segment_client_requests")).as("to storage").isZero();
+      assertThat(stage.rig.figure("p1", "peer_relay_hedges")).as("hedges").isZero();
+    });
+  }
+
+  @Test
+  void aPausedRelayIsStillGoneRound() {
+    Stage.play(stage -> {
+      stage.restart("p1");
+      stage.world.runFor(Duration.ofSeconds(2));
+      starve(stage, 10, SHORT);
+      stage.rig.host("r1").pause();
+      List<CompletableFuture<?>> reads = starve(stage, 40, SHORT);
+      assertThat(reads.subList(0, 15)).allMatch(CompletableFuture::isDone);
+      reads.forEach(stage.world::await);
+      assertThat(stage.rig.figure("p1", "segment_client_requests")).as("to storage").isZero();
+      stage.rig.host("r1").resume();
+    });
+  }
+
+  /** Runs p1 in slices that are shorter than a round trip, and starts one call in each. */
+  private static List<CompletableFuture<?>> starve(Stage stage, int slices, Duration wait) {
+    Database db = stage.rig.client("p1").peer().db().within(Duration.ofMinutes(1));
+    SimHost host = stage.rig.host("p1");
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    for (int i = 0; i < slices; i++) {
+      Object absent = Claims.claim(100_000 * slices + i);
+      reads.add(host.spawn(() -> assertThat(db.pull("[*]", absent) == null).isTrue()));
+      stage.world.runFor(Duration.ofNanos(500_000));
+      host.pause();
+      stage.world.runFor(wait);
+      host.resume();
+    }
+    return reads;
   }
 }

@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A call that fails is sent to the next relay, and one that is refused to a relay with room,
  *       after a {@link Backoff}.
  * </ul>
+ *
+ * <p>The peer's own delay, by its {@link PauseDetector}, does not count towards these waits.
  */
 final class HedgedRead<T> implements Relays.Via {
   private static final long LATE_NS = Duration.ofMillis(15).toNanos();
@@ -232,7 +234,8 @@ final class HedgedRead<T> implements Relays.Via {
           Hedge<R> copy = hedge;
           if (copy != null && succeeded(copy.reply)) {
             retried = true;
-            if (copy.load != null && copy.to != late) {
+            // A queue is for the balancer to judge, or peers would swing between full relays.
+            if (copy.load != null && copy.to != late && !late.isBusy()) {
               relays.replace(late, copy.to, copy.load, rpc.name() + " took too long");
             }
             return answered(copy.reply.resultNow());
@@ -412,7 +415,7 @@ final class HedgedRead<T> implements Relays.Via {
       if (ping != null) {
         ping.thenRun(() -> shared.limiter.overtake(nowNs));
       }
-      hedgeIfDue(to, nowNs - startNs);
+      hedgeIfDue(to, relaysDelayNs());
       if (isStorageDue(to)) {
         if (direct == null) {
           return false;
@@ -420,6 +423,11 @@ final class HedgedRead<T> implements Relays.Via {
         askStorage(direct);
       }
       return true;
+    }
+
+    /** Returns how much of the wait is not this peer's own doing: all, if a relay was behind. */
+    private long relaysDelayNs() {
+      return host.nowNs() - startNs - (behind ? 0 : relays.pauses().ownDelayNs());
     }
 
     private boolean isHedgeAnswered() {
@@ -457,7 +465,7 @@ final class HedgedRead<T> implements Relays.Via {
     }
 
     private boolean isStorageDue(RelayLink to) {
-      long waitedNs = host.nowNs() - startNs;
+      long waitedNs = relaysDelayNs();
       if (isWary()) {
         // The way to storage is open and warm, so it takes what a loading relay cannot.
         return waitedNs >= WARY_NS && (behind || to.isIdle() || to.isCold());

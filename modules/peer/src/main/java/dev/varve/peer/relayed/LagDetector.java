@@ -51,15 +51,17 @@ final class LagDetector {
   /** Watches the peer's position on a timer, since the polls that move it may hang. */
   void watch(Supplier<Position> position, BooleanSupplier closed) {
     long dueNs = host.nowNs() + TICK.toNanos();
-    host.scheduleSurely(
-        TICK,
-        () -> {
-          relays.watchdog().timerRan(dueNs);
-          if (!closed.getAsBoolean()) {
-            check(relays.current(), position.get());
-            watch(position, closed);
-          }
-        });
+    relays
+        .pauses()
+        .schedule(
+            TICK,
+            () -> {
+              relays.watchdog().timerRan(dueNs);
+              if (!closed.getAsBoolean()) {
+                check(relays.current(), position.get());
+                watch(position, closed);
+              }
+            });
   }
 
   private void check(int place, Position now) {
@@ -89,10 +91,11 @@ final class LagDetector {
   private void leaveIfBehind(int place, boolean peerIsBehind) {
     long sinceNs = movedNs;
     long stillNs = host.nowNs() - sinceNs;
+    boolean withheld = peerIsBehind && stillNs > LONGEST_PATIENCE_NS + relays.pauses().ownDelayNs();
     relays
         .ask(place)
         .thenAccept(load -> {
-          boolean behind = !load.upToDate() || (peerIsBehind && stillNs > LONGEST_PATIENCE_NS);
+          boolean behind = !load.upToDate() || withheld;
           if (behind && movedNs == sinceNs) {
             leave(place, stillNs > PATIENCE_NS);
           }

@@ -36,6 +36,7 @@ final class RelayLink {
   final Address address;
   final Distance distance;
   private final Host host;
+  private final PauseDetector pauses;
   private volatile @Nullable RelayLoad load;
 
   /** The most that its clock can be ahead of the peer's. So no wait is ever overstated. */
@@ -51,8 +52,9 @@ final class RelayLink {
   private long pingedNs;
   private long loadNs;
 
-  RelayLink(Host host, int place, Address address, Distance distance) {
+  RelayLink(Host host, PauseDetector pauses, int place, Address address, Distance distance) {
     this.host = host;
+    this.pauses = pauses;
     this.place = place;
     this.address = address;
     this.distance = distance;
@@ -126,7 +128,8 @@ final class RelayLink {
 
   /** Tells whether a ping is overdue, and nothing else has come since. */
   boolean isSilent() {
-    return owesAnswer && host.nowNs() - owedSinceNs > PING_PATIENCE_NS + 2 * roundTripNs;
+    return owesAnswer
+        && host.nowNs() - owedSinceNs > PING_PATIENCE_NS + 2 * roundTripNs + pauses.ownDelayNs();
   }
 
   /** Tells whether it is silent although another has answered, so that the fault is its own. */

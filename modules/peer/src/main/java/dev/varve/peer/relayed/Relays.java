@@ -61,6 +61,7 @@ final class Relays {
   private final Host host;
   private final List<RelayLink> links = new ArrayList<>();
   private final Supplier<Position> goal;
+  private final PauseDetector pauses;
   private final Watchdog watchdog;
   private final LoadBalancer balancer;
   private final HedgedRead.Shared reads;
@@ -76,8 +77,11 @@ final class Relays {
   Relays(Host host, Cluster cluster, Supplier<Position> goal) {
     this.host = host;
     this.goal = goal;
+    pauses = new PauseDetector(host);
     for (Cluster.Node relay : cluster.nodes(Role.RELAY)) {
-      links.add(new RelayLink(host, links.size(), relay.address(), distance(host, cluster, relay)));
+      links.add(
+          new RelayLink(
+              host, pauses, links.size(), relay.address(), distance(host, cluster, relay)));
     }
     List<RelayLink> preferred = new ArrayList<>(links);
     Collections.shuffle(preferred, host.random());
@@ -115,6 +119,10 @@ final class Relays {
 
   Address at(int place) {
     return links.get(place).address;
+  }
+
+  PauseDetector pauses() {
+    return pauses;
   }
 
   Watchdog watchdog() {
@@ -220,7 +228,8 @@ final class Relays {
     }
     CompletableFuture.allOf(loads.toArray(CompletableFuture<?>[]::new))
         .whenComplete((all, failure) -> decide.run());
-    host.schedule(ROLL_CALL.plus(watchdog.patience().dividedBy(4)), decide);
+    host.schedule(
+        ROLL_CALL.plus(watchdog.patience().dividedBy(4)).plusNanos(pauses.ownDelayNs()), decide);
     return found;
   }
 
