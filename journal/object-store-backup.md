@@ -124,7 +124,7 @@ With [restores.sh](experiments/backup-drill/restores.sh), old and new in turn. T
 | 20 million | 524 MB | 50.7, 44.0, 44.1 | 42.7, 41.9, 45.6 | 99, 73, 79 | 88, 78, 89 |
 
 **On three cores that is no gain beyond the noise**, since four threads filled them already. The slope is 1.7 µs a fact, or 2.3 hours for 5 billion.
-The change is for more cores, and **has not been timed on more**. Processor time is about 3.3 µs a fact, which would fill 32 cores for 9 minutes.
+The change is for more cores, [where only the new code was timed](#a-restore-on-32-cores). Processor time is about 3.3 µs a fact, which would fill 32 cores for 9 minutes.
 Checking the log took 12 s against 6 before. It now comes first and so may bear the warming of the cipher, but that was not profiled.
 
 Five billion facts are 131 GB. The restoring machine receives that twice and sends it three times, and the check comes before the sending. So its link carries four times the backup in a row.
@@ -136,3 +136,37 @@ Five billion facts are 131 GB. The restoring machine receives that twice and sen
 | 38 keepers that each write 200 MB/s | 1 minute |
 
 A run's full-text index is still checked on one thread.
+
+## A restore on 32 cores
+
+`862309bf` ran on an idle 32-core AMD EPYC virtual machine. SeaweedFS 4.18, the restore and three storage nodes shared it and its one disk.
+The backup was encrypted, and small enough to stay in the page cache.
+
+```sh
+bash journal/experiments/backup-drill/restores.sh "$PWD/scratch/restores" 150000000 28400 . . .
+```
+
+| Three runs each | `--facts` 15 million | 150 million |
+| --- | --- | --- |
+| Facts, with the transactions' own | 17.8 million | 177 million |
+| Bytes | 392 MB | 3,929 MB |
+| **Restore, s** | **18.0, 18.8, 18.8** | **54.9, 54.4, 59.0** |
+| Checking the log | 9, 9, 8 | 25, 23, 23 |
+| Checking the indexes | 3, 3, 4 | 11, 10, 11 |
+| From then until storing starts | 2, 2, 3 | 3, 3, 3 |
+| Storing | 2, 3, 2 | 12, 14, 19 |
+| The restore's own processor time, s | 117, 113, 129 | 488, 492, 499 |
+
+The slope between the medians is 0.27 µs a fact, or 98 MB of backup a second. A straight line gives **23 minutes for 5 billion facts**, and 26 from the steepest pair of runs.
+The aim is 30. That is 33 times the largest size that was run, so it is an estimate. It leaves out the start and warming of the restored cluster.
+
+The bottleneck here is checking the log, during which only 2 to 4 cores were busy. One thread checks each stretch, and stretches merge until they have 1 GiB of transactions.
+A larger store has more of them, so this part should grow more slowly than the line. Splitting a stretch would help stores of this size, and was not tried.
+
+| Limit, for 131 GB | Time |
+| --- | --- |
+| The restore's 2.8 µs a fact, on 32 full cores | 7 minutes |
+| Its link, at 10 Gbit/s | 7 minutes |
+| Its link, at 1 Gbit/s | 70 minutes. The aim needs 2.3 Gbit/s, and loopback hides this limit |
+| Three keepers that each write 200 MB/s | 11 minutes, after the check |
+| An object store that gives 200 MB/s, since all is read twice | 22 minutes |
