@@ -36,7 +36,7 @@ class FixtureMaker {
       """
       [{:db/ident :claim/number :db/valueType :db.type/string :db/cardinality :db.cardinality/one :db/unique :db.unique/identity}
        {:db/ident :claim/notes :db/valueType :db.type/ref :db/cardinality :db.cardinality/many :db/isComponent true}
-       {:db/ident :note/body :db/valueType :db.type/string :db/cardinality :db.cardinality/one}
+       {:db/ident :note/body :db/valueType :db.type/string :db/cardinality :db.cardinality/one :db/fulltext true}
        {:db/ident :is/tuple :db/valueType :db.type/tuple :db/cardinality :db.cardinality/one :db/index true
         :db/tupleTypes [:db.type/long :db.type/string]}]\
       """;
