@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens the directories of clusters that earlier releases ran and then had killed. Each has had an
@@ -32,14 +32,8 @@ class ReleasedClusterTest {
   private static final Path RECOVERED = Path.of("src/test/fixtures/03");
   private static final UUID RECOVERED_AS = UUID.fromString("1b53edcf-b245-32fa-9964-dacc00000001");
 
-  static List<Path> fixtures() throws IOException {
-    try (Stream<Path> all = Files.list(Path.of("src/test/fixtures"))) {
-      return all.filter(fixture -> !fixture.equals(RECOVERED)).sorted().toList();
-    }
-  }
-
   @ParameterizedTest
-  @MethodSource("fixtures")
+  @ValueSource(strings = {"src/test/fixtures/01", "src/test/fixtures/02"})
   void itOpensWholeAndGoesOn(Path fixture, @TempDir Path temporary) throws Exception {
     Path home = temporary.resolve("copy");
     ClusterDir dir = copy(fixture, home);
@@ -116,7 +110,7 @@ class ReleasedClusterTest {
     }
   }
 
-  private static ClusterDir copy(Path fixture, Path home) throws IOException {
+  static ClusterDir copy(Path fixture, Path home) throws IOException {
     try (Stream<Path> paths = Files.walk(fixture)) {
       for (Path path : paths.toList()) {
         Files.copy(path, home.resolve(fixture.relativize(path)));
@@ -127,7 +121,7 @@ class ReleasedClusterTest {
     return dir;
   }
 
-  private static void up(Shell varve, ClusterDir dir) throws Exception {
+  static void up(Shell varve, ClusterDir dir) throws Exception {
     // Another run of this test may be about to take the recorded ports.
     varve.ok("up", "--port", Integer.toString(new Ports(0, dir.nodes()).take().port()));
   }
