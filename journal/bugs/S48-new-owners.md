@@ -11,7 +11,7 @@ She also made a claim a component and undid that. Nurses lost the claim, since i
 
 ## Cause
 
-[S45](S45-keeping-a-note.md) tried to tell harmless moves from harmful ones. But a move's effect depends on later changes, and on other people's rules.
+[S45](S45-rights-that-outlast.md) tried to tell harmless moves from harmful ones. But a move's effect depends on later changes, and on other people's rules.
 
 ## Fix
 
