@@ -5,6 +5,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import dev.varve.runtime.flow.Polling;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.tail.TailClient;
@@ -26,6 +27,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Freshness implements AutoCloseable {
   private static final Duration PACE = Duration.ofSeconds(1);
+
+  /**
+   * It does not ask while another's question is this recent. Those come a little over a pace apart.
+   */
+  private static final long OVERHEARD_FOR_NS = PACE.toNanos() * 3 / 2;
+
   private static final int MAX_GOALS = 3600;
   private static final Duration POLICY_LEASE = Duration.ofMinutes(5);
 
@@ -36,6 +43,7 @@ final class Freshness implements AutoCloseable {
   private final Supplier<Position> position;
   private final Deque<Goal> goals = new ArrayDeque<>();
   private volatile long currentNs;
+  private volatile long overheardNs;
   private String trouble = "The log group has not answered";
   private volatile boolean closed;
 
@@ -44,6 +52,7 @@ final class Freshness implements AutoCloseable {
     this.tail = tail;
     this.position = position;
     this.currentNs = host.nowNs();
+    this.overheardNs = currentNs - OVERHEARD_FOR_NS;
   }
 
   static Freshness start(Host host, TailClient tail, Supplier<Position> position) {
@@ -88,8 +97,19 @@ final class Freshness implements AutoCloseable {
     closed = true;
   }
 
+  /** Takes the answers to a question that was asked anyway, which saves one of its own. */
+  void overhear(List<Glanced> answers, long askedNs) {
+    if (answers.stream().anyMatch(Glanced::suffices)) {
+      overheardNs = askedNs;
+      hear(askedNs, answers, null);
+    }
+  }
+
   private CompletableFuture<?> ask() {
     long askedNs = host.nowNs();
+    if (askedNs - overheardNs < OVERHEARD_FOR_NS) {
+      return Unit.done();
+    }
     return tail.glance(AccessList.REF, Long.MAX_VALUE)
         .whenComplete((answers, failure) -> hear(askedNs, answers, failure));
   }

@@ -83,7 +83,7 @@ public final class Peer implements Connection {
   private final WeightedSemaphore logFetches = new WeightedSemaphore(MOST_LOG_FETCHES);
 
   private final Following follower;
-  private final Freshness freshness;
+  final Freshness freshness;
   private final WriterClient writer;
   private final Numbering numbering;
   private final Bases bases;

@@ -67,8 +67,9 @@ public final class Varve {
       Cluster cluster, Credentials own, Revocations revoked, PeerConfig config, Era era) {
     Host host = SystemHost.start(own.holder().name(), cluster, null, null, own, revoked, era);
     try {
-      AccessWatch.start(host, cluster, revoked);
+      AccessWatch access = AccessWatch.start(host, cluster, revoked);
       Peer peer = Peer.start(host, cluster, config, host::close);
+      access.passAnswersTo(peer.freshness::overhear);
       if (era.hasPassed()) {
         // It opened through a relay that had not heard yet, and then heard from the log.
         peer.close();

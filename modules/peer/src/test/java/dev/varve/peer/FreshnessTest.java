@@ -1,35 +1,78 @@
 package dev.varve.peer;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.Position;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
+import dev.varve.storage.access.AccessWatch;
+import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.TailClient;
+import dev.varve.storage.tail.TailProtocol;
+import dev.varve.storage.tail.TailProtocol.Glanced;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class FreshnessTest {
+  private static final Address STORAGE = new Address("storage", 1);
+
+  private final SimWorld world = new SimWorld(1);
+  private final Cluster.Node member =
+      new Cluster.Node("storage", Role.STORAGE, STORAGE, STORAGE, true, true);
+  private final Cluster cluster = new Cluster(new UUID(0, 1), List.of(member));
+  private final Host host = world.host("peer", Role.PEER, new Address("peer", 1));
+  private final Freshness freshness =
+      Freshness.start(host, new TailClient(host, cluster), () -> Position.start(true));
+  private int questions;
+  private long reachedT;
+
   @Test
   void aPeerThatIsCutOffTrustsItsPolicyForFiveMinutes() {
-    SimWorld world = new SimWorld(1);
-    Address silent = new Address("storage", 1);
-    Cluster cluster =
-        new Cluster(
-            new UUID(0, 1),
-            List.of(new Cluster.Node("storage", Role.STORAGE, silent, silent, true, true)));
-    Host host = world.host("peer", Role.PEER, new Address("peer", 1));
-    try (Freshness freshness =
-        Freshness.start(host, new TailClient(host, cluster), () -> Position.start(true))) {
-      world.runFor(Duration.ofMinutes(4));
-      freshness.requireRecentPolicy();
-      world.runFor(Duration.ofMinutes(2));
-      assertThatThrownBy(freshness::requireRecentPolicy).hasMessageContaining("who may see what");
-    }
+    world.runFor(Duration.ofMinutes(4));
+    freshness.requireRecentPolicy();
+    world.runFor(Duration.ofMinutes(2));
+    assertThatThrownBy(freshness::requireRecentPolicy).hasMessageContaining("who may see what");
+  }
+
+  @Test
+  void theAccessWatchsQuestionsServeForBoth() {
+    watchBeside(unused -> true);
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(questions).isBetween(50, 65);
+    assertThat(freshness.age()).isLessThan(Duration.ofSeconds(2));
+
+    reachedT = 7;
+    world.runFor(Duration.ofSeconds(12));
+    assertThat(freshness.staleBecause()).isEqualTo("The log has reached t = 7");
+  }
+
+  @Test
+  void itAsksForItselfWhileTheAccessListCannotBeVouchedFor() {
+    watchBeside(glance -> !glance.wantsRef());
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(freshness.age()).isLessThan(Duration.ofSeconds(2));
+  }
+
+  private void watchBeside(Predicate<TailProtocol.Glance> suffices) {
+    world
+        .host(member)
+        .network()
+        .serve(
+            TailProtocol.GLANCE,
+            (unused, glance) -> {
+              questions++;
+              return CompletableFuture.completedFuture(
+                  new Glanced(Group.founding(cluster), reachedT, null, suffices.test(glance)));
+            });
+    AccessWatch.start(host, cluster, Revocations.NONE).passAnswersTo(freshness::overhear);
   }
 }

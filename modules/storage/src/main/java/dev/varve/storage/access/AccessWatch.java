@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,6 +72,7 @@ public final class AccessWatch implements RevokedTokens {
   private volatile long confirmedVersion;
   private volatile Supplier<CompletableFuture<?>> settled = Unit::done;
   private volatile BiPredicate<AccessList, String> adminCheck = AccessList::isAdminToken;
+  private volatile ObjLongConsumer<List<Glanced>> listener = (unused, unused2) -> {};
 
   private final Rounds refreshes = new Rounds(this::glanceBriefly);
 
@@ -107,6 +109,11 @@ public final class AccessWatch implements RevokedTokens {
               long held = access.held();
               return CompletableFuture.completedFuture(new Revoked(revocations(), held));
             });
+  }
+
+  /** Passes on the log group's answers, each with the moment at which it was asked. */
+  public void passAnswersTo(ObjLongConsumer<List<Glanced>> newListener) {
+    listener = newListener;
   }
 
   /** Returns all that this node has heard to be revoked, from anybody. It holds no tokens. */
@@ -198,7 +205,11 @@ public final class AccessWatch implements RevokedTokens {
   private CompletableFuture<?> glance() {
     long askedNs = host.nowNs();
     long known = version;
-    return tail.glance(AccessList.REF, known).thenAccept(answers -> hear(answers, known, askedNs));
+    return tail.glance(AccessList.REF, known)
+        .thenAccept(answers -> {
+          hear(answers, known, askedNs);
+          listener.accept(answers, askedNs);
+        });
   }
 
   private void ask(Cluster.Node node) {
