@@ -27,7 +27,12 @@ public record DatabaseInfo(UUID id, List<Fork> forks) {
 
   /** Returns where this history left an ancestor's, or null if that database is no ancestor. */
   public @Nullable Fork forkFrom(UUID ancestor) {
-    return forks.stream().filter(fork -> fork.parent.equals(ancestor)).findAny().orElse(null);
+    for (Fork fork : forks) {
+      if (fork.parent.equals(ancestor)) {
+        return fork;
+      }
+    }
+    return null;
   }
 
   /** Returns the last date that a restore has lost, or {@link Position#NEVER}. */
