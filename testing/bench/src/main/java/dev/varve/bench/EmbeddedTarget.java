@@ -59,7 +59,9 @@ record EmbeddedTarget(Connection connection) implements Target {
   @Override
   public Found query(String edn, Object argument, Basis basis) {
     Database db = connection.db(basis);
-    return new Found(db.t(), (List<?>) Objects.requireNonNull(db.query(edn, argument)));
+    // As in a pull, the answer brings the t of a date.
+    List<?> rows = (List<?>) Objects.requireNonNull(db.query(edn, argument));
+    return new Found(db.t(), rows);
   }
 
   @Override
