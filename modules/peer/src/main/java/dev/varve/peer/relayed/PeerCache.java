@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>An entry starts as current only if it covers the newest t, its topic is asked for, and
- *       every relay lists its changes. One that has started since an index was dropped does not.
+ *       every relay lists its changes. One that has started since an index was dropped does not. A
+ *       reply that another has overtaken covers the newest t if the news since does not name it.
  *   <li>Entries that the news names stop being current before the newer t is published. A reader
  *       takes the state first and the entry second.
  *   <li>News that may lack a change starts a new generation, in which no earlier entry is current.
@@ -84,6 +85,10 @@ final class PeerCache {
   private final Backend backend;
   private final FifoCache<Long, Entry> entries;
   private final RecentInstants instants = new RecentInstants();
+
+  /** Of this generation and these topics only. */
+  private final RecentNews recent = new RecentNews();
+
   private volatile State state;
   private volatile BitSet topics = new BitSet();
 
@@ -180,6 +185,11 @@ final class PeerCache {
         entry.currentIn = NOT_CURRENT;
       }
     }
+    if (changed == null) {
+      recent.clear();
+    } else if (t > oldT) {
+      recent.add(oldT, changed);
+    }
     state =
         stateOf(
             status,
@@ -195,7 +205,10 @@ final class PeerCache {
     if (key.kind() == Key.Kind.VALUE && !Key.hasValueKeys(newest.schema().attribute(key.id()))) {
       return;
     }
-    boolean current = coversT >= newest.t() && key.hasOwnLinks() && topics.get(key.topic());
+    boolean current =
+        key.hasOwnLinks()
+            && topics.get(key.topic())
+            && (coversT >= newest.t() || recent.showsUnchanged(key.hash(), coversT));
     Entry entry =
         new Entry(
             key,
@@ -215,6 +228,7 @@ final class PeerCache {
     more.set(key.topic());
     more.set(Key.family(0).topic());
     topics = more;
+    recent.clear();
   }
 
   private State stateOf(Status status, Position position, Schema schema, int generation) {

@@ -56,10 +56,51 @@ class PeerCacheTest {
   }
 
   @Test
-  void aFetchThatLandsAfterLaterNewsCoversOnlyItsOwnT() {
+  void aFetchThatLandsAfterNewsThatNamesItCoversOnlyItsOwnT() {
+    cache.follow(CLAIM);
+    hear(4, HOLDERS, CLAIM);
+    hear(6);
+    fetch(CLAIM, 3);
+    hear(9);
+    assertThat(cache.get(CLAIM).coversT()).isEqualTo(3);
+  }
+
+  @Test
+  void aFetchThatLandsAfterNewsOfOtherKeysIsCurrent() {
+    cache.follow(CLAIM);
+    hear(3, CLAIM);
+    hear(4, Key.family(8));
+    hear(6);
+    fetch(CLAIM, 3);
+    hear(9);
+    hear(11, CLAIM);
+    assertThat(cache.get(CLAIM).coversT()).isEqualTo(9);
+  }
+
+  @Test
+  void newsFromBeforeATopicWasAddedVouchesForNoLateFetch() {
     hear(4);
     fetch(CLAIM, 3);
     hear(9);
+    assertThat(cache.get(CLAIM).coversT()).isEqualTo(3);
+  }
+
+  @Test
+  void newsWithAGapVouchesForNoLateFetch() {
+    cache.follow(CLAIM);
+    hear(4);
+    cache.apply(cache.heard(List.of()), new News(status(6), List.of(), null, new long[0]));
+    hear(9);
+    fetch(CLAIM, 3);
+    assertThat(cache.get(CLAIM).coversT()).isEqualTo(3);
+  }
+
+  @Test
+  void newsThatIsForgottenVouchesForNoLateFetch() {
+    cache.follow(CLAIM);
+    hear(4, CLAIM);
+    LongStream.range(5, 5 + RecentNews.MOST_HASHES).forEach(this::hear);
+    fetch(CLAIM, 3);
     assertThat(cache.get(CLAIM).coversT()).isEqualTo(3);
   }
 
