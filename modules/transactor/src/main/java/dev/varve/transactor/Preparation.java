@@ -89,9 +89,7 @@ final class Preparation {
           TxRequest request = attempt.request.decode();
           decoded.accept(request);
           Plan plan = rules.plan(db, request, attempt.digest(), attempt.author.viewer());
-          if (rules.firstReads(db, plan).isEmpty()
-              && rules.secondReads(db, plan).isEmpty()
-              && rules.savedAs(db, plan) == Ids.NONE) {
+          if (rules.readsOnlyMemory(db, plan) && rules.savedAs(db, plan) == Ids.NONE) {
             attempt.plan = plan;
           }
         });
@@ -147,26 +145,48 @@ final class Preparation {
       }
     }
     prefetcher.fetch(first);
-
-    List<Scan> second = new ArrayList<>();
-    List<Scan> whole = new ArrayList<>();
     for (Attempt attempt : unsaved) {
       Plan plan = attempt.plan;
       String key = attempt.request.key();
       if (key != null) {
         attempt.saved = plan == null ? db.lookup(BuiltIns.TX_KEY, key) : rules.savedAs(db, plan);
       }
+    }
+    try {
+      fetchEntities(db, unsaved);
+      fetchPostponed(db, unsaved);
+    } catch (VarveException e) {
+      attempts.forEach(attempt -> failed(attempt, e));
+    }
+  }
+
+  private void fetchEntities(Db db, List<Attempt> attempts) {
+    List<Scan> second = new ArrayList<>();
+    List<Scan> whole = new ArrayList<>();
+    for (Attempt attempt : attempts) {
+      Plan plan = attempt.plan;
       if (plan != null && attempt.saved == Ids.NONE) {
         List<Scan> reads = plan.readsWholeEntities() ? whole : second;
         tentatively(attempt, () -> reads.addAll(rules.secondReads(db, plan)));
       }
     }
-    try {
-      prefetcher.fetch(second);
-      prefetcher.fetchHistories(whole);
-    } catch (VarveException e) {
-      attempts.forEach(attempt -> failed(attempt, e));
+    prefetcher.fetch(second);
+    prefetcher.fetchHistories(whole);
+  }
+
+  /** Most components have come with their owners by now, so this seldom asks storage. */
+  private void fetchPostponed(Db db, List<Attempt> attempts) {
+    List<Attempt> unfinished = new ArrayList<>();
+    List<Scan> first = new ArrayList<>();
+    for (Attempt attempt : attempts) {
+      Plan plan = attempt.plan;
+      if (plan != null && attempt.saved == Ids.NONE && plan.needsAnotherRound()) {
+        unfinished.add(attempt);
+        tentatively(attempt, () -> first.addAll(rules.firstReads(db, plan)));
+      }
     }
+    prefetcher.fetch(first);
+    fetchEntities(db, unfinished);
   }
 
   /** Only a short request's key is worth looking up in one trip with all else that it reads. */
@@ -224,7 +244,7 @@ final class Preparation {
     tentatively(
         attempt,
         () -> {
-          if (rules.firstReads(db, plan).isEmpty() && rules.secondReads(db, plan).isEmpty()) {
+          if (rules.readsOnlyMemory(db, plan)) {
             attempt.plan = plan;
             rules.rehearse(db, plan, recent);
             attempt.draft = plan.draft();

@@ -73,6 +73,9 @@ public final class CurrentValueCache implements LiveDb {
   /** The attributes worth keeping: unique ones, and those that have been read. */
   private volatile BitSet wanted = new BitSet();
 
+  /** The unique attributes by which a family's later members have been looked up. */
+  private final Set<Integer> componentKeys = ConcurrentHashMap.newKeySet();
+
   private volatile Runs runs;
   private volatile BitSet beingIndexed = new BitSet();
   private volatile Summary summary;
@@ -373,7 +376,15 @@ public final class CurrentValueCache implements LiveDb {
   public synchronized void hint(int a, Object v, long holder) {
     if (isKeepable(holder)) {
       summary.hints.put(ValueHash.of(a, v), holder);
+      if (Ids.member(holder) != 0) {
+        componentKeys.add(a);
+      }
     }
+  }
+
+  /** Tells whether the holder of an attribute's value may well come with another's family. */
+  public boolean hasNamedComponents(int a) {
+    return componentKeys.contains(a);
   }
 
   /** Reads an entity's family from the database, unless that adds nothing about an attribute. */

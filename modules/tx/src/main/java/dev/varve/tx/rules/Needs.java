@@ -28,8 +28,25 @@ final class Needs {
     this.present = present;
   }
 
+  /**
+   * Tells whether there is nothing to fetch. It stops early, since new values are dear to check.
+   */
+  boolean isEmpty() {
+    namedEntities();
+    if (scans.isEmpty()) {
+      newValues();
+    }
+    return scans.isEmpty() && second().isEmpty();
+  }
+
   /** Returns the unique values, and the entities that are given by id. */
   List<Scan> first() {
+    namedEntities();
+    newValues();
+    return scans;
+  }
+
+  private void namedEntities() {
     List<Ref.Lookup> unknown = new ArrayList<>(0);
     for (Ref ref : plan.refs) {
       if (ref instanceof Ref.Lookup lookup && Ref.within(lookup.value()).isEmpty()) {
@@ -44,7 +61,28 @@ final class Needs {
         named(ref, id.e());
       }
     }
-    unknown.forEach(lookup -> heldValue(lookup.attribute().id(), lookup.value()));
+    boolean ownerFirst = false;
+    for (Ref.Lookup lookup : unknown) {
+      if (!isComponent(lookup)) {
+        int before = scans.size();
+        heldValue(lookup.attribute().id(), lookup.value());
+        ownerFirst |= plan.mayPostpone && plan.subjects.get(lookup.slot()) && scans.size() > before;
+      }
+    }
+    for (Ref.Lookup lookup : unknown) {
+      if (ownerFirst && isComponent(lookup)) {
+        plan.postponed.set(lookup.slot());
+      } else if (isComponent(lookup)) {
+        heldValue(lookup.attribute().id(), lookup.value());
+      }
+    }
+  }
+
+  private boolean isComponent(Ref.Lookup lookup) {
+    return present != null && present.hasNamedComponents(lookup.attribute().id());
+  }
+
+  private void newValues() {
     for (Plan.Assert unique : plan.uniques) {
       if (unique.plain()) {
         newValue(unique.attribute().id(), unique.value());
@@ -53,7 +91,6 @@ final class Needs {
     if (plan.key != null) {
       newValue(BuiltIns.TX_KEY, plan.key);
     }
-    return scans;
   }
 
   /** Returns the entities. What is not found may be in flight, and is passed over. */
@@ -64,10 +101,11 @@ final class Needs {
       ids[ref.slot()] =
           switch (ref) {
             case Ref.Id id -> id.e();
+            case Ref.Lookup lookup when plan.postponed.get(lookup.slot()) -> Ids.NONE;
             case Ref.Lookup lookup when Ref.within(lookup.value()).isEmpty() -> {
               long e = reads.holder(lookup.attribute().id(), lookup.value());
-              // Keeping an entity that is only referred to spares the next look-up.
-              entity(plan.subjects.get(ref.slot()) || Ids.member(e) == 0 ? e : Ids.NONE, Scan.ANY);
+              // One that is only referred to now has a hint, and is loaded if it is named again.
+              entity(plan.subjects.get(ref.slot()) ? e : Ids.NONE, Scan.ANY);
               yield e;
             }
             default -> Ids.NONE;

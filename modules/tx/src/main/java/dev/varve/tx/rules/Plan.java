@@ -98,6 +98,11 @@ public final class Plan {
   /** The slots of the entities that are named anywhere but as the id of a map. */
   final BitSet needed = new BitSet();
 
+  /** The slots of the components that are looked for only once their owners are fetched. */
+  final BitSet postponed = new BitSet(0);
+
+  boolean mayPostpone = true;
+
   final Reads.Notes notes;
 
   @Nullable Draft draft;
@@ -171,6 +176,14 @@ public final class Plan {
         + retractEntities.size()
         + unchanged.size()
         + ensures.size();
+  }
+
+  /** Ends a round of fetching, and tells whether that has left reads for another. */
+  public boolean needsAnotherRound() {
+    boolean needed = !postponed.isEmpty();
+    postponed.clear();
+    mayPostpone = false;
+    return needed;
   }
 
   /** Tells whether it has operations that read the database itself, and not current values. */

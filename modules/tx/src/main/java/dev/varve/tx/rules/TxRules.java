@@ -236,6 +236,11 @@ public final class TxRules {
     return new Needs(db, plan, present).first();
   }
 
+  /** Tells whether a plan has neither {@link #firstReads} nor {@link #secondReads}. */
+  public boolean readsOnlyMemory(Db db, Plan plan) {
+    return new Needs(db, plan, present).isEmpty();
+  }
+
   /** Overlaps the cache misses that some plans' {@link #firstReads} would take one by one. */
   public void prefetch(List<Plan> plans) {
     LongArrayList held = new LongArrayList(4 * plans.size());
