@@ -1,5 +1,6 @@
 package dev.varve.transactor;
 
+import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.runtime.Host;
@@ -9,7 +10,9 @@ import dev.varve.tx.cache.CurrentValueCache;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -21,11 +24,24 @@ import java.util.concurrent.CompletableFuture;
 final class Prefetcher {
   private static final int AT_ONCE = 16;
 
-  /** A batch with so many scans takes in no other. */
-  private static final int SHARED_SCANS = 32;
+  /** A batch with so many values and entities takes in no other. */
+  private static final int SHARED_READS = 32;
 
-  private record Batch(
-      List<Scan> scans, CompletableFuture<Unit> turn, CompletableFuture<Unit> done) {}
+  private static final class Batch {
+    final List<Scan> scans;
+    final CompletableFuture<Unit> turn = new CompletableFuture<>();
+    final CompletableFuture<Unit> done = new CompletableFuture<>();
+    int reads;
+
+    /** An entity has a scan for each attribute that is wanted, and is read once. */
+    Batch(List<Scan> scans) {
+      this.scans = new ArrayList<>(scans);
+      Set<Long> families = new HashSet<>();
+      for (Scan scan : scans) {
+        reads += !isEntity(scan) || families.add(Ids.family(scan.firstE())) ? 1 : 0;
+      }
+    }
+  }
 
   private final Host host;
   private final CurrentValueCache cache;
@@ -61,8 +77,7 @@ final class Prefetcher {
 
   /** Whoever starts a batch fetches it. */
   private void share(List<Scan> scans) {
-    Batch own =
-        new Batch(new ArrayList<>(scans), new CompletableFuture<>(), new CompletableFuture<>());
+    Batch own = new Batch(scans);
     CompletableFuture<Unit> done = enter(own);
     if (!own.scans.isEmpty()) {
       try {
@@ -85,10 +100,11 @@ final class Prefetcher {
     if (underWay < AT_ONCE) {
       underWay++;
       batch.turn.complete(Unit.UNIT);
-    } else if (last == null || last.scans.size() + batch.scans.size() > SHARED_SCANS) {
+    } else if (last == null || last.reads + batch.reads > SHARED_READS) {
       waiting.add(batch);
     } else {
       last.scans.addAll(batch.scans);
+      last.reads += batch.reads;
       batch.scans.clear();
       return last.done;
     }
