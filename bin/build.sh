@@ -9,6 +9,17 @@ is_stale() {
     [[ -n $(find "$home"/pom.xml "$home"/modules/*/{pom.xml,src/main} -newer "$builds/current/started" -print -quit) ]]
 }
 
+# Records the classes that a whole cluster loads. Without the record, processes only start slower.
+# It leaves out method profiles, by which every peer would first compile the code of starting up.
+record_classes() {
+  local lib=$1 name=$2
+  timeout 120 "$JAVA_HOME/bin/java" "@$home/conf/all.options" -Xmx1g "${@:3}" "-XX:AOTCacheOutput=$lib/$name.aot" \
+    -XX:+UnlockDiagnosticVMOptions -XX:-AOTRecordTraining \
+    -cp "$lib/varve.jar" dev.varve.cli.Main rehearse --dir "$lib/rehearsal" >>"$lib/rehearsal.log" 2>&1 ||
+    rm -f "$lib/$name".aot*
+  rm -rf "$lib/rehearsal"
+}
+
 build() {
   local next
   next=$(mktemp -d "$builds/$(date +%Y%m%d-%H%M%S)-XXXX")
@@ -21,13 +32,9 @@ build() {
     exit 1
   fi
   cp "$home/modules/cli/target/varve.jar" "$next/"
-  # Record the classes that a whole cluster loads. Without the record, processes only start slower.
-  # It leaves out method profiles, by which every peer would first compile the code of starting up.
-  timeout 120 "$JAVA_HOME/bin/java" "@$home/conf/all.options" -Xmx1g "-XX:AOTCacheOutput=$next/varve.aot" \
-    -XX:+UnlockDiagnosticVMOptions -XX:-AOTRecordTraining \
-    -cp "$next/varve.jar" dev.varve.cli.Main rehearse --dir "$next/rehearsal" >"$next/rehearsal.log" 2>&1 ||
-    rm -f "$next"/varve.aot*
-  rm -rf "$next/rehearsal"
+  record_classes "$next" varve
+  # ZGC has no compressed pointers, and so refuses the other collectors' record.
+  record_classes "$next" varve.pauseless -XX:+UseZGC
   ln -s "${next##*/}" "$next.link"
   mv -T "$next.link" "$builds/current"
   # Keep three. A node that runs an older one has its files open, and is not affected.

@@ -213,7 +213,8 @@ public final class LocalNodes implements AutoCloseable {
     for (String options : optionFiles(role)) {
       command.add("@" + conf.resolve(options + ".options"));
     }
-    String cache = System.getProperty("varve.cache");
+    boolean pauseless = optionFiles(role).contains("pauseless");
+    String cache = System.getProperty(pauseless ? "varve.pauseless.cache" : "varve.cache");
     if (cache != null) {
       command.add("-XX:AOTCache=" + cache);
     }
