@@ -247,6 +247,17 @@ final class FailureDetector {
     }
   }
 
+  /** Tells whether another writes under load, and will save a file once it has warmed up. */
+  synchronized boolean seesBusyColdWriter() {
+    for (Other other : others.values()) {
+      Standing its = other.standing;
+      if (its != null && isFresh(other) && its.busy() && !its.warm() && !its.importing()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Forgets what it knows, since this transactor has become the writer. */
   synchronized void acquired() {
     writer = null;

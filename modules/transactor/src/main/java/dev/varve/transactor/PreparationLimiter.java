@@ -23,6 +23,12 @@ final class PreparationLimiter {
   private static final long BACKLOG_NS = Duration.ofSeconds(3).toNanos();
   static final long OVERLOAD_NS = Duration.ofMillis(200).toNanos();
 
+  /**
+   * How long a queue is kept in an overload that will pass, as a cold writer's does. A request that
+   * waits costs nothing, and one that is refused comes again. This leaves time to answer it.
+   */
+  private static final long PASSING_OVERLOAD_NS = Duration.ofSeconds(3).toNanos();
+
   /** By then a sender with the default timeout is about to give up. */
   static final long ABANDONED_NS = Duration.ofSeconds(4).toNanos();
 
@@ -31,6 +37,9 @@ final class PreparationLimiter {
 
   private static final int STEEP_STRETCHES = 2;
   private static final long FORESIGHT_NS = Duration.ofSeconds(2).toNanos();
+
+  /** Senders that were refused rest for up to this long, so a backlog comes in waves. */
+  private static final long LULL_NS = Duration.ofSeconds(1).toNanos();
 
   /** Work that does not block, and that holds its place until its future completes. */
   interface Work {
@@ -42,6 +51,7 @@ final class PreparationLimiter {
 
   private final LongSupplier clockNs;
   private final BooleanSupplier isPaused;
+  private final BooleanSupplier willPass;
   private final int places;
   private final int placesWhilePaused;
   private final Deque<Waiter> waiting = new ArrayDeque<>();
@@ -63,18 +73,33 @@ final class PreparationLimiter {
   /** When it was last seen to be paused. Waits count from then. */
   private long pausedNs;
 
+  /** When work last found every place taken. */
+  private long fullNs;
+
   /**
    * Makes one that nobody has entered.
    *
    * @param isPaused whether the work will soon be cheap. A long queue is no overload meanwhile
+   * @param willPass whether the work gets cheaper as it is done
    */
   PreparationLimiter(
-      int places, int placesWhilePaused, LongSupplier clockNs, BooleanSupplier isPaused) {
+      int places,
+      int placesWhilePaused,
+      LongSupplier clockNs,
+      BooleanSupplier isPaused,
+      BooleanSupplier willPass) {
     this.placesWhilePaused = placesWhilePaused;
     this.places = places;
     this.clockNs = clockNs;
     this.isPaused = isPaused;
+    this.willPass = willPass;
     this.pausedNs = clockNs.getAsLong();
+    this.fullNs = pausedNs - LULL_NS;
+  }
+
+  /** Tells whether work waits for a place, or has done so lately. */
+  synchronized boolean hasBacklog() {
+    return (taken >= places && !waiting.isEmpty()) || clockNs.getAsLong() - fullNs < LULL_NS;
   }
 
   void enter(Work work) {
@@ -102,8 +127,7 @@ final class PreparationLimiter {
   /** Loops over work that is done at once, which would otherwise recurse. */
   private void pass() {
     for (Waiter waiter = next(); waiter != null; waiter = next()) {
-      boolean late =
-          clockNs.getAsLong() - waiter.sinceNs > (overloaded ? OVERLOAD_NS : ABANDONED_NS);
+      boolean late = clockNs.getAsLong() - waiter.sinceNs > longestWaitNs();
       CompletableFuture<?> done = waiter.work.start(late);
       if (done.isDone()) {
         leave();
@@ -114,6 +138,13 @@ final class PreparationLimiter {
         });
       }
     }
+  }
+
+  private long longestWaitNs() {
+    if (!overloaded) {
+      return ABANDONED_NS;
+    }
+    return willPass.getAsBoolean() ? PASSING_OVERLOAD_NS : OVERLOAD_NS;
   }
 
   private synchronized @Nullable Waiter next() {
@@ -127,7 +158,11 @@ final class PreparationLimiter {
       startStretch(nowNs);
     }
     overloaded = !paused && (overloaded || steepStretches >= STEEP_STRETCHES || isLongAndGrowing());
-    if (waiting.isEmpty() || taken >= (paused ? placesWhilePaused : places)) {
+    if (waiting.isEmpty()) {
+      return null;
+    }
+    if (taken >= (paused ? placesWhilePaused : places)) {
+      fullNs = nowNs;
       return null;
     }
     taken++;

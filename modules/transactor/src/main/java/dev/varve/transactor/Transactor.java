@@ -246,6 +246,11 @@ public final class Transactor implements AutoCloseable {
     return warming != null && warming.isWarm();
   }
 
+  private boolean writesGoFirst() {
+    WriterTerm writing = term;
+    return writing == null ? detector.seesBusyColdWriter() : writing.hasFetchBacklog();
+  }
+
   private String background() {
     return !isWarm() ? ". It is warming up" : files.isSaving() ? ". It is writing its file" : "";
   }
@@ -472,7 +477,9 @@ public final class Transactor implements AutoCloseable {
         new CurrentValueCache(tiered, opened.runs(), config.presentBytes(), host);
     TxRules rules = new TxRules(live, ranges, host, detector::missing);
     AtomicReference<Supplier<Position>> progress = new AtomicReference<>();
-    WarmUp warming = new WarmUp(host, stored, files, live, rules, () -> positionOf(progress));
+    WarmUp warming =
+        new WarmUp(
+            host, stored, files, live, rules, () -> positionOf(progress), this::writesGoFirst);
     Follower follower =
         Follower.start(host, cluster, stored, opened, warming.warmer(), config.standbyFeed());
     progress.set(follower::position);
@@ -525,6 +532,7 @@ public final class Transactor implements AutoCloseable {
                   retries,
                   slow,
                   () -> files.isRestoring(live),
+                  () -> !warming.isWarm(),
                   config),
               applier,
               ended);

@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
  * <p>It takes this transactor's own file or another's. While there is neither, it loads from
  * storage {@link LogWarmer what was written lately}.
  *
+ * <p>That load waits while a cold writer needs storage and cores for its requests. A standby can
+ * then copy the writer's file, and need not do the same work beside it.
+ *
  * <p>Last, it hints every value of the smaller unique attributes that name whole families, such as
  * claim numbers. A write to an entity that is not kept then takes one round trip, and not two.
  */
@@ -49,12 +52,16 @@ final class WarmUp implements AutoCloseable {
   private static final Duration ASK_EVERY = Duration.ofSeconds(2);
   private static final Duration AFTER_TROUBLE = Duration.ofSeconds(5);
 
+  /** Or a writer that never catches up would keep every transactor cold, and have no successor. */
+  private static final Duration MOST_YIELDED = Duration.ofMinutes(2);
+
   private final Host host;
   private final StoredDatabase stored;
   private final CurrentValueStore files;
   private final CurrentValueCache present;
   private final StandbyWarmer warmer;
   private final Supplier<Position> committed;
+  private final BooleanSupplier writesGoFirst;
   private volatile CompletableFuture<Unit> wake = new CompletableFuture<>();
   private volatile boolean closed;
 
@@ -66,20 +73,27 @@ final class WarmUp implements AutoCloseable {
 
   private volatile long warmT = -1;
 
-  /** Takes how far this present's transactions have committed. It does nothing until started. */
+  /**
+   * Makes one that does nothing until started.
+   *
+   * @param committed how far this present's transactions have committed
+   * @param writesGoFirst whether loading from storage should wait
+   */
   WarmUp(
       Host host,
       StoredDatabase stored,
       CurrentValueStore files,
       CurrentValueCache present,
       TxRules rules,
-      Supplier<Position> committed) {
+      Supplier<Position> committed,
+      BooleanSupplier writesGoFirst) {
     this.host = host;
     this.stored = stored;
     this.files = files;
     this.present = present;
     this.warmer = new StandbyWarmer(host, present, rules, this::isWarm);
     this.committed = committed;
+    this.writesGoFirst = writesGoFirst;
   }
 
   /** Returns the present, as the database that a standby's feed goes into. */
@@ -174,8 +188,18 @@ final class WarmUp implements AutoCloseable {
   }
 
   private CompletableFuture<Unit> walk(BooleanSupplier needed) {
-    LogWarmer walker = new LogWarmer(host, stored, present, warmer, needed);
+    long yieldsUntilNs = host.nowNs() + MOST_YIELDED.toNanos();
+    LogWarmer walker =
+        new LogWarmer(host, stored, present, warmer, () -> awaitTurn(needed, yieldsUntilNs));
     return inBackground(() -> walker.load(committed.get().t()));
+  }
+
+  /** Blocks while writes go first, and tells whether the work is still needed. */
+  private boolean awaitTurn(BooleanSupplier needed, long untilNs) {
+    while (needed.getAsBoolean() && host.nowNs() - untilNs < 0 && writesGoFirst.getAsBoolean()) {
+      host.await(host.delay(LOOK_EVERY));
+    }
+    return needed.getAsBoolean();
   }
 
   private void exerciseWhileIdle() {

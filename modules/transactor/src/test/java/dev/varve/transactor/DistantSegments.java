@@ -9,12 +9,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** Segments whose answers take a while, so that reads can be seen to overlap. */
 final class DistantSegments implements SegmentReader {
-  private static final Duration ROUND_TRIP = Duration.ofMillis(10);
 
   private final Host host;
   private final SegmentReader near;
   private int underWay;
   int mostUnderWay;
+  Duration roundTrip = Duration.ofMillis(10);
 
   DistantSegments(Host host, SegmentReader near) {
     this.host = host;
@@ -27,7 +27,7 @@ final class DistantSegments implements SegmentReader {
     mostUnderWay = Math.max(mostUnderWay, ++underWay);
     CompletableFuture<SegmentReader> reached = new CompletableFuture<>();
     host.schedule(
-        ROUND_TRIP,
+        roundTrip,
         () -> {
           underWay--;
           reached.complete(near);
