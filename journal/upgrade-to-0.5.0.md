@@ -14,6 +14,7 @@ These runs shared four cores, with `JAVA_TOOL_OPTIONS=-XX:TieredStopAtLevel=1`. 
 | Upgraded to | Writes | Reads | Failed, lost or wrong |
 | --- | --- | --- | --- |
 | 211c9cd1 | 5,176 | 21,928 | None |
+| ef8f18be | 5,136 | 21,481 | None |
 
 The log, 50 histories and 50 reads by date were the same before and after. A key that the old writer had refused stayed refused. A search found the notes of both releases.
 `verify` agreed with the old release's checkpoint, and its backup could be extended.
