@@ -21,7 +21,7 @@ public record Folder(Disk disk) {
     try (var draft = folder.draft(() -> {})) {
       Save save = Save.write(present, DATABASE, new Random(), draft);
       draft.publish();
-      folder.keepOnly(save.keep());
+      folder.keepOnly(save.keep(folder.source()));
       return save.bytes();
     }
   }

@@ -104,6 +104,11 @@ public final class DirectoryDisk implements DataDirectory {
       public byte[] read(long position, int length) throws IOException {
         return file.read(position, length);
       }
+
+      @Override
+      public void read(long position, byte[] into, int offset, int length) throws IOException {
+        file.read(position, into, offset, length);
+      }
     };
   }
 
@@ -254,17 +259,21 @@ public final class DirectoryDisk implements DataDirectory {
     @Override
     public byte[] read(long position, int length) throws IOException {
       byte[] bytes = new byte[length];
+      read(position, bytes, 0, length);
+      return bytes;
+    }
+
+    void read(long position, byte[] into, int offset, int length) throws IOException {
       for (int done = 0; done < length; ) {
         int read =
             channel.read(
-                ByteBuffer.wrap(bytes, done, Math.min(length - done, MAX_TRANSFER)),
+                ByteBuffer.wrap(into, offset + done, Math.min(length - done, MAX_TRANSFER)),
                 position + done);
         if (read < 0) {
           throw new EOFException("the file ends before byte " + (position + length));
         }
         done += read;
       }
-      return bytes;
     }
 
     @Override

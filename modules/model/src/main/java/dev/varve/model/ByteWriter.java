@@ -75,6 +75,12 @@ public final class ByteWriter {
     return writeRaw(source, 0, source.length);
   }
 
+  /** Adds bytes that the caller will put in the {@link #buffer}. */
+  public void extend(int length) {
+    reserve(length);
+    size += length;
+  }
+
   /** Writes a length, then the bytes. */
   public ByteWriter writeBytes(byte[] source) {
     return writeVarLong(source.length).writeRaw(source);

@@ -16,6 +16,11 @@ public interface Contents {
   /** Reads exactly so many bytes, or throws. */
   byte[] read(long position, int length) throws IOException;
 
+  /** As {@link #read(long, int)}, into an array. */
+  default void read(long position, byte[] into, int offset, int length) throws IOException {
+    System.arraycopy(read(position, length), 0, into, offset, length);
+  }
+
   static Contents of(byte[] bytes) {
     return new Contents() {
       @Override

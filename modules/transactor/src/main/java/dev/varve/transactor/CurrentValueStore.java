@@ -98,7 +98,7 @@ final class CurrentValueStore {
         pause(sinceNs, mayGoOn);
       }
       draft.publish();
-      folder().keepOnly(save.keep());
+      folder().keepOnly(save.keep(folder().source()));
       dueAfter(save.startT(), present);
       LOG.debug("{} saved {} bytes in {} ms", host.name(), save.bytes(), msSince(startNs));
     } catch (IOException e) {

@@ -27,8 +27,11 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file of several blocks, whose families change between every two of them. */
 class PresentFileTest {
@@ -121,13 +124,44 @@ class PresentFileTest {
   }
 
   @Test
-  void aDamagedRecordIsUnknownUntilItsFamilyIsLoadedAgain() throws IOException {
+  void aSaveMovesUnreadFamiliesWithoutBringingThemIntoTheHeap() throws IOException {
+    restore();
+    moveEverything();
+    AtomicInteger reads = new AtomicInteger();
+    beforeRead = reads::incrementAndGet;
+    assertLevel();
+    assertThat(reads).hasValueGreaterThan(100);
+  }
+
+  @Test
+  void unreadFamiliesOutliveASaveThatIsNotKept() throws IOException {
+    restore();
+    chunks.clear();
+    draft(copy, 0);
+    chunks.values().forEach(chunk -> Arrays.fill(chunk.buffer(), (byte) 0));
+    assertLevel();
+  }
+
+  /** Saves the restored present to new chunks, and then ruins the old. */
+  private void moveEverything() throws IOException {
+    List<ByteWriter> old = List.copyOf(chunks.values());
+    chunks.clear();
+    draft(copy, 0).keep(source());
+    old.forEach(chunk -> Arrays.fill(chunk.buffer(), (byte) 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDamagedRecordIsUnknownUntilItsFamilyIsLoadedAgain(boolean moved) throws IOException {
     for (ByteWriter chunk : chunks.values()) {
       for (int at = 0; at < chunk.size(); at += 10_000) {
         chunk.buffer()[at] ^= 1;
       }
     }
     restore();
+    if (moved) {
+      moveEverything();
+    }
     int tags =
         Objects.requireNonNull(ledger.db().schema().attribute(new Keyword("claim/tags"))).id();
     int unknown = 0;
@@ -202,36 +236,38 @@ class PresentFileTest {
   }
 
   private Replay read(UUID database) throws IOException {
-    CurrentValueFile.Source source =
-        new CurrentValueFile.Source() {
+    return Objects.requireNonNull(CurrentValueFile.read(copy, database, 0, source()));
+  }
+
+  private CurrentValueFile.Source source() {
+    return new CurrentValueFile.Source() {
+      @Override
+      public byte[] index(long at, int length) {
+        return Arrays.copyOfRange(file.buffer(), (int) at, (int) at + length);
+      }
+
+      @Override
+      public Contents chunk(String name, int bytes) {
+        ByteWriter chunk = Objects.requireNonNull(chunks.get(name));
+        return new Contents() {
           @Override
-          public byte[] index(long at, int length) {
-            return Arrays.copyOfRange(file.buffer(), (int) at, (int) at + length);
+          public long size() {
+            return bytes;
           }
 
           @Override
-          public Contents chunk(String name, int bytes) {
-            ByteWriter chunk = Objects.requireNonNull(chunks.get(name));
-            return new Contents() {
-              @Override
-              public long size() {
-                return bytes;
-              }
-
-              @Override
-              public byte[] read(long at, int length) throws IOException {
-                beforeRead.call();
-                return Arrays.copyOfRange(chunk.buffer(), (int) at, (int) at + length);
-              }
-            };
-          }
-
-          @Override
-          public boolean isOwn() {
-            return own;
+          public byte[] read(long at, int length) throws IOException {
+            beforeRead.call();
+            return Arrays.copyOfRange(chunk.buffer(), (int) at, (int) at + length);
           }
         };
-    return Objects.requireNonNull(CurrentValueFile.read(copy, database, 0, source));
+      }
+
+      @Override
+      public boolean isOwn() {
+        return own;
+      }
+    };
   }
 
   /** The first save writes what has changed, and the second empties the chunk that it left. */
@@ -242,7 +278,7 @@ class PresentFileTest {
 
   private Save save(int changes) throws IOException {
     Save save = draft(original, changes);
-    chunks.keySet().retainAll(save.keep());
+    chunks.keySet().retainAll(save.keep(source()));
     return save;
   }
 

@@ -1,23 +1,29 @@
 package dev.varve.tx.cache;
 
+import dev.varve.model.ByteWriter;
 import dev.varve.runtime.Contents;
 import java.io.IOException;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /** A file of families' records, which is written once and listed by a {@link CurrentValueFile}. */
 final class Chunk {
   /** Where one family's record is, and the hashes of the unique values that name that family. */
   @SuppressWarnings("ArrayRecordComponent")
   record Place(Chunk chunk, int offset, int length, int checksum, long[] names) {
-    /** Returns the record, or null if it is damaged or cannot be read. */
-    byte @Nullable [] read() {
+    /** Adds the record to some bytes, or returns false if it is damaged or cannot be read. */
+    boolean copyTo(ByteWriter out) {
+      int start = out.size();
+      out.extend(length);
       try {
-        byte[] record = chunk.contents.read(offset, length);
-        return checksumOf(record, 0, length) == checksum ? record : null;
+        chunk.contents.read(offset, out.buffer(), start, length);
+        if (checksumOf(out.buffer(), start, length) == checksum) {
+          return true;
+        }
       } catch (IOException ignored) {
-        return null;
+        // Its family will be fetched from storage.
       }
+      out.truncate(start);
+      return false;
     }
   }
 

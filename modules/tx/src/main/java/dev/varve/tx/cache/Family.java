@@ -15,7 +15,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +55,14 @@ final class Family {
       int members,
       Chunk.Place place) {}
 
+  /** The new chunks of a save. */
+  interface Records {
+    Chunk.Place append(Family family);
+
+    /** Returns null if the record is damaged or cannot be read. */
+    Chunk.@Nullable Place copy(Chunk.Place from);
+  }
+
   final long id;
 
   /** The attributes that were wanted when this was made. It leaves out any that grow too large. */
@@ -74,8 +81,8 @@ final class Family {
   /** Where its records were saved, unless they have changed since. */
   private Chunk.@Nullable Place savedAt;
 
-  /** Whether its records are only there. */
-  private boolean unread;
+  /** Where its records can be read, while they are not in the heap. */
+  private Chunk.@Nullable Place unreadAt;
 
   private boolean lost;
 
@@ -106,7 +113,7 @@ final class Family {
     this.usedT = saved.usedT;
     this.members = saved.members;
     this.savedAt = saved.place;
-    this.unread = true;
+    this.unreadAt = saved.place;
   }
 
   /** Tells whether making this family again would add nothing about an attribute. */
@@ -230,18 +237,35 @@ final class Family {
   /**
    * Returns what an index lists of it, or null if it is lost.
    *
-   * @param append has its record written, unless that is in one of the chunks that are staying
+   * @param records takes its record, unless that is in one of the chunks that are staying
    */
-  synchronized @Nullable Saved save(Set<Chunk> staying, Function<Family, Chunk.Place> append) {
+  synchronized @Nullable Saved save(Set<Chunk> staying, Records records) {
     if (savedAt == null || !staying.contains(savedAt.chunk())) {
-      change();
-      savedAt = lost ? null : append.apply(this);
+      savedAt = unreadAt == null ? null : records.copy(unreadAt);
+      if (savedAt == null) {
+        read();
+        savedAt = lost ? null : records.append(this);
+      }
     }
     BitSet left = dropped.length == 0 ? kept : (BitSet) kept.clone();
     for (int a : dropped) {
       left.clear(a);
     }
     return savedAt == null ? null : new Saved(id, offered, left, knownT, usedT, members, savedAt);
+  }
+
+  /** Returns the chunk to which a save has copied its unread records, if any. */
+  synchronized @Nullable Chunk copiedTo() {
+    return unreadAt == null || savedAt == null || unreadAt.chunk() == savedAt.chunk()
+        ? null
+        : savedAt.chunk();
+  }
+
+  /** Lets go of the chunk that its records were copied from. The copy must be readable. */
+  synchronized void useCopy() {
+    if (unreadAt != null) {
+      unreadAt = Objects.requireNonNull(savedAt);
+    }
   }
 
   synchronized Chunk.@Nullable Place savedAt() {
@@ -260,23 +284,23 @@ final class Family {
    * Brings its records into the heap, if they are only in a chunk. If it throws, they still are.
    */
   synchronized void read() {
-    if (!unread) {
+    if (unreadAt == null) {
       return;
     }
-    byte[] saved = Objects.requireNonNull(savedAt).read();
-    if (saved == null) {
+    ByteWriter saved = new ByteWriter(unreadAt.length());
+    if (!unreadAt.copyTo(saved)) {
       giveUp();
       lost = true;
       savedAt = null;
     } else {
-      ByteReader in = new ByteReader(saved);
+      ByteReader in = new ByteReader(saved.buffer(), 0, saved.size());
       ends = new int[Math.max(members, 0)];
       for (int member = 0; member < members; member++) {
         ends[member] = start(member) + in.readVarInt();
       }
       bytes = in.readRaw(start(ends.length));
     }
-    unread = false;
+    unreadAt = null;
   }
 
   /** Readies it for a change, after which no chunk has it. */
@@ -294,8 +318,8 @@ final class Family {
   synchronized int heapBytes() {
     return OVERHEAD_BYTES
         + (dropped.length == 0 ? 0 : Integer.BYTES * (4 + dropped.length))
-        + (unread
-            ? Objects.requireNonNull(savedAt).length() + (Integer.BYTES - 1) * Math.max(members, 0)
+        + (unreadAt != null
+            ? unreadAt.length() + (Integer.BYTES - 1) * Math.max(members, 0)
             : bytes.length + Integer.BYTES * ends.length);
   }
 

@@ -2,6 +2,7 @@ package dev.varve.tx.cache;
 
 import dev.varve.model.ByteWriter;
 import dev.varve.model.Frame;
+import dev.varve.runtime.Contents;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,13 +13,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One writing of a {@link CurrentValueFile}. It must not be used unless transaction {@link #lastT}
  * commits. A present has one at a time.
  *
  * <p>A family that has not changed stays in its chunk. Those of a chunk that is over half empty are
- * written again, so that the chunks take about twice the room of the families at most.
+ * written again, so that the chunks take about twice the room of the families at most. A family
+ * that nobody has read is copied from chunk to chunk, so that a save does not make the heap grow.
  */
 public final class Save {
   static final Comparator<Chunk> EMPTIEST_FIRST =
@@ -48,6 +51,7 @@ public final class Save {
   private final ByteWriter records = new ByteWriter();
   private final Set<Chunk> staying;
   private final Map<Chunk, Mention> mentioned = new LinkedHashMap<>();
+  private final List<Family> copied = new ArrayList<>();
   private Chunk filling;
   private long lastT;
   private long bytes;
@@ -88,8 +92,19 @@ public final class Save {
     return bytes;
   }
 
-  /** Lets the next save build on this one, and returns the names of the chunks that it needs. */
-  public List<String> keep() {
+  /**
+   * Lets the next save build on this one, and returns the names of the chunks that are needed.
+   *
+   * @param published gives what this save wrote
+   */
+  public List<String> keep(CurrentValueFile.Source published) throws IOException {
+    for (Family family : copied) {
+      Chunk chunk = family.copiedTo();
+      if (chunk != null && chunk.contents.equals(Contents.NONE)) {
+        chunk.contents = published.chunk(chunk.name(), chunk.bytes);
+      }
+      family.useCopy();
+    }
     mentioned.forEach((chunk, mention) -> chunk.usedBytes = mention.usedBytes);
     cut.families().chunks = new ArrayList<>(mentioned.keySet());
     return mentioned.keySet().stream().map(Chunk::name).toList();
@@ -121,11 +136,15 @@ public final class Save {
   }
 
   private void writeFamilies() throws IOException {
+    Family.Records appender = new Appender();
     index.body.writeByte(CurrentValueFile.FAMILIES);
     for (Family family : cut.families()) {
-      Family.Saved saved = family.id < cut.nextFamily() ? family.save(staying, this::append) : null;
+      Family.Saved saved = family.id < cut.nextFamily() ? family.save(staying, appender) : null;
       if (saved != null) {
         list(saved);
+        if (family.copiedTo() != null) {
+          copied.add(family);
+        }
       }
       if (records.size() >= BLOCK_BYTES) {
         flushRecords();
@@ -139,16 +158,27 @@ public final class Save {
     index.flush();
   }
 
-  private Chunk.Place append(Family family) {
-    int start = records.size();
-    family.write(records);
-    int length = records.size() - start;
-    return new Chunk.Place(
-        filling,
-        filling.bytes + start,
-        length,
-        Chunk.checksumOf(records.buffer(), start, length),
-        family.names(present::isUnique));
+  private final class Appender implements Family.Records {
+    @Override
+    public Chunk.Place append(Family family) {
+      int start = records.size();
+      family.write(records);
+      int length = records.size() - start;
+      return new Chunk.Place(
+          filling,
+          filling.bytes + start,
+          length,
+          Chunk.checksumOf(records.buffer(), start, length),
+          family.names(present::isUnique));
+    }
+
+    @Override
+    public Chunk.@Nullable Place copy(Chunk.Place from) {
+      int offset = filling.bytes + records.size();
+      return from.copyTo(records)
+          ? new Chunk.Place(filling, offset, from.length(), from.checksum(), from.names())
+          : null;
+    }
   }
 
   private void flushRecords() throws IOException {
