@@ -56,8 +56,8 @@ final class SlowAnswers implements AutoCloseable {
     if (nowNs - arrivedNs < SLOW_NS) {
       return;
     }
-    long startedNs = attempt.startedNs.orElse(nowNs);
     long preparedNs = attempt.preparedNs.orElse(nowNs);
+    long startedNs = attempt.startedNs.orElse(preparedNs);
     long judgedNs = attempt.judgedNs.orElse(nowNs);
     Stages stages =
         new Stages(

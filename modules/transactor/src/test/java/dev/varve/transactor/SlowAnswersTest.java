@@ -38,8 +38,23 @@ class SlowAnswersTest {
         .containsPattern("up to 7\\d\\d ms late");
   }
 
+  @Test
+  void aRequestThatWasPreparedAsItArrivedDidNotQueue() {
+    long arrivedNs = host.nowNs() - 700 * MS;
+    Attempt attempt = attempt(arrivedNs);
+    attempt.startedNs = OptionalLong.empty();
+    slow.answered(attempt, arrivedNs);
+    world.runFor(Duration.ofSeconds(3));
+
+    assertThat(reports.getFirst()).contains("700 ms: 3 queued, 0 being prepared");
+  }
+
   private void answer(long tookMs) {
     long arrivedNs = host.nowNs() - tookMs * MS;
+    slow.answered(attempt(arrivedNs), arrivedNs);
+  }
+
+  private static Attempt attempt(long arrivedNs) {
     Attempt attempt =
         new Attempt(
             1,
@@ -49,6 +64,6 @@ class SlowAnswersTest {
     attempt.startedNs = OptionalLong.of(arrivedNs + MS);
     attempt.preparedNs = OptionalLong.of(arrivedNs + 3 * MS);
     attempt.judgedNs = OptionalLong.of(arrivedNs + 6 * MS);
-    slow.answered(attempt, arrivedNs);
+    return attempt;
   }
 }
