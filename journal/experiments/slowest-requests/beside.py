@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Shows what a log's appends wait beside 256 MB of other writing on its disk: beside.py FOLDER."""
+"""Shows what a log's appends wait while a file on its disk is written or deleted: beside.py FOLDER."""
 
 import multiprocessing
 import os
@@ -7,26 +7,27 @@ import sys
 import time
 from pathlib import Path
 
-FOLDER, KIB, MIB = Path(sys.argv[1]), 1 << 10, 1 << 20
-FILES = [FOLDER / f"chunk-{number}" for number in range(8)]
+FOLDER, MIB = Path(sys.argv[1]), 1 << 20
+FILE, SIZE = FOLDER / "large", 512 * MIB
 
 
 def write(step: int, rest: int) -> None:
     content = os.urandom(step)
-    for path in FILES:
-        with path.open("wb", buffering=0) as file:
-            for _ in range(32 * MIB // step):
-                file.write(content)
-                began = time.monotonic()
-                os.fdatasync(file)
-                time.sleep(rest * (time.monotonic() - began))
+    with FILE.open("wb", buffering=0) as file:
+        for _ in range(SIZE // step):
+            began = time.monotonic()
+            file.write(content)
+            os.fdatasync(file)
+            time.sleep(rest * (time.monotonic() - began))
 
 
 def delete(step: int, rest: int) -> None:
-    for path in FILES:
-        for size in range(32 * MIB - step, -1, -step):
+    with FILE.open("r+b", buffering=0) as file:
+        FILE.unlink()
+        for size in range(SIZE - step, -1, -step):
             began = time.monotonic()
-            os.truncate(path, size) if size else path.unlink()
+            file.truncate(size)
+            os.fdatasync(file)
             time.sleep(rest * (time.monotonic() - began))
 
 
@@ -53,6 +54,7 @@ def beside(work, *arguments) -> None:
 
 for _ in range(3):
     beside(time.sleep, 1)
-    for step, rest in (8 * MIB, 0), (4 * MIB, 2), (MIB, 0), (MIB, 2), (512 * KIB, 2), (256 * KIB, 2):
-        beside(write, step, rest)
-        beside(delete, *((2 * MIB, 2) if rest else (32 * MIB, 0)))
+    beside(write, 8 * MIB, 0)
+    beside(delete, SIZE, 0)
+    beside(write, MIB, 2)
+    beside(delete, 2 * MIB, 2)

@@ -8,9 +8,9 @@ import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Network;
+import dev.varve.runtime.flow.PacedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 
 /**
  * The file from which a relay restarts. It is written whole, from time to time, and the log has
@@ -28,14 +28,8 @@ final class SavedCache {
   private static final int HEAD_BYTES = 2 * Integer.BYTES;
   private static final Codec<CacheChunk> CHUNKS = Codec.of(CacheChunk.class);
 
-  /** Syncing in small steps keeps short the waits of a log on the same disk. */
-  private static final int SYNCED_BYTES = 4 << 20;
-
   /** The system would otherwise find memory for a second copy of the whole cache. */
   private static final int EVICTED_BYTES = 16 << 20;
-
-  /** A save rests so many times as long as it works. */
-  private static final int REST = 2;
 
   private SavedCache() {}
 
@@ -43,16 +37,15 @@ final class SavedCache {
   static void write(Host host, CacheRestore.Source source, long bytes) throws IOException {
     Disk disk = host.disk();
     try {
-      disk.delete(DRAFT);
+      PacedFile.delete(host, DRAFT);
       if (disk.room().spareBytes() < bytes) {
-        disk.delete(PATH);
+        PacedFile.delete(host, PATH);
       }
       requireRoom(disk, bytes);
-      try (Disk.OpenFile file = disk.create(DRAFT)) {
-        fill(host, file, source);
+      try (PacedFile file = PacedFile.create(host, DRAFT)) {
+        fill(disk, file, source);
       }
-      disk.rename(DRAFT, PATH);
-      disk.syncDirectory("");
+      PacedFile.replace(host, DRAFT, PATH);
     } catch (IOException | VarveException e) {
       disk.delete(DRAFT);
       throw e;
@@ -90,13 +83,10 @@ final class SavedCache {
     };
   }
 
-  private static void fill(Host host, Disk.OpenFile file, CacheRestore.Source source)
+  private static void fill(Disk disk, PacedFile file, CacheRestore.Source source)
       throws IOException {
     ByteWriter out = new ByteWriter().writeInt(MAGIC).writeInt(CacheChunk.FORMAT);
-    file.write(0, out.buffer(), 0, HEAD_BYTES);
-    long position = HEAD_BYTES;
-    long synced = 0;
-    long restedNs = host.nowNs();
+    file.append(out.buffer(), HEAD_BYTES);
     for (long below = CacheChunk.TOP; below > 0; ) {
       CacheChunk chunk = source.below(below);
       below = chunk.below();
@@ -105,15 +95,8 @@ final class SavedCache {
       ByteBuffer.wrap(out.buffer())
           .putInt(out.size() - HEAD_BYTES)
           .putInt(Cell.checksum(out.buffer(), HEAD_BYTES, out.size()));
-      file.write(position, out.buffer(), 0, out.size());
-      position += out.size();
-      if (position - synced >= SYNCED_BYTES) {
-        file.sync();
-        synced = position;
-        requireRoom(host.disk(), 0);
-        host.await(host.delay(Duration.ofNanos(REST * (host.nowNs() - restedNs))));
-        restedNs = host.nowNs();
-      }
+      file.append(out.buffer(), out.size());
+      requireRoom(disk, 0);
     }
     file.sync();
   }

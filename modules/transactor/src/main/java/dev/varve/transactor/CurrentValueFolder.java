@@ -3,6 +3,8 @@ package dev.varve.transactor;
 import dev.varve.model.ByteWriter;
 import dev.varve.runtime.Contents;
 import dev.varve.runtime.Disk;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.flow.PacedFile;
 import dev.varve.tx.cache.CurrentValueFile;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,18 +19,17 @@ final class CurrentValueFolder {
   private static final String DRAFT = INDEX + ".tmp";
   private static final String CHUNKS = "families";
 
-  /** A sync of everything at once would hold up any log on the same disk. */
-  private static final int SYNC_BYTES = 8 << 20;
-
   /** Throws if the work is no longer needed. */
   interface Guard {
     void check() throws IOException;
   }
 
+  private final Host host;
   private final Disk disk;
 
-  CurrentValueFolder(Disk disk) {
-    this.disk = disk;
+  CurrentValueFolder(Host host) {
+    this.host = host;
+    this.disk = host.disk();
   }
 
   private static String chunkPath(String name) {
@@ -69,11 +70,12 @@ final class CurrentValueFolder {
   }
 
   /** Deletes every chunk but those named. */
-  void keepOnly(List<String> chunks) throws IOException {
+  void keepOnly(List<String> chunks, Guard guard) throws IOException {
     Set<String> kept = new HashSet<>(chunks);
     for (String name : disk.list(CHUNKS)) {
       if (!kept.contains(name)) {
-        disk.delete(chunkPath(name));
+        guard.check();
+        PacedFile.delete(host, chunkPath(name));
       }
     }
   }
@@ -82,20 +84,20 @@ final class CurrentValueFolder {
   final class Draft implements CurrentValueFile.Sink, AutoCloseable {
     private final Guard guard;
     private final Set<String> earlier;
-    private final Appender index;
+    private final PacedFile index;
     private final List<String> made = new ArrayList<>();
-    private @Nullable Appender chunk;
+    private @Nullable PacedFile chunk;
 
     private Draft(Guard guard) throws IOException {
       this.guard = guard;
       this.earlier = new HashSet<>(disk.list(CHUNKS));
-      this.index = new Appender(disk.create(DRAFT));
+      this.index = PacedFile.create(host, DRAFT);
     }
 
     @Override
     public void index(ByteWriter bytes) throws IOException {
       guard.check();
-      index.append(bytes);
+      index.append(bytes.buffer(), bytes.size());
     }
 
     @Override
@@ -104,9 +106,9 @@ final class CurrentValueFolder {
       if (chunk == null || !name.equals(made.getLast())) {
         finishChunk();
         made.add(name);
-        chunk = new Appender(disk.create(chunkPath(name)));
+        chunk = PacedFile.create(host, chunkPath(name));
       }
-      chunk.append(bytes);
+      chunk.append(bytes.buffer(), bytes.size());
     }
 
     @Override
@@ -117,45 +119,27 @@ final class CurrentValueFolder {
     /** Puts the new index in the place of the old. */
     void publish() throws IOException {
       finishChunk();
-      index.file.sync();
+      index.sync();
       disk.rename(DRAFT, INDEX);
       made.clear();
     }
 
     private void finishChunk() throws IOException {
       if (chunk != null) {
-        chunk.file.sync();
-        chunk.file.close();
+        chunk.sync();
+        chunk.close();
         chunk = null;
       }
     }
 
     @Override
     public void close() throws IOException {
-      index.file.close();
+      index.close();
       if (chunk != null) {
-        chunk.file.close();
+        chunk.close();
       }
       for (String name : made) {
         disk.delete(chunkPath(name));
-      }
-    }
-  }
-
-  private static final class Appender {
-    final Disk.OpenFile file;
-    private long size;
-
-    Appender(Disk.OpenFile file) {
-      this.file = file;
-    }
-
-    void append(ByteWriter bytes) throws IOException {
-      long before = size;
-      file.write(before, bytes.buffer(), 0, bytes.size());
-      size += bytes.size();
-      if (size / SYNC_BYTES > before / SYNC_BYTES) {
-        file.sync();
       }
     }
   }

@@ -13,6 +13,7 @@ import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.tx.cache.CurrentValueFile;
 import dev.varve.tx.cache.Replay;
 import dev.varve.tx.cache.Save;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -98,7 +99,7 @@ final class CurrentValueStore {
         pause(sinceNs, mayGoOn);
       }
       draft.publish();
-      folder().keepOnly(save.keep(folder().source()));
+      folder().keepOnly(save.keep(folder().source()), () -> require(mayGoOn));
       dueAfter(save.startT(), present);
       LOG.debug("{} saved {} bytes in {} ms", host.name(), save.bytes(), msSince(startNs));
     } catch (IOException e) {
@@ -274,7 +275,7 @@ final class CurrentValueStore {
     try {
       return folder().read(part.chunk(), part.position(), part.length());
     } catch (IOException e) {
-      if (e instanceof NoSuchFileException && part.chunk() != null) {
+      if ((e instanceof NoSuchFileException || e instanceof EOFException) && part.chunk() != null) {
         return new byte[0];
       }
       throw new VarveException(ErrorCode.UNAVAILABLE, "its file cannot be read: " + e);
@@ -282,7 +283,7 @@ final class CurrentValueStore {
   }
 
   private CurrentValueFolder folder() {
-    return new CurrentValueFolder(host.disk());
+    return new CurrentValueFolder(host);
   }
 
   private void dueAfter(long t, CurrentValueCache present) {

@@ -262,7 +262,7 @@ final class SegmentCopier {
     // Whatever fails, storage or the new file, is not tried again at once.
     segment.notBeforeNs = host.nowNs() + RETRY_NS;
     try {
-      SegmentCopy.write(host.disk(), segment.run, segment.id, fetch(segment.id));
+      SegmentCopy.write(host, segment.run, segment.id, fetch(segment.id));
       open(segment);
       copiedBytes.add(segment.bytes);
     } catch (VarveException e) {

@@ -3,6 +3,8 @@ package dev.varve.index.run.cache;
 import dev.varve.index.run.RunRef;
 import dev.varve.model.ByteWriter;
 import dev.varve.runtime.Disk;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.flow.PacedFile;
 import dev.varve.storage.Block;
 import dev.varve.storage.BlockRequest;
 import dev.varve.storage.SegmentId;
@@ -51,13 +53,16 @@ final class SegmentCopy implements AutoCloseable {
   }
 
   /** Blocks. A power loss may leave any part of the file, which its checksums then show. */
-  static void write(Disk disk, RunRef run, SegmentId id, List<Block> blocks) throws IOException {
+  static void write(Host host, RunRef run, SegmentId id, List<Block> blocks) throws IOException {
     byte[] whole = new SegmentFile(identity(run), id).encode(blocks);
-    try (Disk.OpenFile file = disk.create(path(run, id))) {
-      file.write(0, whole, 0, whole.length);
-      if (run.bytes() >= LASTING_RUN_BYTES) {
-        // Gigabytes that were written out at once would hold up any log on the same disk.
+    if (run.bytes() >= LASTING_RUN_BYTES) {
+      try (PacedFile file = PacedFile.create(host, path(run, id))) {
+        file.append(whole, whole.length);
         file.sync();
+      }
+    } else {
+      try (Disk.OpenFile file = host.disk().create(path(run, id))) {
+        file.write(0, whole, 0, whole.length);
       }
     }
   }
