@@ -1,7 +1,7 @@
 package dev.varve.tx.cache;
 
 import dev.varve.linux.DirectoryDisk;
-import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.ByteWriter;
 import dev.varve.runtime.Contents;
 import dev.varve.transactor.Folder;
 import dev.varve.tx.Empty;
