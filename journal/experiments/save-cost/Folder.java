@@ -39,7 +39,7 @@ public record Folder(Disk disk) {
 
   public long save(CurrentValueCache present) throws IOException {
     CurrentValueFolder folder = new CurrentValueFolder(host());
-    try (var draft = folder.draft(() -> {})) {
+    try (var draft = folder.draft(() -> {}, false)) {
       Save save = Save.write(present, DATABASE, new Random(), draft);
       draft.publish();
       folder.keepOnly(save.keep(folder.source()), () -> {});

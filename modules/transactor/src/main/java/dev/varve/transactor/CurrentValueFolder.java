@@ -65,8 +65,8 @@ final class CurrentValueFolder {
     };
   }
 
-  Draft draft(Guard guard) throws IOException {
-    return new Draft(guard);
+  Draft draft(Guard guard, boolean isUrgent) throws IOException {
+    return new Draft(guard, isUrgent);
   }
 
   /** Deletes every chunk but those named. */
@@ -83,15 +83,17 @@ final class CurrentValueFolder {
   /** The files of one save. Unless it is published, closing it deletes its chunks. */
   final class Draft implements CurrentValueFile.Sink, AutoCloseable {
     private final Guard guard;
+    private final boolean isUrgent;
     private final Set<String> earlier;
     private final PacedFile index;
     private final List<String> made = new ArrayList<>();
     private @Nullable PacedFile chunk;
 
-    private Draft(Guard guard) throws IOException {
+    private Draft(Guard guard, boolean isUrgent) throws IOException {
       this.guard = guard;
+      this.isUrgent = isUrgent;
       this.earlier = new HashSet<>(disk.list(CHUNKS));
-      this.index = PacedFile.create(host, DRAFT);
+      this.index = create(DRAFT);
     }
 
     @Override
@@ -106,7 +108,7 @@ final class CurrentValueFolder {
       if (chunk == null || !name.equals(made.getLast())) {
         finishChunk();
         made.add(name);
-        chunk = PacedFile.create(host, chunkPath(name));
+        chunk = create(chunkPath(name));
       }
       chunk.append(bytes.buffer(), bytes.size());
     }
@@ -122,6 +124,11 @@ final class CurrentValueFolder {
       index.sync();
       disk.rename(DRAFT, INDEX);
       made.clear();
+    }
+
+    private PacedFile create(String path) throws IOException {
+      PacedFile file = PacedFile.create(host, path);
+      return isUrgent ? file.withoutRests() : file;
     }
 
     private void finishChunk() throws IOException {

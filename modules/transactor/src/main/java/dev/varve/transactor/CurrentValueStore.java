@@ -69,6 +69,9 @@ final class CurrentValueStore {
 
   private volatile boolean saving;
 
+  /** The first save hurries: there may be no file, or the process may be one that keeps dying. */
+  private volatile boolean hasSaved;
+
   /** The present that a usable file is being read into. */
   private volatile @Nullable CurrentValueCache restoring;
 
@@ -93,12 +96,13 @@ final class CurrentValueStore {
       return;
     }
     long startNs = host.nowNs();
-    try (CurrentValueFolder.Draft draft = folder().draft(() -> require(mayGoOn))) {
+    try (CurrentValueFolder.Draft draft = folder().draft(() -> require(mayGoOn), !hasSaved)) {
       Save save = Save.write(present, database, host.random(), draft);
       for (long sinceNs = host.nowNs(); committedT.getAsLong() < save.lastT(); ) {
         pause(sinceNs, mayGoOn);
       }
       draft.publish();
+      hasSaved = true;
       folder().keepOnly(save.keep(folder().source()), () -> require(mayGoOn));
       dueAfter(save.startT(), present);
       LOG.debug("{} saved {} bytes in {} ms", host.name(), save.bytes(), msSince(startNs));

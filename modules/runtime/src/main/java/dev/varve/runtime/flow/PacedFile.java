@@ -25,6 +25,7 @@ public final class PacedFile implements AutoCloseable {
   private final Disk.OpenFile file;
   private long size;
   private long restedNs;
+  private boolean rests = true;
 
   private PacedFile(Host host, Disk.OpenFile file) {
     this.host = host;
@@ -58,6 +59,12 @@ public final class PacedFile implements AutoCloseable {
         old.shrink();
       }
     }
+  }
+
+  /** Keeps the small steps, but takes them one straight after another. */
+  public PacedFile withoutRests() {
+    rests = false;
+    return this;
   }
 
   public void append(byte[] bytes, int length) throws IOException {
@@ -102,8 +109,10 @@ public final class PacedFile implements AutoCloseable {
 
   private void syncAndRest() throws IOException {
     file.sync();
-    long tookNs = Math.min(host.nowNs() - restedNs, MOST_COUNTED_NS);
-    host.await(host.delay(Duration.ofNanos(REST * tookNs)));
-    restedNs = host.nowNs();
+    if (rests) {
+      long tookNs = Math.min(host.nowNs() - restedNs, MOST_COUNTED_NS);
+      host.await(host.delay(Duration.ofNanos(REST * tookNs)));
+      restedNs = host.nowNs();
+    }
   }
 }
