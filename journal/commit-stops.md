@@ -45,7 +45,7 @@ A commit needs only a majority, so one member's delay is free. Reusing the files
 ## What a save does to its process
 
 On real machines, five and a half minutes after a restart, a writer that was saving took up to 1,090 ms over a commit. Its timer was 311 ms late, with no pause by the collector.
-**That was not reproduced, and nothing was changed.** [A small program](experiments/save-cost/) restored 500,000 families in 773 MB, changed 75,000 at random before each of nine saves, and watched another thread.
+**That was not reproduced.** [A small program](experiments/save-cost/) restored 500,000 families in 773 MB, changed 75,000 at random before each of nine saves, and watched another thread.
 It ran once, at a load average near 100.
 
 | Save after the restart | Written, MB | Allocated, MB | The heap grew, MB | A timer was late, ms | Longest wait for a family's lock, ms |
@@ -66,5 +66,18 @@ Between saves the timer was 5 to 12 ms late.
 
 Those two transactors took up to 280 and 748 ms to reach a safepoint, and the 280 came during a save, as the heap grew. But their cores were crowded, and only 4 of their 47 warnings came during a save.
 
-Next, run real machines with `-Xlog:safepoint,gc+heap`, which tells a slow safepoint from a slow machine. Two remedies were not built. Copying an unread record from chunk to chunk would end the burst, but the family
-must stay readable until the new chunk is written. Dropping saved chunks from the page cache would make a restart read each record from the disk, under its family's lock.
+Next, run real machines with `-Xlog:safepoint,gc+heap`, which tells a slow safepoint from a slow machine. Dropping saved chunks from the page cache was not built: a restart would read each record from the disk, under its family's lock.
+
+## Ending the burst
+
+A save now copies an unread record from chunk to chunk. Its family goes on reading the old chunk until the new index has its name, so a save that fails loses nothing. The same program ran in turn, three times each.
+
+| The sixth save after a restart, of 334 MB | Before | Copying |
+| --- | --- | --- |
+| Allocated, MB | 496, 494, 496 | 45, 45, 45 |
+| The heap grew, MB | 298, 328, 264 | 10, 32, 0 |
+| Processor time, ms | 1,604, 1,738, 1,344 | 1,138, 1,310, 1,011 |
+| A timer was late, ms | 3, 3, 7 | 2, 1, 4 |
+
+The burst is gone, but it stopped nothing here, so it is not shown to have been the cause. A second cause was removed on a shared disk: [freeing a large file at once](slowest-requests.md) stopped a log's syncs for 85 to 147 ms.
+**C159 stays open,** since `commits_stop.py` has not run its ten minutes on an idle machine.

@@ -113,4 +113,4 @@ Seeds 1 to 2,000 broke no invariant at `1012f7b3`. The full 10,000 were not run.
 | Relays' calls to storage for 1,000 reads | 2, 2, 5 | 10, 10, 14 |
 
 A peer is about a quarter cheaper. The relay's gain is within the noise. **Commits have a longer tail,** and relays call storage more.
-Neither was traced. Here relays copy segments to the same disk as the log is synced on, which may explain both.
+Neither was traced. Here relays copy segments to the same disk as the log is synced on, which may explain both. The commits' tail was [later traced](slowest-requests.md) to the relays' saves.
