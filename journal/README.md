@@ -85,7 +85,13 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [About 70 cores](seventy-cores.md) | The new read path and a zone's loss on separate machines |
 | [Cold starts, timed](cold-starts-timed.md) | A cold writer, cold relays and the backup drill on 32 cores |
 | [5 billion facts](five-billion.md) | This release on a store of the full size |
-| [Starved peers](starved-peers.md) | Why a peer that is short of cores blames its relays, and a remedy that failed |
+| [Starved peers](starved-peers.md) | Why a peer that is short of cores blamed its relays, a remedy that failed and one that worked |
+| [Small changes to a peer's cost](peer-cost.md) | One change gained and three did not. JVM flags gain more than code |
+| [The slowest hundredth](slowest-requests.md) | Commits wait for relays' saves on a shared disk, and claims for peers' compilers and a relay's collections |
+| [Every feature of 0.5.0](every-feature-0.5.0.md) | What the new read path costs other features |
+| [Rights, tried again](rights-tried-again.md) | A second independent try: five bugs, their fixes tried, and what a policy costs |
+| [The upgrade to 0.5.0](upgrade-to-0.5.0.md) | A rolling upgrade under load, and a fixture from each released commit |
+| [The manual, followed](manual-followed.md) | What a reader who was new to Varve ran on each page |
 | [Full-text search](full-text.md) | A pure test of the text, and an index that only proposes |
 
 ## Auditing and operating

@@ -168,7 +168,8 @@ public final class Deploy {
                       node.address().host(),
                       "varve " + node.role().label() + " --dir D --name " + node.name()))
               .toList());
-      Console.note("Once storage is up, run here: varve create --dir " + dir.root());
+      String next = credentialsFrom == null ? "create" : "restore --from BACKUP";
+      Console.note("Once storage is up, run here: varve " + next + " --dir " + dir.root());
       return 0;
     }
 
