@@ -141,7 +141,7 @@ public final class Evidence {
         required = true,
         paramLabel = "FILE",
         description =
-            "The database's checkpoint.pub, from a source that you trust. Repeat it for a replaced key that signed the kept checkpoint.")
+            "The database's checkpoint.pub, from a source that you trust. Repeat it for a replaced key that signed the kept checkpoint. Only the first may have signed the export, since a replaced key may have leaked.")
     private List<Path> keyFiles = new ArrayList<>();
 
     @Option(
