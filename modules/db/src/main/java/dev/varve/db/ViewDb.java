@@ -2,14 +2,10 @@ package dev.varve.db;
 
 import dev.varve.db.memory.Allowance;
 import dev.varve.index.run.TextRead;
-import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
-import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
-import dev.varve.model.Schema;
-import dev.varve.runtime.Unit;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Spliterator;
@@ -26,17 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param isHistory whether a unique value that nobody holds stands for its last holder, so that the
  *     past of a retracted record can be asked for by name
  */
-public record ViewDb(Db whole, long afterT, boolean isHistory) implements Db {
-  @Override
-  public long t() {
-    return whole.t();
-  }
-
-  @Override
-  public Schema schema() {
-    return whole.schema();
-  }
-
+public record ViewDb(Db whole, long afterT, boolean isHistory) implements DbSubset {
   @Override
   public Db asOf(long earlierT) {
     return new ViewDb(whole.asOf(earlierT), afterT, isHistory);
@@ -45,26 +31,6 @@ public record ViewDb(Db whole, long afterT, boolean isHistory) implements Db {
   @Override
   public Db with(Frame frame) {
     return new ViewDb(whole.with(frame), afterT, isHistory);
-  }
-
-  @Override
-  public @Nullable Attribute attribute(Object name) {
-    return whole.attribute(name);
-  }
-
-  @Override
-  public long entity(Keyword ident) {
-    return whole.entity(ident);
-  }
-
-  @Override
-  public long resolve(Object entity) {
-    return Names.resolve(this, entity);
-  }
-
-  @Override
-  public @Nullable Object coerce(Attribute attribute, Object given) {
-    return Names.coerce(this, attribute, given);
   }
 
   @Override
@@ -92,14 +58,6 @@ public record ViewDb(Db whole, long afterT, boolean isHistory) implements Db {
   }
 
   @Override
-  public Iterator<Integer> attributesOf(long e) {
-    return StreamSupport.stream(
-            Spliterators.spliteratorUnknownSize(whole.attributesOf(e), Spliterator.ORDERED), false)
-        .filter(a -> scan(Scan.entity(e, a)).hasNext())
-        .iterator();
-  }
-
-  @Override
   public Iterator<Datom> scan(Scan scan) {
     return StreamSupport.stream(
             Spliterators.spliteratorUnknownSize(whole.scan(scan), Spliterator.ORDERED), false)
@@ -123,35 +81,10 @@ public record ViewDb(Db whole, long afterT, boolean isHistory) implements Db {
   }
 
   @Override
-  public CompletableFuture<Unit> prefetch(List<Scan> scans) {
-    return whole.prefetch(scans);
-  }
-
-  @Override
-  public CompletableFuture<Long> tAt(long instantMicros, List<Scan> lookups) {
-    return whole.tAt(instantMicros, lookups);
-  }
-
-  @Override
   public CompletableFuture<Db> pinned(List<Scan> scans, int[] soon, Allowance allowance) {
     return whole
         .pinned(scans, soon, allowance)
         .thenApply(pinned -> new ViewDb(pinned, afterT, isHistory));
-  }
-
-  @Override
-  public Allowance allowance() {
-    return whole.allowance();
-  }
-
-  @Override
-  public long nextFamily() {
-    return whole.nextFamily();
-  }
-
-  @Override
-  public int nextMember(long family) {
-    return whole.nextMember(family);
   }
 
   private boolean isNew(Datom datom) {

@@ -3,7 +3,6 @@ package dev.varve.db.rights;
 import dev.varve.db.Batches;
 import dev.varve.db.Db;
 import dev.varve.db.Filtering;
-import dev.varve.db.Names;
 import dev.varve.db.history.Datoms;
 import dev.varve.db.history.HeapSize;
 import dev.varve.db.memory.Allowance;
@@ -13,22 +12,16 @@ import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
-import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
-import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
-import dev.varve.runtime.Unit;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Spliterator;
-import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** A database value without the facts that are hidden from a viewer. */
@@ -63,38 +56,8 @@ public final class FilteredDb implements Filtering {
   }
 
   @Override
-  public long t() {
-    return whole.t();
-  }
-
-  @Override
-  public Schema schema() {
-    return whole.schema();
-  }
-
-  @Override
   public Db asOf(long earlierT) {
     return new FilteredDb(whole.asOf(earlierT), rights);
-  }
-
-  @Override
-  public @Nullable Attribute attribute(Object name) {
-    return whole.attribute(name);
-  }
-
-  @Override
-  public long entity(Keyword ident) {
-    return whole.entity(ident);
-  }
-
-  @Override
-  public long resolve(Object entity) {
-    return Names.resolve(this, entity);
-  }
-
-  @Override
-  public @Nullable Object coerce(Attribute attribute, Object given) {
-    return Names.coerce(this, attribute, given);
   }
 
   @Override
@@ -110,14 +73,6 @@ public final class FilteredDb implements Filtering {
   }
 
   @Override
-  public Iterator<Integer> attributesOf(long e) {
-    return StreamSupport.stream(
-            Spliterators.spliteratorUnknownSize(whole.attributesOf(e), Spliterator.ORDERED), false)
-        .filter(a -> scan(Scan.entity(e, a)).hasNext())
-        .iterator();
-  }
-
-  @Override
   public Iterator<Datom> scan(Scan scan) {
     return isClosed(scan) ? Collections.emptyIterator() : new Shown(scan, whole.scan(scan));
   }
@@ -127,31 +82,6 @@ public final class FilteredDb implements Filtering {
     return isClosed(scan)
         ? Collections.emptyIterator()
         : new Shown(scan, whole.history(scan, afterT));
-  }
-
-  @Override
-  public CompletableFuture<Unit> prefetch(List<Scan> scans) {
-    return whole.prefetch(scans);
-  }
-
-  @Override
-  public CompletableFuture<Long> tAt(long instantMicros, List<Scan> lookups) {
-    return whole.tAt(instantMicros, lookups);
-  }
-
-  @Override
-  public Allowance allowance() {
-    return whole.allowance();
-  }
-
-  @Override
-  public long nextFamily() {
-    return whole.nextFamily();
-  }
-
-  @Override
-  public int nextMember(long family) {
-    return whole.nextMember(family);
   }
 
   /** A frame that the rules have not judged could bring any record into view. */
