@@ -49,3 +49,13 @@ Older entries of this journal use them.
 | `Workers`, of `index` and `segments` | `ParallelTasks`, `DiskThreads` |
 | `Audit`, of `index` | `OrderCheck` |
 | `Gate` and `Client`, of `server` | `Authenticator`, `Caller` |
+
+## Repeated code
+
+A search of the modules for runs of six like lines found mostly fields, options and constructors. These were the longest that were the same to the letter.
+
+| Where | Verdict |
+| --- | --- |
+| Twelve methods of `ViewDb` and `FilteredDb` | Merged, as `DbSubset` |
+| The prefetch loops of `HolderHints` and `SeenValues` | Left. They are on the commit's path. With [a shared base class](experiments/shared-prefetch/tables.patch), prefetching, looking up and adding a hash took 1,319, 1,174 and 1,128 ns of processor time, against 1,123, 914 and 1,161. That is noisy, but does not show it to be free |
+| The `with` methods of `RunConfig` and `TransactorConfig` | Left. They are a record's components in order, with no logic, and a builder would be as long |

@@ -28,7 +28,19 @@ Buffers and a compression context are made for each large block. Speed was not m
 
 ## Limit
 
-The number of workers follows the cores, and they set no memory aside. So many cores with a small heap and large values could still fill it. That was not tried.
+The number of workers follows the cores, and they set no memory aside. So many cores with a small heap might fill it.
+That was tried with `-XX:ActiveProcessorCount`, and nothing ran out of memory.
+
+| Work | Heap, MiB | Processors | Seen |
+|---|---|---|---|
+| An indexer's process, during an import of 8 million facts and then 150 values of 3 MB | 512 | 64 | No full collection |
+| `SmallHeapTest` | 512 and 384 | 64 | Passed |
+| An embedded import of 4.5 million indexed strings | 256 | 4; 64 | 129; 175 MiB live at most, and 16; 47 full collections |
+| [One merge](../experiments/merge-memory/Merge.java) of 6 million facts, 500 MB | 192; 256 | 64; 128 | Finished |
+| The same with 4 million longer values, 860 MB | 256 | 64 | Finished |
+
+So [a worker for each 32 MiB](../experiments/merge-memory/workers-by-heap.patch) was not taken: no failure called for it.
+These runs had three real cores, and the lone merge's store served one call at a time. Slow storage, and merges of hundreds of millions of facts, were not tried.
 
 ## Tests
 
