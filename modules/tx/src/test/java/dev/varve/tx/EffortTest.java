@@ -16,6 +16,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How much a transaction reads and holds, above all while others wait for it. */
 class EffortTest {
@@ -87,6 +88,19 @@ class EffortTest {
     assertThat(serial.facts).isLessThan(20);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "C177: each gets half the room of the one before",
+      withExceptions = AssertionError.class)
+  void severalAreNotReadInTheirTurnToBecomeUniqueTogether() {
+    Ledger writer = writerWith(0, 4 << 20);
+    writer.tx(
+        many(12, a -> "{:db/ident :code/a" + a + " :db/valueType :long :db/cardinality :one}"));
+    writer.tx(many(1000, i -> "{" + many(12, a -> ":code/a" + a + " " + i + " ") + "}"));
+    send(writer, many(12, a -> "[:db/add :code/a" + a + " :db/unique :value]"));
+    assertThat(serial.facts).isLessThan(12 * 20);
+  }
+
   private static Ledger writerWith(int values, long presentBytes) {
     Ledger writer = new Ledger(true, presentBytes);
     writer.tx(Ledger.CLAIMS);
@@ -98,10 +112,11 @@ class EffortTest {
   }
 
   private void makeUnique(Ledger writer) {
-    Plan plan =
-        writer.rules.plan(
-            writer.db(),
-            EncodedRequest.of(Ledger.request("[:db/add :note/body :db/unique :value]")));
+    send(writer, "[:db/add :note/body :db/unique :value]");
+  }
+
+  private void send(Ledger writer, String operations) {
+    Plan plan = writer.rules.plan(writer.db(), EncodedRequest.of(Ledger.request(operations)));
     try {
       writer.rules.rehearse(writer.db(), plan, writer.recent);
     } catch (VarveException ignored) {
