@@ -81,3 +81,4 @@ A save now copies an unread record from chunk to chunk. Its family goes on readi
 
 The burst is gone, but it stopped nothing here, so it is not shown to have been the cause. A second cause was removed on a shared disk: [freeing a large file at once](slowest-requests.md) stopped a log's syncs for 85 to 147 ms.
 **C159 stays open,** since `commits_stop.py` has not run its ten minutes on an idle machine.
+A cut-down run of it failed, with nine stops of 0.10 to 0.14 s in three minutes. That had 500 tx/s, a tiny store, five crowded cores and a shared disk, and its median commit took 52 ms.
