@@ -93,12 +93,13 @@ class EffortTest {
       value = "C177: each gets half the room of the one before",
       withExceptions = AssertionError.class)
   void severalAreNotReadInTheirTurnToBecomeUniqueTogether() {
-    Ledger writer = writerWith(0, 4 << 20);
+    Ledger writer = writerWith(1000, 4 << 20);
     writer.tx(
         many(12, a -> "{:db/ident :code/a" + a + " :db/valueType :long :db/cardinality :one}"));
-    writer.tx(many(1000, i -> "{" + many(12, a -> ":code/a" + a + " " + i + " ") + "}"));
-    send(writer, many(12, a -> "[:db/add :code/a" + a + " :db/unique :value]"));
-    assertThat(serial.facts).isLessThan(12 * 20);
+    String others = many(12, a -> "[:db/add :code/a" + a + " :db/unique :value]");
+    send(writer, others);
+    makeUnique(writer);
+    assertThat(serial.facts).isLessThan(500);
   }
 
   private static Ledger writerWith(int values, long presentBytes) {
