@@ -59,7 +59,7 @@ public final class Comparison {
     long emptyBytes = store.tidy();
     // PostgreSQL needs statistics of some real rows to plan its writes well.
     int first = Math.min(FIRST_TXS, load.size() / 2);
-    writes.pipelined(load.subList(0, first));
+    writes.warmUp(load.subList(0, first));
     store.tidy();
     double rate = writes.pipelined(load.subList(first, load.size()));
     System.out.printf(

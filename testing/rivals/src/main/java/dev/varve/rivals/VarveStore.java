@@ -35,18 +35,16 @@ final class VarveStore implements Store {
   private final Path directory;
   private final Connection connection;
   private final ProcessHandle peer;
+  private final ProcessHandle relay;
   private final URI peerUrl;
   private final String token;
 
   VarveStore(Path directory) throws IOException {
     this.directory = directory;
     varve("up", "--port", "0", "--peers", "1");
-    JSONObject node =
-        JSON.parseObject(varve("status", "--json")).getList("nodes", JSONObject.class).stream()
-            .filter(one -> one.getString("role").equals("peer"))
-            .findFirst()
-            .orElseThrow();
+    JSONObject node = node("peer");
     peer = ProcessHandle.of(node.getLongValue("pid")).orElseThrow();
+    relay = ProcessHandle.of(node("relay").getLongValue("pid")).orElseThrow();
     peerUrl = URI.create(node.getString("url"));
     token = Files.readString(directory.resolve("token")).strip();
     connection = Varve.connect(directory);
@@ -117,9 +115,10 @@ final class VarveStore implements Store {
     };
   }
 
+  /** The relay runs short queries for either peer. */
   @Override
   public List<ProcessHandle> servers(String way) {
-    return way.equals("http") ? List.of(peer) : List.of();
+    return way.equals("http") ? List.of(peer, relay) : List.of(relay);
   }
 
   @Override
@@ -135,6 +134,13 @@ final class VarveStore implements Store {
 
   private Database db(int basis) {
     return basis == NOW ? connection.db() : connection.db().asOf(ts[basis]);
+  }
+
+  private JSONObject node(String role) throws IOException {
+    return JSON.parseObject(varve("status", "--json")).getList("nodes", JSONObject.class).stream()
+        .filter(one -> one.getString("role").equals(role))
+        .findFirst()
+        .orElseThrow();
   }
 
   private String varve(String verb, String... flags) throws IOException {

@@ -7,10 +7,12 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SynchronizedHistogram;
+import org.jspecify.annotations.Nullable;
 
 /** Times writes, from one sending thread. */
 final class Writes {
   private static final int IN_FLIGHT = 1000;
+  private static final int IN_FLIGHT_WHILE_COLD = 32;
   private static final int PACED_RATE = 3000;
   private static final int PACED_SECONDS = 5;
   private static final int PIPELINED_SECONDS = 3;
@@ -21,6 +23,11 @@ final class Writes {
   Writes(Store store, Workload workload) {
     this.store = store;
     this.workload = workload;
+  }
+
+  /** Writes a few at a time, since a store that has just started may refuse a long queue. */
+  void warmUp(List<Workload.Tx> txs) throws Exception {
+    send(txs, IN_FLIGHT_WHILE_COLD, 0, new SynchronizedHistogram(3));
   }
 
   /** Writes as fast as the store allows, and returns the transactions a second. */
@@ -65,7 +72,7 @@ final class Writes {
   private double send(List<Workload.Tx> txs, int inFlight, long gapNs, Histogram waitsNs)
       throws Exception {
     Semaphore slots = new Semaphore(inFlight);
-    AtomicReference<Throwable> failed = new AtomicReference<>();
+    AtomicReference<@Nullable Throwable> failed = new AtomicReference<>();
     long startNs = System.nanoTime();
     for (int i = 0; i < txs.size() && failed.get() == null; i++) {
       slots.acquire();
@@ -77,7 +84,7 @@ final class Writes {
           .submit(txs.get(i))
           .whenComplete((_, failure) -> {
             if (failure != null) {
-              failed.set(failure);
+              failed.compareAndSet(null, failure);
             }
             waitsNs.recordValue(System.nanoTime() - dueNs);
             slots.release();
