@@ -106,6 +106,19 @@ Guesses: the cores were full while cold code compiled, as in cause 4.
 Nothing read points to the new client transport, writes on the network thread, news on demand or `DutyCycle`. Nothing clears them either: these lines do not time them.
 Earlier runs differed more than 180 and 639 do. Only alternate runs beside `48d812ae` can tell whether this is a regression.
 
+## After the fix of C180
+
+One round ran on four cores, at 280 writes and 400 reads a second, with no start-up cache. Each run was made once, and the cores were far too few: writes stopped for seconds throughout the first.
+
+| Build | Result | Peers that left for storage while one relay was cut off |
+| --- | --- | --- |
+| Before [C180](C180-starved-peer-reads-storage.md)'s fix | Stopped unfinished after 280 s | They read storage for about 100 s |
+| After it | 4,618 failed reads, and nothing else broken | They were back within 7 s |
+| After it, with the harness's links on platform threads | Stopped unfinished after 190 s, with 582 time-outs at any basis | None left |
+
+So C161 remains, and these runs do not say whether 639 was a regression. They suggest that the harness feeds the failure.
+A relay's links share carriers with the embedded peers' reads, so peers that read storage hold back the relay that would relieve them. Once both relays were lost, the second run's peers stayed on storage for 112 s.
+
 ## Cost
 
 A hedge makes one more call, at the same time as its read. A patient peer whose relay is over 2 s behind a read now leaves it sooner, perhaps for storage.
