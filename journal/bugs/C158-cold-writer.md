@@ -25,3 +25,8 @@ In a run of under 64 bytes a datom, a large value at the end of a shard is not c
 ## Tests
 
 `LargeBlocksTest`, `WarmUpTest`, `PresentTest` and `ThreadedWriterTest`. The check `cold_writer`.
+
+## What was left
+
+On three shared cores it still took 37 s or more. Warm-ups, needless fetches and refused requests that came again took the cores.
+[A cold writer catches up](../cold-writer-catches-up.md) has those fixes and their cost. `ColdWriterTest` and `PreparationLimiterTest` test them.
