@@ -75,10 +75,4 @@ So about 0.63 s of writes were lost. That would be about 1,900 transactions at t
 The restore took 24.7 s, and 131 s of processor, for 226 segments and 29,099,246 indexed facts. The audit, which covers everything
 up to the fork, passed on 367,337 transactions and 3,984 answers, and read back 31,808 claims.
 
-## Overload was not measured
-
-There was no time left for this run:
-
-```sh
-bin/bench run overload --facts 115000000 --warmup 80 --ramp 30 --seconds 45
-```
+Overload was [measured later](overload.md#with-75-peers-on-32-cores).

@@ -73,3 +73,34 @@ That may also be why no peer shed in the benchmark above. The unfair semaphore m
 At 225 µs a read, the driver alone needed most of these cores. That semaphore has since been deleted, since the threads bound the reads anyway.
 
 A peer whose reads are nearly all cached also makes too few calls to notice that its own cores are full.
+
+## With 75 peers on 32 cores
+
+The aim is to answer nine tenths of the best rate with a p99 of 50 ms, at three times that load, and to be normal within 2 s. **Both parts are missed**, but there is no collapse.
+
+Each column is one run on an idle 32-core AMD EPYC virtual machine. They differ in both commit and warm-up. Reads rose from 6,000 to 36,000 a second for 20 s.
+
+```sh
+bin/bench run store --facts 115000000
+bin/bench run overload --facts 115000000 --warmup 80 --ramp 30 --seconds 45    # the second: 170, 30 and 70
+```
+
+| | `b59cb0fe`, 80 s of warm-up | `14e1d628`, 170 s |
+| --- | --- | --- |
+| Answered a second | 11,771 | 18,181 |
+| Offered over answered | 3.1 | 2.0 |
+| Answered within 50 ms | 6,709 (57%) | 10,823 (60%) |
+| Reads that failed, nearly all as overloaded | 474,017 | 355,055 |
+| Time-outs in the whole run | 286 | 4 |
+| Normal after | Not in the 15 s that were left | 4 s |
+| Thousands answered a second, each 10 s | 5.9, 11.2, 12.4, 6.8, 6.0 | 6.0, 16.3, 20.1, 6.1, 6.0, 6.0, 5.9 |
+| Claim p99 before, and in the last step, ms | 13.4, 56.1 | 5.2, 7.8 |
+| Commit p99 over the run, ms. None failed | 26.2 | 14.5 |
+| Age of a peer's basis, p99 and worst, s | 4.4, 7.2 | 1.4, 3.4 |
+| Before it, a peer's µs a read, and the part for compiling | 1,411, 810 | 590, 200 |
+| Before it, busy cores of the peers' 14 and the relays' 6 | 9.1, 2.4 | 4.4, 2.4 |
+
+Both audits passed. No answer was wrong, with every value checked in one answer of 16.
+
+The best rate was not found separately. The second run was offered only twice what it answered, so it is milder than the aim's case.
+The limit is probably the peers' cores, but the report gives their use only before the overload. Nor does it say here how many refusals were the driver's own.
