@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The short set of seeds, and that a seed replays. */
 class SeedsTest {
@@ -52,6 +53,18 @@ class SeedsTest {
             "metric transactor_shed",
             "write conflict",
             "write resent, in doubt");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C184: repairs time out behind clients' reads",
+      withExceptions = AssertionError.class)
+  void aKeeperRecoversWhileReadsSaturateTheOthers() {
+    Invariant broken = LAB.run(402_340).broken();
+    if (broken != null && broken != Invariant.PROGRESS) {
+      throw new IllegalStateException("C184 is only a stall, but this broke " + broken);
+    }
+    assertThat(broken).isNull();
   }
 
   @Test

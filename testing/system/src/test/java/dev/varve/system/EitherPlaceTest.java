@@ -44,6 +44,7 @@ import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A peer whose queries run in a relay is told just what a peer without relays is. */
 class EitherPlaceTest {
@@ -231,6 +232,19 @@ class EitherPlaceTest {
     assertThat(hosts.get(Role.PEER).metrics().values())
         .as("no engine has started")
         .doesNotContainKey("query_waiting");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C185: every short query calls a relay",
+      withExceptions = AssertionError.class)
+  void aQueryThatIsAskedVeryOftenComesToNeedNoCall() {
+    Database now = relayed.db(Basis.NEWEST.atLeast(instants.size()));
+    long before = count(Role.PEER, "peer_relay_calls");
+    for (int i = 0; i < 1000; i++) {
+      now.query("[:find ?c :where [?c :c/status :open]]");
+    }
+    assertThat(count(Role.PEER, "peer_relay_calls") - before).isLessThan(900);
   }
 
   @Test
