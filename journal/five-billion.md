@@ -81,4 +81,5 @@ Every run had 3,000 tx/s, and offered each peer 160 reads a second. Cells are fo
 
 The writing drivers went on sending own-write reads to A's lost drivers, and counted those 8,898 as failed.
 
-AUDIT
+Without that zone, the audit found all 2,459,993 transactions of these runs in the log, once each and in order, and held 6.9 million answers against it. A's answers were checked only as they came.
+The imported store was not put through `verify`.
