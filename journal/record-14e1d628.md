@@ -27,7 +27,7 @@ The mix was `spoil_standby_files_then_lose_writer,power_in_transactors,fill_tran
 | `bin/faults zones --seed 191016 --rounds 1 --writes 160 --reads 160 --swaps 40` | No promise broken, in 21,513 transactions |
 | `bin/test upgrade`, from 8a3900f3 | Passed. None of 5,410 writes and 25,017 reads failed |
 | `bin/test relay-faults`, whose seed is always 1 | None of 246,691 reads failed. C161's count was 180 on b26fa9da and 639 on 0eddef55, but one run does not show that it is fixed. Writes stopped for up to 3.8 s |
-| `bin/test returned` | Its first script, `returned_member`, passed. The second had not ended when this was written |
+| `bin/test returned` | Both scripts passed |
 
 **Not run:** `network`, `sizes`, `failover`, `both` and `--importing`, for want of time. Only `members`, `late` and `backlog` got through their whole groups.
 So no disk hung or died, and no segment or transactor's file was spoilt. No run uses sign-in, rights, extracts, Python or an object store, and only the upgrade searches.
