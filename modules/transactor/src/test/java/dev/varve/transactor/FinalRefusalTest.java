@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once a key has been told of a conflict, no call that began before commits. */
 class FinalRefusalTest {
@@ -101,6 +102,27 @@ class FinalRefusalTest {
     assertThat(rig.b.relay("k", SWAP, 5)).isEqualTo("cas");
     assertThat(rig.b.relay("k", SWAP, 6)).isEqualTo("t=4");
     assertThat(rig.b.relay("k", SWAP, 0)).isEqualTo("t=4");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C186: the reply is dated by the writer's own clock",
+      withExceptions = AssertionError.class)
+  void aRefusalIsRepeatedThoughItsWritersClockWasBehind() {
+    rig.a.host.kill();
+    rig.b.host.jumpClock(Duration.ofDays(-365));
+    rig.failOver();
+    String first = rig.b.relay("late", SWAP, 0);
+    rig.b.commit("undo", UNDO);
+    rig.b.host.kill();
+    rig.log.expireLease();
+    Rig.Node third = rig.restart("a");
+    third.awaitWriting();
+    String again = third.relay("late", SWAP, 0);
+    if (!first.equals("cas") || !Set.of("cas", "refused-before").contains(again)) {
+      throw new IllegalStateException("C186 only changes the reason: " + first + ", then " + again);
+    }
+    assertThat(again).isEqualTo(first);
   }
 
   @Test
