@@ -89,6 +89,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Small changes to a peer's cost](peer-cost.md) | One change gained and three did not. JVM flags gain more than code |
 | [The slowest hundredth](slowest-requests.md) | Commits wait for relays' saves on a shared disk, and claims for peers' compilers and a relay's collections |
 | [Every feature of 0.5.0](every-feature-0.5.0.md) | What the new read path costs other features |
+| [0.5.0 on 32 cores](figures-0.5.0.md) | The main job beside the commit before this release's last changes |
 | [0.5.0 against rivals](rivals-0.5.0.md) | Datomic and PostgreSQL, and a worklist that became slower |
 | [Overload](overload.md#with-75-peers-on-32-cores) | Three times the load, on 32 cores |
 | [A cold writer catches up](cold-writer-catches-up.md) | Warm-ups wait, a cold write fetches less, and a backlog is held |
