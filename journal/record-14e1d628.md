@@ -29,12 +29,29 @@ The mix was `spoil_standby_files_then_lose_writer,power_in_transactors,fill_tran
 | `bin/test relay-faults`, whose seed is always 1 | None of 246,691 reads failed. C161's count was 180 on b26fa9da and 639 on 0eddef55, but one run does not show that it is fixed. Writes stopped for up to 3.8 s |
 | `bin/test returned` | Both scripts passed |
 
-**Not run:** `network`, `sizes`, `failover`, `both` and `--importing`, for want of time. Only `members`, `late` and `backlog` got through their whole groups.
+A second model that had not written the code then made three more runs on the same product code, once each.
+They ran at once, on 10 cores each, with `--seconds 110` and `-XX:MaxRAM=12g`. The counts and verdicts elsewhere in this entry leave out these and the simulations.
+
+| `testing/promises/run.py --faults` | Seed | Verdict |
+| --- | --- | --- |
+| `network`, with `--importing` | 194801 | 0 violations in 111497 calls, 46865 transactions and 5 faults; 81 of 82 planted errors caught, not OVERDUE |
+| `sizes` | 194802 | **No verdict. Its load ended, but it was stopped for want of time before its check did** |
+| `both` | 194803 | 0 violations in 73280 calls, 18613 transactions and 3 faults; 82 of 82 planted errors caught |
+
+Another model ran the simulation on the same product code. These are its results.
+
+| Run | Verdict |
+| --- | --- |
+| `bin/simulate 400001 10000` | 9,999 passed. **Seed 402340 broke `PROGRESS`:** [C184](bugs/C184-repairs-starve.md) |
+| `bin/simulate 410001 400 --zones` | All passed |
+
+**Not run:** `failover`, for want of time. Only `members`, `late`, `backlog` and `sizes` are known to have got through their whole groups.
+`network` lost large packets and reset connections, but lost no packets at random.
 So no disk hung or died, and no segment or transactor's file was spoilt. No run uses sign-in, rights, extracts, Python or an object store, and only the upgrade searches.
 
 ## A wrong clock makes a later writer forget why it refused
 
-In 191007, four swaps were refused for `cas`. Copies with the same `attempt`, held up in the network, got a `conflict` with the reason `refused-before` 18 s later.
+This is [C186](bugs/C186-refusal-expires-early.md). In 191007, four swaps were refused for `cas`. Copies with the same `attempt`, held up in the network, got a `conflict` with the reason `refused-before` 18 s later.
 [The manual](../docs/edge-cases.md#refused-keys) promises the first refusal again for ten minutes. No copy was saved, so only the reason was lost.
 
 | Seconds | Event |
@@ -107,3 +124,15 @@ No check of a right answer or a saved write was loosened. No seed, load or limit
 | The benchmark's `EmbeddedTarget` | Yes. A query's t is taken after its rows, and both are still returned |
 | `Fleet`, `LocalCluster`, `DistantSegments`, `FixtureMaker` | Yes. No assertion changed |
 | `check.py`, `crl_refresh.py`, `check_export.py`, `EffectiveDatesTest`, `HalfPairTest`, `Ledger`, `SimNetwork` | Yes. They only follow moved pages or classes |
+
+## Are the checks changed since 14e1d628 as strict?
+
+The second model read these changes, and did not run them.
+
+| Check | Finding |
+| --- | --- |
+| `SeedsTest` | Yes. It only adds an expected failure, for C184. Any broken invariant but `PROGRESS` still fails it |
+| `EitherPlaceTest` | Yes. It only adds an expected failure, for C185, which counts calls |
+| `FinalRefusalTest` | Yes. It only adds an expected failure, for C186. A saved copy would still fail it |
+| `testing/lanes.txt` | Yes. `ClusterFixtureTest` and `FileImportTest` move from `cli` to `cli-2`, with the same cores and flags |
+| `promise-list.md` | Yes. No promise or check changed. P93 now names C186. P36 no longer names C158, though [a timed cold writer](cold-starts-timed.md) missed its 30 s at 79d8d9e2, and no run here timed one |
