@@ -38,6 +38,8 @@ They ran at once, on 10 cores each, with `--seconds 110` and `-XX:MaxRAM=12g`. T
 | `sizes` | 194802 | **No verdict. Its load ended, but it was stopped for want of time before its check did** |
 | `both` | 194803 | 0 violations in 73280 calls, 18613 transactions and 3 faults; 82 of 82 planted errors caught |
 
+**The `network` run counts as failed:** the start of its record had no call in which to plant `OVERDUE`. In `both`, one backup failed during a fault, which the check allows.
+
 Another model ran the simulation on the same product code. These are its results.
 
 | Run | Verdict |
