@@ -137,4 +137,4 @@ The second model read these changes, and did not run them.
 | `EitherPlaceTest` | Yes. It only adds an expected failure, for C185, which counts calls |
 | `FinalRefusalTest` | Yes. It only adds an expected failure, for C186. A saved copy would still fail it |
 | `testing/lanes.txt` | Yes. `ClusterFixtureTest` and `FileImportTest` move from `cli` to `cli-2`, with the same cores and flags |
-| `promise-list.md` | Yes. No promise or check changed. P93 now names C186. P36 no longer names C158, though [a timed cold writer](cold-starts-timed.md) missed its 30 s at 79d8d9e2, and no run here timed one |
+| `promise-list.md` | Yes. No promise or check changed. P93 now names C186. P36 no longer names C158, though [a timed cold writer](cold-starts-timed.md) missed its 30 s at 79d8d9e2, and no run here timed one | [The later runs](cold-writer-catches-up.md) took 14 and 16 s.
