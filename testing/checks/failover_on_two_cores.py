@@ -2,7 +2,7 @@
 """The fault harness's failover trials pass with the whole cluster and its clients on two cores.
 
 Starved cores may explain a call that fails or is late. They never explain a lost write or a wrong answer, so
-the script then exits with 2, as it does if the load began and its record was not audited.
+the script then exits with 2, as it does if the cluster never started or its record was not audited.
 """
 
 import os
@@ -14,7 +14,6 @@ from host_support import scratch
 from http_support import Findings, run
 
 TRIALS = ("--trials", "3", "--writes", "1000", "--reads", "1000")
-NEVER_BEGAN = "java.io.IOException: before any fault, "
 NOTHING_WRONG = re.compile(r"No promise was broken\.|BROKEN: \{KNOWN_BASIS_FAILED=\d+}")
 
 
@@ -31,7 +30,7 @@ def check() -> None:
                 harness.terminate()
     said = [line for line in printed.splitlines() if not line.startswith("\t") and " INFO " not in line]
     print(*said, sep="\n")
-    accounted = any(NOTHING_WRONG.fullmatch(line) or line.startswith(NEVER_BEGAN) for line in said)
+    accounted = any(NOTHING_WRONG.fullmatch(line) for line in said)
     if not accounted or "FAILED: WRONG" in printed:
         print("a write was lost, an answer was wrong, or the record was not audited")
         sys.exit(2)

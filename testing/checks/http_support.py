@@ -5,7 +5,6 @@ import http.client
 import json
 import os
 import signal
-import sys
 import time
 import traceback
 import uuid
@@ -13,7 +12,7 @@ from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 from urllib.parse import urlencode, urlsplit
 
-from varve import Cluster, Peer, attribute, cli, finish
+from varve import Cluster, Peer, attribute, cli, finish, give_up
 
 BROKEN = 0  # Stands for the status of a call that got no whole reply.
 LONGEST_CALL_S = 150
@@ -40,7 +39,7 @@ class Reply(NamedTuple):
 
 
 class Findings:
-    """Prints each step. A control is a step that shows that the check itself is sound."""
+    """Prints each step. A control must hold with or without the bug, so no known issue excuses its failure."""
 
     def __init__(self) -> None:
         self.steps = 0
@@ -58,7 +57,9 @@ class Findings:
         parts = [f"{self.steps - len(self.wrong)} of {self.steps} hold"]
         parts += [figure] if figure else [f"first wrong: {what}" for what in self.wrong[:1]]
         parts += [f"FAILED {what}" for what in self.failed_controls[:1]]
-        finish(self.steps > 0 and not self.wrong and not self.failed_controls, "; ".join(parts))
+        if self.failed_controls or not self.steps:
+            give_up("; ".join(parts))
+        finish(not self.wrong, "; ".join(parts))
 
     @staticmethod
     def _record(holds: bool, what: str, seen: object, failures: list[str]) -> bool:
@@ -72,13 +73,12 @@ class Findings:
 
 def run(check: Callable[[], None]) -> None:
     """Runs a check so that it cleans up on SIGTERM, and ends with one line whatever happens."""
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
+    signal.signal(signal.SIGTERM, lambda *_: give_up("stopped"))
     try:
         check()
     except Exception as error:
         traceback.print_exc()
-        print(f"could not finish: {' '.join(repr(error).split())[:200]}")
-        sys.exit(2)  # With 1 it would pass for a known issue that showed.
+        give_up(f"could not finish: {' '.join(repr(error).split())[:200]}")
 
 
 def many(ident: str, value_type: str, **more: Any) -> dict[str, Any]:
