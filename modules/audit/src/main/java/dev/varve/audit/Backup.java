@@ -1,11 +1,13 @@
 package dev.varve.audit;
 
 import dev.varve.index.log.SealedReader;
+import dev.varve.index.log.StretchWriter;
 import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.root.TreeReader;
 import dev.varve.index.run.RunRef;
+import dev.varve.index.run.write.RunWriter;
 import dev.varve.model.Batch;
 import dev.varve.model.Frame;
 import dev.varve.model.Position;
@@ -79,6 +81,7 @@ public final class Backup {
   private final BackupPieces pieces;
   private final Turns turns;
   private final AtomicLong ownJobs;
+  private final StretchWriter.Sizes sizes;
 
   // These two are used in turns.
   private final ManifestWriter manifests;
@@ -86,6 +89,12 @@ public final class Backup {
 
   /** Becomes the one writer of a place that is empty, or has a backup of the same database. */
   Backup(DatabaseSource source, ObjectStore target) {
+    this(source, target, StretchWriter.Sizes.defaults());
+  }
+
+  /** Takes the sizes of its own stretches of the log. */
+  Backup(DatabaseSource source, ObjectStore target, StretchWriter.Sizes sizes) {
+    this.sizes = sizes;
     UUID database = source.catalog().root().database().stored().id();
     checkTarget(target);
     this.source = source;
@@ -94,8 +103,8 @@ public final class Backup {
     this.pieces = new BackupPieces(host, target, database);
     this.turns = new Turns(host, "manifests");
     this.manifests = new ManifestWriter(host, target, database);
-    // No manifest so far names these jobs, and no writer that this one has fenced uses them.
-    this.ownJobs = new AtomicLong((manifests.generation() + 1) << 32);
+    // Numbers that came from the store could be given twice, once files are late or lost.
+    this.ownJobs = new AtomicLong(host.secrets().nextLong() >>> 2);
     BackupContents found = manifests.contents();
     this.published = found == null ? null : new BackupTail(found);
     if (target.isLocked()) {
@@ -128,7 +137,8 @@ public final class Backup {
     List<String> others = names.stream().filter(name -> !OWN_FILES.contains(name)).toList();
     boolean isBackup =
         names.contains(BackupManifest.OLD_FILE)
-            || names.contains(BackupManifest.COPY)
+            || names.contains(BackupManifest.COPIES)
+            || names.contains(BackupManifest.OLD_COPY)
             || others.equals(List.of(BackupManifest.FOLDER))
             || !BackupManifest.generations(target).isEmpty();
     if (!isBackup && !others.isEmpty()) {
@@ -139,7 +149,8 @@ public final class Backup {
 
   private static boolean hasManifest(Predicate<String> has) {
     return has.test(BackupManifest.FOLDER)
-        || has.test(BackupManifest.COPY)
+        || has.test(BackupManifest.COPIES)
+        || has.test(BackupManifest.OLD_COPY)
         || has.test(BackupManifest.OLD_FILE);
   }
 
@@ -226,7 +237,7 @@ public final class Backup {
   private BackupTail plusLog(BackupTail tail, Position goal) {
     long afterT = tail.contents().end().t();
     return tail.plusLog(
-        source, pieces, ownJob(), goal, each -> source.stored.replay(afterT, goal.t(), each));
+        this::ownStretch, goal, each -> source.stored.replay(afterT, goal.t(), each));
   }
 
   /** Reads from the backup's last transaction on, which shows that the history is the same. */
@@ -254,7 +265,7 @@ public final class Backup {
       more =
           !batch.frames().isEmpty() && bytes < SHIPPED_BYTES && end.settledMicros() < startMicros;
     }
-    BackupTail longer = tail.plusLog(source, pieces, ownJob(), end, frames::forEach);
+    BackupTail longer = tail.plusLog(this::ownStretch, end, frames::forEach);
     return new Shipment(publish(plusRefs(longer)), bytes >= SHIPPED_BYTES);
   }
 
@@ -316,8 +327,9 @@ public final class Backup {
     }
   }
 
-  private SegmentId.Job ownJob() {
-    return new SegmentId.Job(0, ownJobs.getAndIncrement());
+  private StretchWriter ownStretch(Frontier before) {
+    SegmentId.Job job = new SegmentId.Job(0, ownJobs.getAndIncrement());
+    return new StretchWriter(host, pieces::put, sizes, RunWriter.Throttle.NONE, job, before);
   }
 
   /** The new backup must be sound, and must start with the history of the one that it replaces. */

@@ -12,12 +12,14 @@ import dev.varve.model.codec.Codec;
 import dev.varve.model.merkle.Hash;
 import dev.varve.storage.SegmentId;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +27,13 @@ import org.jspecify.annotations.Nullable;
  * never changes. The one with the highest generation counts.
  *
  * <pre>
- * manifests/GENERATION = "VBAK" version:u8 (this record, as {@link Codec#of} writes it) sha256
- * latest-manifest      = a copy of the newest, so that its loss shows and costs nothing
- * pieces/*.seg         = segments, as storage has them
+ * manifests/GENERATION        = "VBAK" version:u8 (this record, by {@link Codec#of}) sha256
+ * latest-manifests/GENERATION = a copy of the newest, so that its loss shows and costs nothing
+ * pieces/*.seg                = segments, as storage has them
  * </pre>
  *
- * <p>Versions 1 and 2 were one file, {@code manifest}, which each backup replaced.
+ * <p>Versions 1 and 2 were one file, {@code manifest}, which each backup replaced. Release 0.5.0
+ * kept its copy in the same way, as {@code latest-manifest}.
  *
  * @param database the identity that its segments carry
  * @param writer drawn at random by the process that wrote it
@@ -54,9 +57,14 @@ record BackupManifest(
     }
   }
 
+  /** A file that was read. It has a manifest or else damage, unless it is absent. */
+  private record Found(
+      long generation, @Nullable BackupManifest manifest, @Nullable VarveException damage) {}
+
   static final String FOLDER = "manifests";
 
-  static final String COPY = "latest-manifest";
+  static final String COPIES = "latest-manifests";
+  static final String OLD_COPY = "latest-manifest";
 
   /** The file of versions 1 and 2, which counts as generation 0. */
   static final String OLD_FILE = "manifest";
@@ -67,12 +75,20 @@ record BackupManifest(
   private static final Codec<BackupManifest> CODEC = Codec.of(BackupManifest.class);
 
   static String name(long generation) {
-    return generation == 0 ? OLD_FILE : String.format(Locale.ROOT, "%s/%012d", FOLDER, generation);
+    return generation == 0 ? OLD_FILE : name(FOLDER, generation);
+  }
+
+  static String name(String folder, long generation) {
+    return String.format(Locale.ROOT, "%s/%012d", folder, generation);
   }
 
   /** Lists the generations after 0, oldest first. */
   static List<Long> generations(ObjectStore store) {
-    return store.list(FOLDER).stream()
+    return generations(store, FOLDER);
+  }
+
+  static List<Long> generations(ObjectStore store, String folder) {
+    return store.list(folder).stream()
         .filter(name -> name.matches("\\d{12}"))
         .map(Long::valueOf)
         .sorted()
@@ -86,30 +102,50 @@ record BackupManifest(
 
   /** Returns null if there is none. Tells of the damage that it could do without. */
   static @Nullable BackupManifest newest(ObjectStore store, Consumer<String> damage) {
-    // The copy is written last, so it is read first. It may lag, but never leads.
-    BackupManifest copy = null;
+    // A copy is written last, so it is read first. It may lag, but never leads.
+    List<Found> files =
+        List.of(find(store, OLD_COPY, 0), newestIn(store, COPIES), newestIn(store, FOLDER));
+    BackupManifest newest =
+        files.stream()
+            .flatMap(file -> Stream.ofNullable(file.manifest))
+            .max(Comparator.comparingLong(BackupManifest::generation))
+            .orElse(null);
+    for (Found file : files.reversed()) {
+      if (file.damage != null && (newest == null || newest.generation < file.generation)) {
+        throw file.damage;
+      }
+      if (file.damage != null) {
+        damage.accept(String.valueOf(file.damage.getMessage()));
+      }
+    }
+    if (newest != null && newest.generation > files.getLast().generation) {
+      damage.accept(name(newest.generation) + " is missing, and only its copy is left");
+    }
+    return newest != null ? newest : read(store, 0);
+  }
+
+  private static Found find(ObjectStore store, String name, long generation) {
     try {
-      copy = read(store, COPY);
+      BackupManifest manifest = read(store, name);
+      return manifest == null || manifest.generation == generation || name.equals(OLD_COPY)
+          ? new Found(generation, manifest, null)
+          : new Found(generation, null, damaged(name));
     } catch (VarveException e) {
       if (e.code() != ErrorCode.CORRUPT) {
         throw e;
       }
-      damage.accept(String.valueOf(e.getMessage()));
+      return new Found(generation, null, e);
     }
-    BackupManifest listed = newestListed(store);
-    if (copy == null || (listed != null && listed.generation >= copy.generation)) {
-      return listed;
-    }
-    damage.accept(
-        "%s is missing, and only its copy in %s is left".formatted(name(copy.generation), COPY));
-    return copy;
   }
 
-  private static @Nullable BackupManifest newestListed(ObjectStore store) {
+  private static Found newestIn(ObjectStore store, String folder) {
     for (int look = 0; look < MOST_LOOKS; look++) {
-      List<Long> generations = generations(store);
-      BackupManifest found = read(store, generations.isEmpty() ? 0 : generations.getLast());
-      if (found != null || generations.isEmpty()) {
+      List<Long> generations = generations(store, folder);
+      if (generations.isEmpty()) {
+        return new Found(0, null, null);
+      }
+      Found found = find(store, name(folder, generations.getLast()), generations.getLast());
+      if (found.manifest != null || found.damage != null) {
         return found;
       }
     }
@@ -164,7 +200,7 @@ record BackupManifest(
   }
 
   void writeCopy(ObjectStore store) {
-    store.put(COPY, encode());
+    store.putIfAbsent(name(COPIES, generation), encode());
   }
 
   private byte[] encode() {

@@ -10,6 +10,7 @@ import dev.varve.storage.Block;
 import dev.varve.storage.BlockRequest;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentReader;
+import dev.varve.storage.SegmentReader.Priority;
 import dev.varve.storage.segment.BlockDirectory;
 import dev.varve.storage.segment.SegmentFile;
 import java.util.ArrayList;
@@ -68,10 +69,15 @@ final class BackupPieces implements SegmentReader {
         .forEach(name -> store.delete(FOLDER + "/" + name));
   }
 
+  /** Stores a piece, unless a sound one has its name. */
   CompletableFuture<Unit> put(SegmentId id, List<Block> blocks) {
     forget(id);
     sound.remove(id);
-    store.put(path(id), new SegmentFile(database, id).encode(blocks));
+    byte[] file = new SegmentFile(database, id).encode(blocks);
+    if (!store.putIfAbsent(path(id), file)
+        && inspect(List.of(id)).stream().allMatch(copy -> copy.hash() == null)) {
+      store.put(path(id), file);
+    }
     return Unit.done();
   }
 

@@ -130,14 +130,15 @@ public final class BackupSource extends DatabaseSource {
    * before its last put looks the same, so this is not counted as damage.
    */
   public static Optional<String> missingCopy(ObjectStore store) {
-    if (store.list("").contains(BackupManifest.COPY)
+    if (!BackupManifest.generations(store, BackupManifest.COPIES).isEmpty()
+        || store.list("").contains(BackupManifest.OLD_COPY)
         || BackupManifest.generations(store).isEmpty()) {
       return Optional.empty();
     }
     return Optional.of(
-        "The backup's file \""
-            + BackupManifest.COPY
-            + "\" is missing, so the loss of its newest manifest might not show. The next backup writes it again");
+        "The backup's folder \""
+            + BackupManifest.COPIES
+            + "\" has no copy of its newest manifest, so the loss of that might not show. The next backup writes one");
   }
 
   /**

@@ -5,10 +5,9 @@ import dev.varve.index.log.StretchWriter;
 import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.index.refusal.RefusedKey;
-import dev.varve.index.run.write.RunWriter;
 import dev.varve.model.Frame;
 import dev.varve.model.Position;
-import dev.varve.storage.SegmentId;
+import dev.varve.model.merkle.Frontier;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -32,21 +32,10 @@ record BackupTail(BackupContents contents, Set<RefusedKey> sealedKeys) {
 
   /** Adds the transactions that {@code replay} hands over, which reach {@code end}. */
   BackupTail plusLog(
-      DatabaseSource source,
-      BackupPieces pieces,
-      SegmentId.Job job,
-      Position end,
-      Consumer<Consumer<Frame>> replay) {
+      Function<Frontier, StretchWriter> writer, Position end, Consumer<Consumer<Frame>> replay) {
     SealedLog log = contents.log();
     if (end.t() > log.lastT()) {
-      StretchWriter out =
-          new StretchWriter(
-              source.host,
-              pieces::put,
-              StretchWriter.Sizes.defaults(),
-              RunWriter.Throttle.NONE,
-              job,
-              log.tree());
+      StretchWriter out = writer.apply(log.tree());
       replay.accept(out::add);
       log =
           new SealedLog(

@@ -32,11 +32,21 @@ public record FolderStore(Disk disk) implements ObjectStore {
 
   @Override
   public boolean putIfAbsent(String name, byte[] content) {
-    if (get(name) != null) {
+    if (exists(name)) {
       return false;
     }
     put(name, content);
     return true;
+  }
+
+  private boolean exists(String name) {
+    try (Disk.OpenFile _ = disk.open(name)) {
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (IOException e) {
+      throw failure("open " + name, e);
+    }
   }
 
   @Override

@@ -36,7 +36,8 @@ final class ManifestWriter {
   /** The newest generation that it found. Earlier ones are read late, since they may be many. */
   private long inherited;
 
-  private boolean mayHaveOldFile = true;
+  /** The generation of the only copy, or 0 if there may be others. */
+  private long copied;
 
   /** The manifests in the store that have been read or written, by generation. */
   private final NavigableMap<Long, BackupManifest> kept = new ConcurrentSkipListMap<>();
@@ -49,7 +50,9 @@ final class ManifestWriter {
     do {
       readNewest();
     } while (!store.isLocked() && !append(contents()));
-    if (!store.isLocked() && kept.lastEntry().getValue().write(store)) {
+    boolean overwrites = !store.isLocked() && kept.lastEntry().getValue().write(store);
+    confirm();
+    if (overwrites) {
       throw VarveException.invalid(
           "this store ignores If-None-Match, so it could not keep two backups from mixing");
     }
@@ -110,14 +113,9 @@ final class ManifestWriter {
     while (!append(contents)) {
       adoptNext();
     }
-    // After a long pause, the generation may have been free only because it was deleted.
+
     confirm();
-    kept.lastEntry().getValue().writeCopy(store);
-    if (mayHaveOldFile) {
-      // An older release would take it for the newest backup.
-      drop(0);
-      mayHaveOldFile = false;
-    }
+    replaceCopy();
     List<BackupManifest> old =
         kept.reversed().values().stream().skip(ALWAYS_KEPT - 1).limit(2).toList();
     if (old.size() == 2 && old.getFirst().jobs().containsAll(old.getLast().jobs())) {
@@ -146,6 +144,24 @@ final class ManifestWriter {
     return jobs;
   }
 
+  /** Each copy has a name of its own, so a put that arrives late cannot undo a newer one. */
+  private void replaceCopy() {
+    long generation = generation();
+    kept.lastEntry().getValue().writeCopy(store);
+    List<Long> copies = List.of(copied);
+    if (copied == 0) {
+      // An older release would take these for the newest backup.
+      drop(0);
+      store.delete(BackupManifest.OLD_COPY);
+      copies = BackupManifest.generations(store, BackupManifest.COPIES);
+    }
+    copied = 0;
+    copies.stream()
+        .filter(other -> other < generation)
+        .forEach(older -> store.delete(BackupManifest.name(BackupManifest.COPIES, older)));
+    copied = generation;
+  }
+
   private boolean append(@Nullable BackupContents contents) {
     BackupManifest next =
         new BackupManifest(generation() + 1, database, self, host.wallMicros(), contents);
@@ -170,6 +186,7 @@ final class ManifestWriter {
         ErrorCode.FENCED, "another backup has begun to write to the same place, so this one stops");
   }
 
+  /** After a long pause, a generation may have been free only because it was deleted. */
   private void confirm() {
     List<Long> found = BackupManifest.generations(store);
     while (!found.isEmpty() && found.getLast() > generation()) {

@@ -105,7 +105,7 @@ class BackupStoreTest {
     rig.write(5);
     backUp(store);
     assertThat(BackupSource.missingCopy(store)).isEmpty();
-    files.remove(BackupManifest.COPY);
+    files.keySet().removeIf(name -> name.startsWith(BackupManifest.COPIES));
     assertThat(BackupSource.missingCopy(store)).get().asString().contains("latest-manifest");
     backUp(store);
     assertThat(BackupSource.missingCopy(store)).isEmpty();

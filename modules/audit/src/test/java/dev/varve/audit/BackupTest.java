@@ -422,9 +422,9 @@ class BackupTest {
       String name = file.getKey().replaceFirst("pieces/|/\\d+$", "");
       world.disk("b").restore(sound);
       world.disk("b").flipByte(file.getKey(), world.random().nextInt(file.getValue().length));
-      assertNamed(name, !name.equals(BackupManifest.COPY));
+      assertNamed(name, !name.endsWith(BackupManifest.FOLDER));
       world.host("b", Role.ADMIN).disk().delete(file.getKey());
-      if (name.equals(BackupManifest.COPY)) {
+      if (name.equals(BackupManifest.COPIES)) {
         // A backup that was killed just before its last put looks the same.
         checked(open("b"));
       } else {
@@ -534,9 +534,15 @@ class BackupTest {
     rig.write(2);
     backUp(rig, "b");
     long t = rig.write(3).t();
-    world.disk("b").flipByte(BackupManifest.name(1), 9);
-    assertThatThrownBy(() -> backUp(rig, "b")).hasMessageContaining("delete that file");
-    world.host("b", Role.ADMIN).disk().delete(BackupManifest.name(1));
+    List<String> both =
+        List.of(BackupManifest.name(1), BackupManifest.name(BackupManifest.COPIES, 1));
+    both.forEach(file -> world.disk("b").flipByte(file, 9));
+
+    for (String file : both) {
+      assertThatThrownBy(() -> backUp(rig, "b")).hasMessageContainingAll(file, "delete that file");
+      world.host("b", Role.ADMIN).disk().delete(file);
+    }
+
     assertThat(backUp(rig, "b").end().t()).isEqualTo(t);
     assertThat(Rig.problems(open("b"))).isEmpty();
   }

@@ -2,6 +2,8 @@ package dev.varve.audit;
 
 import dev.varve.runtime.Host;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -19,6 +21,9 @@ final class MemoryStore implements ObjectStore {
 
   int piecesRead;
 
+  /** The files whose bytes this client has changed. */
+  final List<String> changed = new ArrayList<>();
+
   MemoryStore(Host host, NavigableMap<String, byte[]> files) {
     this.host = host;
     this.files = files;
@@ -32,7 +37,9 @@ final class MemoryStore implements ObjectStore {
 
   @Override
   public void put(String name, byte[] content) {
-    call("put " + name, () -> files.put(name, content) == null);
+    call("put " + name, () -> Optional.ofNullable(files.put(name, content)))
+        .filter(old -> !Arrays.equals(old, content))
+        .ifPresent(_ -> changed.add(name));
   }
 
   @Override

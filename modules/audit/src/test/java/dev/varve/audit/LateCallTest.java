@@ -1,0 +1,88 @@
+package dev.varve.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.index.log.StretchWriter;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** Each call that a backup makes to its store is held up, while another backup takes over. */
+class LateCallTest {
+  /** So small that a few transactions make a stretch of several parts. */
+  private static final StretchWriter.Sizes TINY = new StretchWriter.Sizes(100, 300);
+
+  private final NavigableMap<String, byte[]> files = new TreeMap<>();
+  private int fenced;
+
+  @Test
+  void noFileChangesAndAllThatWasShippedCanBeRestored() {
+    int calls = 0;
+    while (stallsAfter(calls)) {
+      calls++;
+    }
+    assertThat(fenced).isGreaterThan(20);
+  }
+
+  /** Returns false if a backup makes fewer calls. */
+  private boolean stallsAfter(int calls) {
+    Rig rig = Rig.withClaims(3, 4);
+    rig.stop(Role.INDEXER);
+    files.clear();
+    MemoryStore store = new MemoryStore(rig.admin, files);
+    Backup.run(rig.running(), store, _ -> {});
+    rig.write(4);
+    CompletableFuture<String> stalled = new CompletableFuture<>();
+    CompletableFuture<Unit> woken = new CompletableFuture<>();
+    AtomicInteger left = new AtomicInteger(calls);
+    MemoryStore slow = new MemoryStore(rig.admin, files);
+    slow.trouble =
+        what -> {
+          if (left.getAndDecrement() == 0) {
+            stalled.complete(what);
+            rig.admin.await(woken);
+          }
+        };
+    CompletableFuture<String> old =
+        rig.admin.spawn(() -> shipAndUpdate(rig, slow)).handle((_, e) -> String.valueOf(e));
+    rig.world.await(CompletableFuture.anyOf(stalled, old));
+    if (old.isDone()) {
+      return false;
+    }
+    Backup successor = new Backup(rig.running(), store, TINY);
+    long t = 0;
+    for (int transactions : List.of(3, 1, 1, 1)) {
+      t = rig.write(transactions).t();
+      successor.shipLog();
+    }
+    woken.complete(Unit.UNIT);
+    String outcome = rig.world.await(old);
+    String when = "stalled at " + stalled.resultNow();
+    assertThat(outcome).as(when).matches("null|.*another backup has begun.*");
+    fenced += outcome.equals("null") ? 0 : 1;
+    assertThat(slow.changed).as(when).isEmpty();
+    assertThat(store.changed).as(when).isEmpty();
+    assertThat(BackupSource.of(rig.admin, store).contents.log().stretches())
+        .anyMatch(stretch -> stretch.parts() > 1);
+    assertThat(Rig.problems(BackupSource.of(rig.admin, store))).as(when).isEmpty();
+    assertThat(BackupSource.of(rig.admin, store).contents.end().t()).as(when).isEqualTo(t);
+
+    files.remove(Objects.requireNonNull(files.lowerKey(BackupPieces.FOLDER)));
+    assertThat(BackupSource.of(rig.admin, store).contents.end().t())
+        .as("%s, and a manifest is lost", when)
+        .isEqualTo(t);
+    return true;
+  }
+
+  private static Backup.Result shipAndUpdate(Rig rig, ObjectStore target) {
+    Backup backup = new Backup(rig.running(), target, TINY);
+    backup.shipLog();
+    return backup.update(_ -> {});
+  }
+}
