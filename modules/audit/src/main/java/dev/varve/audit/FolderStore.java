@@ -13,7 +13,7 @@ public record FolderStore(Disk disk) implements ObjectStore {
   @Override
   public byte @Nullable [] get(String name) {
     try {
-      return disk.readAll(name);
+      return disk.readAllUncached(name);
     } catch (NoSuchFileException _) {
       return null;
     } catch (IOException e) {

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -43,10 +44,8 @@ public final class RedundancyCheck {
 
   private enum Question {
     /** The node stays an owner meanwhile, so a draining keeper may drop its copies on its word. */
-    MAY_FAIL,
-    /** As that, and a copy that alone would be left is read first. */
     MAY_BE_WIPED,
-    /** The node's copies are given up, so one that alone would be left is read first. */
+    /** The node's copies are given up. */
     MAY_BE_STRUCK_OFF
   }
 
@@ -88,10 +87,15 @@ public final class RedundancyCheck {
       if (byZone) {
         ZoneCheck.disagreement(cluster, keepers).ifPresent(objections::add);
       }
-      objections.addAll(ofSegments(keepers, going, Question.MAY_FAIL));
-      // Reading takes long, so it comes last.
-      if (objections.isEmpty() && keepers.copies() <= 2) {
-        objections.addAll(ofSegments(keepers, going, Question.MAY_BE_WIPED));
+      objections.addAll(ofSegments(keepers, going, Question.MAY_BE_WIPED, _ -> false));
+      // Reading takes long, so it comes last. With copies to spare, runs can be made again.
+      if (objections.isEmpty() && keepers.all().stream().anyMatch(k -> going.contains(k.name()))) {
+        objections.addAll(
+            ofSegments(
+                keepers,
+                going,
+                Question.MAY_BE_WIPED,
+                id -> keepers.copies() <= 2 || id.job().isIrreplaceable()));
       }
     } catch (VarveException e) {
       objections.add("the copies cannot be counted: " + e.getMessage());
@@ -103,7 +107,7 @@ public final class RedundancyCheck {
   public void checkHoldsNoLastCopy(String node) {
     List<String> objections;
     try {
-      objections = ofSegments(keepers(), Set.of(node), Question.MAY_BE_STRUCK_OFF);
+      objections = ofSegments(keepers(), Set.of(node), Question.MAY_BE_STRUCK_OFF, _ -> true);
     } catch (VarveException e) {
       objections = List.of("the copies cannot be counted: " + e.getMessage());
     }
@@ -150,8 +154,11 @@ public final class RedundancyCheck {
   /**
    * Every segment that the catalog lists, or may come to list, must have enough copies on the other
    * keepers.
+   *
+   * @param toRead chooses those of which one copy must also be read and found sound
    */
-  private List<String> ofSegments(Keepers keepers, Set<String> going, Question question) {
+  private List<String> ofSegments(
+      Keepers keepers, Set<String> going, Question question, Predicate<SegmentId> toRead) {
     boolean striking = question == Question.MAY_BE_STRUCK_OFF;
     List<Keeper> others =
         keepers.all().stream()
@@ -162,22 +169,23 @@ public final class RedundancyCheck {
     source.refusalTables().forEach(table -> wanting.addAll(table.segments()));
     Set<String> silent = new TreeSet<>();
     for (int look = 1; ; look++) {
-      Map<SegmentId, Integer> copies =
+      Map<SegmentId, List<Keeper>> copies =
           soundCopies(others, keeper -> survey(keepers, keeper), silent);
       if (look == 1) {
         wanting.addAll(copies.keySet());
       }
-      if (question != Question.MAY_FAIL) {
-        List<SegmentId> lone =
-            wanting.stream().filter(id -> copies.getOrDefault(id, 0) == 1).toList();
-        lone.forEach(copies::remove);
-        copies.putAll(
-            soundCopies(others, keeper -> client.check(keeper, keepers.version(), lone), silent));
-      }
+      List<SegmentId> atStake =
+          wanting.stream()
+              .filter(toRead)
+              .filter(id ->
+                  !holders(copies, id).containsAll(keepers.owners(id.shard()))
+                      || anyDrains(keepers, going))
+              .toList();
+      readOneCopyOfEach(keepers, atStake, copies, silent);
       Catalog catalog = Catalog.decode(host.await(quorum.refs().read(Catalog.REF)));
       Set<SegmentId.Job> dead =
           Set.copyOf(catalog.dead(wanting.stream().map(SegmentId::job).distinct().toList()));
-      wanting.removeIf(id -> copies.getOrDefault(id, 0) >= needed || dead.contains(id.job()));
+      wanting.removeIf(id -> holders(copies, id).size() >= needed || dead.contains(id.job()));
       // Refusals have no tombstones, so one that is neither listed nor held has been deleted.
       Set<SegmentId.Job> listed = source.listedJobs();
       wanting.removeIf(
@@ -192,24 +200,74 @@ public final class RedundancyCheck {
     }
   }
 
+  /** A draining keeper owns nothing, and may hold anything. */
+  private static boolean anyDrains(Keepers keepers, Set<String> going) {
+    return keepers.all().stream().anyMatch(k -> k.draining() && going.contains(k.name()));
+  }
+
+  /**
+   * Has the holders of each segment read it in turn until one passes, and drops those that fail.
+   */
+  private void readOneCopyOfEach(
+      Keepers keepers,
+      List<SegmentId> ids,
+      Map<SegmentId, List<Keeper>> copies,
+      Set<String> silent) {
+    List<SegmentId> unproven = new ArrayList<>(ids);
+    while (true) {
+      unproven.removeIf(id -> holders(copies, id).isEmpty());
+      if (unproven.isEmpty()) {
+        return;
+      }
+      Map<Keeper, List<SegmentId>> reads = new LinkedHashMap<>();
+      for (SegmentId id : unproven) {
+        List<Keeper> holders = holders(copies, id);
+        reads
+            .computeIfAbsent(
+                holders.get(Math.floorMod(id.hashCode(), holders.size())), _ -> new ArrayList<>())
+            .add(id);
+      }
+      Map<SegmentId, List<Keeper>> passed =
+          soundCopies(
+              List.copyOf(reads.keySet()),
+              keeper ->
+                  client.check(keeper, keepers.version(), reads.getOrDefault(keeper, List.of())),
+              silent);
+      unproven.removeIf(id -> !holders(passed, id).isEmpty());
+      reads.forEach((keeper, read) ->
+          read.stream()
+              .filter(id -> holders(passed, id).isEmpty())
+              .forEach(id -> holders(copies, id).remove(keeper)));
+    }
+  }
+
+  private static List<Keeper> holders(Map<SegmentId, List<Keeper>> copies, SegmentId id) {
+    return copies.getOrDefault(id, List.of());
+  }
+
   private CompletableFuture<Map<SegmentId, Holding>> survey(Keepers keepers, Keeper keeper) {
     return host.network()
         .call(keeper.address(), SegmentFolder.LIST_CHECKED, Unit.UNIT, ANSWER_TIMEOUT)
         .thenCompose(held -> client.survey(keeper, keepers.version(), false, held.ids()));
   }
 
-  /** Counts the sound copies on some keepers, and adds those that do not answer to a set. */
-  private Map<SegmentId, Integer> soundCopies(
+  /** Finds which keepers call their copies sound, and adds those that do not answer to a set. */
+  private Map<SegmentId, List<Keeper>> soundCopies(
       List<Keeper> asked,
       Function<Keeper, CompletableFuture<Map<SegmentId, Holding>>> ask,
       Set<String> silent) {
     Map<Keeper, CompletableFuture<Map<SegmentId, Holding>>> surveys = new LinkedHashMap<>();
     asked.forEach(keeper -> surveys.put(keeper, ask.apply(keeper)));
-    Map<SegmentId, Integer> copies = new LinkedHashMap<>();
+    Map<SegmentId, List<Keeper>> copies = new LinkedHashMap<>();
     surveys.forEach((keeper, survey) -> {
       try {
         host.await(survey)
-            .forEach((id, has) -> copies.merge(id, has == Holding.SOUND ? 1 : 0, Integer::sum));
+            .forEach((id, has) -> {
+              List<Keeper> holders = copies.computeIfAbsent(id, _ -> new ArrayList<>());
+              if (has == Holding.SOUND) {
+                holders.add(keeper);
+              }
+            });
       } catch (VarveException noAnswer) {
         silent.add(keeper.name());
       }
@@ -218,15 +276,15 @@ public final class RedundancyCheck {
   }
 
   private static String describe(
-      Set<SegmentId> wanting, Map<SegmentId, Integer> copies, int needed, Set<String> silent) {
+      Set<SegmentId> wanting, Map<SegmentId, List<Keeper>> copies, int needed, Set<String> silent) {
     SegmentId worst =
-        wanting.stream().min(Comparator.comparing(id -> copies.getOrDefault(id, 0))).orElseThrow();
+        wanting.stream().min(Comparator.comparing(id -> holders(copies, id).size())).orElseThrow();
     return "%d segments would have fewer than %d copies, such as %s with %d%s"
         .formatted(
             wanting.size(),
             needed,
             SegmentFolder.fileName(worst),
-            copies.getOrDefault(worst, 0),
+            holders(copies, worst).size(),
             silent.isEmpty() ? "" : "; no answer from " + String.join(", ", silent));
   }
 }

@@ -136,4 +136,37 @@ class RedundancyCheckTest {
     List.of("storage-2", "storage-3").forEach(name -> rig.world.run(() -> keepers.drain(name)));
     assertThat(objections("storage-1")).singleElement().asString().contains("with 0");
   }
+
+  @Test
+  void theOnlySoundCopyIsNotGivenUpForTwoDamagedOnes() {
+    rig.settle();
+    SegmentId first = rig.catalog().log().stretches().getFirst().segments().getFirst();
+    damageOnTheOthers(first);
+    assertThat(objections("storage-1"))
+        .singleElement()
+        .asString()
+        .contains(SegmentFolder.fileName(first));
+  }
+
+  @Test
+  void theOnlySoundCopyIsNotStruckOffForTwoDamagedOnes() {
+    rig.settle();
+    SegmentId first = rig.catalog().log().stretches().getFirst().segments().getFirst();
+    rig.host("storage-1").kill();
+    damageOnTheOthers(first);
+    assertThatThrownBy(() ->
+            rig.world.run(() -> {
+              margin.checkHoldsNoLastCopy("storage-1");
+              return Unit.UNIT;
+            }))
+        .hasMessageContaining(SegmentFolder.fileName(first));
+  }
+
+  private void damageOnTheOthers(SegmentId id) {
+    String path = "segments/" + SegmentFolder.fileName(id);
+    rig.world.network().drop(m -> m.rpc().equals("segments.read") && m.to().equals("storage-1"));
+    for (String other : List.of("storage-2", "storage-3")) {
+      rig.world.disk(other).flipByte(path, rig.world.disk(other).files().get(path) - 1);
+    }
+  }
 }

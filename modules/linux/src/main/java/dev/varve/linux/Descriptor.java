@@ -13,8 +13,8 @@ final class Descriptor {
   private final StampedLock lock = new StampedLock();
   private boolean closed;
 
-  Descriptor(Path path) throws IOException {
-    number = Libc.open(path, Libc.O_RDONLY);
+  Descriptor(Path path, int flags) throws IOException {
+    number = Libc.open(path, flags);
   }
 
   /** Keeps it from being closed until {@link #release} is given the result. */

@@ -90,6 +90,13 @@ public final class DirectoryDisk implements DataDirectory {
   }
 
   @Override
+  public LookupFile openUncached(String path) throws IOException {
+    NativeFile file = NativeFile.uncached(resolve(path), lookupFiles::remove);
+    lookupFiles.add(file);
+    return file;
+  }
+
+  @Override
   public Contents contents(String path) throws IOException {
     // The JDK closes a channel that has become unreachable.
     Channel file = new Channel(FileChannel.open(resolve(path), READ), resolve(path));

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 final class Libc {
   static final int O_RDONLY = 0;
   static final int O_WRONLY_CREAT = 0x41;
+  static final int O_DIRECT = "aarch64".equals(System.getProperty("os.arch")) ? 0x10000 : 0x4000;
   static final Linker.Option KEEP_ERRNO = Linker.Option.captureCallState("errno");
 
   private static final int O_CLOEXEC = 0x80000;

@@ -28,8 +28,13 @@ final class NativeFile implements Disk.LookupFile {
   private static final int FADV_WILLNEED = 3;
   private static final int FADV_DONTNEED = 4;
   private static final int RWF_NOWAIT = 8;
-  private static final int IOVEC_BYTES = 16;
+
   private static final int EINTR = 4;
+
+  /** A direct read must start, end and land on a multiple of the device's sector. */
+  private static final int SECTOR_BYTES = 4096;
+
+  private static final int MOST_DIRECT_BYTES = 1 << 20;
 
   private static final MethodHandle PREADV2 =
       Libc.link(
@@ -43,15 +48,35 @@ final class NativeFile implements Disk.LookupFile {
 
   private final Path path;
   private final long size;
+  private final boolean direct;
   private final Descriptor descriptor;
   private final Consumer<NativeFile> onClose;
 
   NativeFile(Path path, Consumer<NativeFile> onClose) throws IOException {
+    this(path, false, onClose);
+  }
+
+  private NativeFile(Path path, boolean direct, Consumer<NativeFile> onClose) throws IOException {
+    this.direct = direct;
     this.path = path;
     this.onClose = onClose;
     size = Files.size(path);
-    descriptor = new Descriptor(path);
+    descriptor = new Descriptor(path, direct ? Libc.O_DIRECT : Libc.O_RDONLY);
     advise(0, 0, FADV_RANDOM);
+  }
+
+  /**
+   * Opens a file to be read past the page cache, which keeps its copy. Some file systems refuse
+   * that, such as tmpfs before Linux 6.6. There the copy is evicted instead.
+   */
+  static NativeFile uncached(Path path, Consumer<NativeFile> onClose) throws IOException {
+    try {
+      return new NativeFile(path, true, onClose);
+    } catch (IOException refused) {
+      NativeFile file = new NativeFile(path, onClose);
+      file.advise(0, 0, FADV_DONTNEED);
+      return file;
+    }
   }
 
   @Override
@@ -93,20 +118,23 @@ final class NativeFile implements Disk.LookupFile {
 
   /** Returns how many bytes came. A read that may not wait leaves failures to one that may. */
   private int transfer(long position, byte[] bytes, int offset, int flags) throws IOException {
-    int length = bytes.length - offset;
+    int length = Math.min(bytes.length - offset, direct ? MOST_DIRECT_BYTES : Integer.MAX_VALUE);
+    int unit = direct ? SECTOR_BYTES : 1;
+    int before = (int) (position % unit);
     long stamp = descriptor.hold();
     try (Arena arena = Arena.ofConfined()) {
       if (!descriptor.isOpen()) {
         throw new ClosedChannelException();
       }
       MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
-      MemorySegment vector = arena.allocate(IOVEC_BYTES + (long) length, Long.BYTES);
-      vector.set(JAVA_LONG, 0, vector.address() + IOVEC_BYTES);
-      vector.set(JAVA_LONG, Long.BYTES, length);
-      int read = (int) preadv2(errno, vector, position, flags);
-      if (read > 0) {
-        MemorySegment.copy(vector, JAVA_BYTE, IOVEC_BYTES, bytes, offset, read);
-        return read;
+      MemorySegment buffer =
+          arena.allocate(Math.ceilDiv((long) before + length, unit) * unit, unit);
+      MemorySegment vector = arena.allocateFrom(JAVA_LONG, buffer.address(), buffer.byteSize());
+      int read = (int) preadv2(errno, vector, position - before, flags);
+      if (read > before) {
+        int wanted = Math.min(read - before, length);
+        MemorySegment.copy(buffer, JAVA_BYTE, before, bytes, offset, wanted);
+        return wanted;
       }
       if (flags == RWF_NOWAIT || (read < 0 && errno.get(JAVA_INT, 0) == EINTR)) {
         return 0;

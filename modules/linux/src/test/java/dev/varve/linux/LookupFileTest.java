@@ -77,4 +77,22 @@ final class LookupFileTest {
     disk.close();
     assertThatThrownBy(() -> second.readIfCached(0, 1)).isInstanceOf(ClosedChannelException.class);
   }
+
+  @Test
+  void uncachedReadsTakeAnyPositionAndLength() throws IOException {
+    byte[] large = new byte[(3 << 20) + 77];
+    new SplittableRandom(2).nextBytes(large);
+    disk.replace("large", large);
+    assertThat(disk.readAllUncached("large")).isEqualTo(large);
+    try (Disk.LookupFile file = disk.openUncached("f")) {
+      for (int from : new int[] {0, 1, 4095, 4096, 99_999, 100_000}) {
+        for (int length : new int[] {0, 1, 4096, 9000}) {
+          int to = Math.min(content.length, from + length);
+          assertThat(file.read(from, to - from)).isEqualTo(Arrays.copyOfRange(content, from, to));
+        }
+      }
+      assertThatThrownBy(() -> file.read(99_000, 1001)).isInstanceOf(EOFException.class);
+    }
+    assertThatThrownBy(() -> disk.openUncached("absent")).isInstanceOf(NoSuchFileException.class);
+  }
 }

@@ -25,7 +25,8 @@ public final class LogFiles {
     for (long file : files) {
       String path = JournalFormat.path(file);
       try {
-        int at = JournalFormat.firstDamage(file, disk.readAll(path), file == files.getLast());
+        int at =
+            JournalFormat.firstDamage(file, disk.readAllUncached(path), file == files.getLast());
         if (at >= 0) {
           damaged.add(path + " is damaged in the entry at byte " + at);
         }

@@ -22,12 +22,19 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads records back from the journal, off the acceptor's loop. Damage fails the journal. */
 final class LogReader {
+  private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
   private static final int MAX_RUNNING = 4;
   private static final int MAX_WAITING = 4096;
   private static final int SCRUB_BYTES_PER_TICK = 64 << 10;
+
+  private interface Loader {
+    List<LogRecord> load(Disk disk, Span span) throws IOException;
+  }
 
   private final Host host;
   private final Executor loop;
@@ -61,6 +68,7 @@ final class LogReader {
     return records(
         afterT,
         chain.spans(afterT, committed.t(), maxBytes),
+        LogReader::load,
         records -> new TailProtocol.Frames(group, batch(records, afterT, maxBytes, committed)));
   }
 
@@ -71,6 +79,7 @@ final class LogReader {
     return records(
         afterT,
         chain.spans(afterT, mark.t(), maxBytes),
+        LogReader::load,
         records -> new Copy(mark, committed, base, records));
   }
 
@@ -85,7 +94,8 @@ final class LogReader {
     if (!next.isEmpty()) {
       scrubbing = true;
       scrubDebtBytes = next.getLast().place().length();
-      records(0, next, List::size).whenCompleteAsync((_, _) -> scrubbing = false, loop);
+      records(0, next, LogReader::checkOnDevice, List::size)
+          .whenCompleteAsync((_, _) -> scrubbing = false, loop);
     }
   }
 
@@ -114,7 +124,7 @@ final class LogReader {
   }
 
   private <T> CompletableFuture<T> records(
-      long afterT, List<Span> spans, Function<List<LogRecord>, T> then) {
+      long afterT, List<Span> spans, Loader loader, Function<List<LogRecord>, T> then) {
     if (waiting.size() >= MAX_WAITING) {
       return CompletableFuture.failedFuture(
           new VarveException(
@@ -127,7 +137,7 @@ final class LogReader {
     CompletableFuture<Unit> written = store.journal().durable().exceptionally(_ -> Unit.UNIT);
     CompletableFuture<T> result =
         Unit.all(List.of(turn, written))
-            .thenCompose(_ -> host.spawn(() -> then.apply(load(afterT, spans))));
+            .thenCompose(_ -> host.spawn(() -> then.apply(load(afterT, spans, loader))));
     result.whenCompleteAsync(
         (_, _) -> {
           running--;
@@ -145,11 +155,11 @@ final class LogReader {
     }
   }
 
-  private List<LogRecord> load(long afterT, List<Span> spans) {
+  private List<LogRecord> load(long afterT, List<Span> spans, Loader loader) {
     List<LogRecord> records = new ArrayList<>();
     for (Span span : spans) {
       try {
-        load(host.disk(), span).stream()
+        loader.load(host.disk(), span).stream()
             .filter(record -> record.mark().t() > afterT)
             .forEach(records::add);
       } catch (IOException e) {
@@ -165,13 +175,51 @@ final class LogReader {
     return records;
   }
 
-  /** Follows the hashes back from the end of a span, which passes over displaced records. */
   static List<LogRecord> load(Disk disk, Span span) throws IOException {
-    Place place = span.place();
-    byte[] bytes;
-    try (Disk.OpenFile file = disk.open(JournalFormat.path(place.file()))) {
-      bytes = Salvage.read(file, place.offset(), place.length()).bytes();
+    try (Disk.OpenFile file = disk.open(JournalFormat.path(span.place().file()))) {
+      return decode(file::read, span);
     }
+  }
+
+  /** The page cache may have the only sound copy, so it is written back before it is given up. */
+  private static List<LogRecord> checkOnDevice(Disk disk, Span span) throws IOException {
+    try {
+      return loadUncached(disk, span);
+    } catch (IOException damage) {
+      return writeBack(disk, span);
+    }
+  }
+
+  private static List<LogRecord> writeBack(Disk disk, Span span) throws IOException {
+    Place place = span.place();
+    String path = JournalFormat.path(place.file());
+    try (Disk.OpenFile file = disk.open(path)) {
+      try {
+        byte[] cached = file.read(place.offset(), place.length());
+        decode((_, _) -> cached, span);
+        LOG.warn(
+            "{} is damaged near byte {}, and is written again from memory", path, place.offset());
+        file.write(place.offset(), cached, 0, cached.length);
+        file.sync();
+        return loadUncached(disk, span);
+      } catch (IOException e) {
+        // The journal is opened again next, and must then see what the device holds.
+        file.evictBefore(file.size());
+        throw e;
+      }
+    }
+  }
+
+  private static List<LogRecord> loadUncached(Disk disk, Span span) throws IOException {
+    try (Disk.LookupFile file = disk.openUncached(JournalFormat.path(span.place().file()))) {
+      return decode(file::read, span);
+    }
+  }
+
+  /** Follows the hashes back from the end of a span, which passes over displaced records. */
+  private static List<LogRecord> decode(Salvage.Source file, Span span) throws IOException {
+    Place place = span.place();
+    byte[] bytes = Salvage.read(file, place.offset(), place.length()).bytes();
     List<LogRecord> records = new ArrayList<>();
     long wanted = span.last().hash();
     for (Found found : JournalFormat.scan(place.file(), place.offset(), bytes).reversed()) {

@@ -15,13 +15,18 @@ record Salvage(byte[] bytes, int lastLost) {
   /** Each failed read can take seconds, and a disk that has lost more is not worth mending. */
   private static final int MOST_LOST_PAGES = 64;
 
+  /** Reads exactly so many bytes of a file. */
+  interface Source {
+    byte[] read(long position, int length) throws IOException;
+  }
+
   static Salvage read(Disk disk, String path) throws IOException {
     try (Disk.OpenFile file = disk.open(path)) {
-      return read(file, 0, Math.toIntExact(file.size()));
+      return read(file::read, 0, Math.toIntExact(file.size()));
     }
   }
 
-  static Salvage read(Disk.OpenFile file, int offset, int length) throws IOException {
+  static Salvage read(Source file, int offset, int length) throws IOException {
     try {
       return new Salvage(file.read(offset, length), -1);
     } catch (IOException _) {
@@ -29,7 +34,7 @@ record Salvage(byte[] bytes, int lastLost) {
     }
   }
 
-  private static Salvage byPages(Disk.OpenFile file, int offset, int length) throws IOException {
+  private static Salvage byPages(Source file, int offset, int length) throws IOException {
     byte[] bytes = new byte[length];
     int lastLost = -1;
     int lostPages = 0;

@@ -64,6 +64,12 @@ public interface Disk {
   /** Opens a file that no longer changes, or throws {@link java.nio.file.NoSuchFileException}. */
   LookupFile openForLookups(String path) throws IOException;
 
+  /**
+   * Opens a file whose reads come from the device, and never from the system's copy in memory.
+   * Every check of a copy reads this way, since memory hides damage below it.
+   */
+  LookupFile openUncached(String path) throws IOException;
+
   /** Creates an empty file, replacing any of that name. Missing directories are made durably. */
   OpenFile create(String path) throws IOException;
 
@@ -94,6 +100,13 @@ public interface Disk {
   /** Returns a whole file, or throws {@link java.nio.file.NoSuchFileException}. */
   default byte[] readAll(String path) throws IOException {
     try (OpenFile file = open(path)) {
+      return file.read(0, Math.toIntExact(file.size()));
+    }
+  }
+
+  /** As {@link #readAll}, {@linkplain #openUncached from the device}. */
+  default byte[] readAllUncached(String path) throws IOException {
+    try (LookupFile file = openUncached(path)) {
       return file.read(0, Math.toIntExact(file.size()));
     }
   }

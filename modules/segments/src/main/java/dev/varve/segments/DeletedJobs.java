@@ -116,7 +116,7 @@ final class DeletedJobs {
   void load() throws IOException {
     byte[] file;
     try {
-      file = disk.readAll(PATH);
+      file = disk.readAllUncached(PATH);
     } catch (NoSuchFileException fresh) {
       claim();
       return;

@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Reads every stored byte from the disk now and then, at a bounded rate, and reports damage. */
 final class Scrubber implements AutoCloseable {
-  private static final int PIECE_BYTES = 64 << 10;
+  private static final int PIECE_BYTES = 256 << 10;
   private static final int LEAST_COST_BYTES = 16 << 10;
 
   private final Host host;
@@ -65,7 +65,7 @@ final class Scrubber implements AutoCloseable {
   /** Reads one segment now, reports any damage, and returns what that cost in bytes. Blocks. */
   long scrub(SegmentId id) {
     long bytes = LEAST_COST_BYTES;
-    try (Disk.LookupFile file = host.disk().openForLookups(LocalSegmentStore.path(id))) {
+    try (Disk.LookupFile file = host.disk().openUncached(LocalSegmentStore.path(id))) {
       bytes = Math.max(bytes, file.size());
       check(new SegmentFile(database, id), file);
     } catch (IOException | VarveException e) {

@@ -95,7 +95,7 @@ public final class SegmentFolder implements SegmentReader {
     List<Copy> copies = new ArrayList<>();
     for (SegmentId id : ids) {
       try {
-        byte[] file = disk.readAll(path(id));
+        byte[] file = disk.readAllUncached(path(id));
         new SegmentFile(database, id).verify(file);
         copies.add(new Copy(id, file.length, Hash.of(file), ""));
       } catch (NoSuchFileException absent) {
@@ -110,7 +110,7 @@ public final class SegmentFolder implements SegmentReader {
   /** Checks a node's list of deleted jobs, which it need not have. */
   public static Damaged inspectDeleted(Disk disk) {
     try {
-      boolean damaged = DeletedJobs.isDamaged(disk.readAll(DeletedJobs.PATH));
+      boolean damaged = DeletedJobs.isDamaged(disk.readAllUncached(DeletedJobs.PATH));
       return new Damaged(damaged ? List.of(DeletedJobs.PATH + " is damaged") : List.of());
     } catch (NoSuchFileException absent) {
       return new Damaged(List.of());

@@ -41,6 +41,9 @@ public final class SimDisk {
 
     private void take(long typicalNs) throws IOException {
       scheduler.sleep(slowness * scheduler.random.nextLong(typicalNs / 2, typicalNs * 3 / 2));
+      while (hung && host.alive()) {
+        scheduler.sleep(HANG_STEP_NS);
+      }
       if (!host.alive()) {
         throw new IOException(host.name() + " has stopped");
       }
@@ -56,6 +59,14 @@ public final class SimDisk {
     public LookupFile openForLookups(String path) throws IOException {
       take(CALL_NS);
       return new Handle(this, find(path));
+    }
+
+    @Override
+    public LookupFile openUncached(String path) throws IOException {
+      take(CALL_NS);
+      Handle handle = new Handle(this, find(path));
+      handle.uncached = true;
+      return handle;
     }
 
     @Override
@@ -114,6 +125,7 @@ public final class SimDisk {
     private final Mount mount;
     private final SimFile file;
     private boolean closed;
+    private boolean uncached;
 
     Handle(Mount mount, SimFile file) {
       this.mount = mount;
@@ -142,7 +154,9 @@ public final class SimDisk {
       if (!file.isReadable((int) position, length)) {
         throw new IOException("Input/output error");
       }
-      return file.read((int) position, length);
+      return uncached
+          ? file.readUncached((int) position, length)
+          : file.read((int) position, length);
     }
 
     /** Half of all reads find their bytes in memory, and none while the disk is slow. */
@@ -202,6 +216,7 @@ public final class SimDisk {
 
   private static final long CALL_NS = 20_000;
   private static final long SYNC_NS = 900_000;
+  private static final long HANG_STEP_NS = 50_000_000;
 
   private final Scheduler scheduler;
   private final TreeMap<String, SimFile> visible = new TreeMap<>();
@@ -210,6 +225,7 @@ public final class SimDisk {
   private long capacity = Long.MAX_VALUE;
   private int slowness = 1;
   private int syncsToFail;
+  private boolean hung;
   private BiConsumer<String, byte[]> watcher = (_, _) -> {};
 
   SimDisk(Scheduler scheduler) {
@@ -224,6 +240,11 @@ public final class SimDisk {
   /** Multiplies the time of every call. At 1, a sync takes about 0.9 ms. */
   public void slow(int factor) {
     slowness = factor;
+  }
+
+  /** Holds up every call that may block, or lets them go on. */
+  public void hang(boolean hangs) {
+    hung = hangs;
   }
 
   /** Fails the next so many syncs. As on Linux, a later sync does not save what they dropped. */
@@ -250,6 +271,11 @@ public final class SimDisk {
   public void flipByte(String path, int position) {
     SimFile file = Objects.requireNonNull(visible.get(path), path);
     file.flip(Objects.checkIndex(position, file.size()));
+  }
+
+  /** Damages a synced byte, which only an uncached read shows until the power fails. */
+  public void flipByteBelowCache(String path, int position) {
+    Objects.requireNonNull(visible.get(path), path).flipBelowCache(position);
   }
 
   /** Fails every read that touches the sector at a position, or lets them succeed again. */

@@ -140,6 +140,22 @@ final class SimFile {
     }
   }
 
+  void flipBelowCache(int position) {
+    durable.bytes[position] ^= 0x10;
+  }
+
+  /** The device is first given what waits to be written. */
+  byte[] readUncached(int position, int length) {
+    Content device = durable;
+    if (!unsynced.isEmpty() || durable.size != visible.size) {
+      device = new Content();
+      device.copy(durable);
+      unsynced.forEach(device::apply);
+      device.resize(visible.size);
+    }
+    return Arrays.copyOfRange(device.bytes, position, position + length);
+  }
+
   void flip(int position) {
     visible.bytes[position] ^= 0x10;
     if (position < durable.size) {
