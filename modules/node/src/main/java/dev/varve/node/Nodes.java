@@ -19,12 +19,14 @@ import dev.varve.runtime.Role;
 import dev.varve.segments.KeeperAdmin;
 import dev.varve.segments.SegmentNode;
 import dev.varve.storage.Refs;
+import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.RevokedTokens;
 import dev.varve.storage.segment.SegmentClient;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.transactor.Transactor;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Puts each role together from its parts. */
 public final class Nodes {
@@ -97,11 +99,17 @@ public final class Nodes {
    * database.
    */
   public static void create(Host admin, Cluster cluster, boolean importing) {
+    create(admin, cluster, importing, null);
+  }
+
+  /** As {@link #create(Host, Cluster, boolean)}, with an access list that holds from the start. */
+  public static void create(
+      Host admin, Cluster cluster, boolean importing, @Nullable AccessList access) {
     Refs refs = new QuorumClient(admin, cluster, LogConfig.defaults()).refs();
     long deadlineNs = admin.nowNs() + CREATE_TIMEOUT.toNanos();
     while (true) {
       try {
-        found(admin, cluster);
+        found(admin, cluster, access);
         if (cluster.hasZones()) {
           new KeeperAdmin(admin, cluster, refs).applyZones();
         }
@@ -120,8 +128,13 @@ public final class Nodes {
 
   /** Lets the log group of a database that has not been created yet begin to vote. Blocks. */
   public static void found(Host admin, Cluster cluster) {
+    found(admin, cluster, null);
+  }
+
+  /** As {@link #found(Host, Cluster)}, with an access list that holds from the start. */
+  public static void found(Host admin, Cluster cluster, @Nullable AccessList access) {
     QuorumClient quorum = new QuorumClient(admin, cluster, LogConfig.defaults());
-    admin.await(quorum.found(() -> requireNoSegments(admin, cluster, quorum.refs())));
+    admin.await(quorum.found(access, () -> requireNoSegments(admin, cluster, quorum.refs())));
   }
 
   /** Keepers need not be up yet, but one that is may show that the identity is in use. */

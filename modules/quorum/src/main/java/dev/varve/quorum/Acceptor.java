@@ -22,6 +22,7 @@ import dev.varve.quorum.Registers.Value;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Network;
 import dev.varve.runtime.Unit;
+import dev.varve.storage.access.AccessList;
 import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailProtocol;
 import java.util.Comparator;
@@ -323,6 +324,18 @@ final class Acceptor {
   CompletableFuture<Unit> found(long incarnation) {
     standing.found(incarnation);
     return onceDurable(Unit.UNIT);
+  }
+
+  /** Its ballot is below any proposer's, so it never displaces a later list. */
+  CompletableFuture<Value> takeFirstAccess(Value first) {
+    Register held = store.refs().get(AccessList.REF);
+    if (held.acceptedId() == 0) {
+      store.put(
+          AccessList.REF,
+          held.accept(new Registers.Ballot(0, first.id()), first).choose(first),
+          first);
+    }
+    return onceDurable(copyRef(AccessList.REF).chosen());
   }
 
   Report report() {

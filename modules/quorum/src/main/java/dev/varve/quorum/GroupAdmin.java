@@ -10,6 +10,7 @@ import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
+import dev.varve.storage.access.AccessList;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.Group.Member;
 import dev.varve.storage.tail.GroupView;
@@ -106,7 +107,7 @@ final class GroupAdmin {
         nodes);
   }
 
-  void found(Runnable check) {
+  void found(@Nullable AccessList access, Runnable check) {
     Group group = view.group();
     List<Probed> probed =
         probe(Stream.concat(group.everyone().stream(), view.outsiders(group).stream()).toList());
@@ -125,6 +126,9 @@ final class GroupAdmin {
       }
     }
     check.run();
+    if (access != null) {
+      giveFirstAccess(group, access);
+    }
     for (Member member : group.members()) {
       long incarnation =
           reports.stream()
@@ -134,6 +138,15 @@ final class GroupAdmin {
               .orElseThrow()
               .incarnationOf(member.name());
       host.await(electorate.call(member, Protocol.FOUND, incarnation));
+    }
+  }
+
+  /** If an earlier try was cut short, its list is the one that the other founders get. */
+  private void giveFirstAccess(Group group, AccessList access) {
+    Registers.Value first =
+        Registers.Value.ABSENT.next(host.random().nextLong(1, Long.MAX_VALUE), access.encode());
+    for (Member member : group.members()) {
+      first = host.await(electorate.call(member, Protocol.FIRST_ACCESS, first));
     }
   }
 

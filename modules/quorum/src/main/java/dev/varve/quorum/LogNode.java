@@ -91,6 +91,13 @@ public final class LogNode implements AutoCloseable {
             OtherCopies.LEGIBLE_GROUP,
             (_, _) -> CompletableFuture.completedFuture(otherCopies.legibleGroup()));
     serveLater(Protocol.FOUND, Acceptor::found);
+    serveLater(
+        Protocol.FIRST_ACCESS,
+        (a, first) -> {
+          CompletableFuture<Registers.Value> held = a.takeFirstAccess(first);
+          refuseRevoked(a.store().refs());
+          return held;
+        });
     serveLater(Protocol.PROMISE, Acceptor::promise);
     serveLater(Protocol.APPEND, Acceptor::append);
     serveCaller(Protocol.TRIM, caller -> (a, t) -> a.trim(caller, t));

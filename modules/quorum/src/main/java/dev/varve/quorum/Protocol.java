@@ -44,6 +44,10 @@ final class Protocol {
   /** Tells one incarnation of a founder that its disk is rightly empty. */
   static final Rpc<Long, Unit> FOUND = Rpc.restricted("log.found", Long.class, Unit.class);
 
+  /** Gives a founder the first access list unless it has one, and returns the one that it holds. */
+  static final Rpc<Value, Value> FIRST_ACCESS =
+      Rpc.restricted("log.first-access", Value.class, Value.class);
+
   /** The ref through which changes of the group are agreed. */
   static final String GROUP_REF = "varve/log-group";
 

@@ -7,6 +7,7 @@ import dev.varve.runtime.Unit;
 import dev.varve.storage.LogStore;
 import dev.varve.storage.LogWriter;
 import dev.varve.storage.Refs;
+import dev.varve.storage.access.AccessList;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailClient;
@@ -62,8 +63,13 @@ public final class QuorumClient {
 
   /** As {@link #found()}, with a last check, which may block, and throws to leave them waiting. */
   public CompletableFuture<Unit> found(Runnable check) {
+    return found(null, check);
+  }
+
+  /** As {@link #found(Runnable)}, and every founder holds this access list before it votes. */
+  public CompletableFuture<Unit> found(@Nullable AccessList access, Runnable check) {
     return host.spawn(() -> {
-      admin.found(check);
+      admin.found(access, check);
       return Unit.UNIT;
     });
   }

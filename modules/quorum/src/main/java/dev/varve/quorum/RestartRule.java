@@ -83,14 +83,17 @@ final class RestartRule {
     return isBlank(latest.values());
   }
 
-  /** Tells whether these are founders that hold nothing. Only an operator knows if they are new. */
+  /**
+   * Tells whether these are founders that hold nothing but their first access list. Only an
+   * operator knows if they are new.
+   */
   static boolean isBlank(Collection<Report> reports) {
     return reports.stream()
         .allMatch(report ->
             report.stamp().group().generation() == 0
                 && report.mark().t() == 0
                 && report.damage().spoilt(report.mark()).isEmpty()
-                && report.refs().values().stream().allMatch(ref -> ref.acceptedId() == 0));
+                && report.refs().values().stream().allMatch(ref -> ref.accepted().round() == 0));
   }
 
   /** Tells whether a majority may have voted for something that none of them holds any more. */

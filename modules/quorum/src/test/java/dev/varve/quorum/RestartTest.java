@@ -10,6 +10,7 @@ import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.storage.LogWriter;
+import dev.varve.storage.access.AccessList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -199,5 +200,29 @@ class RestartTest {
     rig.start("s3");
     rig.run(3000);
     return volume;
+  }
+
+  @Test
+  void foundersHoldOneAccessListBeforeTheyVoteThoughFoundingWasCutShort() {
+    Rig blank = Rig.of(3);
+    List.of("s1", "s2", "s3").forEach(blank::startEmpty);
+    blank.run(500);
+    AccessList first = new AccessList(List.of(), List.of("old admin 00"), List.of());
+    try (var _ =
+        blank
+            .world
+            .network()
+            .drop(m -> m.rpc().equals("log.first-access") && m.to().equals("s2"))) {
+      assertThat(blank.failure(blank.admin().found(first, () -> {}))).isNotNull();
+    }
+    assertThat(blank.votes("s1")).isFalse();
+
+    blank.await(blank.admin().found(AccessList.EMPTY, () -> {}));
+    blank.restartAll();
+    blank.run(500);
+    assertThat(AccessList.of(blank.await(blank.admin().refs().read(AccessList.REF))))
+        .isEqualTo(first);
+    assertThat(blank.await(blank.admin().refs().compareAndSet(AccessList.REF, 1, first.encode())))
+        .isTrue();
   }
 }
