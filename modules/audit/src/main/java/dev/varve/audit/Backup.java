@@ -41,7 +41,8 @@ public final class Backup {
   private static final int SHIPPED_BYTES = 32 << 20;
   private static final int READ_BYTES = 4 << 20;
   private static final Set<String> OWN_FILES =
-      Set.of(BackupManifest.OLD_FILE + ".tmp", BackupPieces.FOLDER, "lost+found");
+      Set.of(
+          BackupManifest.OLD_FILE + ".tmp", BackupPieces.FOLDER, UnlistedLog.FORKS, "lost+found");
 
   /**
    * What a backup holds, and what it cost.
@@ -78,7 +79,9 @@ public final class Backup {
   private final DatabaseSource urgent;
 
   private final Host host;
+  private final ObjectStore target;
   private final BackupPieces pieces;
+  private final PieceSweeper sweeper;
   private final Turns turns;
   private final AtomicLong ownJobs;
   private final StretchWriter.Sizes sizes;
@@ -101,6 +104,8 @@ public final class Backup {
     this.urgent = source.withOwnRate();
     this.host = source.host;
     this.pieces = new BackupPieces(host, target, database);
+    this.target = target;
+    this.sweeper = new PieceSweeper(source, pieces);
     this.turns = new Turns(host, "manifests");
     this.manifests = new ManifestWriter(host, target, database);
     // Numbers that came from the store could be given twice, once files are late or lost.
@@ -158,6 +163,11 @@ public final class Backup {
   Result update(Consumer<String> progress) {
     BackupContents previous = inTurn(this::held).orElse(null);
     Position goal = source.acknowledged();
+    if (previous != null && goal.t() > previous.end().t()) {
+      // Another history's later log would stay in the store, and look like the trace of a loss.
+      requireSameHistory(
+          rootOf(source, previous.end().t()).equals(previous.log().tree().root()), previous);
+    }
     PieceCopier copier = new PieceCopier(source, pieces, progress);
     Set<SegmentId.Job> checked = previous == null ? Set.of() : previous.jobs();
     BackupTail draft = plusLog(source.outlastCollection(_ -> copy(copier, checked)), goal);
@@ -209,21 +219,32 @@ public final class Backup {
    * after that. So the catalogs that a successor reads lack it too.
    */
   private BackupTail copy(PieceCopier copier, Set<SegmentId.Job> checked) {
-    List<SegmentId> present = pieces.list();
-    Catalog catalog = Catalog.decode(source.newest(Catalog.REF));
+    List<SegmentId> listed = pieces.list();
+    Set<SegmentId> present = new HashSet<>(listed);
+    UnlistedLog.markForks(target, source.catalog().root().database());
+    Catalog catalog =
+        source.catalogToCopy((id, blocks) -> {
+          present.add(id);
+          return pieces.put(id, blocks);
+        });
     RefusalRefs.Snapshot refused = source.refusals();
     // A shipment that is under way may have put pieces, and has yet to name them.
-    inTurn(this::held);
-    Set<SegmentId.Job> needed = manifests.jobsInUse();
-    needed.addAll(DatabaseSource.jobs(catalog));
+    long heldT = inTurn(this::held).map(held -> held.end().t()).orElse(Long.MAX_VALUE);
+    Set<SegmentId.Job> needed = DatabaseSource.jobs(catalog);
     refused.tables().forEach(table -> needed.add(table.job()));
-    source.forEach(
-        present.stream().filter(id -> !needed.contains(id.job())).toList(),
-        PieceCopier.AT_ONCE,
-        pieces::delete);
+    sweeper.sweep(listed, needed, manifests.expire());
+
+    // New log is stored in order, so that an interruption leaves no gap.
+    List<SegmentId> newLog =
+        catalog.log().stretches().stream()
+            .filter(stretch -> stretch.lastT() > heldT)
+            .flatMap(stretch -> stretch.segments().stream())
+            .toList();
+    copier.copy(newLog, present, checked, 1);
+    present.addAll(newLog);
     List<SegmentId> wanted = new ArrayList<>(segmentsOf(refused.tables()));
     wanted.addAll(source.segmentsOf(catalog));
-    copier.copy(wanted, Set.copyOf(present), checked);
+    copier.copy(wanted, present, checked, PieceCopier.AT_ONCE);
     return new BackupTail(BackupContents.of(catalog)).plusRefusals(source, pieces, refused);
   }
 
@@ -276,7 +297,8 @@ public final class Backup {
           RefusalRefs.Snapshot found = urgent.refusals();
           List<KeyTable> tables = new ArrayList<>(found.tables());
           tables.removeAll(tail.contents().refusals());
-          new PieceCopier(urgent, pieces, _ -> {}).copy(segmentsOf(tables), Set.of(), Set.of());
+          new PieceCopier(urgent, pieces, _ -> {})
+              .copy(segmentsOf(tables), Set.of(), Set.of(), PieceCopier.AT_ONCE);
           return found;
         });
     AccessList access = AccessList.of(urgent.newest(AccessList.REF));
@@ -303,8 +325,7 @@ public final class Backup {
     Hash root =
         made.end().t() == held.end().t()
             ? made.log().tree().root()
-            : new TreeReader(host, new BackupSource(host, made, pieces).stored)
-                .root(held.end().t());
+            : rootOf(new BackupSource(host, made, pieces), held.end().t());
     requireSameHistory(root.equals(held.log().tree().root()), held);
     return level;
   }
@@ -318,6 +339,10 @@ public final class Backup {
     return shipped.end().t() == comparedT || draft.contents().end().t() == comparedT
         ? Optional.of(draft.plusStretchesOf(shipped))
         : Optional.empty();
+  }
+
+  private Hash rootOf(DatabaseSource database, long t) {
+    return new TreeReader(host, database.stored).root(t);
   }
 
   private static void requireSameHistory(boolean same, BackupContents held) {

@@ -4,6 +4,7 @@ import dev.varve.index.log.SealedLog;
 import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.root.Catalog;
 import dev.varve.model.Position;
+import dev.varve.runtime.Host;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
 import java.util.List;
@@ -33,6 +34,10 @@ record BackupContents(
 
   Catalog catalog() {
     return Catalog.decode(ref(Catalog.REF));
+  }
+
+  LogChain chain(Host host, BackupPieces pieces) {
+    return new LogChain(host, pieces, pieces::readAll, log, end);
   }
 
   Set<SegmentId.Job> jobs() {

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * manifests/GENERATION        = "VBAK" version:u8 (this record, by {@link Codec#of}) sha256
  * latest-manifests/GENERATION = a copy of the newest, so that its loss shows and costs nothing
  * pieces/*.seg                = segments, as storage has them
+ * forks/PARENT-T              = empty: see {@link UnlistedLog#FORKS}
  * </pre>
  *
  * <p>Versions 1 and 2 were one file, {@code manifest}, which each backup replaced. Release 0.5.0
@@ -122,6 +123,11 @@ record BackupManifest(
       damage.accept(name(newest.generation) + " is missing, and only its copy is left");
     }
     return newest != null ? newest : read(store, 0);
+  }
+
+  static @Nullable BackupContents contentsIfSound(ObjectStore store, long generation) {
+    BackupManifest manifest = find(store, name(generation), generation).manifest;
+    return manifest == null ? null : manifest.contents;
   }
 
   private static Found find(ObjectStore store, String name, long generation) {

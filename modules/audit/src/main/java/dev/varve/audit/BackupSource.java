@@ -1,14 +1,8 @@
 package dev.varve.audit;
 
-import dev.varve.index.log.SealedReader;
-import dev.varve.index.log.Stretch;
 import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.index.root.Catalog;
-import dev.varve.model.Batch;
-import dev.varve.model.ByteReader;
-import dev.varve.model.ErrorCode;
-import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Frontier;
@@ -20,17 +14,17 @@ import dev.varve.storage.LogTail;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.access.AccessList;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A backup, which is only read. */
 public final class BackupSource extends DatabaseSource {
-  private record Pieces(BackupPieces pieces, BackupContents contents) implements Holder {
+  private record Pieces(BackupPieces pieces, Set<SegmentId.Job> jobs) implements Holder {
     @Override
     public String name() {
       return "the backup";
@@ -49,7 +43,6 @@ public final class BackupSource extends DatabaseSource {
     /** What an interrupted backup left behind is no part of this one. */
     @Override
     public List<SegmentId> segments() {
-      Set<SegmentId.Job> jobs = contents.jobs();
       return pieces.list().stream().filter(id -> jobs.contains(id.job())).toList();
     }
 
@@ -63,7 +56,9 @@ public final class BackupSource extends DatabaseSource {
   private final BackupPieces pieces;
   private final List<String> manifestDamage;
 
-  /** Opens the newest backup in a store. */
+  private final UnlistedLog later;
+
+  /** Opens the newest backup in a store, with any log that follows its manifest. */
   public static BackupSource of(Host host, ObjectStore store) {
     List<String> damage = new ArrayList<>();
     BackupManifest newest = BackupManifest.newest(store, damage::add);
@@ -74,40 +69,35 @@ public final class BackupSource extends DatabaseSource {
               + BackupManifest.FOLDER
               + "\" says that it is");
     }
+    // The store has answered, so its name and keys are right, and what fails now may pass.
+    ObjectStore patient = store.isLocked() ? store : new PatientStore(host, store);
+    BackupPieces pieces = new BackupPieces(host, patient, newest.database());
     return new BackupSource(
-        host, contents, new BackupPieces(host, store, newest.database()), damage);
+        host, contents, pieces, damage, UnlistedLog.after(contents, host, patient, pieces));
   }
 
+  /** Holds just these contents. */
   BackupSource(Host host, BackupContents contents, BackupPieces pieces) {
-    this(host, contents, pieces, List.of());
+    this(
+        host,
+        contents,
+        pieces,
+        List.of(),
+        new UnlistedLog(contents.chain(host, pieces), List.of(), null));
   }
 
   private BackupSource(
-      Host host, BackupContents contents, BackupPieces pieces, List<String> manifestDamage) {
+      Host host,
+      BackupContents contents,
+      BackupPieces pieces,
+      List<String> manifestDamage,
+      UnlistedLog later) {
     super(
-        host,
-        tail(host, contents, pieces),
-        name -> CompletableFuture.completedFuture(contents.ref(name)),
-        pieces);
+        host, later.chain(), name -> CompletableFuture.completedFuture(contents.ref(name)), pieces);
     this.contents = contents;
     this.pieces = pieces;
     this.manifestDamage = manifestDamage;
-  }
-
-  private static LogTail tail(Host host, BackupContents contents, BackupPieces pieces) {
-    SealedReader sealed = new SealedReader(host, pieces);
-    Position end = contents.end();
-    return (afterT, maxBytes) ->
-        host.spawn(() -> {
-          if (afterT >= end.t()) {
-            return Batch.watermark(end);
-          }
-          List<Frame> frames = sealed.frames(contents.log(), afterT, maxBytes);
-          Frame last = frames.getLast();
-          return new Batch(
-              frames,
-              last.t() == end.t() ? end : new Position(last.t(), last.instantMicros(), false));
-        });
+    this.later = later;
   }
 
   /** Returns the identity in the cluster file of the database that was backed up. */
@@ -141,64 +131,54 @@ public final class BackupSource extends DatabaseSource {
             + "\" has no copy of its newest manifest, so the loss of that might not show. The next backup writes one");
   }
 
-  /**
-   * Returns a warning if the store has transactions that the backup does not list. That cannot tell
-   * lost manifests from one that was never written.
-   */
+  /** Returns a warning if the backup has transactions that no manifest lists. */
   public Optional<String> unlistedLog() {
-    return pieces.list().stream()
-        .map(SegmentId::job)
-        .filter(job -> job.epoch() == 0)
-        .max(Comparator.comparingLong(SegmentId.Job::number))
-        .filter(job -> !contents.jobs().contains(job))
-        .flatMap(job -> lastTIn(new Stretch(job, 0, 0, 0, 1).segments().getFirst()))
-        .filter(t -> t > lastT())
-        .map(t ->
-            ("The backup ends at t = %d, and yet its store has log up to t = %d or later. Unless a backup is"
-                    + " running or was interrupted there, its newest manifests have been lost")
-                .formatted(lastT(), t));
+    long listedT = contents.end().t();
+    return lastT() == listedT
+        ? Optional.empty()
+        : Optional.of(
+            ("The newest manifest ends at t = %d, but the store has log up to t = %d, which counts too. Unless a"
+                    + " backup is running or was interrupted there, manifests have been lost, and with them what"
+                    + " was revoked after t = %d")
+                .formatted(listedT, lastT(), listedT));
   }
 
-  private Optional<Long> lastTIn(SegmentId part) {
-    try {
-      return Optional.of(new ByteReader(pieces.readAll(part).getLast().lastKey()).readLong());
-    } catch (VarveException e) {
-      if (e.code() != ErrorCode.CORRUPT) {
-        throw e;
-      }
-      return Optional.empty();
-    }
+  /** Says what shows that it once went further than it does, if anything. */
+  Optional<String> gap() {
+    return Optional.ofNullable(later.gap());
   }
 
-  /** Of the newest manifest and its copy, one may be missing or damaged. */
+  /** Of the newest manifest and its copy, one may be missing or damaged. So may later log. */
   @Override
   List<String> disagreements() {
-    return manifestDamage;
+    return Stream.concat(manifestDamage.stream(), gap().stream()).toList();
   }
 
   @Override
   List<KeyTable> refusalTables() {
-    return contents.refusals();
+    return Stream.concat(contents.refusals().stream(), later.refusals().stream()).toList();
   }
 
   @Override
   RefusalRefs.Snapshot refusals() {
-    return new RefusalRefs.Snapshot(List.of(), contents.refusals());
+    return new RefusalRefs.Snapshot(List.of(), refusalTables());
   }
 
   @Override
   long lastT() {
-    return contents.end().t();
+    return acknowledged().t();
   }
 
   @Override
   Position acknowledged() {
-    return contents.end();
+    return later.chain().end();
   }
 
   @Override
   List<Holder> holders() {
-    return List.of(new Pieces(pieces, contents));
+    Set<SegmentId.Job> jobs = contents.jobs();
+    later.refusals().forEach(table -> jobs.add(table.job()));
+    return List.of(new Pieces(pieces, jobs));
   }
 
   @Override
@@ -213,6 +193,6 @@ public final class BackupSource extends DatabaseSource {
 
   @Override
   @Nullable Frontier recordedTree() {
-    return contents.log().tree();
+    return later.chain().tree();
   }
 }

@@ -39,6 +39,9 @@ final class CopyCheck {
   private final Map<SegmentId, Map<String, SegmentFolder.Copy>> seen = new ConcurrentHashMap<>();
   private final List<String> holders;
 
+  /** Those that some holder lists, and could not be asked about. They are not called missing. */
+  private final Set<SegmentId> unread = ConcurrentHashMap.newKeySet();
+
   CopyCheck(DatabaseSource source, Findings findings) {
     this.source = source;
     this.findings = findings;
@@ -126,12 +129,16 @@ final class CopyCheck {
                 pages,
                 PAGES_PER_HOLDER,
                 page -> {
-                  findings.check(
-                      page.holder.name(),
-                      () ->
-                          page.holder
-                              .inspect(page.ids)
-                              .forEach(copy -> note(page.holder.name(), copy)));
+                  boolean read =
+                      findings.check(
+                          page.holder.name(),
+                          () ->
+                              page.holder
+                                  .inspect(page.ids)
+                                  .forEach(copy -> note(page.holder.name(), copy)));
+                  if (!read) {
+                    unread.addAll(page.ids);
+                  }
                   done.accept(page.ids.size());
                 }));
   }
@@ -148,6 +155,7 @@ final class CopyCheck {
     Map<String, String> zones = source.zones();
     Set<SegmentId.Job> listed = source.listedJobs();
     return needed.stream()
+        .filter(id -> !unread.contains(id))
         .filter(id ->
             listed.contains(id.job()) && (copiesOf(id).size() < copies || isInOneZone(id, zones)))
         .toList();

@@ -1,5 +1,6 @@
 package dev.varve.audit;
 
+import dev.varve.index.log.StretchWriter;
 import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.index.root.Catalog;
@@ -33,7 +34,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Somewhere that a whole database is stored. Thread-safe. Its methods block. */
-public abstract sealed class DatabaseSource permits RunningSource, StoppedSource, BackupSource {
+public abstract sealed class DatabaseSource
+    permits RunningSource, StoppedSource, SalvagedSource, BackupSource {
   /** One place that has files. A method throws if the place cannot be reached. */
   interface Holder {
     String name();
@@ -106,6 +108,11 @@ public abstract sealed class DatabaseSource permits RunningSource, StoppedSource
 
   Catalog catalog() {
     return host.await(stored.catalog());
+  }
+
+  /** Returns the newest catalog for a backup, and hands over any segments that it makes for it. */
+  Catalog catalogToCopy(StretchWriter.Output output) {
+    return Catalog.decode(newest(Catalog.REF));
   }
 
   /** Lists the tables of refused keys, as they were a moment ago. */

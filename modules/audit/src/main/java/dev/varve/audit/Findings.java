@@ -20,15 +20,34 @@ final class Findings {
   private final Host host;
   private final Consumer<String> progress;
   private final Set<String> problems = new LinkedHashSet<>();
+  private final boolean needsAll;
   private long unlisted;
+  private boolean damaged;
   private long shownNs;
 
   Findings(Host host, Consumer<String> progress) {
-    this.host = host;
-    this.progress = progress;
+    this(host, progress, false);
   }
 
+  /** With {@code needsAll}, the first thing that cannot be checked ends the whole check. */
+  Findings(Host host, Consumer<String> progress, boolean needsAll) {
+    this.host = host;
+    this.progress = progress;
+    this.needsAll = needsAll;
+  }
+
+  /** Notes something that was found to be wrong. */
   synchronized void add(String problem) {
+    damaged = true;
+    list(problem);
+  }
+
+  /** Is false if its only problems are things that could not be checked. */
+  synchronized boolean hasDamage() {
+    return damaged;
+  }
+
+  private synchronized void list(String problem) {
     if (problems.size() < MAX_LISTED) {
       problems.add(problem);
     } else {
@@ -46,11 +65,13 @@ final class Findings {
       return true;
     } catch (RuntimeException thrown) {
       VarveException e = VarveException.from(thrown);
-      if (e.code() == ErrorCode.GONE) {
+      if (e.code() == ErrorCode.CORRUPT || e.code() == ErrorCode.INTERNAL) {
+        add(subject + ": " + e.getMessage());
+      } else if (e.code() == ErrorCode.GONE || needsAll) {
         throw e;
+      } else {
+        list(subject + " could not be checked: " + e.getMessage());
       }
-      boolean damage = e.code() == ErrorCode.CORRUPT || e.code() == ErrorCode.INTERNAL;
-      add(subject + (damage ? ": " : " could not be checked: ") + e.getMessage());
       return false;
     }
   }

@@ -4,6 +4,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Disk;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,8 @@ public record FolderStore(Disk disk) implements ObjectStore {
       return disk.readAllUncached(name);
     } catch (NoSuchFileException _) {
       return null;
+    } catch (FileSystemException e) {
+      throw failure("open " + name, e);
     } catch (IOException e) {
       throw new VarveException(ErrorCode.CORRUPT, name + " cannot be read: " + e, e);
     }

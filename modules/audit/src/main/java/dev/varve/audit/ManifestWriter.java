@@ -11,17 +11,28 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The right to add manifests to a backup. Its methods block. One thread may {@link #publish} while
- * another asks for the {@link #jobsInUse}.
+ * another lets old ones {@link #expire}.
  *
  * <p>Each manifest takes the next generation by put-if-absent. Where there is no lock, a writer
  * begins by repeating the newest under its own name. That takes the generation which the writer
  * before would need next, and so fences it.
  */
 final class ManifestWriter {
+  /**
+   * What the manifests need.
+   *
+   * @param expired the jobs of those that have just been deleted
+   * @param oldestT where the oldest that is left ends, or {@link Long#MAX_VALUE} if none is
+   *     finished
+   */
+  record Use(Set<SegmentId.Job> jobs, Set<SegmentId.Job> expired, long oldestT) {}
+
   /** How long a restore may go on reading what a newer manifest has dropped. */
   static final Duration GRACE = Duration.ofHours(6);
 
@@ -124,24 +135,31 @@ final class ManifestWriter {
   }
 
   /**
-   * Deletes the manifests that were replaced long ago, and returns the jobs that the rest name.
-   * Fails unless this was still the only writer at some moment during the call.
+   * Deletes the manifests that were replaced long ago, and returns what the rest need. Fails unless
+   * this was still the only writer at some moment during the call.
    */
-  Set<SegmentId.Job> jobsInUse() {
+  Use expire() {
     // It may be one whose put seemed to fail.
     BackupManifest newest = BackupManifest.newest(store);
     if (!store.isLocked() && (newest == null || newest.writer() != self)) {
       throw fenced();
     }
-    Set<SegmentId.Job> jobs = new HashSet<>(newest == null ? Set.of() : newest.jobs());
     BackupManifest.generations(store).forEach(this::readOlder);
     long expiredMicros = host.wallMicros() - GRACE.toNanos() / 1000;
     List<BackupManifest> all = List.copyOf(kept.values());
+    Set<SegmentId.Job> expired = new HashSet<>();
     for (int i = 1; i < all.size() && all.get(i).writtenMicros() < expiredMicros; i++) {
       drop(all.get(i - 1).generation());
+      expired.addAll(all.get(i - 1).jobs());
     }
-    kept.values().forEach(manifest -> jobs.addAll(manifest.jobs()));
-    return jobs;
+    List<BackupContents> left =
+        Stream.concat(Stream.ofNullable(newest), kept.values().stream())
+            .flatMap(manifest -> Stream.ofNullable(manifest.contents()))
+            .toList();
+    return new Use(
+        left.stream().flatMap(contents -> contents.jobs().stream()).collect(Collectors.toSet()),
+        expired,
+        left.stream().mapToLong(contents -> contents.end().t()).min().orElse(Long.MAX_VALUE));
   }
 
   /** Each copy has a name of its own, so a put that arrives late cannot undo a newer one. */

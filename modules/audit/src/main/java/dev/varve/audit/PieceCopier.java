@@ -40,7 +40,8 @@ final class PieceCopier {
    * @param present the pieces that the backup has
    * @param checked the jobs that an earlier backup has checked. Only a sample of theirs is reread
    */
-  void copy(List<SegmentId> wanted, Set<SegmentId> present, Set<SegmentId.Job> checked) {
+  void copy(
+      List<SegmentId> wanted, Set<SegmentId> present, Set<SegmentId.Job> checked, int atOnce) {
     sound.retainAll(present);
     List<SegmentId> old = new ArrayList<>(wanted);
     old.removeIf(id -> !present.contains(id) || !checked.contains(id.job()) || sound.contains(id));
@@ -50,7 +51,7 @@ final class PieceCopier {
     LongConsumer done = findings.stage("Copying or rereading", left.size(), "segments");
     source.forEach(
         left,
-        AT_ONCE,
+        atOnce,
         id -> {
           List<SegmentFolder.Copy> had =
               present.contains(id) ? pieces.inspect(List.of(id)) : List.of();

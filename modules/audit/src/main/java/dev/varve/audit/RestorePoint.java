@@ -1,21 +1,15 @@
 package dev.varve.audit;
 
-import dev.varve.index.log.SealedLog;
-import dev.varve.index.log.SealedReader;
 import dev.varve.index.log.Stretch;
 import dev.varve.index.log.StretchWriter;
 import dev.varve.index.root.Catalog;
-import dev.varve.index.root.Root;
 import dev.varve.index.run.RunRef;
-import dev.varve.index.run.write.RunWriter;
 import dev.varve.model.Instants;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
-import dev.varve.model.merkle.Frontier;
-import dev.varve.storage.SegmentId;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** A backup, and the moment of its history at which a restore ends. Its methods block. */
 public final class RestorePoint {
@@ -27,8 +21,14 @@ public final class RestorePoint {
     this.end = end;
   }
 
-  /** Ends where the backup does. */
+  /** Ends where the backup does, and fails if that is known to be too early. */
   public static RestorePoint latest(BackupSource backup) {
+    Optional<String> gap = backup.gap();
+    if (gap.isPresent()) {
+      throw VarveException.corrupt(
+          "%s. Nothing was restored. Get the lost files back, or accept that end with --as-of %d"
+              .formatted(gap.get(), backup.lastT()));
+    }
     return new RestorePoint(backup, backup.acknowledged());
   }
 
@@ -38,7 +38,9 @@ public final class RestorePoint {
       throw VarveException.invalid("the backup ends at t = " + backup.lastT() + ", before " + t);
     }
     // Every date before the next transaction keeps its answer.
-    return t == backup.lastT() ? latest(backup) : at(backup, t, instantOf(backup, t + 1) - 1);
+    return t == backup.lastT()
+        ? new RestorePoint(backup, backup.acknowledged())
+        : at(backup, t, instantOf(backup, t + 1) - 1);
   }
 
   /** Ends with the last transaction at or before a date. */
@@ -75,7 +77,7 @@ public final class RestorePoint {
 
   /** Returns text that tells this from any other that an interrupted restore could go on with. */
   public String fingerprint() {
-    return backup.fingerprint() + (end.t() == backup.lastT() ? "" : "-" + end.t());
+    return backup.fingerprint() + (end.t() == backup.contents.end().t() ? "" : "-" + end.t());
   }
 
   /** Returns the runs that end in time. The new cluster indexes the rest again. */
@@ -94,44 +96,8 @@ public final class RestorePoint {
     return runs.isEmpty() ? 0 : runs.getLast().lastT();
   }
 
-  /**
-   * Returns a catalog of those runs and stretches. If the runs end within a stretch, it writes the
-   * first part of that one anew.
-   */
+  /** Returns a catalog of those runs and stretches, and hands over any segments that it makes. */
   Catalog catalog(StretchWriter.Output output) {
-    Catalog whole = backup.catalog();
-    long indexedT = indexedT();
-    if (indexedT == whole.log().lastT()) {
-      return whole;
-    }
-    // No job of the backup has this epoch, and the new cluster's indexers begin above it.
-    Catalog.Lease lease = whole.takenBy(whole.lease().holder(), 0).lease();
-    List<Stretch> stretches = new ArrayList<>(stretches());
-    Stretch split = whole.log().stretches().get(stretches.size());
-    Frontier tree = new SealedReader(backup.host, backup.segments).treeBefore(split);
-    if (split.afterT() < indexedT) {
-      StretchWriter out =
-          new StretchWriter(
-              backup.host,
-              output,
-              StretchWriter.Sizes.defaults(),
-              RunWriter.Throttle.NONE,
-              new SegmentId.Job(lease.epoch(), 1),
-              tree);
-      backup.stored.replay(split.afterT(), indexedT, out::add);
-      stretches.add(out.finish());
-      tree = out.tree();
-    }
-    boolean live = indexedT >= whole.liveT();
-    Position indexed =
-        indexedT == 0
-            ? Position.start(live)
-            : new Position(indexedT, instantOf(backup, indexedT), live);
-    return new Catalog(
-        new Root(whole.root().database(), whole.root().version(), indexed, runs()),
-        new SealedLog(stretches, tree),
-        live ? whole.liveT() : Long.MAX_VALUE,
-        lease,
-        whole.tombstones());
+    return CatalogPrefix.upTo(indexedT(), backup.catalog(), backup, output);
   }
 }

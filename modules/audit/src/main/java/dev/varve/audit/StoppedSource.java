@@ -1,7 +1,6 @@
 package dev.varve.audit;
 
 import dev.varve.model.ErrorCode;
-import dev.varve.model.Instants;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.quorum.LogFiles;
@@ -62,7 +61,6 @@ public final class StoppedSource extends DatabaseSource {
   private final List<Folder> folders;
   private final Cluster cluster;
   private final Keepers keepers;
-  private volatile boolean salvaging;
 
   /** Takes the disks of the storage nodes, by name. */
   public static StoppedSource of(Host host, Cluster cluster, Map<String, ? extends Disk> disks)
@@ -117,34 +115,13 @@ public final class StoppedSource extends DatabaseSource {
     return log.lastT();
   }
 
-  /**
-   * Has backups settle for what these folders know to be committed, though more may have been
-   * acknowledged. Returns sentences that say what may be lost.
-   */
-  public List<String> salvage() {
-    salvaging = true;
-    Position end = acknowledged();
-    List<String> risks = new ArrayList<>(losses());
-    if (log.lastT() > end.t()) {
-      risks.add(
-          "Transactions %d to %d are left out, since the lost members may have committed others with those numbers"
-              .formatted(end.t() + 1, log.lastT()));
-    }
-    String date =
-        end.settledMicros() == Position.NEVER
-            ? ""
-            : " or dated after " + Instants.format(Instants.ofMicros(end.settledMicros()));
-    risks.add(
-        "Any transaction after t = %d%s is lost, even if it was acknowledged. So may the last refusals and revocations be"
-            .formatted(end.t(), date));
-    return risks;
+  /** Returns what can be saved of these folders, though more may have been acknowledged. */
+  public SalvagedSource salvage() {
+    return SalvagedSource.of(this, log);
   }
 
   @Override
   Position acknowledged() {
-    if (salvaging) {
-      return log.certain().max(catalog().root().indexed());
-    }
     if (!log.isWhole()) {
       throw VarveException.corrupt(
           "the folders end at t = %d, and more may have been acknowledged. %s. If those disks are gone for good, use --salvage"
@@ -160,7 +137,7 @@ public final class StoppedSource extends DatabaseSource {
     return log.certain();
   }
 
-  private List<String> losses() {
+  List<String> losses() {
     return log.group().everyone().stream()
         .map(Group.Member::name)
         .filter(name -> !log.lost(name).isEmpty())

@@ -27,6 +27,7 @@ public final class Verifier {
    * @param t the last transaction
    * @param facts those in the runs
    * @param files the copies of segments that were read
+   * @param damaged false if the only problems are things that could not be checked
    */
   public record Report(
       DatabaseInfo database,
@@ -35,7 +36,8 @@ public final class Verifier {
       long facts,
       int runs,
       long files,
-      List<String> problems) {}
+      List<String> problems,
+      boolean damaged) {}
 
   private final DatabaseSource source;
   private final Findings findings;
@@ -45,7 +47,7 @@ public final class Verifier {
   private Verifier(DatabaseSource source, Consumer<Frame> witness, Consumer<String> progress) {
     this.witness = witness;
     this.source = source;
-    this.findings = new Findings(source.host, progress);
+    this.findings = new Findings(source.host, progress, source instanceof BackupSource);
     this.tree = new TreeReader(source.host, source.stored);
   }
 
@@ -148,7 +150,8 @@ public final class Verifier {
         runs.stream().mapToLong(RunRef::datoms).sum(),
         runs.size(),
         files,
-        findings.problems());
+        findings.problems(),
+        findings.hasDamage());
   }
 
   /** The unsealed transactions must follow on without a gap, and parse. */

@@ -343,7 +343,9 @@ class BackupTest {
       world.runFor(Duration.ofNanos(micros * 1000));
       host.powerLoss();
       assertThat(Rig.problems(open("b"))).as("after %d us", micros).isEmpty();
-      outcomes.add(open("b").lastT());
+      long listedT = open("b").contents.end().t();
+      outcomes.add(listedT);
+      assertThat(RestorePoint.latest(open("b")).end.t()).isBetween(listedT, newT);
       assertThat(backUp(rig, "b").end().t()).isEqualTo(newT);
     }
     assertThat(outcomes).containsExactly(oldT, newT);
@@ -516,10 +518,10 @@ class BackupTest {
     rig.stop(Role.STORAGE, Role.TRANSACTOR);
     world.disk(names.getLast()).restore(behind);
     Disk empty = world.host("empty", Role.ADMIN).disk();
-    StoppedSource survivor =
-        rig.stopped(disks -> names.subList(0, 2).forEach(name -> disks.put(name, empty)));
+    SalvagedSource survivor =
+        rig.stopped(disks -> names.subList(0, 2).forEach(name -> disks.put(name, empty))).salvage();
 
-    assertThat(survivor.salvage()).anyMatch(risk -> risk.contains("after t = " + t + " "));
+    assertThat(survivor.risks()).anyMatch(risk -> risk.contains("after t = " + t + " "));
     assertThat(Backup.run(survivor, folder("b"), _ -> {}).end().t()).isEqualTo(t);
     Rig child = restore("b", "child-");
     rig.start(Role.STORAGE, Role.TRANSACTOR);
@@ -573,10 +575,7 @@ class BackupTest {
   }
 
   private Rig restore(RestorePoint point, String name) {
-    Rig child = new Rig(world, name);
-    Restore.checked(point, _ -> {}).into(child.admin, child.cluster, _ -> {});
-    child.start(Role.TRANSACTOR, Role.INDEXER);
-    return child;
+    return Rig.restored(world, point, name);
   }
 
   private BackupSource open(String disk) throws IOException {

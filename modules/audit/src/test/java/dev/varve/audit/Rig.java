@@ -117,6 +117,13 @@ final class Rig {
     return rig;
   }
 
+  static Rig restored(SimWorld world, RestorePoint point, String name) {
+    Rig child = new Rig(world, name);
+    Restore.checked(point, _ -> {}).into(child.admin, child.cluster, _ -> {});
+    child.start(Role.TRANSACTOR, Role.INDEXER);
+    return child;
+  }
+
   void start(Role... roles) {
     start(node -> List.of(roles).contains(node.role()));
   }

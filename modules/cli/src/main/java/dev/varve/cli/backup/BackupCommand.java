@@ -4,7 +4,7 @@ import dev.varve.audit.Backup;
 import dev.varve.audit.ContinuousBackup;
 import dev.varve.audit.DatabaseSource;
 import dev.varve.audit.RunningSource;
-import dev.varve.audit.StoppedSource;
+import dev.varve.audit.SalvagedSource;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.DirOption;
 import dev.varve.cli.directory.RevocationList;
@@ -96,8 +96,8 @@ public final class BackupCommand implements Callable<Integer> {
     if (!salvage) {
       return sources.oneHistory(dir.get(), rate);
     }
-    StoppedSource survivors = sources.folders(dir.get());
-    survivors.salvage().forEach(Console::note);
+    SalvagedSource survivors = sources.folders(dir.get()).salvage();
+    survivors.risks().forEach(Console::note);
     return survivors;
   }
 

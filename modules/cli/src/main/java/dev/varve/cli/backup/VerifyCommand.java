@@ -4,6 +4,7 @@ import dev.varve.audit.Verifier;
 import dev.varve.cli.data.Evidence;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.output.Console;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.PublicKey;
@@ -65,7 +66,8 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     report.problems().forEach(Console::print);
     if (!report.problems().isEmpty()) {
-      throw VarveException.corrupt(
+      throw new VarveException(
+          report.damaged() ? ErrorCode.CORRUPT : ErrorCode.UNAVAILABLE,
           "database " + report.database().id() + " is not known to be sound");
     }
     Console.print(

@@ -47,6 +47,11 @@ public record LogBlock(Frontier before, List<Frame> frames) {
     return new ByteWriter().writeInt(MAGIC).writeByte(VERSION);
   }
 
+  /** Tells whether a block is one of a stretch's directory, which have only keys. */
+  public static boolean isDirectoryEntry(Block block) {
+    return block.payload().length == header().size();
+  }
+
   public long lastT() {
     return before.size() + frames.size();
   }
@@ -57,7 +62,7 @@ public record LogBlock(Frontier before, List<Frame> frames) {
     return new Block(number, key(before.size() + 1), key(lastT()), out.toArray());
   }
 
-  static LogBlock decode(Block block) {
+  public static LogBlock decode(Block block) {
     ByteReader in = new ByteReader(block.payload());
     if (in.readInt() != MAGIC) {
       throw VarveException.corrupt("block " + block.number() + " is not part of a sealed log");

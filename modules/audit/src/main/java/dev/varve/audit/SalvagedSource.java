@@ -1,0 +1,198 @@
+package dev.varve.audit;
+
+import dev.varve.index.log.Stretch;
+import dev.varve.index.log.StretchWriter;
+import dev.varve.index.refusal.KeyTable;
+import dev.varve.index.refusal.RefusalRefs;
+import dev.varve.index.root.Catalog;
+import dev.varve.index.run.RunRef;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Instants;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.quorum.StoppedLog;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.Block;
+import dev.varve.storage.RefReader;
+import dev.varve.storage.SegmentId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * The longest unbroken start of a history that some surviving folders hold, though more may have
+ * been acknowledged.
+ *
+ * <p>A survivor's catalog, log and segments each catch up at their own pace. So the log is taken
+ * from wherever it is found, and the catalog is cut back to the runs that are whole.
+ */
+public final class SalvagedSource extends DatabaseSource {
+  private final StoppedSource folders;
+  private final Catalog whole;
+  private final LogChain chain;
+  private final long indexedT;
+  private final RefusalRefs.Snapshot refusals;
+  private final List<String> risks;
+
+  static SalvagedSource of(StoppedSource folders, StoppedLog log) {
+    Catalog whole = folders.catalog();
+    List<String> risks = new ArrayList<>(folders.losses());
+    long sealedT =
+        whole.log().stretches().stream()
+            .takeWhile(stretch -> isWhole(folders, stretch::segments, "Some sealed log", risks))
+            .mapToLong(Stretch::lastT)
+            .reduce(0, Math::max);
+    LogChain chain =
+        new LogChain(
+            folders.host,
+            folders.segments,
+            folders::readAll,
+            CatalogPrefix.stretchesUpTo(sealedT, whole.log(), folders),
+            CatalogPrefix.positionAt(sealedT, folders));
+    chain.survey(segmentsIn(folders));
+    Position certain = log.certain();
+    for (long reached = -1; reached < chain.end().t(); ) {
+      reached = chain.end().t();
+      chain.follow(log, certain.t());
+      folders.holders().stream()
+          .flatMap(holder -> Stream.ofNullable(holder.tail()))
+          .forEach(tail -> chain.follow(tail, certain.t()));
+      chain.followSegments();
+    }
+    chain.settle(certain);
+    chain.settle(whole.root().indexed());
+
+    long endT = chain.end().t();
+    long committedT = Math.max(chain.lastSeenT(), Math.max(certain.t(), whole.log().lastT()));
+    if (committedT > endT) {
+      risks.add(
+          "Transactions up to %d were committed, but these folders lack transaction %d"
+              .formatted(committedT, endT + 1));
+    } else if (log.lastT() > endT) {
+      risks.add(
+          "Transactions %d to %d are left out, since the lost members may have committed others with those numbers"
+              .formatted(endT + 1, log.lastT()));
+    }
+    return new SalvagedSource(folders, whole, chain, sealedT, risks);
+  }
+
+  private SalvagedSource(
+      StoppedSource folders, Catalog whole, LogChain chain, long sealedT, List<String> risks) {
+    // With a catalog that lists nothing, every read of the log goes to the chain.
+    RefReader.Ref empty =
+        new RefReader.Ref(1, CatalogPrefix.upTo(0, whole, folders, (_, _) -> Unit.done()).encode());
+    super(
+        folders.host,
+        chain,
+        name ->
+            CompletableFuture.completedFuture(
+                name.equals(Catalog.REF) ? empty : folders.newest(name)),
+        folders.segments);
+    this.folders = folders;
+    this.whole = whole;
+    this.chain = chain;
+    this.risks = risks;
+    this.indexedT =
+        whole.root().runs().stream()
+            .takeWhile(run ->
+                run.lastT() <= sealedT
+                    && isWhole(
+                        folders,
+                        () -> folders.segmentsOf(run),
+                        "An index, which a restore makes again,",
+                        risks))
+            .mapToLong(RunRef::lastT)
+            .reduce(0, Math::max);
+    this.refusals = wholeRefusals(folders, risks);
+    Position end = chain.end();
+    String date =
+        end.settledMicros() == Position.NEVER
+            ? ""
+            : " or dated after " + Instants.format(Instants.ofMicros(end.settledMicros()));
+    risks.add(
+        "Any transaction after t = %d%s is lost, even if it was acknowledged. So may the last refusals and revocations be"
+            .formatted(end.t(), date));
+  }
+
+  /** If a table has not arrived, those that it was merged from may still be there. */
+  private static RefusalRefs.Snapshot wholeRefusals(StoppedSource folders, List<String> risks) {
+    RefusalRefs.Snapshot listed = folders.refusals();
+    Map<SegmentId.Job, KeyTable> tables = new LinkedHashMap<>();
+    listed.tables().forEach(table -> tables.put(table.job(), table));
+    Predicate<KeyTable> broken =
+        table -> !isWhole(folders, table::segments, "A table of refused keys", risks);
+    if (tables.values().removeIf(broken)) {
+      UnlistedLog.wholeTables(segmentsIn(folders)).stream()
+          .filter(broken.negate())
+          .forEach(table -> tables.putIfAbsent(table.job(), table));
+    }
+    return new RefusalRefs.Snapshot(listed.journal(), List.copyOf(tables.values()));
+  }
+
+  private static Set<SegmentId> segmentsIn(StoppedSource folders) {
+    Set<SegmentId> ids = new LinkedHashSet<>();
+    folders.holders().forEach(holder -> ids.addAll(holder.segments()));
+    return ids;
+  }
+
+  private static boolean isWhole(
+      StoppedSource folders, Supplier<List<SegmentId>> segments, String what, List<String> risks) {
+    try {
+      folders.forEach(segments.get(), PieceCopier.AT_ONCE, folders::readAll);
+      return true;
+    } catch (VarveException e) {
+      if (e.code() != ErrorCode.CORRUPT) {
+        throw e;
+      }
+      risks.add(what + " is not whole: " + e.getMessage());
+      return false;
+    }
+  }
+
+  /** Returns sentences that say what may be lost. */
+  public List<String> risks() {
+    return risks;
+  }
+
+  @Override
+  Catalog catalogToCopy(StretchWriter.Output output) {
+    return CatalogPrefix.upTo(indexedT, whole, this, output);
+  }
+
+  @Override
+  RefusalRefs.Snapshot refusals() {
+    return refusals;
+  }
+
+  @Override
+  long lastT() {
+    return chain.end().t();
+  }
+
+  @Override
+  Position acknowledged() {
+    return chain.end();
+  }
+
+  @Override
+  List<Holder> holders() {
+    return folders.holders();
+  }
+
+  @Override
+  int copies() {
+    return folders.copies();
+  }
+
+  @Override
+  List<Block> readAll(SegmentId id) {
+    return folders.readAll(id);
+  }
+}

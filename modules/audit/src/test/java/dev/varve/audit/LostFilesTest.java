@@ -1,0 +1,224 @@
+package dev.varve.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.index.log.Stretch;
+import dev.varve.index.root.Catalog;
+import dev.varve.index.run.RunRef;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Disk;
+import dev.varve.runtime.Role;
+import dev.varve.segments.SegmentFolder;
+import dev.varve.storage.SegmentId;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backups whose stores lose files or fail, and survivors' folders that lack some. */
+class LostFilesTest {
+  private final Rig rig = Rig.withClaims(3, 20);
+  private final NavigableMap<String, byte[]> files = new TreeMap<>();
+  private final MemoryStore store = new MemoryStore(rig.admin, files);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRestoreTakesTheLogThatLostManifestsListed(boolean sealed) {
+    if (!sealed) {
+      rig.stop(Role.INDEXER);
+    }
+    Map<String, byte[]> earlier = backUp();
+    assertThat(BackupTest.sendEach(rig, 1, 0)).allMatch(told -> told.contains("made/later"));
+    rig.peer().transact("[{:db/ident :made/later}]");
+    TxResult last = rig.write(30);
+    rig.settle();
+    backUp();
+    loseManifestsSince(earlier);
+
+    assertThat(Rig.problems(open())).isEmpty();
+    Rig child = restore(RestorePoint.latest(open()), "child-");
+    assertThat(child.peer().transact(Rig.note(last.t()))).isEqualTo(last);
+    assertThat(BackupTest.sendEach(child, 1, 0)).allMatch(told -> told.contains("refused before"));
+  }
+
+  @Test
+  void laterLogThatCannotBeUsedFailsARestoreUntilItsEndIsNamed() {
+    rig.stop(Role.INDEXER);
+    Map<String, byte[]> earlier = backUp();
+    Backup backup = new Backup(rig.running(), store);
+    List<String> shipped = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      rig.write(2);
+      backup.shipLog();
+      SegmentId piece = open().contents.log().stretches().getLast().segments().getFirst();
+      shipped.add(BackupPieces.FOLDER + "/" + SegmentFolder.fileName(piece));
+    }
+    loseManifestsSince(earlier);
+    assertThat(open().lastT()).isEqualTo(27);
+
+    files.put(shipped.get(2), new byte[100]);
+    assertEndsEarly(25, shipped.get(2) + " is damaged");
+    files.remove(shipped.get(2));
+    files.remove(shipped.get(0));
+    assertEndsEarly(21, "log up to t = 25");
+  }
+
+  private void assertEndsEarly(long t, String why) {
+    assertThat(Rig.problems(open())).singleElement().asString().contains(why);
+    assertThatThrownBy(() -> RestorePoint.latest(open()))
+        .hasMessageContainingAll(why, "--as-of " + t);
+    assertThat(restore(RestorePoint.asOf(open(), t), "at" + t).peer().db().t()).isEqualTo(t);
+  }
+
+  @Test
+  void logFromAfterARecoveryIsNotTakenForItsParents() {
+    Map<String, byte[]> earlier = backUp();
+    Position fork = open().acknowledged();
+    UnlistedLog.markForks(store, rig.catalog().root().database().recoveredAs(1, 0, fork, 0));
+    rig.write(2);
+    backUp();
+    loseManifestsSince(earlier);
+
+    assertEndsEarly(fork.t(), "after a recovery");
+  }
+
+  @Test
+  void logThatARestoreFoundUnlistedOutlastsLaterBackups() {
+    rig.stop(Role.INDEXER);
+    Map<String, byte[]> earlier = backUp();
+    long t = rig.write(2).t();
+    backUp();
+    loseManifestsSince(earlier);
+    Set<String> pieces = Set.copyOf(store.list(BackupPieces.FOLDER));
+    assertThat(open().lastT()).isEqualTo(t);
+
+    backUp();
+    backUp();
+    assertThat(store.list(BackupPieces.FOLDER)).containsAll(pieces);
+    rig.admin.jumpClock(ManifestWriter.GRACE.plusMinutes(1));
+    backUp();
+    assertThat(store.list(BackupPieces.FOLDER).containsAll(pieces)).isFalse();
+  }
+
+  @Test
+  void aStoreThatFailsIsWaitedForAndNeverCalledDamaged() {
+    rig.settle();
+    backUp();
+    BackupSource backup = open();
+    failFor(Duration.ofSeconds(20));
+    assertThat(Rig.problems(backup)).isEmpty();
+
+    RestorePoint point = RestorePoint.latest(open());
+    failFor(Duration.ofHours(1));
+    assertThatThrownBy(() -> Restore.checked(point, _ -> {}))
+        .isInstanceOfSatisfying(
+            VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE))
+        .hasMessage("slow down");
+  }
+
+  @Test
+  void aNodeThatIsDownIsNoDamage() {
+    rig.settle();
+    rig.host("storage-2").powerLoss();
+    Verifier.Report report = Verifier.verify(rig.running(), List.of(), _ -> {});
+    assertThat(report.problems()).isNotEmpty();
+    assertThat(report.damaged()).as("%s", report.problems()).isFalse();
+  }
+
+  @Test
+  void aSurvivorThatLacksAnyJobIsSalvagedAsFarAsItsLogGoes() throws IOException {
+    rig.write(70);
+    rig.settle();
+    rig.stop(Role.INDEXER);
+    long t = rig.write(3).t();
+    rig.world.runFor(Duration.ofSeconds(2));
+    Catalog catalog = rig.catalog();
+    rig.stop(Role.STORAGE, Role.TRANSACTOR);
+    assertThat(catalog.root().runs()).hasSizeGreaterThan(1);
+
+    for (RunRef run : catalog.root().runs()) {
+      assertThat(salvageWithout(id -> id.job().equals(run.job()))).isEqualTo(t);
+    }
+    for (Stretch stretch : catalog.log().stretches()) {
+      SegmentId last = stretch.segments().getLast();
+      assertThat(salvageWithout(id -> id.job().equals(stretch.job())))
+          .isGreaterThanOrEqualTo(stretch.afterT());
+      if (stretch.parts() > 1) {
+        assertThat(salvageWithout(last::equals)).as("without a directory").isEqualTo(t);
+      }
+    }
+  }
+
+  /** Returns where the restored database ends. */
+  private long salvageWithout(Predicate<SegmentId> lost) throws IOException {
+    Disk empty = rig.world.host("empty", Role.ADMIN).disk();
+    SalvagedSource survivor =
+        rig.stopped(
+                disks -> {
+                  disks.replaceAll((name, disk) -> name.equals("storage-3") ? disk : empty);
+                  FolderStore folder =
+                      new FolderStore(Objects.requireNonNull(disks.get("storage-3")));
+                  for (String file : folder.list(SegmentFolder.OF_NODE)) {
+                    if (SegmentFolder.parse(file) instanceof SegmentId id && lost.test(id)) {
+                      folder.delete(SegmentFolder.OF_NODE + "/" + file);
+                    }
+                  }
+                })
+            .salvage();
+    files.clear();
+    long t = Backup.run(survivor, store, _ -> {}).end().t();
+    assertThat(survivor.risks()).last().asString().contains("after t = " + t + " ");
+    Rig child = restore(RestorePoint.latest(open()), rig.world.elapsed() + "-");
+    assertThat(child.peer().transact("[]").t()).isEqualTo(t + 1);
+    child.settle();
+    assertThat(Rig.problems(child.running())).isEmpty();
+    child.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    return t;
+  }
+
+  private void failFor(Duration time) {
+    long untilNs = rig.admin.nowNs() + time.toNanos();
+    store.trouble =
+        _ -> {
+          if (rig.admin.nowNs() - untilNs < 0) {
+            throw new VarveException(ErrorCode.UNAVAILABLE, "slow down");
+          }
+        };
+  }
+
+  private void loseManifestsSince(Map<String, byte[]> earlier) {
+    files.keySet().removeIf(name -> name.contains(BackupManifest.FOLDER));
+    earlier.forEach((name, bytes) -> {
+      if (name.contains(BackupManifest.FOLDER)) {
+        files.put(name, bytes);
+      }
+    });
+  }
+
+  /** Returns the store's files afterwards. */
+  private Map<String, byte[]> backUp() {
+    Backup.run(rig.running(), store, _ -> {});
+    return Map.copyOf(files);
+  }
+
+  private BackupSource open() {
+    return BackupSource.of(rig.admin, store);
+  }
+
+  private Rig restore(RestorePoint point, String name) {
+    return Rig.restored(rig.world, point, name);
+  }
+}
