@@ -1,5 +1,6 @@
 package dev.varve.index.run.format;
 
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.util.Native;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -15,6 +16,8 @@ public final class Compression {
   public static void load() {
     try {
       Native.load();
+      // The first use binds its functions, which takes long enough to time reads out on busy cores.
+      Zstd.decompress(Zstd.compress(new byte[1]), 1);
     } catch (LinkageError e) {
       throw new VarveException(
           ErrorCode.INVALID,
