@@ -31,6 +31,10 @@ public final class Cell {
     return fields.getInt(Integer.BYTES);
   }
 
+  public int checksum() {
+    return fields.getInt(0);
+  }
+
   /** Tells whether so many copied bytes hold a cell as it was sealed. */
   public boolean isWhole(int copied) {
     return wholeEnd(bytes, 0, copied) >= 0;

@@ -11,7 +11,9 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,8 @@ import org.slf4j.LoggerFactory;
  */
 final class SharedCache implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SharedCache.class);
+  private static final ValueLayout.OfInt CHECKSUM =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
   final CacheFile layout;
   final SharedTable table;
@@ -36,8 +40,8 @@ final class SharedCache implements AutoCloseable {
     this.file = file;
     refusals =
         metrics.counter("relay_shared_refusals", "Times that the cache's folder had no more room");
-    table = new SharedTable(this, metrics);
     layout = new CacheFile(file.memory().byteSize());
+    table = new SharedTable(this, metrics);
     news =
         new SharedNews(
             this, file.memory().asSlice(CacheFile.NEWS, layout.newsBytes()), accessVersion);
@@ -96,18 +100,34 @@ final class SharedCache implements AutoCloseable {
     return null;
   }
 
-  /** Copies a cell that has been written, and tells whether it is as it was then. */
-  boolean load(long offset, Cell cell) {
+  /** Copies a cell that was last stored with a checksum, and tells whether it is as it was then. */
+  boolean load(long offset, int checksum, Cell cell) {
     try {
       MemorySegment.copy(file.memory(), JAVA_BYTE, offset, cell.bytes, 0, Cell.START);
       int end = Math.clamp(cell.end(), 0, cell.bytes.length);
       MemorySegment.copy(file.memory(), JAVA_BYTE, offset, cell.bytes, 0, end);
-      if (cell.isWhole(end)) {
+      if (cell.isWhole(end) && cell.checksum() == checksum) {
         return true;
       }
       markDamaged();
     } catch (IllegalStateException _) {
       // The file is unmapped as the relay stops.
+    }
+    return false;
+  }
+
+  /**
+   * Tells whether a cell still has the checksum with which it was last stored. An earlier copy that
+   * has been put back is whole, so only this finds it.
+   */
+  boolean holds(long offset, int checksum) {
+    try {
+      if (file.memory().get(CHECKSUM, offset) == checksum) {
+        return true;
+      }
+      markDamaged();
+    } catch (IllegalStateException _) {
+      // As above.
     }
     return false;
   }
@@ -118,7 +138,7 @@ final class SharedCache implements AutoCloseable {
 
   /** Tells whether something other than this relay has changed the file. */
   boolean isDamaged() {
-    return damaged || file.isTruncated();
+    return damaged || file.isTruncated() || !table.isAsWritten();
   }
 
   /** Seals a cell and writes it to a reserved place, where it shows after all earlier writes. */

@@ -55,6 +55,10 @@ final class SharedNews {
 
   /** Shows peers a status, and what has happened between an earlier t and it. */
   void publish(TieredDb db, long afterT, Status status, int epoch) {
+    if (header.end() > 0 && !file.holds(CacheFile.HEADER, header.checksum())) {
+      // A new header would vouch for whatever else was put in the file.
+      return;
+    }
     BitSet wanted = wantedTopics;
     if (!wanted.equals(topics)) {
       topics = wanted;

@@ -22,10 +22,15 @@ import java.util.concurrent.atomic.LongAdder;
 final class SharedTable {
   private static final int MOST_RECORD_BYTES = BLOCK_BYTES / 2;
 
+  /** Each is a miss of the processor's cache, during which the feed may wait. */
+  private static final int CHECKED_AT_ONCE = 4096;
+
   private final SharedCache file;
   private final BitSet reserved = new BitSet();
+  private final int[] checksums;
   private final LongAdder evictions;
   private int epoch;
+  private int lastChecked;
 
   // The bucket that is being changed.
   private final Cell bucket = new Cell(BLOCK_BYTES);
@@ -34,6 +39,7 @@ final class SharedTable {
 
   SharedTable(SharedCache file, Metrics metrics) {
     this.file = file;
+    checksums = new int[file.layout.buckets()];
     evictions =
         metrics.counter(
             "relay_shared_evictions", "Records that left the shared table for want of room");
@@ -46,6 +52,18 @@ final class SharedTable {
   /** Drops every record at once. They stay right up to the t that was last published. */
   synchronized void clear() {
     epoch++;
+  }
+
+  /** Checks the next buckets in turn, since peers read many that the relay has no cause to. */
+  synchronized boolean isAsWritten() {
+    for (int left = Math.min(CHECKED_AT_ONCE, checksums.length); left > 0; left--) {
+      lastChecked = (lastChecked + 1) % checksums.length;
+      if (reserved.get(lastChecked)
+          && !file.holds(file.layout.bucket(lastChecked), checksums[lastChecked])) {
+        return false;
+      }
+    }
+    return true;
   }
 
   synchronized boolean has(long hash) {
@@ -115,7 +133,7 @@ final class SharedTable {
     if (!reserved.get(number)) {
       return -1;
     }
-    if (!file.load(file.layout.bucket(number), bucket)
+    if (!file.load(file.layout.bucket(number), checksums[number], bucket)
         || bucket.fields.getInt(Cell.START) != epoch) {
       return -1;
     }
@@ -126,6 +144,7 @@ final class SharedTable {
   private void store() {
     bucket.fields.putInt(Cell.START, epoch);
     file.store(file.layout.bucket(number), bucket, end);
+    checksums[number] = bucket.checksum();
   }
 
   private int victim() {

@@ -8,6 +8,9 @@ import dev.varve.api.Transaction;
 import dev.varve.feed.CacheFile;
 import dev.varve.model.Keyword;
 import dev.varve.runtime.Host;
+import dev.varve.simhost.SimSharedMemory;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -84,6 +87,42 @@ class SharedFileTest {
       askEveryClaim(stage);
       assertThat(stage.rig.figure("p1", "peer_shared_hits")).isGreaterThan(hits);
     });
+  }
+
+  @Test
+  void aFileThatIsPutBackGivesNoOldAnswer() {
+    Stage.playSharing(stage -> {
+      putBack(stage, CacheFile.HEADER);
+      askEveryClaim(stage);
+      stage.changeClaims(20);
+      awaitFile(stage);
+      askEveryClaim(stage);
+    });
+  }
+
+  @Test
+  void aRelayFindsOldBucketsBehindItsOwnHeader() {
+    Stage.playSharing(stage -> {
+      putBack(stage, CacheFile.NEWS);
+      stage.world.runFor(Duration.ofSeconds(1));
+      askEveryClaim(stage);
+    });
+  }
+
+  /** Changes every claim, and then undoes that in each relay's file from some offset on. */
+  private static void putBack(Stage stage, long offset) {
+    stage.trial.write("p3", Claims.file(IntStream.range(0, Claims.CLAIMS), 1, "open"));
+    awaitFile(stage);
+    List<MemorySegment> files = ((SimSharedMemory) stage.rig.host("r1").sharedMemory()).files();
+    List<byte[]> copies =
+        files.stream().map(file -> file.asSlice(offset).toArray(ValueLayout.JAVA_BYTE)).toList();
+    for (int claim = 0; claim < Claims.CLAIMS; claim++) {
+      stage.trial.write("p3", Claims.setReserve(claim, 7000L + claim));
+    }
+    stage.until(() -> stage.rig.client("p1").peer().db().t() >= stage.rig.ledger.shownT());
+    for (int i = 0; i < files.size(); i++) {
+      files.get(i).asSlice(offset).copyFrom(MemorySegment.ofArray(copies.get(i)));
+    }
   }
 
   @Test

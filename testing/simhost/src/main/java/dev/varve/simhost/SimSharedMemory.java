@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +17,17 @@ import org.jspecify.annotations.Nullable;
  * The shared files of a {@link SimWorld}. A file outlives a maker that is killed. No read is ever
  * torn, since only one fiber runs at a time.
  */
-final class SimSharedMemory implements SharedMemory, MappedFile.Factory {
+public final class SimSharedMemory implements SharedMemory, MappedFile.Factory {
   /** Many worlds run at once, and a file's memory is all taken at the start. */
   private static final long MOST_BYTES = 16 << 20;
 
   private final Map<Handle, MemorySegment> files = new HashMap<>();
   private int made;
+
+  /** Returns the memory of every file, for a test to spoil. */
+  public List<MemorySegment> files() {
+    return List.copyOf(files.values());
+  }
 
   @Override
   public MappedFile create(

@@ -61,6 +61,10 @@ public final class FileReader implements AutoCloseable {
   public @Nullable Found read(Key key, long heldT, long t) {
     FileHeader known = header(t);
     Found found = known == null || known.t() < t ? null : find(key, heldT, known);
+    if (found != null && !stillReaches(known.t())) {
+      doubts.increment();
+      found = null;
+    }
     (found == null ? misses : hits).increment();
     return found;
   }
@@ -117,13 +121,26 @@ public final class FileReader implements AutoCloseable {
 
   private @Nullable FileHeader header(long t) {
     FileHeader known = header;
-    Cell cell =
-        known != null && known.t() >= t ? null : cell(CacheFile.HEADER, CacheFile.HEADER_BYTES);
-    if (cell != null) {
-      known = FileHeader.read(new ByteReader(cell.bytes, Cell.START, cell.end()));
-      header = known;
+    FileHeader fresh = known != null && known.t() >= t ? null : readHeader();
+    return fresh == null ? known : fresh;
+  }
+
+  /**
+   * An earlier copy that is written over the file has whole records, but its header comes first.
+   */
+  private boolean stillReaches(long t) {
+    FileHeader fresh = readHeader();
+    return fresh != null && fresh.t() >= t;
+  }
+
+  private @Nullable FileHeader readHeader() {
+    Cell cell = cell(CacheFile.HEADER, CacheFile.HEADER_BYTES);
+    if (cell == null) {
+      return null;
     }
-    return known;
+    FileHeader fresh = FileHeader.read(new ByteReader(cell.bytes, Cell.START, cell.end()));
+    header = fresh;
+    return fresh;
   }
 
   private @Nullable Found find(Key key, long heldT, FileHeader known) {
