@@ -333,12 +333,14 @@ public final class RelayFollower implements Following {
 
   /** Takes the news from the relay's file, and tells whether the position has moved. */
   private boolean glance() {
-    glancedNs = host.nowNs();
+    long startNs = host.nowNs();
     Position before = db.state().view().position();
     followsFile = db.hearFromFile();
+    // Any sooner, and other readers would count on news that has not been applied yet.
+    glancedNs = startNs;
     boolean moved = followsFile && db.state().view().position().isAfter(before);
     if (moved) {
-      heardFromFileNs = glancedNs;
+      heardFromFileNs = startNs;
       relays.watchdog().heard(true);
     }
     return moved;
