@@ -98,6 +98,14 @@ public final class Dispatcher {
     }
   }
 
+  /** Returns the outcome of a call that was made, and whose reply there is no room to send. */
+  public byte[] droppedReply() {
+    return encode(
+        "a call",
+        new VarveException(
+            ErrorCode.UNKNOWN_OUTCOME, node + " has too many large replies waiting to be sent"));
+  }
+
   /** Completes a caller's future with an outcome that {@link #dispatch} encoded. */
   public <R> void complete(CompletableFuture<R> call, Rpc<?, R> rpc, ByteReader in) {
     try {

@@ -2,6 +2,7 @@ package dev.varve.index.root;
 
 import dev.varve.index.run.Runs;
 import dev.varve.model.Batch;
+import dev.varve.model.Position;
 import java.util.concurrent.CompletableFuture;
 
 /** What storage holds of a database, for a reader. Needs no writer and no quorum. Thread-safe. */
@@ -22,4 +23,9 @@ public interface StoredDatabase {
 
   /** Reads committed transactions as {@link dev.varve.storage.LogTail#read} does, sealed or not. */
   CompletableFuture<Batch> log(long afterT, int maxBytes);
+
+  /** Finds the furthest committed position that a copy knows of, and fetches no transaction. */
+  default CompletableFuture<Position> logEnd() {
+    return log(Long.MAX_VALUE, 0).thenApply(Batch::end);
+  }
 }

@@ -3,7 +3,9 @@ package dev.varve.peer.relayed;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.Position;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ final class LagDetector {
   private volatile @Nullable Position logged;
   private volatile Position missed = Position.start(false);
   private Position lastSeen = Position.start(false);
+  private CompletableFuture<?> probe = Unit.done();
   private int lastPlace;
   private long checkedNs;
   private volatile long movedNs;
@@ -82,8 +85,8 @@ final class LagDetector {
         missed = missed.max(end);
         leaveIfBehind(place, end.isAfter(now));
       }
-      if (end == null || !end.isAfter(now)) {
-        stored.log(now.t(), 1).thenAccept(batch -> logged = batch.end());
+      if ((end == null || !end.isAfter(now)) && probe.isDone()) {
+        probe = stored.logEnd().thenAccept(position -> logged = position);
       }
     }
   }

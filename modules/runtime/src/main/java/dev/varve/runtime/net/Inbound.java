@@ -8,6 +8,7 @@ import dev.varve.runtime.Network;
 import dev.varve.runtime.Revocations;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
 import java.io.IOException;
 import java.net.SocketAddress;
 import java.time.Duration;
@@ -45,16 +46,19 @@ final class Inbound extends Wire {
 
   private final Dispatcher dispatcher;
   private final Refusals refusals;
+  private final UnsentReplies unsent;
 
   Inbound(
       Greeting greeting,
       Revocations revoked,
       Metrics metrics,
       Dispatcher dispatcher,
-      Refusals refusals) {
+      Refusals refusals,
+      UnsentReplies unsent) {
     super(greeting, revoked, metrics);
     this.dispatcher = dispatcher;
     this.refusals = refusals;
+    this.unsent = unsent;
   }
 
   @Override
@@ -73,7 +77,7 @@ final class Inbound extends Wire {
                   // A call that has waited may have found facts from after the revocation.
                   channel.close();
                 } else if (channel.isActive()) {
-                  send(channel, new ByteWriter(16).writeVarLong(id), outcome);
+                  reply(channel, id, outcome);
                 }
               };
           if (channel.eventLoop().inEventLoop()) {
@@ -82,6 +86,16 @@ final class Inbound extends Wire {
             channel.eventLoop().execute(reply);
           }
         });
+  }
+
+  private void reply(Channel channel, long id, byte[] outcome) {
+    ByteWriter header = new ByteWriter(16).writeVarLong(id);
+    ChannelPromise sent = unsent.admit(channel, outcome.length);
+    if (sent == null) {
+      send(channel, header, dispatcher.droppedReply());
+    } else {
+      send(channel, header, outcome, sent);
+    }
   }
 
   @Override

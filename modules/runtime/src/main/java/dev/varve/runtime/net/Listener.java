@@ -48,6 +48,8 @@ final class Listener implements AutoCloseable {
             : Math.clamp(host.cores() / 2, 2, 4);
     loops = new NetworkLoops(threads, host.name() + "-network");
     Inbound.Refusals refusals = new Inbound.Refusals(host.metrics());
+    UnsentReplies unsent =
+        new UnsentReplies(Runtime.getRuntime().maxMemory() / 4, System::nanoTime);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
@@ -58,7 +60,7 @@ final class Listener implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    new Inbound(greeting, revoked, host.metrics(), dispatcher, refusals)
+                    new Inbound(greeting, revoked, host.metrics(), dispatcher, refusals, unsent)
                         .install(channel, tls.newHandler(channel.alloc()));
                   }
                 })

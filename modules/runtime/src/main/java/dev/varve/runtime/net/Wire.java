@@ -13,6 +13,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
@@ -86,6 +87,10 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   final void send(Channel channel, ByteWriter header, byte[] body) {
+    send(channel, header, body, channel.voidPromise());
+  }
+
+  final void send(Channel channel, ByteWriter header, byte[] body, ChannelPromise sent) {
     int length = header.size() + body.length;
     sentBytes.add(length);
     // TLS would gather the parts in one direct buffer anyway. A large body it takes piece by piece.
@@ -101,7 +106,7 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     if (!gathered) {
       channel.write(message, channel.voidPromise());
     }
-    channel.writeAndFlush(last, channel.voidPromise());
+    channel.writeAndFlush(last, sent);
   }
 
   @Override

@@ -1,0 +1,32 @@
+# C188: idle peers fetched large transactions again and again, and log members ran out of heap
+
+## Found by
+
+A model that tested the cluster under stress.
+
+## How it showed
+
+Transactions of 31 MiB were sent one at a time, and nobody read. Two of three log members with 1 GB of heap exited.
+
+## Cause
+
+A peer whose position had stood still for 600 ms learnt how far the log had got by reading its next transaction, whatever its size. It asked again every 600 ms, and each question went to every member after 50 ms.
+A member bounded its unsent replies only for each connection.
+
+## Fix
+
+- `StoredDatabase.logEnd` reads from beyond the end of the log, which gives a position and no transaction. Members of 0.5.0 answer that too. A peer has one such question in flight.
+- `UnsentReplies` gives each node one budget, a quarter of its heap, for unsent replies of 1 MiB or more.
+
+`glance`, which the report proposed, was not used. Its position may include transactions that a later writer replaces, and it has no settled instant.
+
+A reply past the budget becomes `unknown-outcome`, as a lost one does, and not `overloaded`. The call has been made by then, and for a write `overloaded` would mean "not saved".
+A paused caller would hold its share for good, so one that has taken over 10 s is cut off when another needs the room.
+
+## Cost
+
+The question always goes to every member, as it already did while the log was idle. Many readers of one large transaction may have to ask more than once.
+
+## Tests
+
+`LagProbeTest`, in which the peer was sent a transaction before the fix, and `UnsentRepliesTest`. The first version of `LagProbeTest` passed without the fix. It failed once it also held the indexers back, so that the transactions stayed in the tail.
