@@ -184,7 +184,7 @@ final class RefusalGuard {
   private VarveException note(
       Attempt attempt, String key, VarveException refusal, boolean keepsReply) {
     Name name = Name.of(key);
-    boolean bindsAdmins = refusal.code() != ErrorCode.FORBIDDEN;
+    boolean bindsAdmins = refusal.code() != ErrorCode.FORBIDDEN || attempt.author.admin();
     if (!(attempt.origin instanceof Origin.Call call) || call.shared()) {
       attempt.refusalNumber =
           refusals.add(

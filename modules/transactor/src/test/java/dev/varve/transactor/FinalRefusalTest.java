@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.varve.index.refusal.RefusalJobs;
 import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.storage.SegmentId;
@@ -264,6 +265,24 @@ class FinalRefusalTest {
     rig.failOver();
     assertThat(rig.b.relay("index", index + UNDO, 0)).isEqualTo("forbidden");
     assertThat(rig.b.relay("index", index + UNDO, 1)).isEqualTo("t=4");
+  }
+
+  @Test
+  void aCopyOfAnAdminsForbiddenRequestSavesNothingOnceItWouldBeAllowed() {
+    String guarded =
+        Scripted.call(db -> {
+          if (Scripted.count(db) == 0) {
+            throw new VarveException(ErrorCode.FORBIDDEN, "not yet");
+          }
+          return List.of();
+        });
+    assertThat(rig.outcome(rig.a.forward(rig.admin, "g", guarded, 0))).isEqualTo("forbidden");
+    rig.a.commit("cause", UNDO);
+
+    assertThat(rig.outcome(rig.a.forward(rig.admin, "g", guarded, 0))).isEqualTo("forbidden");
+    assertThat(rig.outcome(rig.a.offer(rig.admin, "g", guarded, waited())))
+        .isEqualTo("unavailable");
+    assertThat(rig.outcome(rig.a.forward(rig.admin, "g", guarded, 1))).isEqualTo("t=4");
   }
 
   @Test

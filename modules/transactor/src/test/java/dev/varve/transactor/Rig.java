@@ -160,6 +160,10 @@ final class Rig {
     }
 
     CompletableFuture<TxResult> forward(String key, String operations, long attempt) {
+      return forward(peer, key, operations, attempt);
+    }
+
+    CompletableFuture<TxResult> forward(Host from, String key, String operations, long attempt) {
       TxProtocol.Submit submit =
           new TxProtocol.Submit(TxRequest.of(Edn.parseAll(operations)).withKey(key), null);
       Duration limit = Duration.ofSeconds(20);
@@ -169,7 +173,7 @@ final class Rig {
             TxProtocol.Relayed relayed =
                 new TxProtocol.Relayed(new TxProtocol.Offer(submit, ticket, 0), attempt, null);
             TxProtocol.Forwarded call = new TxProtocol.Forwarded(relayed, 0, TOKEN);
-            return peer.network().call(address, TxProtocol.FORWARDED, call, limit);
+            return from.network().call(address, TxProtocol.FORWARDED, call, limit);
           })
           .thenApply(answer -> {
             if (answer.refusal() != null) {
