@@ -1,6 +1,7 @@
 package dev.varve.tx.functions;
 
 import dev.varve.db.Db;
+import dev.varve.db.rights.HiddenFact;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -31,6 +32,9 @@ public final class Calls {
 
   /** What went wrong beneath a read, which says nothing of the transaction. */
   private volatile @Nullable Throwable trouble;
+
+  /** The failure of a read that may have met a hidden fact, which decides even if it is caught. */
+  private volatile @Nullable Throwable hidden;
 
   Calls(Extensions extensions, FunctionRunner minder) {
     this.extensions = extensions;
@@ -75,10 +79,10 @@ public final class Calls {
     try {
       result = code.get();
     } catch (Throwable e) {
-      requireNoTrouble();
+      requireNoTrouble(name, place);
       throw refusal(name, place, e);
     }
-    requireNoTrouble();
+    requireNoTrouble(name, place);
     return result;
   }
 
@@ -127,6 +131,7 @@ public final class Calls {
                 reads.giveUp();
                 Throwable thrown = e.getTargetException();
                 trouble = trouble == null && isTrouble(thrown) ? thrown : trouble;
+                hidden = HiddenFact.wasMet(hidden) ? hidden : thrown;
                 throw thrown;
               }
             }));
@@ -138,12 +143,17 @@ public final class Calls {
         : thrown instanceof Error && !(thrown instanceof StackOverflowError);
   }
 
-  private void requireNoTrouble() {
+  private void requireNoTrouble(String name, Place place) {
     if (trouble instanceof Error error) {
       throw error;
     }
     if (trouble instanceof VarveException failure) {
       throw failure;
+    }
+    // Asked only now, since a read that was made ahead is dismissed after it has failed.
+    Throwable met = hidden;
+    if (met != null && HiddenFact.wasMet(met)) {
+      throw refusal(name, place, met);
     }
   }
 

@@ -110,9 +110,16 @@ final class Checks {
             .sorted(Comparator.comparingLong(one -> Ids.family(resolver.id(one.entity()))))
             .toList()) {
       long spec = resolver.id(ensure.spec());
-      List<Datom> rules = specs.computeIfAbsent(spec, after::facts);
+      List<Datom> rules = specs.computeIfAbsent(spec, id -> rulesOf(after, id));
       entity(calls, after, resolver.id(ensure.entity()), spec, rules, ensure.place());
     }
+  }
+
+  /** A spec's other facts may be hidden from the sender. */
+  private static List<Datom> rulesOf(Db db, long spec) {
+    List<Datom> rules = new ArrayList<>(db.facts(spec, BuiltIns.ENTITY_ATTRS));
+    rules.addAll(db.facts(spec, BuiltIns.ENTITY_PREDS));
+    return rules;
   }
 
   /** Checks an entity against a spec. Either may be {@link Ids#NONE}: a tempid with no facts. */

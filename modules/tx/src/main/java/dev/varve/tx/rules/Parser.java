@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * operation = map | [db/add e a v] | [db/retract e a v?] | [db/retractEntity e]
  *           | [db/cas e a old new] | [db/unchangedSince e t] | [db/adoptTimeZones version]
  *           | [db/enableRights] | [db/setPolicy rules] | [db/withhold e a t v?]
- *           | [db/release e a t] | [function argument*]
+ *           | [db/release e a t v?] | [function argument*]
  * map       = {db/id e, attribute values, namespace/_name entities, db/ensure specs}
  * </pre>
  */
@@ -166,7 +166,8 @@ final class Parser {
         policy(place).withhold(op);
       }
       case PolicyOperations.RELEASE -> {
-        expect(op.size() == 4, "[db/release entity attribute t]", op, place);
+        expect(
+            op.size() == 4 || op.size() == 5, "[db/release entity attribute t value?]", op, place);
         policy(place).release(op);
       }
       default -> call(op, place);
