@@ -249,6 +249,19 @@ class ReadLogTest {
   }
 
   @Test
+  void aRefusedWriteLeavesNoneOfItsValues() {
+    http.ok("transact", "{'key': 'saved', 'data': [{'claim/number': 'C-1', 'claim/count': 7}]}");
+    String data = "{'db/doc': 'Secret'}, ['db/cas', ['claim/number', 'C-1'], 'claim/count', 0, 0]";
+    for (String key : List.of("'Secret'", "'Secret', 'attempt': -1", "'saved'")) {
+      String request = "{'key': %s, 'user': 'Secret', 'data': [%s]}".formatted(key, data);
+      assertThat(http.post("transact", request).at("error", "actual")).isNotNull();
+    }
+    assertThat(http.ok("reads", "{}", admin).column("request").toString())
+        .contains("claim/count")
+        .doesNotContain("Secret");
+  }
+
+  @Test
   void readsThatWereLostAreCountedOnceAcrossRestarts() throws IOException {
     http.close();
     Path obstacle = Files.createSymbolicLink(dir.resolve("reads/1-x.jsonl"), dir.resolve("none"));

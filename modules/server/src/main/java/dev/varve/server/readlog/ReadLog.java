@@ -29,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -140,9 +141,13 @@ public final class ReadLog implements AutoCloseable {
       try {
         return route.handler().apply(request);
       } catch (RuntimeException e) {
-        if (VarveException.from(e) instanceof ConflictException conflict
-            && conflict.detail().actual() != null) {
-          add(describe(route, request).with("error", conflict.code().label()), request);
+        if (VarveException.from(e) instanceof ConflictException conflict) {
+          Map<String, @Nullable Object> shown =
+              ShownByConflict.describe(conflict.detail(), request.fields().get("data"));
+          if (shown != null) {
+            Reply row = describe(route, request).with("error", conflict.code().label());
+            add(seriesOf(request.client().name()), ReadRow.encode(row, shown));
+          }
         }
         throw e;
       }
