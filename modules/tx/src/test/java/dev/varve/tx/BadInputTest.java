@@ -164,4 +164,12 @@ class BadInputTest {
     assertThatThrownBy(() -> speculate.apply("[:db/add 2097152 :claim/amount 1]"))
         .hasMessageContaining("has never existed");
   }
+
+  @Test
+  void anAmountWithThousandsSeparatorsIsRefused() {
+    int id = ledger.db().attribute("claim/code").id();
+    assertThat(ledger.refusal("{:claim/amount 1," + id + ",500}"))
+        .startsWith("invalid")
+        .contains("thousands separators");
+  }
 }

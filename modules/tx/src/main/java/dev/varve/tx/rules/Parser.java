@@ -208,6 +208,13 @@ final class Parser {
   private Ref map(Map<?, ?> map, Place place) {
     Ref entity = null;
     for (Map.Entry<?, ?> entry : map.entrySet()) {
+      // What a function returns was never text.
+      if (entry.getKey() instanceof Number number && callDepth == 0) {
+        throw place.invalid(
+            "the number "
+                + number
+                + " stands where the name of an attribute belongs. EDN takes a comma for a blank, so write numbers without thousands separators");
+      }
       if (GivenName.of(entry.getKey()).equals("db/id")) {
         if (entity != null) {
           throw place.invalid("a map gives db/id twice");
