@@ -7,6 +7,7 @@ import dev.varve.api.Connection;
 import dev.varve.api.Import;
 import dev.varve.api.ImportItem;
 import dev.varve.api.ImportWriter;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import java.nio.file.Path;
@@ -39,12 +40,13 @@ class ImportPassesTest {
     ImportWriter left;
     try (Connection varve = Embedded.open(folder)) {
       ImportWriter writer = varve.openImport("docs");
-      IntStream.range(0, 20_000).forEach(i -> writer.add(item(i)));
+      IntStream.range(0, 20_000)
+          .forEach(i -> writer.add(() -> item(i).request().withKey("docs/" + (i + 1))));
       writer.close();
       assertThat(varve.db().t()).isEqualTo(20_000);
       assertThatThrownBy(() -> writer.add(item(0))).hasMessageContaining("closed");
       passes(varve, 20_000);
-      assertThat(varve.db().t()).as("both ways give the same keys").isEqualTo(20_000);
+      assertThat(varve.db().t()).as("both ways share their keys").isEqualTo(20_000);
       left = varve.openImport("left");
     }
     assertThatThrownBy(
@@ -53,6 +55,23 @@ class ImportPassesTest {
               left.flush();
             })
         .isInstanceOf(VarveException.class);
+  }
+
+  @Test
+  void aWriterTakesNoNewTransactionForAnEqualOneThatWasSaved() {
+    try (Connection varve = Embedded.open(folder)) {
+      passes(varve, 1);
+      try (ImportWriter writer = varve.openImport("docs")) {
+        writer.add(item(0));
+        assertThatThrownBy(writer::flush)
+            .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID)
+            .hasMessageContaining("has no key");
+      }
+      try (ImportWriter writer = varve.openImport("docs")) {
+        writer.add(() -> item(0).request().withKey("own"));
+        assertThat(writer.flush().t()).isEqualTo(2);
+      }
+    }
   }
 
   private static int passes(Connection varve, int count) {

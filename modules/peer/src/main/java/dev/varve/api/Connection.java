@@ -120,7 +120,7 @@ public interface Connection extends AutoCloseable {
    * Starts an import of transactions that come over time, and are saved as they come. Nothing
    * checks whether a later one is already saved.
    *
-   * @param name as in {@link Import}. Each writer numbers its transactions from 1
+   * @param name makes no keys: a transaction without one of its own is {@code INVALID}
    */
   ImportWriter openImport(String name);
 

@@ -242,7 +242,7 @@ public final class Peer implements Connection {
   @Override
   public ImportWriter openImport(String name) {
     requireOpen();
-    return new ImportQueue(
+    return ImportQueue.ofKeyed(
         host, cluster, name, numbering.importCheck(), progress -> bases.acknowledged(progress.t()));
   }
 

@@ -59,6 +59,17 @@ class ImportOrderTest {
   }
 
   @Test
+  void inAnyOrderOneThatWasSavedWithoutItsKeyIsNotSavedAgain() {
+    run(letters("ab"));
+    assertThatThrownBy(() -> run(letters("aB").inAnyOrder()))
+        .hasMessageContaining("saved as \"f/2\"");
+    ImportWriter writer = writer();
+    rig.world.await(add(writer, "aB"));
+    assertThatThrownBy(() -> call(writer::flush)).hasMessageContaining("saved as \"f/2\"");
+    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "f/1", "f/2");
+  }
+
+  @Test
   void findsAnInsertionAfterItsMarkAndFarFromWhatIsSaved() {
     Import.Mark mark = run(letters("A")).saved();
     run(letters("AZ"));
@@ -211,7 +222,7 @@ class ImportOrderTest {
   }
 
   private ImportWriter writer() {
-    return new ImportQueue(rig.peer, rig.cluster, "f", item -> item, _ -> {});
+    return ImportQueue.ofWholeInput(rig.peer, rig.cluster, "f", _ -> {});
   }
 
   private CompletableFuture<Unit> add(ImportWriter writer, String letters) {

@@ -23,6 +23,17 @@ public final class CallOptions {
   @Option(names = "--edn", description = "Print EDN instead of JSON.")
   private boolean edn;
 
+  @Option(
+      names = "--format",
+      paramLabel = "json|edn",
+      description =
+          "The format of a file or of standard input. Default: edn if its name ends with .edn, or else json.")
+  private @Nullable Format inputFormat;
+
+  public DataFile file(String name) {
+    return new DataFile(name, inputFormat);
+  }
+
   public Format format() {
     return edn ? Format.EDN : Format.JSON;
   }

@@ -8,6 +8,7 @@ import dev.varve.model.VarveException;
 import dev.varve.server.format.Format;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,28 +18,46 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A JSON or EDN file of requests. The name {@code -} stands for standard input. */
-public record DataFile(String name) {
+/**
+ * A JSON or EDN file of requests. The name {@code -} stands for standard input.
+ *
+ * @param given its format. Without one it is EDN if its name says so, and otherwise JSON
+ */
+public record DataFile(String name, @Nullable Format given) {
+  /** Ends the message of an error of syntax, if nothing has said what the format is. */
+  public static final String FORMAT_ADVICE = ". If this is EDN, give --format edn";
+
   private static final Set<String> REQUEST_FIELDS = Set.of("data", "key", "user", "reason");
 
-  /** What JSON has outside its strings, or a comment that comes before any value. */
-  private static final Pattern JSON_TOKEN =
-      Pattern.compile("[\\s\\[\\]{},:]|-?[0-9][0-9.eE+-]*|true|false|null|;.*");
+  private static final Pattern STRING = Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"");
+
+  /** A text without its strings that has only JSON's tokens, with a separator among them. */
+  private static final Pattern JSON_TOKENS =
+      Pattern.compile(
+          "(?s)(?=.*[,:])(?:[\\s\\[\\]{},:]++|-?[0-9][0-9.eE+-]*+|true|false|null)*+(?:(?:;|#_).*)?");
+
+  public DataFile(String name) {
+    this(name, null);
+  }
 
   /** Tells whether an argument names such a file. */
   public static boolean isNamedBy(String argument) {
     return argument.equals("-") || argument.matches("(?i)[^\\[:=][^=]*\\.(json|edn)");
   }
 
-  /** Reads text whose format nothing names: as JSON if it is that, and otherwise as EDN. */
-  public static List<Object> readEither(byte[] bytes) {
+  /** Reads an argument of a command, which may be JSON or EDN. Faulty JSON is not taken for EDN. */
+  public static List<Object> readArgument(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     try {
       return Format.JSON.read(bytes);
     } catch (VarveException asJson) {
+      if (JSON_TOKENS.matcher(STRING.matcher(text).replaceAll(" ")).matches()) {
+        throw VarveException.invalid(
+            asJson.getMessage() + ". If this is EDN, leave out the commas");
+      }
       try {
         return Format.EDN.read(bytes);
       } catch (VarveException asEdn) {
@@ -69,43 +88,11 @@ public record DataFile(String name) {
         : name;
   }
 
-  /** Reads text in the format that this file's name says. */
-  List<Object> parse(byte[] bytes) {
-    Format format = format();
-    if (format != null) {
-      return format.read(bytes);
-    }
-    if (isJsonUpToAComment(Format.decode(bytes))) {
-      throw VarveException.invalid(
-          "this starts as JSON, which allows no \";\" or \"#_\". If it is EDN, put it in a file whose name ends with .edn");
-    }
-    return readEither(bytes);
-  }
-
-  /** Read as EDN, such a text would lose what follows the sign. */
-  static boolean isJsonUpToAComment(String text) {
-    Matcher token = JSON_TOKEN.matcher(text);
-    boolean begun = false;
-    for (int at = 0; at < text.length(); at++) {
-      char c = text.charAt(at);
-      if (begun && (c == ';' || text.startsWith("#_", at))) {
-        return true;
-      } else if (c == '"') {
-        for (at++; at < text.length() && text.charAt(at) != '"'; at++) {
-          at += text.charAt(at) == '\\' ? 1 : 0;
-        }
-      } else if (token.region(at, text.length()).lookingAt()) {
-        at = token.end() - 1;
-      } else {
-        return false;
-      }
-      begun |= c == '"' || c == ']';
-    }
-    return false;
-  }
-
-  /** Returns null if the name does not say. */
+  /** Returns null if none is given, and the name does not say. */
   public @Nullable Format format() {
+    if (given != null) {
+      return given;
+    }
     String plain = plainName();
     return switch (plain.substring(plain.lastIndexOf('.') + 1).toLowerCase(Locale.ROOT)) {
       case "json", "jsonl", "ndjson" -> Format.JSON;
@@ -153,11 +140,13 @@ public record DataFile(String name) {
     try (InputStream in = open()) {
       bytes = in.readAllBytes();
     }
+    Format format = format();
     List<Object> values;
     try {
-      values = parse(bytes);
+      values = (format == null ? Format.JSON : format).read(bytes);
     } catch (VarveException e) {
-      throw new VarveException(e.code(), name + ": " + e.getMessage(), e);
+      throw new VarveException(
+          e.code(), name + ": " + e.getMessage() + (format == null ? FORMAT_ADVICE : ""), e);
     }
     if (values.isEmpty()) {
       throw invalid("the file is empty");

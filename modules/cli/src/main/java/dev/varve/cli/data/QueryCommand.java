@@ -62,7 +62,7 @@ public final class QueryCommand extends Reads.Read {
   @Override
   Client.@Nullable Answer ask(Client client) throws IOException {
     if (DataFile.isNamedBy(query)) {
-      fields.putAll(new DataFile(query).query());
+      fields.putAll(options.file(query).query());
     } else {
       put("query", query);
     }

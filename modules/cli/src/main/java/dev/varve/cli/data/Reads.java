@@ -61,7 +61,7 @@ public final class Reads {
     void subject(String argument) throws IOException {
       int equals = argument.indexOf('=');
       if (DataFile.isNamedBy(argument)) {
-        fields.putAll(new DataFile(argument).request());
+        fields.putAll(options.file(argument).request());
       } else if (equals > 0 && !argument.startsWith("[")) {
         put("entity", List.of(argument.substring(0, equals), argument.substring(equals + 1)));
       } else {
@@ -115,7 +115,7 @@ public final class Reads {
     }
 
     static Object data(String argument) {
-      List<Object> values = DataFile.readEither(argument.getBytes(StandardCharsets.UTF_8));
+      List<Object> values = DataFile.readArgument(argument);
       if (values.size() != 1) {
         throw VarveException.invalid(Coercion.describe(argument) + " is not one JSON or EDN value");
       }
@@ -231,7 +231,7 @@ public final class Reads {
     @Override
     Client.Answer ask(Client client) throws IOException {
       if (file != null) {
-        fields.putAll(new DataFile(file).request());
+        fields.putAll(options.file(file).request());
       }
       putMoment("from", from);
       putMoment("to", to);

@@ -2,7 +2,6 @@ package dev.varve.cli.data;
 
 import dev.varve.cli.client.CallOptions;
 import dev.varve.cli.client.Client;
-import dev.varve.cli.client.DataFile;
 import dev.varve.cli.output.Console;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
@@ -13,9 +12,9 @@ import dev.varve.tx.protocol.TxProtocol;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +27,6 @@ import picocli.CommandLine.Parameters;
     name = "transact",
     description = "Commit the transactions in files, in order, and print each reply.")
 public final class Transact implements Callable<Integer> {
-  /** Starts the keys that this command draws. */
-  private static final String DRAWN = "varve-run-";
-
   @Mixin private final CallOptions options = new CallOptions();
 
   @Parameters(
@@ -41,7 +37,8 @@ public final class Transact implements Callable<Integer> {
 
   @Option(
       names = "--key",
-      description = "The retry key. With several transactions, KEY/1, KEY/2 and so on.")
+      description =
+          "The retry key. Of several transactions, those without keys get KEY/1, KEY/2 and so on.")
   private @Nullable String key;
 
   @Option(names = "--user", description = "The end user to record.")
@@ -50,39 +47,32 @@ public final class Transact implements Callable<Integer> {
   @Option(names = "--reason", description = "The reason to record.")
   private @Nullable String reason;
 
-  private record Item(String place, Map<String, @Nullable Object> fields) {
-    boolean isKeyless() {
-      return fields.get("key") == null;
+  /**
+   * A transaction of the input.
+   *
+   * @param number counts all of them from 1
+   * @param isKeyless whether it came without a key
+   */
+  record Item(String place, int number, boolean isKeyless, Map<String, @Nullable Object> fields) {
+    String key() {
+      return String.valueOf(fields.get("key"));
     }
   }
 
   @Override
   public Integer call() throws IOException {
+    if (key != null && key.isBlank()) {
+      throw VarveException.invalid("--key is empty");
+    }
     Client client = new Client(options.dir.get());
-    List<Item> items = new ArrayList<>();
-    for (String file : files) {
-      List<Map<String, @Nullable Object>> transactions = new DataFile(file).transactions();
-      for (int i = 0; i < transactions.size(); i++) {
-        items.add(
-            new Item(
-                transactions.size() == 1 ? file : file + ", transaction " + (i + 1),
-                transactions.get(i)));
-      }
-    }
-    String runKey = key != null ? key : DRAWN + UUID.randomUUID();
-    if (key == null && items.stream().anyMatch(Item::isKeyless)) {
-      Console.note("If this is cut short, run it again with --key " + runKey);
-    }
+    List<Item> items = read();
+    String runKey = key != null ? key : RunKeys.DRAWN + UUID.randomUUID();
+    giveKeys(client, runKey, items);
     for (int i = 0; i < items.size(); i++) {
       Map<String, @Nullable Object> fields = items.get(i).fields();
-      fields.putIfAbsent("user", user);
-      fields.putIfAbsent("reason", reason);
       boolean saved = false;
       try {
         boolean isNew = key == null && items.get(i).isKeyless();
-        if (items.get(i).isKeyless()) {
-          fields.put("key", i == 0 ? firstKey(client, runKey, items) : runKey + "/" + (i + 1));
-        }
         byte[] reply = send(client, fields, options.format(), options.limit(fields), isNew);
         saved = true;
         Console.print(options.format(), reply);
@@ -100,6 +90,53 @@ public final class Transact implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  private List<Item> read() throws IOException {
+    List<Item> items = new ArrayList<>();
+    for (String file : files) {
+      List<Map<String, @Nullable Object>> transactions = options.file(file).transactions();
+      for (int i = 0; i < transactions.size(); i++) {
+        Map<String, @Nullable Object> fields = transactions.get(i);
+        fields.putIfAbsent("user", user);
+        fields.putIfAbsent("reason", reason);
+        String place = transactions.size() == 1 ? file : file + ", transaction " + (i + 1);
+        items.add(new Item(place, items.size() + 1, fields.get("key") == null, fields));
+      }
+    }
+    return items;
+  }
+
+  private void giveKeys(Client client, String runKey, List<Item> items) {
+    RunKeys keys =
+        new RunKeys(
+            runKey,
+            items,
+            fields -> {
+              Client.Answer reply =
+                  client.call("/v1/transact", fields, Format.JSON, options.limit(fields));
+              return (Long) Objects.requireNonNull(reply.field("t"));
+            });
+    if (key == null) {
+      keys.give();
+      if (items.stream().anyMatch(Item::isKeyless)) {
+        Console.note("If this is cut short, run it again with --key " + runKey);
+      }
+      return;
+    }
+    try {
+      keys.giveAgain();
+    } catch (VarveException e) {
+      String advice =
+          e instanceof ConflictException
+              ? ". Put back what was saved, or give other transactions another --key"
+              : "";
+      // An inquiry never commits, so its outcome is not in doubt.
+      ErrorCode code = e.code() == ErrorCode.UNKNOWN_OUTCOME ? ErrorCode.UNAVAILABLE : e.code();
+      String problem =
+          code == e.code() ? e.getMessage() : "no writer said what is saved under " + runKey;
+      throw new VarveException(code, problem + ". This run saved nothing" + advice, e);
+    }
   }
 
   /**
@@ -145,26 +182,5 @@ public final class Transact implements Callable<Integer> {
       throw Verdicts.isVerdict(e) ? first : e;
     }
     return client.call("/v1/transact", fields, format, limit).body();
-  }
-
-  /**
-   * A lone transaction has the caller's key as it is, and the first of several has a number too. An
-   * earlier run may have had more or fewer, so the form that it saved comes first.
-   */
-  private String firstKey(Client client, String runKey, List<Item> items) {
-    String numbered = runKey + "/1";
-    if (runKey.startsWith(DRAWN)) {
-      return numbered;
-    }
-    Map<String, @Nullable Object> fields = new HashMap<>();
-    fields.put("query", "[:find [?key ...] :in $ [?key ...] :where [_ :db/txKey ?key]]");
-    fields.put("args", List.of(List.of(runKey, numbered)));
-    fields.put("sync", true);
-    fields.put("db", items.getFirst().fields().get("db"));
-    Object result =
-        client.call("/v1/query", fields, Format.JSON, options.limit(fields)).field("result");
-    return result instanceof List<?> found && found.size() == 1
-        ? String.valueOf(found.getFirst())
-        : items.size() == 1 ? runKey : numbered;
   }
 }

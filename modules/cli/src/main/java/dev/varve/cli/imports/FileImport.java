@@ -51,7 +51,7 @@ final class FileImport {
 
   /** The reading thread is not the host's, which on closing would wait for a quiet pipe. */
   private Import.Progress saveOnArrival() {
-    ImportQueue queue = new ImportQueue(host, cluster, name, item -> item, this::hasSaved);
+    ImportQueue queue = ImportQueue.ofWholeInput(host, cluster, name, this::hasSaved);
     CompletableFuture<Boolean> reading =
         CompletableFuture.supplyAsync(
             () -> {

@@ -30,13 +30,11 @@ import org.jspecify.annotations.Nullable;
 final class TransactionFile implements Iterator<ImportItem> {
   private static final int END = -1;
   private static final int LONGEST_TEXT = 256 << 20;
-  private static final int LOOK_AHEAD = 256;
   private static final Pattern POSITION = Pattern.compile("at line (\\d+), column (\\d+)");
 
-  /** How the first item of a list of transactions starts, unlike that of a list of operations. */
-  private static final Pattern TRANSACTION_START =
-      Pattern.compile(
-          "[\\[(](?:[\\s,]|;.*)*+(?:[\\[({\\])]|#)|\\{(?:[\\s,]|;.*)*+[\":](?:data|key|user|reason)[\"\\s\\[(]");
+  /** How a map's first key starts if the map is a transaction, and no operation. */
+  private static final Pattern FIELD =
+      Pattern.compile("[\":](?:data|key|user|reason)[\"\\s,;\\[(]");
 
   private final DataFile file;
   private final Format format;
@@ -129,7 +127,7 @@ final class TransactionFile implements Iterator<ImportItem> {
     file = input.file();
     Format named = given == null ? file.format() : given;
     format = named == null ? Format.JSON : named;
-    formatAdvice = named == null ? ". If this is EDN, give --format edn" : "";
+    formatAdvice = named == null ? DataFile.FORMAT_ADVICE : "";
     this.needsKeys = needsKeys;
     InputStream bytes = input.read();
     int mark = ImportInput.firstTwo(bytes);
@@ -192,19 +190,36 @@ final class TransactionFile implements Iterator<ImportItem> {
     return text;
   }
 
-  /** Reads no further than it must, since a pipe may have nothing more for a long time. */
-  @SuppressWarnings("JdkObsolete") // Only hitEnd tells whether more text could make a match.
+  /**
+   * Tells whether a list's first item is a transaction, and no operation. It reads no further than
+   * it must, since a pipe may have nothing more for a long time.
+   */
   private boolean atTransaction() {
-    while (true) {
-      int seen = Math.min(LOOK_AHEAD, limit - at);
-      Matcher start = TRANSACTION_START.matcher(new String(buffer, at, seen));
-      if (start.lookingAt()) {
-        return true;
-      }
-      if (!start.hitEnd() || seen == LOOK_AHEAD || peek(seen) == END) {
-        return false;
+    int opening = peek(0);
+    if ("[({".indexOf(opening) < 0) {
+      return false;
+    }
+    long start = dropped + at;
+    long startLine = line;
+    long startOfLine = lineStart;
+    at++;
+    skipBlank();
+    boolean found = opening == '{' ? atField() : "[({])#".indexOf(peek(0)) >= 0;
+    at = (int) (start - dropped);
+    line = startLine;
+    lineStart = startOfLine;
+    return found;
+  }
+
+  @SuppressWarnings("JdkObsolete") // Only hitEnd tells whether more text could make a match.
+  private boolean atField() {
+    for (int seen = 0; peek(seen) != END; ) {
+      Matcher field = FIELD.matcher(new String(buffer, at, ++seen));
+      if (field.matches() || !field.hitEnd()) {
+        return field.hasMatch();
       }
     }
+    return false;
   }
 
   /** Passes white space, commas, and EDN's comments and discarded forms. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.cli.client.DataFile;
 import dev.varve.model.text.Edn;
+import dev.varve.server.format.Format;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.Charset;
@@ -78,9 +79,21 @@ class TransactionFileTest {
   void aWholeFileOfJsonLosesNothingAfterASemicolonEither() throws IOException {
     Path path = Files.writeString(dir.resolve("a.txt"), "; Two\n[[\"a;\", 1]]; [[\"a\", 2]]");
     DataFile file = new DataFile(path.toString());
-    assertThatThrownBy(file::transactions).hasMessageContaining("starts as JSON");
+    assertThatThrownBy(file::transactions).hasMessageContaining("give --format edn");
     Files.writeString(path, "[[\"a\\\";\", 1]] [[:a 2]] ; Two");
-    assertThat(file.transactions()).hasSize(2);
+    assertThat(new DataFile(file.name(), Format.EDN).transactions()).hasSize(2);
+  }
+
+  @Test
+  void aCommentOfAnyLengthOrScriptMayOpenTheFirstTransaction() throws IOException {
+    for (String comment : List.of(";; Åland~", ";" + "x".repeat(700_000) + "~", "#_ :old~")) {
+      assertThat(read("a.edn", StandardCharsets.UTF_8, "[[" + comment + "{:a 1}] [{:a 2}]]"))
+          .containsExactly("1 [{:a 1}]", "2 [{:a 2}]");
+      assertThat(read("a.edn", StandardCharsets.UTF_8, "[{" + comment + ":data []}]"))
+          .containsExactly("1 []");
+      assertThat(read("a.edn", StandardCharsets.UTF_8, "[[" + comment + ":db/add]]"))
+          .containsExactly("1 [[:db/add]]");
+    }
   }
 
   @Test

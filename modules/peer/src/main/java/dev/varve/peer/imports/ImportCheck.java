@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,28 @@ final class ImportCheck {
   }
 
   Supplier<@Nullable Entry> uncheckedRest() {
-    return input.rest();
+    return job.ordered() ? input.rest() : unordered(encoder, writer, input.rest());
+  }
+
+  /**
+   * Checks an input that is saved as it comes. The writer compares each transaction with the one
+   * that has its key, so what is left is whether more without keys were saved than it now has.
+   */
+  static Supplier<@Nullable Entry> unordered(
+      ImportEncoder encoder, Importer writer, Supplier<@Nullable Entry> source) {
+    AtomicBoolean isChecked = new AtomicBoolean();
+    return () -> {
+      Entry entry = source.get();
+      if (entry != null && !isChecked.get() && encoder.hasOwnKey(entry)) {
+        String key = encoder.keyOf(entry.number());
+        long t = writer.saved(List.of(key)).getFirst().t();
+        if (t > 0) {
+          throw PlaceKeys.displaced(entry.place(), key, t);
+        }
+        isChecked.set(true);
+      }
+      return entry;
+    };
   }
 
   /** Checks all that follows the prefix, and hands it on in batches. */
@@ -125,19 +147,10 @@ final class ImportCheck {
   private Found unchanged(Found found) {
     Entry entry = found.entry();
     if (found.saved().t() > 0 && !found.isSaved()) {
-      throw conflict(
-          "%s: this has changed since it was imported, or repeats a key: the key %s was saved at t = %s with other data"
-              .formatted(entry.place(), Coercion.describe(entry.key()), found.saved().t()),
-          entry.key(),
-          found.saved().t());
+      throw PlaceKeys.changed(entry.place(), entry.key(), found.saved().t());
     }
     if (found.displacedT() > 0) {
-      String key = encoder.keyOf(entry.number());
-      throw conflict(
-          "%s: this has changed since it was imported: a transaction without a key was in its place, and was saved as %s at t = %s"
-              .formatted(entry.place(), Coercion.describe(key), found.displacedT()),
-          key,
-          found.displacedT());
+      throw PlaceKeys.displaced(entry.place(), encoder.keyOf(entry.number()), found.displacedT());
     }
     return found;
   }
@@ -151,7 +164,7 @@ final class ImportCheck {
       firstNewT = writer.saved(List.of(first.key())).getFirst().t();
     }
     if (firstNewT == 0 || t < firstNewT) {
-      throw conflict(
+      throw PlaceKeys.conflict(
           "%s: this %s, but the key %s, which belongs later, was saved at t = %s"
               .formatted(
                   first.place(),
@@ -161,11 +174,5 @@ final class ImportCheck {
           key,
           t);
     }
-  }
-
-  private static ConflictException conflict(String message, String key, long t) {
-    return new ConflictException(
-        message,
-        new ConflictException.Detail(ConflictException.Reason.KEY_REUSED, List.of("key"), key, t));
   }
 }

@@ -57,7 +57,7 @@ final class ImportEncoder {
   private static final int MOST_WORKERS = 16;
 
   private final Host host;
-  private final String name;
+  private final PlaceKeys keys;
   private final Supplier<@Nullable ImportItem> items;
   private final Deque<CompletableFuture<Batch>> batches = new ArrayDeque<>();
   private final Deque<Entry> entries = new ArrayDeque<>();
@@ -74,7 +74,7 @@ final class ImportEncoder {
    */
   ImportEncoder(Host host, String name, long passed, Supplier<@Nullable ImportItem> items) {
     this.host = host;
-    this.name = name;
+    this.keys = new PlaceKeys(name);
     this.listed = passed;
     this.items = items;
   }
@@ -135,7 +135,11 @@ final class ImportEncoder {
 
   /** Returns the key of a transaction that has none of its own. */
   String keyOf(long number) {
-    return name + "/" + number;
+    return keys.keyOf(number);
+  }
+
+  boolean hasOwnKey(Entry entry) {
+    return !entry.key().equals(keyOf(entry.number()));
   }
 
   /** Throws the reason, if {@link #next} ended early. */

@@ -78,19 +78,15 @@ final class ImportLookups {
     List<String> keys = new ArrayList<>();
     for (Entry entry : batch) {
       keys.add(entry.key());
-      if (hasOwnKey(entry)) {
+      if (encoder.hasOwnKey(entry)) {
         keys.add(encoder.keyOf(entry.number()));
       }
     }
     Iterator<Saved> saved = writer.saved(keys).iterator();
     List<Found> found = new ArrayList<>();
     for (Entry entry : batch) {
-      found.add(new Found(entry, saved.next(), hasOwnKey(entry) ? saved.next().t() : 0));
+      found.add(new Found(entry, saved.next(), encoder.hasOwnKey(entry) ? saved.next().t() : 0));
     }
     return found;
-  }
-
-  private boolean hasOwnKey(Entry entry) {
-    return !entry.key().equals(encoder.keyOf(entry.number()));
   }
 }

@@ -3,6 +3,7 @@ package dev.varve.peer.imports;
 import dev.varve.api.Import;
 import dev.varve.api.ImportItem;
 import dev.varve.api.ImportWriter;
+import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -12,6 +13,7 @@ import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,22 +35,66 @@ public final class ImportQueue implements ImportWriter {
   private long added;
   private boolean closed;
 
-  /** Each item is replaced by what the check makes of it. */
-  public ImportQueue(
+  /** Refuses to be made without a key. */
+  private record Keyed(ImportItem item) implements ImportItem {
+    @Override
+    public TxRequest request() {
+      TxRequest request = item.request();
+      if (request.key() == null) {
+        throw VarveException.invalid(
+            "this has no key, so it could be taken for an equal one that another writer saved. Give it one with withKey, or use importAll");
+      }
+      return request;
+    }
+
+    @Override
+    public String place(long number) {
+      return item.place(number);
+    }
+
+    @Override
+    public int bytes() {
+      return item.bytes();
+    }
+  }
+
+  /** Opens one whose items need keys. Each is replaced by what the check makes of it. */
+  public static ImportQueue ofKeyed(
       Host host,
       Cluster cluster,
       String name,
       UnaryOperator<ImportItem> check,
       Consumer<Import.Progress> listener) {
+    return new ImportQueue(
+        host, cluster, name, item -> new Keyed(check.apply(item)), listener, false);
+  }
+
+  /** Opens one that every run gives its input from the start, so that places can serve as keys. */
+  public static ImportQueue ofWholeInput(
+      Host host, Cluster cluster, String name, Consumer<Import.Progress> listener) {
+    return new ImportQueue(host, cluster, name, item -> item, listener, true);
+  }
+
+  private ImportQueue(
+      Host host,
+      Cluster cluster,
+      String name,
+      UnaryOperator<ImportItem> check,
+      Consumer<Import.Progress> listener,
+      boolean hasPlaceKeys) {
     this.host = host;
     this.check = check;
     Importer importer = new Importer(host, cluster, name, listener.andThen(this::advance));
     ImportEncoder encoder = new ImportEncoder(host, name, 0, this::poll);
+    Supplier<ImportEncoder.@Nullable Entry> source =
+        hasPlaceKeys
+            ? ImportCheck.unordered(encoder, importer, encoder::nextOrThrow)
+            : encoder::nextOrThrow;
     host.spawnHeavy(
             "import-sender",
             () -> {
               while (awaitItem()) {
-                importer.sendAll(encoder::nextOrThrow);
+                importer.sendAll(source);
               }
               return Unit.UNIT;
             })

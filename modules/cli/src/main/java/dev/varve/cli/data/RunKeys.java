@@ -1,0 +1,156 @@
+package dev.varve.cli.data;
+
+import dev.varve.cli.data.Transact.Item;
+import dev.varve.model.Coercion;
+import dev.varve.model.ConflictException;
+import dev.varve.model.VarveException;
+import dev.varve.peer.imports.PlaceKeys;
+import dev.varve.tx.Limits;
+import dev.varve.tx.Verdicts;
+import dev.varve.tx.protocol.TxProtocol;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives keys to those transactions of one {@code varve transact} that have none, and checks the
+ * input against what earlier runs saved under its name. It asks the writer by inquiries, which
+ * never commit, since a policy may hide keys from a query.
+ */
+final class RunKeys {
+  /** Starts the names that the command draws. */
+  static final String DRAWN = "varve-run-";
+
+  /**
+   * What the writer knows of a key.
+   *
+   * @param t the transaction that has it, or 0
+   * @param isSame whether that is the request with which it was asked about
+   * @param refused the highest attempt that was refused, unless it is saved
+   */
+  private record Standing(long t, boolean isSame, long refused) {}
+
+  private final PlaceKeys keys;
+  private final List<Item> items;
+  private final List<Item> keyless;
+  private final List<Item> keyed;
+  private final ToLongFunction<Map<String, @Nullable Object>> transact;
+
+  /** Takes the call that sends a request and returns its t. */
+  RunKeys(String name, List<Item> items, ToLongFunction<Map<String, @Nullable Object>> transact) {
+    this.keys = new PlaceKeys(name);
+    this.items = items;
+    this.keyless = items.stream().filter(Item::isKeyless).toList();
+    this.keyed = items.stream().filter(item -> !item.isKeyless()).toList();
+    this.transact = transact;
+  }
+
+  /** Gives the keys of a name that no run has had. */
+  void give() {
+    for (int i = 0; i < keyless.size(); i++) {
+      keyless.get(i).fields().put("key", keys.keyOf(i + 1));
+    }
+  }
+
+  /** Gives the keys, and throws a conflict if the input might save a transaction a second time. */
+  void giveAgain() {
+    give();
+    String first = firstKey();
+    if (!keyless.isEmpty()) {
+      keyless.getFirst().fields().put("key", first);
+    }
+    // Without keys of their own, the first that differs is refused before any new one is sent.
+    if (!keyed.isEmpty()) {
+      keyless.forEach(this::requireUnchanged);
+      String next = keyless.isEmpty() ? first : keys.keyOf(keyless.size() + 1);
+      long t = keyed.stream().anyMatch(item -> item.key().equals(next)) ? 0 : ask(next).t();
+      if (t > 0) {
+        throw PlaceKeys.displaced(keyed.getFirst().place(), next, t);
+      }
+    }
+  }
+
+  private void requireUnchanged(Item item) {
+    Standing own = ask(item.key(), item.fields());
+    if (own.t() > 0 && !own.isSame()) {
+      throw PlaceKeys.changed(item.place(), item.key(), own.t());
+    }
+    // Release 0.5.0 counted the transactions with keys too.
+    String former = keys.keyOf(item.number());
+    long t = own.t() > 0 || former.equals(item.key()) ? 0 : ask(former).t();
+    if (t > 0) {
+      throw PlaceKeys.conflict(
+          "%s: an earlier release saved a transaction from this place, at t = %s. If it is this one, give it the key %s"
+              .formatted(item.place(), t, Coercion.describe(former)),
+          former,
+          t);
+    }
+  }
+
+  /**
+   * A lone transaction has the caller's name as it is, and the first of several has a number too.
+   * An earlier run may have had more or fewer, so the form that it saved comes first.
+   */
+  private String firstKey() {
+    String numbered = keys.keyOf(1);
+    if (keys.name().startsWith(DRAWN)) {
+      return numbered;
+    }
+    String usual = items.size() == 1 ? keys.name() : numbered;
+    String other = items.size() == 1 ? numbered : keys.name();
+    if (other.length() > Limits.NAME_LENGTH
+        || keyed.stream().anyMatch(item -> item.key().equals(other))
+        || ask(usual).t() > 0) {
+      return usual;
+    }
+    Standing standing = ask(other);
+    return standing.t() > 0 || (!keyless.isEmpty() && !shutOut(other, standing)) ? other : usual;
+  }
+
+  /**
+   * Has a key refused, since an earlier run's request may still be held up with it. Returns false
+   * if that has been saved instead.
+   */
+  private boolean shutOut(String key, Standing standing) {
+    Map<String, @Nullable Object> invalid = request(List.of("no operation"));
+    invalid.put("key", key);
+    invalid.put("attempt", standing.refused() + 1);
+    try {
+      transact.applyAsLong(invalid);
+    } catch (VarveException e) {
+      if (!Verdicts.isVerdict(e)) {
+        throw e;
+      }
+    }
+    return ask(key).t() == 0;
+  }
+
+  private Standing ask(String key) {
+    return ask(key, request(List.of()));
+  }
+
+  private Standing ask(String key, Map<String, @Nullable Object> request) {
+    Map<String, @Nullable Object> inquiry = new HashMap<>(request);
+    inquiry.put("key", key);
+    inquiry.put("attempt", TxProtocol.Relayed.INQUIRY);
+    try {
+      return new Standing(transact.applyAsLong(inquiry), true, 0);
+    } catch (ConflictException e) {
+      String actual = String.valueOf(e.detail().actual());
+      return switch (e.detail().reason()) {
+        case KEY_REUSED -> new Standing(Long.parseLong(actual), false, 0);
+        case REFUSED_BEFORE -> new Standing(0, false, Long.parseLong(actual));
+        default -> throw e;
+      };
+    }
+  }
+
+  private Map<String, @Nullable Object> request(List<?> data) {
+    Map<String, @Nullable Object> fields = new HashMap<>();
+    fields.put("data", data);
+    fields.put("db", items.getFirst().fields().get("db"));
+    return fields;
+  }
+}

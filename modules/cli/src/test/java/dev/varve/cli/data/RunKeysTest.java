@@ -1,0 +1,143 @@
+package dev.varve.cli.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.api.Connection;
+import dev.varve.api.Sender;
+import dev.varve.cli.data.Transact.Item;
+import dev.varve.model.ConflictException;
+import dev.varve.model.Index;
+import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
+import dev.varve.node.Embedded;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletionException;
+import java.util.stream.StreamSupport;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs edited inputs again. A payment is a number, which is negative if it has its own key. */
+class RunKeysTest {
+  private static Connection varve;
+
+  @BeforeAll
+  static void open(@TempDir Path folder) {
+    varve = Embedded.open(folder);
+  }
+
+  @AfterAll
+  static void close() {
+    varve.close();
+  }
+
+  @Test
+  void anEditedInputSavesEachPaymentOnceOrIsRefused() {
+    int accepted = 0;
+    for (int seed = 0; seed < 60; seed++) {
+      Random random = new Random(seed);
+      String name = (seed % 2 == 0 ? RunKeys.DRAWN : "own-") + seed;
+      List<Integer> input = new ArrayList<>();
+      int payments = 0;
+      for (int run = 0; run < 4; run++) {
+        for (int edit = random.nextInt(3); edit >= 0; edit--) {
+          int at = random.nextInt(Math.max(1, input.size()));
+          switch (input.size() < 2 ? 0 : random.nextInt(5)) {
+            case 1 -> input.remove(at);
+            case 2 -> input.set(at, -Math.abs(input.get(at)));
+            case 3 -> Collections.shuffle(input, random);
+            default ->
+                input.add(
+                    random.nextInt(input.size() + 1),
+                    ++payments * (random.nextInt(3) == 0 ? -1 : 1));
+          }
+        }
+        try {
+          run(name, input, random.nextInt(3) == 0 ? 1 : input.size());
+          accepted++;
+        } catch (ConflictException e) {
+          assertThat(e.detail().reason()).isEqualTo(ConflictException.Reason.KEY_REUSED);
+          assertThat(run).isPositive();
+        }
+        assertThat(saved(name))
+            .as("seed %d, run %d of %s", seed, run, input)
+            .doesNotHaveDuplicates();
+      }
+    }
+    assertThat(accepted).isGreaterThan(80);
+  }
+
+  @Test
+  void aPaymentMayMoveAmongThoseWithKeys() {
+    run("moved", List.of(-1, 2), 2);
+    run("moved", List.of(2), 1);
+    run("moved", List.of(-3, -1, 2, 4), 4);
+    assertThat(saved("moved"))
+        .containsExactlyInAnyOrder("moved 1", "moved 2", "moved 3", "moved 4");
+  }
+
+  @Test
+  void anEarlierRunsRequestThatIsHeldUpUnderTheOtherFormSavesNothing() {
+    run("held", List.of(1, 2), 2);
+    assertThatThrownBy(() -> transact(payment("held", 1, "held")))
+        .isInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void aPaymentThatTheLastReleaseNumberedAmongAllIsNotSavedAgain() {
+    transact(payment("former", 2, "former/2"));
+    assertThatThrownBy(() -> run("former", List.of(-1, 2), 2))
+        .hasMessageContaining("give it the key \"former/2\"");
+  }
+
+  /** Sends the first so many, and requires them to be saved. */
+  private static void run(String name, List<Integer> input, int sent) {
+    List<Item> items = new ArrayList<>();
+    for (int payment : input) {
+      String key = payment < 0 ? name + payment : null;
+      items.add(new Item("here", items.size() + 1, key == null, payment(name, payment, key)));
+    }
+    new RunKeys(name, items, RunKeysTest::transact).giveAgain();
+    for (int i = 0; i < sent; i++) {
+      // The command sends a refused key anew.
+      items.get(i).fields().put("attempt", 99L);
+      transact(items.get(i).fields());
+      assertThat(saved(name)).contains(name + " " + Math.abs(input.get(i)));
+    }
+  }
+
+  private static Map<String, Object> payment(String name, int payment, String key) {
+    Map<String, Object> fields = new HashMap<>();
+    fields.put("data", List.of(Map.of("db/doc", name + " " + Math.abs(payment))));
+    fields.put("key", key);
+    return fields;
+  }
+
+  private static long transact(Map<String, Object> fields) {
+    Sender sender =
+        new Sender(null, null, null, Duration.ZERO, (Long) fields.getOrDefault("attempt", 0L));
+    TxRequest request =
+        TxRequest.of((List<?>) fields.get("data")).withKey((String) fields.get("key"));
+    try {
+      return varve.transactFor(sender, request, Duration.ofMinutes(1)).join().t();
+    } catch (CompletionException e) {
+      throw VarveException.from(e);
+    }
+  }
+
+  private static List<String> saved(String name) {
+    return StreamSupport.stream(varve.db().datoms(Index.AEVT, "db/doc").spliterator(), false)
+        .map(fact -> (String) fact.v())
+        .filter(text -> text.startsWith(name + " "))
+        .toList();
+  }
+}
