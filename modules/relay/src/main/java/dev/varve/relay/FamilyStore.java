@@ -165,11 +165,6 @@ final class FamilyStore {
     return locations.touch(family, t);
   }
 
-  /** Returns the page and the checksum of a family's directory, which each write replaces. */
-  long location(long family) {
-    return locations.get(family);
-  }
-
   long lastUse(long family) {
     return locations.stamp(family);
   }

@@ -8,7 +8,6 @@ import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.db.history.Sieve;
 import dev.varve.db.memory.ReadMemory;
-import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
@@ -33,11 +32,7 @@ final class QueryBackend implements Backend {
   static final int QUICK_BYTES = 1 << 20;
   private static final int MOST_BYTES = 4 << 20;
 
-  /** A shorter list is likely to read more of its entities anyway. */
-  private static final int LONG_LIST = 8;
-
   private final RelayDb db;
-  private final ListedValues listed;
   private final TieredDb tiered;
   private final boolean countsSteps;
   private final LongObjectHashMap<History> families = new LongObjectHashMap<>();
@@ -46,8 +41,7 @@ final class QueryBackend implements Backend {
   private int valuesAsked;
 
   /** Takes whether the reader bounds its own work. If not, it is refused all that is giant. */
-  QueryBackend(RelayDb db, ListedValues listed, boolean countsSteps) {
-    this.listed = listed;
+  QueryBackend(RelayDb db, boolean countsSteps) {
     this.db = db;
     this.tiered = db.tiered;
     this.countsSteps = countsSteps;
@@ -56,22 +50,6 @@ final class QueryBackend implements Backend {
   @Override
   public @Nullable History peekEntity(long e) {
     return Ids.member(e) == 0 && Ids.isOrdinary(e) ? held(firstMembers, Ids.family(e), e) : null;
-  }
-
-  @Override
-  public @Nullable Datom peekValue(long e, int a, long t) {
-    if (Ids.member(e) != 0 || !Ids.isOrdinary(e) || firstMembers.containsKey(Ids.family(e))) {
-      return null;
-    }
-    Attribute attribute = schema().attribute(a);
-    if (attribute == null || attribute.everMany()) {
-      return null;
-    }
-    Datom known = listed.get(e, a, t);
-    if (++valuesAsked > LONG_LIST && known == null) {
-      keep(firstMembers, Ids.family(e), listed.read(e, a));
-    }
-    return known;
   }
 
   @Override

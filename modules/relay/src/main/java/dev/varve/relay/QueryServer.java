@@ -53,14 +53,12 @@ final class QueryServer {
   private final RelayDb db;
   private final Gate gate;
   private final Datalog datalog;
-  private final ListedValues listed;
   private final LongAdder answered;
   private final LongAdder declined;
 
   private QueryServer(Host host, RelayDb db, Gate gate) {
     this.db = db;
     this.gate = gate;
-    listed = new ListedValues(db.families, host.heapBytes() / 32);
     datalog = Datalog.forShortQueries(host, () -> db.latest().allowance());
     answered =
         host.metrics().counter("relay_queries", "Queries and histories that were run for peers");
@@ -192,7 +190,7 @@ final class QueryServer {
   private Db valueAt(long t, long namesT, boolean countsSteps) {
     Db newest = db.latest();
     Db value =
-        new QueryBackend(db, listed, countsSteps)
+        new QueryBackend(db, countsSteps)
             .value(t, newest.schema().asOf(t), newest.nextFamily() - 1);
     return ((Snapshot) value).withToday((held, _) -> held.asOf(namesT));
   }
