@@ -19,9 +19,20 @@ public record TextSearch(List<List<Word>> phrases) {
       Pattern.compile(
           "[\\s\\x{85}\\x{A0}\\x{2000}-\\x{200A}\\x{2028}\\x{2029}\\x{202F}\\x{3000}]+");
 
-  /** What other systems take for an operator. As a plain word it would give a misleading answer. */
+  /**
+   * What other systems take for an operator, anywhere in a term. As plain words it would give a
+   * misleading answer.
+   */
   private static final Pattern OPERATOR =
-      Pattern.compile("OR|NOT|[-!].+|.*\\|.*|.*~[0-9.]*|.*\\^[0-9.]+");
+      Pattern.compile(
+          String.join(
+              "|",
+              // A minus, a dash or a ! that starts something.
+              "(?<![^(\\[{,;+&])[-!\\x{2010}-\\x{2015}\\x{2212}\\x{FE63}\\x{FF01}\\x{FF0D}].",
+              "(?<![^()\\[\\]{}])(OR|NOT|AND)(?![^()\\[\\]{}\"])",
+              "(~[0-9.]*|\\^[0-9.]+)(?![^)\\]}\"])",
+              "[\\w\\P{ASCII})](\\?+|&&)[\\w\\P{ASCII}(]",
+              "\\|"));
 
   /** A word as the {@link Tokenizer} gives it, or the start of one. */
   public record Word(String text, boolean isPrefix) {
@@ -50,8 +61,13 @@ public record TextSearch(List<List<Word>> phrases) {
         phrases.add(phrase(parts[i], typed));
         continue;
       }
-      for (String term : SPACES.split(parts[i], -1)) {
-        if (OPERATOR.matcher(term).matches()) {
+      // The last term keeps the quote that it touches, so that -"a phrase" shows its operator.
+      for (String term : SPACES.split(i + 1 < parts.length ? parts[i] + '"' : parts[i], -1)) {
+        String words = term.replace("\"", "");
+        if (words.equals("AND")) {
+          continue;
+        }
+        if (OPERATOR.matcher(term).find()) {
           throw bad(
               typed,
               "has an operator in "
@@ -59,9 +75,7 @@ public record TextSearch(List<List<Word>> phrases) {
                   + ", and a search takes none: put it in double quotes to find it as text, or"
                   + " combine searches with a query's or and not");
         }
-        if (!term.equals("AND")) {
-          phrases.add(phrase(term, typed));
-        }
+        phrases.add(phrase(words, typed));
       }
     }
     phrases.removeIf(List::isEmpty);

@@ -29,6 +29,46 @@ class TextSearchTest {
   }
 
   @Test
+  void noQuoteOrBracketHidesAnOperator() {
+    """
+    hail -"water damage"
+    hail !“water damage”
+    "hail"-"roof"
+    hail AND (-roof)
+    hail -(roof wind)
+    hail [!roof]
+    hail,-roof
+    hail +-roof
+    hail –roof
+    hail −"water damage"
+    hail AND (NOT roof)
+    hail NOT(roof)
+    hail NOT"water damage"
+    (hail)OR(fire)
+    (hail)AND(fire)
+    hail AND(fire)
+    hail&&fire
+    (hail~)
+    (hail^2)
+    h?il
+    """
+        .lines()
+        .forEach(search ->
+            assertThatThrownBy(() -> TextSearch.parse(search), search)
+                .hasMessageContaining("operator"));
+    assertThat(
+            List.of(
+                "(hail) AND (skylight)",
+                "hail && skylight",
+                "(C-4242)",
+                "hail--broke",
+                "(c)-4242",
+                "hail!",
+                "\"-hail\""))
+        .allMatch(search -> TextSearch.parse(search).matches(NOTE));
+  }
+
+  @Test
   void aSearchThatCouldMeanSomethingElseIsRefused() {
     Map.of(
             "no word", List.of("", " ?! ", "\"\"", "AND"),
