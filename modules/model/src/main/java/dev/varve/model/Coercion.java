@@ -169,8 +169,7 @@ public final class Coercion {
     try {
       Object parsed = given instanceof String text ? LocalDate.parse(text) : given;
       if (parsed instanceof LocalDate date
-          && date.getYear() >= 0
-          && date.getYear() <= 9999
+          && hasFourDigitYear(date)
           // The JDK also accepts a longer year with a sign, such as +02024.
           && !(given instanceof String text && text.startsWith("+"))) {
         return date;
@@ -179,6 +178,10 @@ public final class Coercion {
       throw new VarveException(ErrorCode.INVALID, notADate(given), e);
     }
     throw VarveException.invalid(notADate(given));
+  }
+
+  static boolean hasFourDigitYear(LocalDate date) {
+    return date.getYear() >= 0 && date.getYear() <= 9999;
   }
 
   private static String notADate(Object given) {

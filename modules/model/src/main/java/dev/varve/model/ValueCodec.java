@@ -128,15 +128,37 @@ public final class ValueCodec {
 
   /** UTF-8 has no form for half a surrogate pair, and would store a question mark in its place. */
   public static String wellFormed(String text) {
+    int half = firstHalfPair(text);
+    if (half >= 0) {
+      throw VarveException.invalid(
+          "the string that starts %s has half a surrogate pair at character %d"
+              .formatted(Coercion.describe(text.substring(0, half)), half + 1));
+    }
+    return text;
+  }
+
+  /** Returns the index of the first surrogate that lacks its other half, or -1. */
+  public static int firstHalfPair(String text) {
     for (int i = 0; i < text.length(); i++) {
       if (Character.isSurrogate(text.charAt(i))
           && !Character.isSupplementaryCodePoint(text.codePointAt(i++))) {
-        throw VarveException.invalid(
-            "the string that starts %s has half a surrogate pair at character %d"
-                .formatted(Coercion.describe(text.substring(0, i - 1)), i));
+        return i - 1;
       }
     }
-    return text;
+    return -1;
+  }
+
+  /**
+   * Tells whether a fact can have a value. One that a query makes may be beyond its type's bounds.
+   */
+  public static boolean canBeStored(@Nullable Object value) {
+    return switch (value) {
+      case String text -> firstHalfPair(text) < 0;
+      case URI uri -> firstHalfPair(uri.toString()) < 0;
+      case LocalDate date -> Coercion.hasFourDigitYear(date);
+      case List<?> tuple -> tuple.stream().allMatch(ValueCodec::canBeStored);
+      case null, default -> true;
+    };
   }
 
   private static @Nullable Object read(ByteReader in, int depth) {

@@ -6,6 +6,7 @@ import dev.varve.model.Attribute;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
+import dev.varve.model.ValueCodec;
 import dev.varve.model.ValueType;
 import dev.varve.query.budget.Budget;
 import dev.varve.query.value.Inputs;
@@ -97,11 +98,13 @@ public record Probe(
 
   private static @Nullable Object read(
       Db db, Clause.Pattern pattern, Attribute attribute, Object held, Misfits misfits) {
-    return switch (pattern.reading()) {
-      case TYPED -> value(attribute, held);
-      case IF_IT_FITS -> misfits.valueIfItFits(attribute, held);
-      case MUST_FIT -> Names.known(db).coerce(attribute, held);
-    };
+    Object value =
+        switch (pattern.reading()) {
+          case TYPED -> held;
+          case IF_IT_FITS -> misfits.valueIfItFits(attribute, held);
+          case MUST_FIT -> Names.known(db).coerce(attribute, held);
+        };
+    return value == null ? null : value(attribute, value);
   }
 
   /** Returns something in a row as an entity, or {@link Ids#NONE}. */
@@ -116,6 +119,7 @@ public record Probe(
   /** Returns something in a row as a value of an attribute, or null if no datom can have it. */
   public static @Nullable Object value(Attribute attribute, Object held) {
     return Inputs.typeOf(held) == (attribute.isRef() ? ValueType.LONG : attribute.type())
+            && ValueCodec.canBeStored(held)
         ? held
         : null;
   }

@@ -4,6 +4,7 @@ import dev.varve.db.Db;
 import dev.varve.db.history.Sieve;
 import dev.varve.model.Attribute;
 import dev.varve.model.Scan;
+import dev.varve.model.ValueCodec;
 import dev.varve.model.Values;
 import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Probe;
@@ -160,7 +161,9 @@ final class Hints {
             : test.reading() == Clause.Reading.TYPED
                 ? Probe.value(attribute, held)
                 : Inputs.valueIfItFits(db, attribute, held);
-    return attribute == null || value == null ? null : new Held(attribute.id(), value);
+    return attribute == null || value == null || !ValueCodec.canBeStored(value)
+        ? null
+        : new Held(attribute.id(), value);
   }
 
   private static @Nullable Object common(Term term, List<Probe> probes) {

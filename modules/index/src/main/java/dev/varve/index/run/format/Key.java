@@ -190,8 +190,25 @@ public final class Key {
     }
   }
 
+  /**
+   * A bound may have half a surrogate pair, which UTF-8 lacks. A first half sorts just below the
+   * characters that start with it, and a second half above every character.
+   */
   private void text(int kind, String text) {
-    escaped(kind, text.getBytes(StandardCharsets.UTF_8));
+    int half = ValueCodec.firstHalfPair(text);
+    if (half < 0) {
+      escaped(kind, text.getBytes(StandardCharsets.UTF_8));
+      return;
+    }
+    boolean isFirst = Character.isHighSurrogate(text.charAt(half));
+    int nearest =
+        isFirst
+            ? Character.toCodePoint(text.charAt(half), Character.MIN_LOW_SURROGATE)
+            : Character.MAX_CODE_POINT;
+    byte[] bytes =
+        (text.substring(0, half) + Character.toString(nearest)).getBytes(StandardCharsets.UTF_8);
+    bytes[bytes.length - 1] += (byte) (isFirst ? -1 : 1);
+    escaped(kind, bytes);
   }
 
   /** Writes 0 as 1 1 and 1 as 1 2, so that a lone 0 can end the part. */
