@@ -12,6 +12,7 @@ import dev.varve.model.ValueCodec;
 import dev.varve.model.ValueSet;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
+import dev.varve.model.text.EdnList;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
@@ -102,7 +103,9 @@ public final class DataCodec {
       writeAll(out, map.values(), depth);
     } else if (value instanceof Set<?> set && (!isAnswer || set instanceof ValueSet)) {
       writeAll(out.writeByte(SET), set, depth);
-    } else if (value instanceof List<?> list) {
+    } else if (value instanceof List<?> list && !(list instanceof EdnList)) {
+      // Parentheses mark a call, and a plain list in their place would be taken for a constant.
+
       writeAll(out.writeByte(LIST), list, depth);
     } else if (value instanceof Map || value instanceof Collection) {
       throw VarveException.invalid("a " + value.getClass().getName() + " cannot be sent");

@@ -306,7 +306,8 @@ public final class Datalog {
     for (int i = 0; i < find.columns().size(); i++) {
       if (find.columns().get(i) instanceof Find.Pulled pulled) {
         Db db = Syntax.at("pull", () -> context.database(pulled.source()));
-        PullPattern pattern = PullPattern.parse(argument(context, pulled.pattern()));
+        PullPattern pattern =
+            PullPattern.parse(Inputs.normalPattern(argument(context, pulled.pattern()), 0));
         // Pulling nothing still checks the pattern's attributes.
         Pull.pullMany(db, pattern);
         pullers.add(new Answer.Puller(i, db, pattern));

@@ -33,6 +33,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Date;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +50,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A peer whose queries run in a relay is told just what a peer without relays is. */
 class EitherPlaceTest {
   /** The checksum of the generated queries' answers, for each {@link QueryProtocol#ENGINE}. */
-  private static final List<Long> ANSWERS = List.of(922711633L);
+  private static final List<Long> ANSWERS = List.of(922711633L, 922711633L);
 
   private static final int CLAIMS = 40;
   private static final String SCHEMA =
@@ -194,6 +195,30 @@ class EitherPlaceTest {
     assertThat(answers.getValue())
         .as("answers have changed, so add their checksum and raise QueryProtocol.ENGINE")
         .isEqualTo(ANSWERS.get(QueryProtocol.ENGINE - 1));
+  }
+
+  @Test
+  void aCallInsideACallIsRefusedInRulesThatAreData() {
+    for (String clause :
+        List.of("[(count (range 0 20)) ?n]", "[(fulltext $ :c/title (str \"hail\")) [[?n]]]")) {
+      Object rules = Objects.requireNonNull(Edn.parse("[[(wanted ?n) " + clause + "]]"));
+      Query query = Query.of("[:find ?n :in $ % :where (wanted ?n)] ; " + clause, rules);
+      assertThat(same(query, db -> spell(db.query(query).value())))
+          .startsWith("refused as INVALID");
+    }
+  }
+
+  @Test
+  @SuppressWarnings("JavaUtilDate")
+  void aDefaultOfAPullHasOneClass() {
+    for (Object fallback :
+        List.of(0, new Date(5), Instant.ofEpochSecond(1, 1), new byte[] {1}, List.of(1))) {
+      Query query =
+          Query.of(
+              "[:find (pull ?c pattern) . :in $ pattern :where [?c :db/ident]]",
+              (Object) List.of(List.of("c/later", "default", fallback)));
+      assertThat(same(query, db -> describe(db.query(query)))).doesNotStartWith("refused");
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import dev.varve.model.ValueCodec;
+import dev.varve.model.ValueSet;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import java.math.BigDecimal;
@@ -24,6 +25,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Date;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +33,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the values that a caller writes: arguments, constants and the cells of lists of tuples. */
@@ -106,19 +109,6 @@ public final class Inputs {
     }
     return switch (written) {
       case null -> null;
-      case Integer unused -> ((Number) written).longValue();
-      case Short unused -> ((Number) written).longValue();
-      case Byte unused -> ((Number) written).longValue();
-      // No stored value is a negative zero, which would sort below zero.
-      case Double number -> number + 0.0;
-      case Float number -> number + 0.0f;
-      case Instant instant -> instant.truncatedTo(ChronoUnit.MICROS);
-      case Date unused -> Coercion.to(ValueType.INSTANT, written);
-      case OffsetDateTime unused -> Coercion.to(ValueType.INSTANT, written);
-      case ZonedDateTime unused -> Coercion.to(ValueType.INSTANT, written);
-      case LocalDate date -> Coercion.to(ValueType.DATE, date);
-      case byte[] bytes -> Bytes.copyOf(bytes);
-      case BigDecimal number -> Coercion.to(ValueType.BIGDEC, number);
       case Object[] items -> normal(Arrays.asList(items), depth);
       case Collection<?> items -> {
         Collection<@Nullable Object> copy =
@@ -134,12 +124,54 @@ public final class Inputs {
         yield Collections.<@Nullable Object, @Nullable Object>unmodifiableMap(copy);
       }
       default -> {
-        if (typeOf(written) == null) {
+        Object value = scalar(written);
+        if (typeOf(value) == null) {
           throw VarveException.invalid(
               "a " + written.getClass().getName() + " cannot be used in a query");
         }
-        yield written;
+        yield value;
       }
+    };
+  }
+
+  /**
+   * As {@link #normal}, for a pull pattern: its maps keep their order, and a default may be
+   * anything.
+   */
+  public static Object normalPattern(Object written, int depth) {
+    UnaryOperator<@Nullable Object> part =
+        item -> item == null ? null : normalPattern(item, depth + 1);
+    if (depth > ValueCodec.MAX_DEPTH) {
+      return written;
+    }
+    if (written instanceof Map<?, ?> map) {
+      Map<@Nullable Object, @Nullable Object> copy = new LinkedHashMap<>();
+      map.forEach((key, value) -> copy.put(part.apply(key), part.apply(value)));
+      return copy;
+    }
+    if (written instanceof Collection<?> items) {
+      List<@Nullable Object> copy = items.stream().<@Nullable Object>map(part).toList();
+      return items instanceof Set ? new ValueSet(copy) : copy;
+    }
+    return scalar(written);
+  }
+
+  private static Object scalar(Object written) {
+    return switch (written) {
+      case Integer unused -> ((Number) written).longValue();
+      case Short unused -> ((Number) written).longValue();
+      case Byte unused -> ((Number) written).longValue();
+      // No stored value is a negative zero, which would sort below zero.
+      case Double number -> number + 0.0;
+      case Float number -> number + 0.0f;
+      case Instant instant -> instant.truncatedTo(ChronoUnit.MICROS);
+      case Date unused -> Coercion.to(ValueType.INSTANT, written);
+      case OffsetDateTime unused -> Coercion.to(ValueType.INSTANT, written);
+      case ZonedDateTime unused -> Coercion.to(ValueType.INSTANT, written);
+      case LocalDate date -> Coercion.to(ValueType.DATE, date);
+      case byte[] bytes -> Bytes.copyOf(bytes);
+      case BigDecimal number -> Coercion.to(ValueType.BIGDEC, number);
+      default -> written;
     };
   }
 }
