@@ -41,6 +41,14 @@ public interface Db {
   @Nullable Attribute attribute(Object name);
 
   /**
+   * As {@link #attribute}, but for one that was created after t it returns today's definition. Only
+   * its types count: its id is none of this value's.
+   */
+  default @Nullable Attribute attributeEver(Object name) {
+    return attribute(name);
+  }
+
+  /**
    * Resolves an ident as {@link #attribute} does a name, so one that was given after t counts.
    *
    * @return {@link dev.varve.model.Ids#NONE} if its entity had no ident yet at t

@@ -38,6 +38,11 @@ public interface DbSubset extends Db {
   }
 
   @Override
+  default @Nullable Attribute attributeEver(Object name) {
+    return whole().attributeEver(name);
+  }
+
+  @Override
   default long entity(Keyword ident) {
     return whole().entity(ident);
   }

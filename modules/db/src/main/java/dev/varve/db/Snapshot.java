@@ -168,12 +168,21 @@ public final class Snapshot implements Db {
     if (attribute != null) {
       return attribute;
     }
-    Attribute later =
-        Names.attribute(schemaKnowing(newer -> Names.attribute(newer, name) != null), name);
+    Attribute later = laterAttribute(name);
     if (later == null) {
       throw VarveException.invalid("unknown attribute " + Coercion.describe(name));
     }
     return schema.asOf(baseT).attribute(later.id()) == null ? null : schema.attribute(later.id());
+  }
+
+  @Override
+  public @Nullable Attribute attributeEver(Object name) {
+    Attribute then = attribute(name);
+    return then != null ? then : laterAttribute(name);
+  }
+
+  private @Nullable Attribute laterAttribute(Object name) {
+    return Names.attribute(schemaKnowing(newer -> Names.attribute(newer, name) != null), name);
   }
 
   @Override
