@@ -7,6 +7,7 @@ import dev.varve.storage.tail.TailProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** A peer whose position stands still asks the log how far it has got. */
@@ -28,16 +29,19 @@ class LagProbeTest {
               replies.add(batch);
             }
           });
+      AtomicBoolean cutOff = new AtomicBoolean(true);
       // Indexers are held back too, so that the transactions stay in the tail.
       stage.network.drop(message ->
-          message.from().matches("[ri][0-9]") && message.rpc().matches("feed.poll|log.read"));
+          cutOff.get()
+              && message.from().matches("[ri][0-9]")
+              && message.rpc().matches("feed.poll|log.read"));
 
       stage.changeClaims(2);
       stage.until(() -> !replies.isEmpty());
 
       assertThat(replies.getFirst().frames()).isEmpty();
       stage.until(() -> stage.rig.figure("p1", "peer_relays_passed") > 0);
-      stage.network.drop(_ -> false);
+      cutOff.set(false);
     });
   }
 }
