@@ -23,6 +23,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Network;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.access.AccessList;
+import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailProtocol;
 import java.util.Comparator;
@@ -294,11 +295,8 @@ final class Acceptor {
   }
 
   TailProtocol.Glanced glance(TailProtocol.Glance asked) {
-    if (!standing.mayHaveJoined().isEmpty()) {
-      // Its answer would pass for that of every member.
-      throw new VarveException(
-          ErrorCode.UNAVAILABLE, host.name() + " does not know yet whether it is the only member");
-    }
+    // Its answer would count toward those of every member.
+    requireKnownGroup();
     Value chosen = store.refs().value(store.refs().get(asked.name()).chosenId());
     return new TailProtocol.Glanced(
         store.group(),
@@ -318,7 +316,24 @@ final class Acceptor {
 
   CompletableFuture<Report> poll(Stamp asker) {
     standing.absorb(asker);
+    if (!asker.voting()
+        && !asker.node().equals(host.name())
+        && store.group().includes(asker.node())
+        && !store.hasFailed()) {
+      // The asker's cluster file may be older, and would let it vote on this member's word.
+      requireKnownGroup();
+    }
     return onceDurable(report());
+  }
+
+  private void requireKnownGroup() {
+    if (standing.mayHaveGrown()) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "%s does not know yet whether the group has grown, since it has not heard from %s"
+              .formatted(
+                  host.name(), standing.mayHaveJoined().stream().map(Group.Member::name).toList()));
+    }
   }
 
   CompletableFuture<Unit> found(long incarnation) {

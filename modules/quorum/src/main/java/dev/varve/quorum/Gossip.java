@@ -71,7 +71,9 @@ final class Gossip {
     Predicate<Member> due =
         node -> !askedNs.containsKey(node.name()) || nowNs - askedNs.get(node.name()) > silentNs();
     store.group().everyone().stream().filter(due).forEach(member -> poll(member, nowNs));
-    standing.mayHaveJoined().stream().filter(due).forEach(node -> askOutsider(node, nowNs));
+    if (standing.mayHaveGrown()) {
+      standing.mayHaveJoined().stream().filter(due).forEach(node -> askOutsider(node, nowNs));
+    }
   }
 
   private long silentNs() {

@@ -223,8 +223,10 @@ final class GroupAdmin {
     if (status.hasQuorum()) {
       return false;
     }
-    // A lone member may be on a disk from before that node joined.
-    if (state == null && !group.isLone()) {
+    // Members that have all restarted may be on disks from before that node joined.
+    if (state == null
+        && !group.isLone()
+        && !states.values().stream().allMatch(State.RECOVERING::equals)) {
       throw VarveException.invalid(name + " is not a member of the log group");
     }
     // Otherwise the rest may be writing out of this operator's sight.
@@ -307,6 +309,21 @@ final class GroupAdmin {
     QuorumCall.Outcome<Report> told = host.await(electorate.ask(Protocol.POLL, news, _ -> true));
     if (!told.won()) {
       throw told.unavailable("note that " + name + " has left");
+    }
+  }
+
+  /** Clients that find it in their cluster file then need not wait for it to start. */
+  void noteListing(Member node) {
+    while (true) {
+      RefReader.Ref last = host.await(refs.read(Outsiders.REF));
+      List<Member> listed =
+          Stream.concat(Outsiders.listedIn(last).nodes().stream(), Stream.of(node))
+              .distinct()
+              .toList();
+      if (host.await(
+          refs.compareAndSet(Outsiders.REF, last.version(), new Outsiders(listed).encode()))) {
+        return;
+      }
     }
   }
 

@@ -106,6 +106,7 @@ public final class LogNode implements AutoCloseable {
     serveLater(Protocol.COPY, (a, afterT) -> a.reader().copy(afterT, config.copyBytes()));
     AccessVersion access = AccessVersion.of(host);
     serveLater(TailProtocol.READ, (a, read) -> a.reader().read(read).thenCompose(access::release));
+    serveNow(Outsiders.KNOWN, (a, _) -> Outsiders.knownTo(view, a.store()));
     serveNow(Protocol.BEAT, Acceptor::beat);
     serveNow(Protocol.COPY_REF, Acceptor::copyRef);
     serveNow(Protocol.PROBE, (a, _) -> report(a));

@@ -57,7 +57,10 @@ final class Protocol {
 
   /** Tells whether only an operator may change a ref. Any storage node may change the others. */
   static boolean isOperators(String ref) {
-    return ref.equals(GROUP_REF) || ref.equals(AccessList.REF) || ref.equals(AccessList.CRL_REF);
+    return ref.equals(GROUP_REF)
+        || ref.equals(Outsiders.REF)
+        || ref.equals(AccessList.REF)
+        || ref.equals(AccessList.CRL_REF);
   }
 
   /**

@@ -29,8 +29,9 @@ public final class QuorumClient {
     QuorumCall.Electorate electorate = new QuorumCall.Electorate(host, view, config);
     TailClient tail = new TailClient(host, cluster);
     this.host = host;
-    this.log = new QuorumLog(electorate, tail);
-    this.refs = new QuorumRefs(electorate, tail);
+    GrowthGuard guard = new GrowthGuard(electorate);
+    this.log = new QuorumLog(electorate, guard, tail);
+    this.refs = new QuorumRefs(electorate, guard, tail);
     this.admin = new GroupAdmin(electorate, refs);
   }
 
@@ -115,6 +116,14 @@ public final class QuorumClient {
    */
   public CompletableFuture<Boolean> recoverWithout(String node, Map<String, Long> seen) {
     return host.spawn(() -> admin.recoverWithout(node, seen));
+  }
+
+  /** Records a storage node that is about to be written into the cluster file. */
+  public CompletableFuture<Unit> noteListing(Group.Member node) {
+    return host.spawn(() -> {
+      admin.noteListing(node);
+      return Unit.UNIT;
+    });
   }
 
   /** Records that a storage node has left for good. */

@@ -30,13 +30,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class QuorumLog implements LogStore {
   private final Electorate electorate;
+  private final GrowthGuard guard;
   private final Host host;
   private final LogTail tail;
 
   /** The highest epoch that has stood in the way, perhaps on a member too slow for any quorum. */
   private final AtomicLong obstacle = new AtomicLong();
 
-  QuorumLog(Electorate electorate, LogTail tail) {
+  QuorumLog(Electorate electorate, GrowthGuard guard, LogTail tail) {
+    this.guard = guard;
     this.electorate = electorate;
     this.host = electorate.host();
     this.tail = tail;
@@ -116,7 +118,7 @@ final class QuorumLog implements LogStore {
 
   private long nextEpoch(boolean force) {
     long generation = electorate.view().group().generation();
-    Outcome<Report> probes = host.await(probe(force));
+    Outcome<Report> probes = guard.check(host.await(probe(force)));
     electorate.view().requireSameEra();
     if (probes.won()) {
       probes.ayes().forEach(report -> noteObstacle(report.promised()));

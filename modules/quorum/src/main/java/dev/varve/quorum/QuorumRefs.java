@@ -28,11 +28,13 @@ final class QuorumRefs implements Refs {
   private record Round(@Nullable Value chosen, Outcome<RefVote> outcome) {}
 
   private final Electorate electorate;
+  private final GrowthGuard guard;
   private final Host host;
   private final RefReader reader;
   private final AtomicLong highestRound = new AtomicLong();
 
-  QuorumRefs(Electorate electorate, RefReader reader) {
+  QuorumRefs(Electorate electorate, GrowthGuard guard, RefReader reader) {
+    this.guard = guard;
     this.electorate = electorate;
     this.host = electorate.host();
     this.reader = reader;
@@ -144,7 +146,8 @@ final class QuorumRefs implements Refs {
   }
 
   private Outcome<RefVote> ask(RefCall call) {
-    Outcome<RefVote> outcome = host.await(electorate.ask(Protocol.REF, call, RefVote::granted));
+    Outcome<RefVote> outcome =
+        guard.check(host.await(electorate.ask(Protocol.REF, call, RefVote::granted)));
     if (outcome.won()) {
       electorate.view().requireSameEra();
     }

@@ -96,6 +96,11 @@ final class Registers {
     return id == 0 ? Value.ABSENT : Objects.requireNonNull(values.get(id));
   }
 
+  /** Returns the last value that was accepted for a ref, committed or not. */
+  RefReader.Ref accepted(String name) {
+    return value(get(name).acceptedId()).toRef();
+  }
+
   /** Sets a register, and returns those of the offered values that it newly refers to. */
   List<Value> put(String name, Register register, List<Value> offered) {
     Register old = get(name);

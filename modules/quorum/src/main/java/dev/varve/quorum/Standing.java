@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -30,8 +31,8 @@ import org.slf4j.LoggerFactory;
  * <p>A journal that fails and is opened again is no start: the process knows what it had synced,
  * and keeps its {@link Seat} if that is all there.
  *
- * <p>A lone member meets the rule by itself, though its disk may be from before the group grew. So
- * it first hears from every storage node that may have joined.
+ * <p>Members that start together meet the rule among themselves, though their disks may all be from
+ * before the group grew. So until one hears from a voter, it must hear from the {@link Outsiders}.
  */
 final class Standing {
   private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
@@ -69,6 +70,10 @@ final class Standing {
   private long explainAtNs;
   private boolean recovered;
   private boolean ruleMet;
+
+  /** Whether a voter or an operator has shown this incarnation that its group is no former one. */
+  private boolean groupConfirmed;
+
   private @Nullable Seat resumed;
 
   /** The sync of all that this incarnation caught up with. */
@@ -120,6 +125,7 @@ final class Standing {
     boolean forgot = isAlone() && stamp.group().generation() > store.group().generation();
     // The member that was given up may have been what made this one's quorums meet.
     boolean reduced = stamp.group().recoveries() > store.group().recoveries();
+    unseatStrangers(stamp);
     store.adopt(stamp.group());
     store.learnIncarnations(stamp.incarnations());
     if (stamp.incarnationOf(host.name()) == NEWCOMER
@@ -127,19 +133,41 @@ final class Standing {
         && store.damage().beganEmpty()) {
       store.healed();
     }
-    if (forgot || reduced || stamp.incarnationOf(host.name()) > incarnation) {
+    if (forgot || reduced || stamp().incarnationOf(host.name()) > incarnation) {
       reincarnate();
+      groupConfirmed = reduced && store.group().beginsRecovery();
     }
   }
 
   /**
-   * Returns the nodes that a lone member has yet to hear from. Those that have left are not asked.
+   * Ends each incarnation that is news to a group whose change is already over. It met the rule of
+   * a former group, which says nothing of what the later one has committed.
    */
-  List<Member> mayHaveJoined() {
-    if (recovered || !isAlone()) {
-      return List.of();
+  private void unseatStrangers(Stamp later) {
+    if (later.group().generation() > store.group().generation() + 1) {
+      Map<String, Long> ended = new TreeMap<>();
+      store
+          .incarnations()
+          .forEach((node, known) -> {
+            if (later.incarnationOf(node) > LEFT && later.incarnationOf(node) < known) {
+              ended.put(node, known + 1);
+            }
+          });
+      store.learnIncarnations(ended);
     }
-    return view.outsiders(store.group()).stream()
+  }
+
+  /** Tells whether nodes that this member has yet to hear from may have joined its group. */
+  boolean mayHaveGrown() {
+    return !recovered
+        && store.group().includes(host.name())
+        && (isAlone() || !groupConfirmed)
+        && mayHaveJoined().size() > Outsiders.mostUnheard(store.group());
+  }
+
+  /** Returns the outsiders that have not answered. Those that have left are not asked. */
+  List<Member> mayHaveJoined() {
+    return Outsiders.knownTo(view, store).nodes().stream()
         .filter(node -> !view.hasBeenMember(node.name(), store.incarnations().keySet()))
         .filter(node -> !cleared.contains(node.name()))
         .toList();
@@ -176,6 +204,7 @@ final class Standing {
           .refs()
           .forEach((name, ref) -> store.put(name, store.refs().get(name).promise(ref.promised())));
       rule.hear(report);
+      groupConfirmed |= report.stamp().voting();
     }
   }
 
@@ -184,6 +213,7 @@ final class Standing {
     if (told != incarnation) {
       throw new VarveException(ErrorCode.UNAVAILABLE, host.name() + " has just restarted");
     }
+    groupConfirmed = true;
     if (store.damage().equals(Damage.EMPTY)) {
       store.healed();
     }
@@ -201,7 +231,7 @@ final class Standing {
     if (!isCatchingUp() || !store.group().includes(host.name())) {
       return;
     }
-    if (!mayHaveJoined().isEmpty() || !rule.isMet(store, waived)) {
+    if (mayHaveGrown() || !rule.isMet(store, waived)) {
       explainWait();
       return;
     }
@@ -230,7 +260,7 @@ final class Standing {
   }
 
   private String whyWaiting() {
-    List<String> silent = rule.unheard(isAlone() ? mayHaveJoined() : store.group().members());
+    List<String> silent = rule.unheard(mayHaveGrown() ? mayHaveJoined() : store.group().members());
     if (!silent.isEmpty()) {
       return "it has not heard from " + silent + " since it started";
     }

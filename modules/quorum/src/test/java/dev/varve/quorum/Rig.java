@@ -68,10 +68,19 @@ final class Rig {
 
   /** Starts a node, or kills it and starts it again. */
   SimHost start(String name) {
+    return start(name, cluster);
+  }
+
+  SimHost start(String name, Cluster file) {
     SimHost host = world.host(cluster.node(name));
     hosts.put(name, host);
-    LogNode.start(wrapper.apply(host), cluster, SMALL);
+    LogNode.start(wrapper.apply(host), file, SMALL);
     return host;
+  }
+
+  /** Returns the cluster file as it was when it had so many nodes. */
+  Cluster fileOf(int nodes) {
+    return new Cluster(cluster.database(), cluster.nodes().subList(0, nodes));
   }
 
   void startEmpty(String name) {

@@ -1,5 +1,6 @@
 package dev.varve.runtime;
 
+import dev.varve.model.VarveException;
 import dev.varve.model.codec.Codec;
 import java.util.EnumSet;
 import java.util.Set;
@@ -19,5 +20,11 @@ public record Rpc<Q, R>(String name, Set<Role> callers, Codec<Q> request, Codec<
   /** Defines a call that every authenticated node may make. */
   public static <Q, R> Rpc<Q, R> open(String name, Class<Q> request, Class<R> reply) {
     return restricted(name, request, reply, Role.values());
+  }
+
+  /** Tells whether a call failed because the node lacks it, as one of an earlier release may. */
+  public boolean isNotServed(Throwable failure) {
+    return String.valueOf(VarveException.from(failure).getMessage())
+        .endsWith(" is not serving " + name);
   }
 }

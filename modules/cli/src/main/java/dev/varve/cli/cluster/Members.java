@@ -469,6 +469,9 @@ public final class Members {
     Cluster.Node node =
         new Cluster.Node(
             name, Role.STORAGE, address, http, false, false, zoneOf(dir, newcomer, old));
+    try (Admin admin = Admin.of(dir)) {
+      admin.host().await(admin.quorum().noteListing(new Group.Member(name, address)));
+    }
     nodes.add(node);
     dir.update(Layout.sorted(nodes));
     return node;

@@ -45,6 +45,10 @@ public final class GroupView {
         });
   }
 
+  public Cluster cluster() {
+    return cluster;
+  }
+
   public Group group() {
     return Objects.requireNonNull(group.get());
   }

@@ -1,0 +1,70 @@
+package dev.varve.quorum;
+
+import dev.varve.model.codec.Codec;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.RefReader;
+import dev.varve.storage.segment.Keepers;
+import dev.varve.storage.tail.Group;
+import dev.varve.storage.tail.Group.Member;
+import dev.varve.storage.tail.GroupView;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Storage nodes outside a group, which may have joined it since its members' disks were copied.
+ *
+ * <p>If every member is on such a disk, they agree with each other, and only these nodes know
+ * better. So members that start together hear from those that they know of ({@link Standing}), and
+ * a client hears from any that it alone knows of ({@link GrowthGuard}).
+ */
+record Outsiders(List<Member> nodes) {
+  /** Asks a member which ones it knows of. */
+  static final Rpc<Unit, Outsiders> KNOWN =
+      Rpc.restricted(
+          "log.outsiders",
+          Unit.class,
+          Outsiders.class,
+          Role.TRANSACTOR,
+          Role.INDEXER,
+          Role.STORAGE);
+
+  /** The ref in which an operator's command names each node before any cluster file does. */
+  static final String REF = "varve/listed-nodes";
+
+  private static final Codec<Outsiders> CODEC = Codec.of(Outsiders.class);
+
+  static Outsiders listedIn(RefReader.Ref ref) {
+    return ref.version() == 0 ? new Outsiders(List.of()) : CODEC.decode(ref.bytes());
+  }
+
+  /** Returns those that a member's cluster file or disk names. */
+  static Outsiders knownTo(GroupView view, Store store) {
+    Map<String, Member> known = new LinkedHashMap<>();
+    listedIn(store.refs().accepted(REF)).nodes.forEach(node -> known.put(node.name(), node));
+    RefReader.Ref keepers = store.refs().accepted(Keepers.REF);
+    if (keepers.version() > 0) {
+      Keepers.of(view.cluster(), keepers)
+          .all()
+          .forEach(keeper -> known.put(keeper.name(), new Member(keeper.name(), keeper.address())));
+    }
+    view.outsiders(store.group()).forEach(node -> known.put(node.name(), node));
+    known.keySet().removeIf(store.group()::includes);
+    return new Outsiders(List.copyOf(known.values()));
+  }
+
+  /**
+   * Returns how many may stay unheard. If a later group has three members or more, and most are on
+   * sound disks, at least two of these nodes know of it. So a group that outlasts one member's loss
+   * outlasts one keeper's too.
+   */
+  static int mostUnheard(Group group) {
+    return group.members().size() >= 3 ? 1 : 0;
+  }
+
+  byte[] encode() {
+    return CODEC.encode(this);
+  }
+}
