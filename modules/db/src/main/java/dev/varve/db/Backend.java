@@ -10,12 +10,14 @@ import dev.varve.model.Datom;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.runtime.Unit;
+import dev.varve.runtime.flow.WeightedSemaphore;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +125,21 @@ public interface Backend {
 
   /** Waits for a future that this backend returned. */
   <T> T await(CompletableFuture<T> future);
+
+  /**
+   * Does work once there is room for it, for which it waits no longer than its caller's deadline.
+   */
+  default <T extends @Nullable Object> T inTurn(WeightedSemaphore room, Supplier<T> work) {
+    CompletableFuture<Unit> turn = room.enter(1);
+    try {
+      await(turn);
+      return work.get();
+    } finally {
+      if (!turn.cancel(false)) {
+        room.leave(1);
+      }
+    }
+  }
 
   /** Returns the heap that all reads of this backend's values share. */
   ReadMemory readMemory();

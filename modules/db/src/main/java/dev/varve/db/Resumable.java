@@ -7,11 +7,8 @@ import dev.varve.db.scan.Scanner;
 import dev.varve.model.Datom;
 import dev.varve.model.Scan;
 import dev.varve.model.Values;
-import dev.varve.runtime.Unit;
-import dev.varve.runtime.flow.WeightedSemaphore;
 import java.lang.ref.SoftReference;
 import java.util.Iterator;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -64,19 +61,9 @@ final class Resumable extends Datoms.Source {
   /** A step keeps its buffers while it waits for storage, so few with large ones run at once. */
   @Override
   public @Nullable Datom advance() {
-    if (stepsInTurn == 0) {
-      return step();
-    }
-    WeightedSemaphore room = source.readMemory().largeSteps;
-    CompletableFuture<Unit> turn = room.enter(1);
-    try {
-      source.await(turn);
-      return step();
-    } finally {
-      if (!turn.cancel(false)) {
-        room.leave(1);
-      }
-    }
+    return stepsInTurn == 0
+        ? step()
+        : source.<@Nullable Datom>inTurn(source.readMemory().largeSteps, this::step);
   }
 
   private @Nullable Datom step() {

@@ -559,13 +559,15 @@ public final class Snapshot implements Db {
         && history.bytesOf(e) >= BuildLimiter.LEAST_BYTES;
   }
 
-  /** Decodes what may be large, and counts it until the same thread next does. */
+  /**
+   * Decodes what may be large, and counts it until the same thread next does. Few threads do so at
+   * once, so the work must only compute.
+   */
   public <T> T decode(Supplier<T> work, ToLongFunction<T> size) {
     NonBlockingAttempt.beforeSlowWork();
-    return source
-        .readMemory()
-        .decoding
-        .pass(() -> {
+    return source.inTurn(
+        source.readMemory().decoding,
+        () -> {
           T decoded = work.get();
           if (pins != null) {
             pins.decoded(size.applyAsLong(decoded));

@@ -11,6 +11,7 @@ import dev.varve.db.Backend;
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
 import dev.varve.db.TieredDb;
+import dev.varve.db.rights.PolicyCache;
 import dev.varve.feed.Follower;
 import dev.varve.feed.Following;
 import dev.varve.index.root.StoredDatabase;
@@ -20,8 +21,10 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Index;
 import dev.varve.model.Position;
+import dev.varve.model.Scan;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
+import dev.varve.model.Viewer;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.flow.WeightedSemaphore;
@@ -58,6 +61,7 @@ class FailedStepTest {
   private final TxRules rules = new TxRules();
   private final List<Frame> frames = new ArrayList<>();
   private final DatabaseInfo info = new DatabaseInfo(new UUID(1, 1));
+  private Backend failing;
   private Database db;
   private int untilFailure;
 
@@ -80,7 +84,7 @@ class FailedStepTest {
             .mapToObj(i -> Map.of("db/id", "c" + i, "claim/number", i, "claim/party", "c0"))
             .toList());
     commit(List.of());
-    Backend failing =
+    failing =
         fake(
             Backend.class,
             (proxy, method, args) -> {
@@ -125,6 +129,20 @@ class FailedStepTest {
   @MethodSource("reads")
   void aReadGoesOnFromTheSamePlace(Function<Database, Iterable<?>> read) {
     assertWholeDespiteFailures(() -> read.apply(db).iterator());
+  }
+
+  @Test
+  void soDoesAScanOfAUsersView() {
+    commit(Peer.operations("[[:db/enableRights]]"));
+    commit(
+        Peer.operations(
+            "[[:db/setPolicy [{:group \"*\" :read [*] :where [:claim/party :claim/number 0]}]]]"));
+    Db newest = live.latest();
+    Db whole = failing.value(newest.t(), newest.schema(), newest.nextFamily() - 1);
+    Scan numbers = Scan.attribute(whole.attribute("claim/number").id());
+    Supplier<Db> view = () -> new PolicyCache().rights(whole, Viewer.of("ann")).filter(whole);
+    assertThat(view.get().scan(numbers)).toIterable().hasSize(150);
+    assertWholeDespiteFailures(() -> view.get().scan(numbers));
   }
 
   @Test

@@ -289,9 +289,11 @@ class PolicyTest {
   }
 
   @Test
-  void aHiddenChangeDoesNotFailUnchangedSince() {
+  void aHiddenChangeForbidsUnchangedSince() {
     claims.admin("['db/add', OWN, 'claim/diagnosis', 'x'], ['db/add', MEDICAL, 'note/body', 'y']");
-    assertThat(claims.transact("ann", "['db/unchangedSince', OWN, 4]").outcome()).isEqualTo("200");
+    assertThat(claims.transact("ann", "['db/unchangedSince', OWN, 5]").outcome()).isEqualTo("200");
+    assertThat(claims.transact("ann", "['db/unchangedSince', OWN, 4]").outcome())
+        .isEqualTo(FORBIDDEN);
     assertThat(claims.transact("ann", "['db/unchangedSince', OWN, 3]").outcome())
         .isEqualTo("409 conflict");
   }

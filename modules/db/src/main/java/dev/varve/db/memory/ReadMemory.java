@@ -28,7 +28,7 @@ public final class ReadMemory {
   /** Has a limit of its own, as large as one read's. */
   final HeldHistories histories;
 
-  public final BuildLimiter decoding = new BuildLimiter();
+  public final WeightedSemaphore decoding = new WeightedSemaphore(2);
   public final WeightedSemaphore largeSteps = new WeightedSemaphore(2);
 
   private final long readBytes;

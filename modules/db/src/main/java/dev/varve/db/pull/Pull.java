@@ -235,7 +235,10 @@ public final class Pull {
     int base = rows.start(trail.e(), plan);
     if (history.isGiant() || (rights != null && rights.mayWithhold(trail.e()))) {
       readApart(trail, base);
-    } else if (snapshot != null && Snapshot.isLarge(history, trail.e())) {
+      return complete(base, trail, history);
+    }
+    rows.judge(trail.e());
+    if (snapshot != null && Snapshot.isLarge(history, trail.e())) {
       snapshot.decode(
           () -> {
             rows.readOpened(plan, base);

@@ -42,7 +42,6 @@ final class RowBuilder {
   private final Schema schema;
   private final Attributes at;
   private final Rights.@Nullable FieldTest rights;
-  private long entity;
 
   RowBuilder(long t, Schema schema, @Nullable Rights rights) {
     this.rights = rights == null ? null : rights.fieldTest();
@@ -58,7 +57,6 @@ final class RowBuilder {
   /** Starts an entity's part of the stack, and returns its base. */
   int start(long e, PullPlan plan) {
     int base = top;
-    entity = e;
     hasFacts = false;
     hasUnfollowed = false;
     valueBytes = 0;
@@ -72,6 +70,13 @@ final class RowBuilder {
     return base;
   }
 
+  /** Finds out what {@link #readOpened} may read of an entity. That can fetch and decode others. */
+  void judge(long e) {
+    if (rights != null) {
+      rights.open(e);
+    }
+  }
+
   /** Reads what a plan asks of the opened entity, whose part starts at {@code base}. */
   void readOpened(PullPlan plan, int base) {
     int[] selected = plan.selected;
@@ -82,7 +87,7 @@ final class RowBuilder {
         place++;
       }
       boolean isSelected = place < selected.length && selected[place] == a;
-      if ((isSelected || plan.wildcard) && (rights == null || rights.reads(entity, a))) {
+      if ((isSelected || plan.wildcard) && (rights == null || rights.reads(a))) {
         Object stored =
             attribute.everMany()
                 ? storedOfMany(attribute, isSelected ? plan.mostRead[place] : Integer.MAX_VALUE)

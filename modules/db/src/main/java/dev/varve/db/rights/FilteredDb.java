@@ -1,10 +1,8 @@
 package dev.varve.db.rights;
 
-import dev.varve.db.Batches;
 import dev.varve.db.Db;
 import dev.varve.db.Filtering;
 import dev.varve.db.history.Datoms;
-import dev.varve.db.history.HeapSize;
 import dev.varve.db.memory.Allowance;
 import dev.varve.index.run.TextRead;
 import dev.varve.model.Attribute;
@@ -14,10 +12,8 @@ import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +27,6 @@ public final class FilteredDb implements Filtering {
 
   private static final int RANGE_SHARE = 4;
   private static final int USUAL_REFS = 16;
-  private static final int MOST_AHEAD_BYTES = 256 << 10;
 
   private final Db whole;
   private final Rights rights;
@@ -74,14 +69,16 @@ public final class FilteredDb implements Filtering {
 
   @Override
   public Iterator<Datom> scan(Scan scan) {
-    return isClosed(scan) ? Collections.emptyIterator() : new Shown(scan, whole.scan(scan));
+    return isClosed(scan)
+        ? Collections.emptyIterator()
+        : new JudgedScan(rights, scan, whole.scan(scan), rights::shows);
   }
 
   @Override
   public Iterator<Datom> history(Scan scan, long afterT) {
     return isClosed(scan)
         ? Collections.emptyIterator()
-        : new Shown(scan, whole.history(scan, afterT));
+        : new JudgedScan(rights, scan, whole.history(scan, afterT), rights::shows);
   }
 
   /** A frame that the rules have not judged could bring any record into view. */
@@ -142,7 +139,7 @@ public final class FilteredDb implements Filtering {
     rights.prefetch(
         scans.stream()
             .filter(scan -> scan.firstE() == scan.lastE() && rights.dependsOnEntity(scan.a()))
-            .map(scan -> Scan.entity(scan.firstE(), Scan.ANY))
+            .map(Scan::firstE)
             .toList());
     return whole.pinned(scans, soon, allowance).thenApply(rights::filter);
   }
@@ -153,42 +150,5 @@ public final class FilteredDb implements Filtering {
         && !(scan.firstE() == scan.lastE()
             ? rights.reads(scan.firstE(), scan.a())
             : rights.readsAny(scan.a()));
-  }
-
-  /** Reads ahead in growing batches, so that the entities which it must judge share a fetch. */
-  private final class Shown extends Datoms.Source {
-    private final Iterator<Datom> all;
-    private final boolean readsAhead;
-    private final Deque<Datom> ahead = new ArrayDeque<>(1);
-    private int batch = 1;
-
-    Shown(Scan scan, Iterator<Datom> all) {
-      this.all = all;
-      this.readsAhead = scan.firstE() != scan.lastE() && rights.dependsOnEntity(scan.a());
-    }
-
-    @Override
-    public @Nullable Datom advance() {
-      while (!ahead.isEmpty() || fill()) {
-        Datom datom = ahead.removeFirst();
-        if (rights.shows(datom)) {
-          return datom;
-        }
-      }
-      return null;
-    }
-
-    private boolean fill() {
-      for (long bytes = 0; ahead.size() < batch && bytes < MOST_AHEAD_BYTES && all.hasNext(); ) {
-        ahead.add(all.next());
-        bytes += HeapSize.ofDatom(ahead.getLast());
-      }
-      if (ahead.size() > 1) {
-        rights.prefetch(
-            ahead.stream().map(Datom::e).distinct().map(e -> Scan.entity(e, Scan.ANY)).toList());
-      }
-      batch = readsAhead ? Math.min(Batches.SIZE, 4 * batch) : 1;
-      return !ahead.isEmpty();
-    }
   }
 }

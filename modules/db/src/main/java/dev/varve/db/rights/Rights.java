@@ -9,6 +9,7 @@ import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.Viewer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.stream.LongStream;
 
@@ -57,14 +58,21 @@ public final class Rights {
     return new FilteredDb(whole, this);
   }
 
+  /**
+   * As {@link #filter}, but a read that would leave a fact out is forbidden, with a {@link
+   * HiddenFact} as its cause. It is for code whose answer decides what is saved.
+   */
+  public Db strict(Db whole) {
+    return new StrictDb(whole, this);
+  }
+
   public boolean shows(Datom datom) {
     return reads(datom.e(), datom.a()) && !withholds(datom);
   }
 
   /** Tells whether the viewer sees a field's facts, other than those that are withheld. */
   public boolean reads(long e, int a) {
-    return covers(grants.readers.get(a), e)
-        || (a == BuiltIns.DOC && newest.schema().attribute(e) != null);
+    return covers(grants.readers.get(a), e) || isDocOfAttribute(e, a);
   }
 
   /** Returns a quicker way for one thread to ask {@link #reads} of an entity's fields in turn. */
@@ -77,20 +85,19 @@ public final class Rights {
     private long entity = Ids.NONE;
     private long covering;
 
-    public boolean reads(long e, int a) {
-      long rules = grants.readers.get(a);
-      if (Grants.isEverywhere(rules)) {
-        return true;
-      }
-      if (rules == 0 || a == BuiltIns.DOC) {
-        return Rights.this.reads(e, a);
-      }
-      if (e != entity) {
-        covering = coverage.of(e);
-        entity = e;
-      }
-      return (rules & covering) != 0;
+    /** Does all the reading that an entity takes, so that asking of its fields only computes. */
+    public void open(long e) {
+      entity = e;
+      covering = dependsOnEntity(Scan.ANY) ? coverage.of(e) : Grants.EVERYWHERE;
     }
+
+    public boolean reads(int a) {
+      return (grants.readers.get(a) & covering) != 0 || isDocOfAttribute(entity, a);
+    }
+  }
+
+  private boolean isDocOfAttribute(long e, int a) {
+    return a == BuiltIns.DOC && newest.schema().attribute(e) != null;
   }
 
   public boolean writes(long e, int a) {
@@ -176,11 +183,12 @@ public final class Rights {
   }
 
   /** Starts to fetch together what judging some entities will read. */
-  void prefetch(List<Scan> entities) {
-    List<Scan> scans = new ArrayList<>(entities);
-    for (Scan entity : entities) {
-      if (grants.exceptingAny != 0 && Ids.member(entity.firstE()) == 0) {
-        scans.addAll(coverage.ownerScans(entity.firstE()));
+  void prefetch(List<Long> entities) {
+    List<Scan> scans = new ArrayList<>();
+    for (long e : new LinkedHashSet<>(entities)) {
+      scans.add(Scan.entity(e, Scan.ANY));
+      if (grants.exceptingAny != 0 && Ids.member(e) == 0) {
+        scans.addAll(coverage.ownerScans(e));
       }
     }
     var unused = newest.prefetch(scans);

@@ -48,11 +48,12 @@ public record Rule(
    * Holds of an entity from which a path of attributes leads to some value.
    *
    * @param value null if the value is the viewer's name, or one of their groups
+   * @param group the rule's own, which all to whom it applies are in, and so singles out nobody
    */
-  record Condition(String kind, List<Attribute> path, @Nullable Object value) {
+  record Condition(String kind, List<Attribute> path, @Nullable Object value, String group) {
     boolean accepts(Object found, Viewer viewer) {
       return switch (kind) {
-        case WHERE_GROUP -> viewer.groups().contains(found);
+        case WHERE_GROUP -> !group.equals(found) && viewer.groups().contains(found);
         case WHERE_CALLER -> !viewer.name().isEmpty() && viewer.name().equals(found);
         default -> Values.compare(value, found) == 0;
       };
@@ -66,6 +67,29 @@ public record Rule(
     // Every call will need these rules. If reading them can fail, it must fail here.
     var unused = parseAll(db, Edn.parse(text));
     return text;
+  }
+
+  /**
+   * Refuses to let an attribute cease to hold components while stored rules except any. Its parts
+   * would have no owner, and so no exception above them.
+   */
+  public static void checkEndOfComponents(Db db, String text, Attribute ending) {
+    List<Rule> rules = parseAll(db, Edn.parse(text));
+    for (int i = 0; i < rules.size(); i++) {
+      List<Attribute> excepted = rules.get(i).exceptedComponents(db.schema());
+      if (!excepted.isEmpty()) {
+        throw VarveException.invalid(
+            ("%s must go on holding components while rule %d of the policy excepts those beneath"
+                    + " %s, which could come to be shown: change the policy first")
+                .formatted(ending.ident(), i + 1, excepted.getFirst().ident()));
+      }
+    }
+  }
+
+  List<Attribute> exceptedComponents(Schema schema) {
+    return schema.attributes().stream()
+        .filter(attribute -> attribute.component() && excepts(attribute, schema))
+        .toList();
   }
 
   /** A stored rule is not held to this, since it must outlast the entities that it names. */
@@ -173,7 +197,9 @@ public record Rule(
         patterns(db, fields, "read"),
         patterns(db, fields, "write"),
         patterns(db, fields, "except"),
-        kinds.isEmpty() ? null : condition(db, kinds.getFirst(), fields.get(kinds.getFirst())),
+        kinds.isEmpty()
+            ? null
+            : condition(db, group, kinds.getFirst(), fields.get(kinds.getFirst())),
         (Boolean) Coercion.to(ValueType.BOOLEAN, fields.getOrDefault("withheld", false)));
   }
 
@@ -204,7 +230,7 @@ public record Rule(
     }
   }
 
-  private static Condition condition(Db db, String kind, @Nullable Object given) {
+  private static Condition condition(Db db, String group, String kind, @Nullable Object given) {
     int values = kind.equals(WHERE) ? 1 : 0;
     if (!(given instanceof List<?> items) || items.size() <= values) {
       throw VarveException.invalid(
@@ -221,14 +247,14 @@ public record Rule(
       if (path.getLast().type() != ValueType.STRING) {
         throw VarveException.invalid(kind + " must end with an attribute of type string");
       }
-      return new Condition(kind, path, null);
+      return new Condition(kind, path, null, group);
     }
     Object last = items.getLast();
     Object value = last == null ? null : db.coerce(path.getLast(), last);
     if (value == null) {
       throw VarveException.invalid(Coercion.describe(last) + " is no value, or names no entity");
     }
-    return new Condition(kind, path, value);
+    return new Condition(kind, path, value, group);
   }
 
   private static Attribute attribute(Db db, @Nullable Object given) {

@@ -2,6 +2,7 @@ package dev.varve.node.functions;
 
 import dev.varve.db.Db;
 import dev.varve.db.history.HeapSize;
+import dev.varve.db.rights.HiddenFact;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Keyword;
@@ -92,7 +93,10 @@ final class Answers {
     };
   }
 
-  /** Only the first has been asked for, so another that is too large is left to be asked for. */
+  /**
+   * Only the first has been asked for, so another that is too large or hidden is left to be asked
+   * for.
+   */
   private static Wire.Body factsOfSome(Db db, Wire.FactsOfEach asked) {
     List<Wire.Facts> each = new ArrayList<>();
     long bytes = 0;
@@ -108,6 +112,7 @@ final class Answers {
       if (each.isEmpty()) {
         throw e;
       }
+      HiddenFact.dismiss(e);
     }
     return new Wire.FactsOfSome(each);
   }
@@ -124,11 +129,19 @@ final class Answers {
     }
     List<Datom> page = new ArrayList<>();
     long most = Math.max(FIRST_PAGE, asked.had());
-    for (long bytes = 0; page.size() < most && bytes < PAGE_BYTES && datoms.hasNext(); ) {
-      page.add(datoms.next());
-      bytes += HeapSize.ofDatom(page.getLast());
+    boolean more = true;
+    try {
+      for (long bytes = 0; page.size() < most && bytes < PAGE_BYTES && datoms.hasNext(); ) {
+        page.add(datoms.next());
+        bytes += HeapSize.ofDatom(page.getLast());
+      }
+      more = datoms.hasNext();
+    } catch (VarveException e) {
+      // The call may stop before it comes to a hidden fact.
+      if (page.isEmpty() || !HiddenFact.dismiss(e)) {
+        throw e;
+      }
     }
-    boolean more = datoms.hasNext();
     if (more && asked.had() > 0) {
       open.put(asked.stream(), datoms);
       if (open.size() > OPEN_SCANS) {

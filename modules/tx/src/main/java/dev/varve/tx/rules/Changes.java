@@ -67,6 +67,9 @@ final class Changes {
     changes.expand(minder);
     changes.reduce(composites);
     changes.checkUniqueness();
+    if (plan.viewer == null || plan.viewer.admin()) {
+      PolicyOperations.check(reads.db, changes.net);
+    }
     return changes.net;
   }
 
@@ -111,6 +114,9 @@ final class Changes {
     if (check.t() > db.t()) {
       throw check.place().invalid("there is no transaction " + check.t() + " yet");
     }
+    if (existed(check.entity())) {
+      reads.guard.checkWatched(resolver.id(check.entity()), check.place());
+    }
     List<Scan> watched =
         existed(check.entity())
             ? withComponents(resolver.id(check.entity()), check.t(), seen).stream()
@@ -118,10 +124,15 @@ final class Changes {
                 .toList()
             : identities(check);
     Datom last = null;
+    boolean hidesChange = false;
     for (Scan scan : watched) {
-      for (Iterator<Datom> since = reads.guard.seen.history(scan, check.t()); since.hasNext(); ) {
+      for (Iterator<Datom> since = db.history(scan, check.t()); since.hasNext(); ) {
         Datom datom = since.next();
-        last = last == null || datom.t() > last.t() ? datom : last;
+        if (!reads.guard.shows(datom)) {
+          hidesChange = true;
+        } else if (last == null || datom.t() > last.t()) {
+          last = datom;
+        }
       }
     }
     if (last != null) {
@@ -134,6 +145,9 @@ final class Changes {
                       last.t(), db.schema().attributeOf(last.a()).ident(), last.e(), check.t()),
               check.t(),
               last.t());
+    }
+    if (hidesChange) {
+      throw reads.guard.hiddenChange(check.t(), check.place());
     }
   }
 
@@ -169,7 +183,7 @@ final class Changes {
       entities.add(top);
     }
     for (int i = 0; i < entities.size(); i++) {
-      for (Datom fact : reads.guard.seen.facts(entities.get(i))) {
+      for (Datom fact : db.facts(entities.get(i))) {
         if (holdsComponents(fact.a(), sinceT) && seen.add((Long) fact.v())) {
           entities.add((Long) fact.v());
         }

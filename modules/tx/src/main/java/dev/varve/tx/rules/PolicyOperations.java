@@ -6,7 +6,9 @@ import dev.varve.db.rights.RightsSchema;
 import dev.varve.db.rights.Rule;
 import dev.varve.db.rights.Withheld;
 import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
 import dev.varve.model.Coercion;
+import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Values;
@@ -16,7 +18,9 @@ import dev.varve.tx.protocol.EncodedRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Expands the operations that change a policy into facts, which data cannot spell out itself. */
@@ -52,6 +56,32 @@ final class PolicyOperations {
             + " does not have");
   }
 
+  /** Refuses an admin's net changes if they would undo what the policy says. */
+  static void check(Db db, List<Change> changes) {
+    for (Change change : changes) {
+      if (change.a() == BuiltIns.IS_COMPONENT && !change.added() && change.v().equals(true)) {
+        try {
+          rulesAfter(db, changes)
+              .ifPresent(text ->
+                  Rule.checkEndOfComponents(db, text, db.schema().attributeOf((int) change.e())));
+        } catch (VarveException e) {
+          throw change.place().locate(e);
+        }
+      }
+    }
+  }
+
+  private static Optional<String> rulesAfter(Db db, List<Change> changes) {
+    long holder = db.schema().entity(RightsSchema.RULES);
+    return holder == Ids.NONE
+        ? Optional.empty()
+        : Stream.concat(
+                changes.stream().filter(set -> set.a() == holder && set.added()).map(Change::v),
+                db.facts(holder, (int) holder).stream().map(Datom::v))
+            .map(String.class::cast)
+            .findFirst();
+  }
+
   /** Returns the definitions that are still to be made. */
   List<?> enable() {
     plan.enablesRights = !RightsSchema.isEnabled(db.schema());
@@ -63,7 +93,7 @@ final class PolicyOperations {
   void set(@Nullable Object rules) {
     Ref holder = holder();
     Attribute attribute = reader.attribute(RightsSchema.RULES, place);
-    String text = located(() -> Rule.toText(plan.guard(db).seen, rules));
+    String text = located(() -> Rule.toText(plan.guard(db).filtered, rules));
     assertion(holder, attribute, reader.value(attribute, text, place));
   }
 
@@ -95,7 +125,7 @@ final class PolicyOperations {
       throw VarveException.invalid(
           "give an entity, an attribute and the number of the transaction that asserted the fact");
     }
-    Db seen = plan.guard(db).seen;
+    Db seen = plan.guard(db).filtered;
     long e = HistoryQuery.subject(seen, op.get(1));
     Attribute attribute = db.attribute(op.get(2));
     if (attribute == null || !Withheld.isPossible(attribute)) {

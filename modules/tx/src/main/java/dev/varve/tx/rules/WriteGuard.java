@@ -8,6 +8,7 @@ import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
+import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import dev.varve.tx.Author;
 import dev.varve.tx.Place;
@@ -28,8 +29,11 @@ import org.jspecify.annotations.Nullable;
  * it would change must then be writable, and must bring nothing into its sender's reach.
  */
 final class WriteGuard {
-  /** What the sender sees of the database that the transaction follows. */
+  /** The database that the transaction follows, as a {@link Rights#strict strict view}. */
   final Db seen;
+
+  /** The same, where hidden facts read as absent. */
+  final Db filtered;
 
   private final Db db;
   private final @Nullable Rights rights;
@@ -42,7 +46,8 @@ final class WriteGuard {
   WriteGuard(Db db, @Nullable Rights rights, boolean isSpeculative) {
     this.db = db;
     this.rights = rights;
-    this.seen = rights == null ? db : rights.filter(db);
+    this.seen = rights == null ? db : rights.strict(db);
+    this.filtered = rights == null ? db : rights.filter(db);
     this.mayCorrect = rights != null && rights.viewer().admin() && !isSpeculative;
   }
 
@@ -51,10 +56,10 @@ final class WriteGuard {
     return rights != null && !rights.writesAll();
   }
 
-  /** Returns what the sender sees of the database after the transaction. */
+  /** Returns the database after the transaction, as a strict view. */
   Db seenAfter(Frame frame) {
     Db after = db.with(frame);
-    return rights == null ? after : rights.after(after).filter(after);
+    return rights == null ? after : rights.after(after).strict(after);
   }
 
   /**
@@ -124,9 +129,28 @@ final class WriteGuard {
     }
   }
 
+  boolean shows(Datom datom) {
+    return rights == null || rights.shows(datom);
+  }
+
+  /** Refuses to watch an entity that is wholly hidden, or bisection would date its changes. */
+  void checkWatched(long e, Place place) {
+    Scan own = Scan.entity(e, Scan.ANY);
+    if (rights != null
+        && !filtered.exists(e)
+        && !filtered.history(own, -1).hasNext()
+        && db.history(own, -1).hasNext()) {
+      throw forbidden(place, "see the entity that db/unchangedSince is asked of");
+    }
+  }
+
+  VarveException hiddenChange(long sinceT, Place place) {
+    return forbidden(place, "see what has changed after t = " + sinceT + ": read it again");
+  }
+
   /** Checks a fact that the retraction of an entity has reached. */
   void checkReached(Datom fact, Place place) {
-    if (rights != null && !rights.shows(fact)) {
+    if (!shows(fact)) {
       if (!mayCorrect) {
         throw forbidden(place, "retract all of this entity");
       }

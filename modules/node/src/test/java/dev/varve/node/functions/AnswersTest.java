@@ -1,0 +1,60 @@
+package dev.varve.node.functions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.db.Db;
+import dev.varve.db.DbConfig;
+import dev.varve.db.TieredDb;
+import dev.varve.db.rights.PolicyCache;
+import dev.varve.model.Ids;
+import dev.varve.model.Scan;
+import dev.varve.model.TxRequest;
+import dev.varve.model.Viewer;
+import dev.varve.model.text.Edn;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimWorld;
+import dev.varve.tx.Place;
+import dev.varve.tx.functions.Extensions;
+import dev.varve.tx.functions.FunctionRunner;
+import dev.varve.tx.rules.TxRules;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AnswersTest {
+  private final TieredDb live =
+      TieredDb.empty(new SimWorld(1).host("writer", Role.TRANSACTOR), DbConfig.defaults());
+
+  @Test
+  void aHiddenFactThatIsOnlyReadAheadForbidsNothing() {
+    commit("[{:db/ident :note/body :db/valueType :string :db/cardinality :one}]");
+    commit("[{:note/body \"hail\"} {:note/body \"secret\"}]");
+    commit("[[:db/enableRights]]");
+    commit("[[:db/withhold " + Ids.of(2, 0) + " :note/body 2]]");
+    int body = live.latest().attribute("note/body").id();
+
+    assertThat(ask(new Wire.FactsOfEach(List.of(Ids.of(1, 0), Ids.of(2, 0)), body)))
+        .contains("hail")
+        .doesNotContain("secret");
+    assertThat(ask(new Wire.Page(0, Scan.attribute(body), null, 0)))
+        .contains("hail", "more=true")
+        .doesNotContain("secret");
+    assertThatThrownBy(() -> ask(new Wire.Page(1, Scan.attribute(body), null, 1)))
+        .hasMessageContaining("the policy hides from abe");
+  }
+
+  private String ask(Wire.Question question) {
+    Db whole = live.latest();
+    Db strict = new PolicyCache().rights(whole, Viewer.of("abe")).strict(whole);
+    Wire.Read read = new Wire.Read(List.of(), question);
+    return new FunctionRunner(new Extensions(_ -> {}), null)
+        .run(calls ->
+            calls.guarded("test", Place.DATA, () -> new Answers(calls.watched(strict)).to(read)))
+        .toString();
+  }
+
+  private void commit(String edn) {
+    TxRequest request = TxRequest.of((List<?>) Edn.parse(edn));
+    live.append(new TxRules().speculate(live.latest(), request, "test", 1, true));
+  }
+}
