@@ -49,6 +49,10 @@ public final class Bases {
     ownT.accumulateAndGet(t, Math::max);
   }
 
+  long ownT() {
+    return ownT.get();
+  }
+
   /** Returns a view that has reached everything the basis asks for. It is not cut yet. */
   Follower.View reach(Basis basis) {
     long t =

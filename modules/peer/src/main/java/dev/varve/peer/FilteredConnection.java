@@ -6,11 +6,9 @@ import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.api.Export;
 import dev.varve.api.ExportRequest;
-import dev.varve.api.Fact;
 import dev.varve.api.Import;
 import dev.varve.api.ImportWriter;
 import dev.varve.api.PeerStatus;
-import dev.varve.api.Provenance;
 import dev.varve.api.Sender;
 import dev.varve.api.Subscription;
 import dev.varve.api.Transaction;
@@ -18,7 +16,6 @@ import dev.varve.db.Db;
 import dev.varve.db.changes.HistoryQuery;
 import dev.varve.db.rights.Rights;
 import dev.varve.model.DatabaseInfo;
-import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
@@ -29,10 +26,6 @@ import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
 import dev.varve.model.merkle.Checkpoint;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -55,9 +48,9 @@ public final class FilteredConnection implements Connection {
     return hasFiltered;
   }
 
-  /** Tells whether the peer knows of a policy, without waiting for its own writes. May block. */
+  /** Tells whether the peer knows of a policy, without waiting for its own writes. Never fails. */
   public boolean hasPolicy() {
-    return whole instanceof Peer peer && peer.hasPolicy(viewer);
+    return whole instanceof Peer peer && peer.hasPolicy();
   }
 
   @Override
@@ -72,11 +65,18 @@ public final class FilteredConnection implements Connection {
 
   @Override
   public Database db(Basis basis) {
-    Database db = whole.db(basis).within(basis.timeout()).as(viewer).within(Basis.DEFAULT_TIMEOUT);
+    Database db = whole instanceof Peer peer ? opened(peer, basis) : whole.db(basis).as(viewer);
     if (db.isFiltered()) {
       hasFiltered = true;
     }
     return db;
+  }
+
+  private Database opened(Peer peer, Basis basis) {
+    long startNs = peer.host().nowNs();
+    PeerDatabase db = (PeerDatabase) peer.db(basis);
+    Duration left = basis.timeout().minusNanos(peer.host().nowNs() - startNs);
+    return db.openedFor(viewer, left.isNegative() ? Duration.ZERO : left);
   }
 
   @Override
@@ -108,31 +108,8 @@ public final class FilteredConnection implements Connection {
   @Override
   public Iterable<Transaction> log(@Nullable UUID database, long fromT, long toT) {
     Iterable<Transaction> all = whole.log(database, fromT, toT);
-    Rights rights = rights();
-    if (rights == null) {
-      return all;
-    }
-    return () -> {
-      Iterator<Transaction> log = all.iterator();
-      return new Iterator<>() {
-        // Outlasts a step that fails while it is being judged.
-
-        private @Nullable Transaction due;
-
-        @Override
-        public boolean hasNext() {
-          return due != null || log.hasNext();
-        }
-
-        @Override
-        public Transaction next() {
-          due = due == null ? log.next() : due;
-          Transaction shown = filtered(due, rights);
-          due = null;
-          return shown;
-        }
-      };
-    };
+    PeerDatabase view = anyView();
+    return () -> new FilteredLog(all.iterator(), view::rights, limit());
   }
 
   @Override
@@ -148,6 +125,10 @@ public final class FilteredConnection implements Connection {
   /** An export claims to be complete, so it is given whole or not at all. */
   @Override
   public Export export(Basis basis, ExportRequest request) {
+    return new TimeLimit(peer().host(), basis.timeout()).read(() -> wholeExport(basis, request));
+  }
+
+  private Export wholeExport(Basis basis, ExportRequest request) {
     Rights before = rights();
     Object entity = request.entity();
     if (before != null && entity != null && !isKnown(basis, entity)) {
@@ -155,8 +136,7 @@ public final class FilteredConnection implements Connection {
     }
     Export export = whole.export(basis, request);
     Rights rights = rights();
-    if (rights != null
-        && !limit().read(() -> export.frames().allMatch(frame -> isShown(frame, rights)))) {
+    if (rights != null && !export.frames().allMatch(frame -> isShown(frame, rights))) {
       throw mayNotExport();
     }
     return export;
@@ -196,18 +176,18 @@ public final class FilteredConnection implements Connection {
   public void close() {}
 
   /** Any basis has the newest rights, and every database shares the first. */
+  private PeerDatabase anyView() {
+    return (PeerDatabase) db(Basis.NEWEST.asOf(0));
+  }
+
   private @Nullable Rights rights() {
-    Database db = db(Basis.NEWEST.asOf(0));
-    return db.isFiltered() ? ((PeerDatabase) db).rights() : null;
+    return anyView().rights();
   }
 
   private boolean isKnown(Basis basis, Object entity) {
-    return new TimeLimit(peer().host(), basis.timeout())
-        .read(() -> {
-          Db seen = ((PeerDatabase) db(basis)).db();
-          long e = HistoryQuery.subject(seen, entity);
-          return e != Ids.NONE && seen.history(Scan.entity(e, Scan.ANY), 0).hasNext();
-        });
+    Db seen = ((PeerDatabase) db(basis)).db();
+    long e = HistoryQuery.subject(seen, entity);
+    return e != Ids.NONE && seen.history(Scan.entity(e, Scan.ANY), 0).hasNext();
   }
 
   private static boolean isShown(Frame frame, Rights rights) {
@@ -217,24 +197,6 @@ public final class FilteredConnection implements Connection {
       }
     }
     return true;
-  }
-
-  private Transaction filtered(Transaction transaction, Rights rights) {
-    long t = transaction.t();
-    List<Fact> shown = new ArrayList<>();
-    List<Datom> own = new ArrayList<>();
-    for (Fact fact : transaction.facts()) {
-      int a = (int) rights.schema().entity(fact.a());
-      Datom datom = new Datom(fact.e(), a, fact.v(), t, fact.added());
-      if (limit().read(() -> rights.shows(datom))) {
-        shown.add(fact);
-        if (fact.e() == Ids.transaction(t)) {
-          own.add(datom);
-        }
-      }
-    }
-    return new Transaction(
-        t, Provenance.of(t, own), Collections.unmodifiableList(shown), transaction.database());
   }
 
   private TimeLimit limit() {

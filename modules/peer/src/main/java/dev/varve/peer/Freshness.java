@@ -1,7 +1,6 @@
 package dev.varve.peer;
 
 import dev.varve.api.PeerStatus;
-import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
@@ -34,20 +33,21 @@ final class Freshness implements AutoCloseable {
   private static final long OVERHEARD_FOR_NS = PACE.toNanos() * 3 / 2;
 
   private static final int MAX_GOALS = 3600;
-  private static final Duration POLICY_LEASE = Duration.ofMinutes(5);
 
   private record Goal(long askedNs, long reachedT) {}
 
   private final Host host;
   private final TailClient tail;
   private final Supplier<Position> position;
+  private final PolicyLease lease;
   private final Deque<Goal> goals = new ArrayDeque<>();
   private volatile long currentNs;
   private volatile long overheardNs;
   private String trouble = "The log group has not answered";
   private volatile boolean closed;
 
-  private Freshness(Host host, TailClient tail, Supplier<Position> position) {
+  private Freshness(Host host, TailClient tail, Supplier<Position> position, PolicyLease lease) {
+    this.lease = lease;
     this.host = host;
     this.tail = tail;
     this.position = position;
@@ -55,8 +55,10 @@ final class Freshness implements AutoCloseable {
     this.overheardNs = currentNs - OVERHEARD_FOR_NS;
   }
 
-  static Freshness start(Host host, TailClient tail, Supplier<Position> position) {
-    Freshness freshness = new Freshness(host, tail, position);
+  /** Takes a lease, which hears all that this does. */
+  static Freshness start(
+      Host host, TailClient tail, Supplier<Position> position, PolicyLease lease) {
+    Freshness freshness = new Freshness(host, tail, position, lease);
     host.metrics()
         .gauge(
             "basis_age_seconds",
@@ -73,16 +75,6 @@ final class Freshness implements AutoCloseable {
       currentNs = goals.removeFirst().askedNs();
     }
     return Duration.ofNanos(host.nowNs() - currentNs);
-  }
-
-  /** Refuses a filtered read if this peer may long have missed a change of the policy. */
-  void requireRecentPolicy() {
-    if (host.nowNs() - currentNs > POLICY_LEASE.toNanos() && age().compareTo(POLICY_LEASE) > 0) {
-      throw new VarveException(
-          ErrorCode.UNAVAILABLE,
-          "this peer has been behind for over %d s, so it cannot tell who may see what"
-              .formatted(POLICY_LEASE.toSeconds()));
-    }
   }
 
   synchronized @Nullable String staleBecause() {
@@ -128,6 +120,7 @@ final class Freshness implements AutoCloseable {
         goals.removeLast();
       }
       goals.add(new Goal(askedNs, reachedT));
+      lease.hear(askedNs, answers);
       var unused = age();
     }
   }

@@ -27,16 +27,15 @@ final class LogSubscription implements Subscription {
           ErrorCode.UNAVAILABLE,
           ErrorCode.OVERLOADED,
           ErrorCode.TIMEOUT,
+          ErrorCode.NOT_READY,
           ErrorCode.UNKNOWN_OUTCOME,
           ErrorCode.GONE);
-
-  /** The log opens once the peer has its own writes. Any other refusal means that it has closed. */
-  private static final Set<ErrorCode> BEHIND = EnumSet.of(ErrorCode.NOT_READY);
 
   private static final Duration RETRY = Duration.ofMillis(200);
 
   private final Host host;
   private final Connection connection;
+  private final Runnable requireOpen;
   private final Following follower;
   private final Consumer<Transaction> listener;
   private final CompletableFuture<Long> ended;
@@ -44,14 +43,17 @@ final class LogSubscription implements Subscription {
   private volatile boolean closed;
   private long deliveredT;
 
+  /** Takes what throws once the connection has closed, which no patience will mend. */
   LogSubscription(
       Host host,
       Connection connection,
+      Runnable requireOpen,
       Following follower,
       long afterT,
       Consumer<Transaction> listener) {
     this.host = host;
     this.connection = connection;
+    this.requireOpen = requireOpen;
     this.follower = follower;
     this.listener = listener;
     this.deliveredT = afterT;
@@ -77,11 +79,10 @@ final class LogSubscription implements Subscription {
         host.await(waiting);
       }
       Iterable<Transaction> rest =
-          patiently(
-              BEHIND, () -> connection.log(connection.info().id(), afterT + 1, Long.MAX_VALUE));
+          patiently(() -> connection.log(connection.info().id(), afterT + 1, Long.MAX_VALUE));
       Iterator<Transaction> log = rest == null ? Collections.emptyIterator() : rest.iterator();
       while (!closed && log.hasNext()) {
-        Transaction next = patiently(PASSING, log::next);
+        Transaction next = patiently(log::next);
         if (next != null) {
           listener.accept(next);
           deliveredT = next.t();
@@ -92,13 +93,14 @@ final class LogSubscription implements Subscription {
   }
 
   /** Returns null, after a pause, if a read fails for a reason that may pass. */
-  private <T> @Nullable T patiently(Set<ErrorCode> passing, Supplier<T> read) {
+  private <T> @Nullable T patiently(Supplier<T> read) {
     try {
       return read.get();
     } catch (VarveException e) {
-      if (!passing.contains(e.code())) {
+      if (!PASSING.contains(e.code())) {
         throw e;
       }
+      requireOpen.run();
       host.await(host.delay(RETRY));
       return null;
     }

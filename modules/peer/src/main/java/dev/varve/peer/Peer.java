@@ -74,6 +74,9 @@ public final class Peer implements Connection {
   /** How long a new peer spends catching up before it reads at whatever basis it has. */
   private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(3);
 
+  /** How long a write waits to learn whether its reply should tell of a policy. */
+  private static final Duration POLICY_PATIENCE = Duration.ofSeconds(1);
+
   private final Host host;
   private final Cluster cluster;
   private final DatabaseInfo info;
@@ -87,6 +90,8 @@ public final class Peer implements Connection {
   private final WriterClient writer;
   private final Numbering numbering;
   private final Bases bases;
+  private final PolicyCache policies = new PolicyCache();
+  private final Viewers viewers;
   private final PeerDatabase.Shared shared;
   private final Runnable onClose;
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -124,10 +129,12 @@ public final class Peer implements Connection {
       follower.close();
       throw e;
     }
-    this.freshness = Freshness.start(host, tail, follower::position);
+    PolicyLease lease = new PolicyLease(host, tail, this::heldT, this::hasRightsEnabled);
+    this.freshness = Freshness.start(host, tail, follower::position, lease);
     this.writer = new WriterClient(host, cluster, this::acknowledged, this::hasRightsEnabled);
     this.exports = new Exports(host, cluster, stored);
     this.bases = new Bases(host, info, numbering, follower, writer);
+    this.viewers = new Viewers(host, follower, bases, policies, lease);
     this.shared =
         new PeerDatabase.Shared(
             host,
@@ -137,8 +144,7 @@ public final class Peer implements Connection {
             follower instanceof RelayFollower relayed ? relayed.queries() : null,
             new TxRules(null, IdRanges.ALL, host, unused -> {}),
             this::frame,
-            new PolicyCache(),
-            freshness,
+            viewers,
             null,
             null);
   }
@@ -203,7 +209,17 @@ public final class Peer implements Connection {
   public CompletableFuture<TxResult> transactFor(
       Sender sender, TxRequest request, Duration timeout) {
     requireOpen();
-    return writer.transactFor(sender, numbering.checked(request, sender.database()), timeout);
+    TxRequest checked = numbering.checked(request, sender.database());
+    Runnable ended = viewers.sending(checked, sender.viewer());
+    CompletableFuture<TxResult> result;
+    try {
+      result = writer.transactFor(sender, checked, timeout);
+    } catch (RuntimeException e) {
+      ended.run();
+      throw e;
+    }
+    result.whenComplete((unused, unused2) -> ended.run());
+    return result;
   }
 
   @Override
@@ -213,7 +229,13 @@ public final class Peer implements Connection {
 
   TxResult transact(Sender sender, TxRequest request) {
     requireOpen();
-    return writer.transactAndWait(sender, numbering.checked(request, null), Basis.DEFAULT_TIMEOUT);
+    TxRequest checked = numbering.checked(request, null);
+    Runnable ended = viewers.sending(checked, sender.viewer());
+    try {
+      return writer.transactAndWait(sender, checked, Basis.DEFAULT_TIMEOUT);
+    } finally {
+      ended.run();
+    }
   }
 
   @Override
@@ -233,7 +255,7 @@ public final class Peer implements Connection {
     requireOpen();
     Import heard =
         job.withListener(progress -> {
-          bases.acknowledged(progress.t());
+          imported(progress);
           job.listener().accept(progress);
         });
     return Importer.run(host, cluster, numbering.checked(heard));
@@ -242,8 +264,12 @@ public final class Peer implements Connection {
   @Override
   public ImportWriter openImport(String name) {
     requireOpen();
-    return new ImportQueue(
-        host, cluster, name, numbering.importCheck(), progress -> bases.acknowledged(progress.t()));
+    return new ImportQueue(host, cluster, name, numbering.importCheck(), this::imported);
+  }
+
+  private void imported(Import.Progress progress) {
+    bases.acknowledged(progress.t());
+    viewers.imported(progress.t());
   }
 
   @Override
@@ -281,14 +307,24 @@ public final class Peer implements Connection {
     return bookmark(Math.max(t, 0));
   }
 
-  boolean hasPolicy(Viewer viewer) {
+  /** Says yes if rights are enabled and the policy cannot be read at once. */
+  boolean hasPolicy() {
     Db held = bases.held();
-    return shared.policies().isEnabled(held.schema())
-        && TimeLimit.usual(host).read(() -> shared.policies().rights(held, viewer) != null);
+    try {
+      return policies.isEnabled(held.schema())
+          && new TimeLimit(host, POLICY_PATIENCE).read(() -> policies.isInForce(held));
+    } catch (VarveException e) {
+      LOG.debug("Cannot read the policy: {}", e.getMessage());
+      return true;
+    }
   }
 
   private boolean hasRightsEnabled() {
-    return shared.policies().isEnabled(bases.held().schema());
+    return policies.isEnabled(follower.view().db().schema());
+  }
+
+  private long heldT() {
+    return follower.position().t();
   }
 
   Host host() {
@@ -304,7 +340,8 @@ public final class Peer implements Connection {
   Subscription subscribe(Connection view, Bookmark after, Consumer<Transaction> listener) {
     requireOpen();
     numbering.requireOwn(numbering.known(after.database()));
-    return new LogSubscription(host, view, follower, numbering.checked(after), listener);
+    return new LogSubscription(
+        host, view, this::requireOpen, follower, numbering.checked(after), listener);
   }
 
   @Override
@@ -387,6 +424,7 @@ public final class Peer implements Connection {
 
   /** Notes a write of this peer's own, for which the next read will wait. */
   private void acknowledged(long t) {
+    viewers.acknowledged();
     bases.acknowledged(t);
     follower.expect(t);
   }

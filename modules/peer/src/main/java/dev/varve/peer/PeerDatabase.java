@@ -18,7 +18,6 @@ import dev.varve.db.memory.Allowance;
 import dev.varve.db.pull.Pull;
 import dev.varve.db.pull.PullPattern;
 import dev.varve.db.rights.FilteredDb;
-import dev.varve.db.rights.PolicyCache;
 import dev.varve.db.rights.Rights;
 import dev.varve.feed.Follower;
 import dev.varve.feed.QueryProtocol;
@@ -76,36 +75,21 @@ final class PeerDatabase implements Database {
       @Nullable RelayedQueries relayed,
       TxRules rules,
       LongFunction<Frame> saved,
-      PolicyCache policies,
-      Freshness freshness,
+      Viewers viewers,
       @Nullable UUID numbersFrom,
-      @Nullable Filter filter) {
-    Shared withFilter(Filter other) {
+      @Nullable ViewRights filter) {
+    Shared withFilter(ViewRights other) {
       return new Shared(
-          host,
-          bases,
-          patterns,
-          queries,
-          relayed,
-          rules,
-          saved,
-          policies,
-          freshness,
-          numbersFrom,
-          other);
+          host, bases, patterns, queries, relayed, rules, saved, viewers, numbersFrom, other);
     }
 
     Shared withNumbersFrom(@Nullable UUID database) {
       return database == null
           ? this
           : new Shared(
-              host, bases, patterns, queries, relayed, rules, saved, policies, freshness, database,
-              filter);
+              host, bases, patterns, queries, relayed, rules, saved, viewers, database, filter);
     }
   }
-
-  /** A viewer, with their rights if there is a policy. */
-  record Filter(Viewer viewer, @Nullable Rights rights) {}
 
   /**
    * What tells one value from another.
@@ -223,18 +207,38 @@ final class PeerDatabase implements Database {
     return viewOf(viewer);
   }
 
-  private PeerDatabase viewOf(Viewer viewer) {
-    Db held = shared.bases().held();
-    Rights rights =
-        shared.policies().isEnabled(held.schema()) ? time.read(() -> newestRights(viewer)) : null;
-    return new PeerDatabase(
-        shared.withFilter(new Filter(viewer, rights)), time, origin, cut, sinceT, history);
+  /**
+   * As {@link #as}, for a value that its caller has not been given yet. One of the newest basis
+   * moves on to that of its rights, so that a transaction can be tried on it.
+   */
+  PeerDatabase openedFor(Viewer viewer, Duration limit) {
+    Viewers.Taken taken = shared.viewers().take(viewer, new TimeLimit(shared.host(), limit));
+    return (cut.isNewest() && taken.rights() != null ? of(shared, taken.view()) : this)
+        .under(new ViewRights(shared.viewers(), viewer, taken));
   }
 
-  /** Waits for this peer's own writes, as a read of the past otherwise would not. */
-  private @Nullable Rights newestRights(Viewer viewer) {
-    shared.freshness().requireRecentPolicy();
-    return shared.policies().rights(shared.bases().reach(Basis.NEWEST).db(), viewer);
+  private PeerDatabase viewOf(Viewer viewer) {
+    return under(new ViewRights(shared.viewers(), viewer, shared.viewers().take(viewer, time)));
+  }
+
+  private PeerDatabase under(ViewRights rights) {
+    return new PeerDatabase(shared.withFilter(rights), time, origin, cut, sinceT, history);
+  }
+
+  /** Returns this value with rights that stay as they are, for a read of several steps. */
+  private PeerDatabase fixed() {
+    ViewRights filter = shared.filter();
+    return filter == null ? this : under(filter.fixed(time));
+  }
+
+  private static Query withFixedSources(Query query) {
+    if (query.args().stream().noneMatch(PeerDatabase.class::isInstance)) {
+      return query;
+    }
+    List<@Nullable Object> args = new ArrayList<>(query.args());
+    args.replaceAll(arg -> arg instanceof PeerDatabase source ? source.fixed() : arg);
+    return new Query(
+        query.query(), args, query.limit(), query.cursor(), query.timeout(), query.maxBytes());
   }
 
   @Override
@@ -242,9 +246,10 @@ final class PeerDatabase implements Database {
     return rights() != null;
   }
 
+  /** Returns a view's rights, if there is a policy. It may block, or fail, to renew them. */
   @Nullable Rights rights() {
-    Filter filter = shared.filter();
-    return filter == null ? null : filter.rights();
+    ViewRights filter = shared.filter();
+    return filter == null ? null : filter.get(time);
   }
 
   @Override
@@ -343,7 +348,9 @@ final class PeerDatabase implements Database {
     return time.request(() -> {
       Db db = present("read an entity");
       long e = db.resolve(entity);
-      return e == Ids.NONE || !db.exists(e) ? null : new PeerEntity(db, lineage(), time, e);
+      return e == Ids.NONE || !db.exists(e)
+          ? null
+          : new PeerEntity(this::visible, lineage(), time, e);
     });
   }
 
@@ -368,7 +375,7 @@ final class PeerDatabase implements Database {
       if (request.cursor() == null) {
         reached(afterT);
       }
-      return Histories.page(this, request.from(Math.max(request.fromT(), sinceT + 1)));
+      return Histories.page(fixed(), request.from(Math.max(request.fromT(), sinceT + 1)));
     });
   }
 
@@ -392,63 +399,66 @@ final class PeerDatabase implements Database {
   @Override
   public QueryResult query(Query query) {
     return new TimeLimit(shared.host(), query.timeout())
-        .request(() -> shared.queries().run(this, query));
+        .request(() -> shared.queries().run(fixed(), withFixedSources(query)));
   }
 
   @Override
   public QueryResult stream(Query query) {
     return new TimeLimit(shared.host(), query.timeout())
-        .request(() -> shared.queries().stream(this, query));
+        .request(() -> shared.queries().stream(fixed(), withFixedSources(query)));
   }
 
   @Override
   public Speculation with(TxRequest request) {
-    return time.read(() -> {
-      Snapshot db = whole(db());
-      Rights rights = rightsToSpeculate(db);
-      TxRequest checked = numbering().withoutBookmarks(request);
-      try (Allowance allowance = db.allowance()) {
-        Frame frame =
-            shared
-                .rules()
-                .speculate(
-                    db.keptIn(allowance.hold()),
-                    checked,
-                    shared.host().name(),
-                    shared.host().wallMicros(),
-                    origin.position().live(),
-                    rights);
-        Db after = db.with(frame);
-        Shared judged =
-            rights == null
-                ? shared
-                : shared.withFilter(new Filter(rights.viewer(), rights.after(after)));
-        return new Speculation(
-            new PeerDatabase(judged, time, origin, new Cut(after), sinceT, history),
-            TxResult.of(frame));
-      } catch (KeyIsSaved e) {
-        Frame first =
-            speculative(db).stream()
-                .filter(frame -> frame.t() == e.t())
-                .findAny()
-                .orElseGet(() -> shared.saved().apply(e.t()));
-        ConflictException reuse =
-            KeyIsSaved.reuse(request.key(), EncodedRequest.of(checked).digest(), first);
-        if (reuse != null) {
-          throw reuse;
-        }
-        return new Speculation(this, TxResult.of(first));
+    return time.read(() -> fixed().speculate(request));
+  }
+
+  private Speculation speculate(TxRequest request) {
+    Snapshot db = whole(db());
+    Rights rights = rightsToSpeculate(db);
+    TxRequest checked = numbering().withoutBookmarks(request);
+    try (Allowance allowance = db.allowance()) {
+      Frame frame =
+          shared
+              .rules()
+              .speculate(
+                  db.keptIn(allowance.hold()),
+                  checked,
+                  shared.host().name(),
+                  shared.host().wallMicros(),
+                  origin.position().live(),
+                  rights);
+      Db after = db.with(frame);
+      ViewRights filter = shared.filter();
+      Shared judged =
+          filter == null
+              ? shared
+              : shared.withFilter(filter.imagined(rights == null ? null : rights.after(after)));
+      return new Speculation(
+          new PeerDatabase(judged, time, origin, new Cut(after), sinceT, history),
+          TxResult.of(frame));
+    } catch (KeyIsSaved e) {
+      Frame first =
+          speculative(db).stream()
+              .filter(frame -> frame.t() == e.t())
+              .findAny()
+              .orElseGet(() -> shared.saved().apply(e.t()));
+      ConflictException reuse =
+          KeyIsSaved.reuse(request.key(), EncodedRequest.of(checked).digest(), first);
+      if (reuse != null) {
+        throw reuse;
       }
-    });
+      return new Speculation(this, TxResult.of(first));
+    }
   }
 
   /** A transaction that followed the past would have to be judged by the rights of the past. */
   private @Nullable Rights rightsToSpeculate(Snapshot db) {
     Rights rights = rights();
-    if (rights != null && db.t() != rights.t() && !cut.isNewest()) {
+    if (rights != null && db.t() != rights.t() && !(cut.isNewest() && rights.heldAt(db.t()))) {
       throw new VarveException(
           ErrorCode.FORBIDDEN,
-          "under a policy, a transaction can be tried only on the newest basis");
+          "under a policy, a transaction can be tried only on the newest basis: take that from the user's connection");
     }
     return rights == null ? null : rights.after(db);
   }
@@ -505,8 +515,8 @@ final class PeerDatabase implements Database {
                 : of(shared, shared.bases().reach(reaching)).unfiltered())
             .asOf(t);
     cursor.checkIsOf(basis);
-    Filter filter = shared.filter();
-    return filter != null && t > db.t() ? cutAt(basis).viewOf(filter.viewer()) : cutAt(basis);
+    ViewRights filter = shared.filter();
+    return filter != null && t > db.t() ? cutAt(basis).viewOf(filter.viewer).fixed() : cutAt(basis);
   }
 
   Numbering numbering() {
@@ -607,8 +617,9 @@ final class PeerDatabase implements Database {
     if (narrowed.t() != null) {
       reached(numbering().checked(narrowed.t(), shared.numbersFrom()));
     }
-    Db db = db();
     return () -> {
+      PeerDatabase view = fixed();
+      Db db = view.db();
       // Each datom that is passed over is a step too, since there may be any number of those.
       Iterator<Datom> datoms =
           time.steps(() ->
@@ -636,6 +647,7 @@ final class PeerDatabase implements Database {
           if (!hasNext()) {
             throw new NoSuchElementException();
           }
+          var unused = view.rights();
           Fact next = Objects.requireNonNull(due);
           due = null;
           return next;

@@ -11,23 +11,26 @@ import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** An {@link Entity} that reads its database value on each call. */
-record PeerEntity(Db db, PeerDatabase.Lineage lineage, TimeLimit time, long id) implements Entity {
+/** An {@link Entity} that reads its database value on each call, with the rights of that moment. */
+record PeerEntity(Supplier<Db> view, PeerDatabase.Lineage lineage, TimeLimit time, long id)
+    implements Entity {
   /** With its place in a list. */
   private static final int HEAP_BYTES = 48;
 
   @Override
   public @Nullable Object get(Object attribute) {
     return time.<@Nullable Object>read(() -> {
+      Db db = view.get();
       try (Allowance allowance = db.allowance()) {
-        return read(attribute, allowance);
+        return read(db, attribute, allowance);
       }
     });
   }
 
-  private @Nullable Object read(Object attribute, Allowance allowance) {
+  private @Nullable Object read(Db db, Object attribute, Allowance allowance) {
     Keyword name = (Keyword) Coercion.to(ValueType.KEYWORD, attribute);
     if (name.text().equals("db/id")) {
       return id;
@@ -49,12 +52,12 @@ record PeerEntity(Db db, PeerDatabase.Lineage lineage, TimeLimit time, long id) 
           .scan(Scan.refsTo(id, known.id()))
           .forEachRemaining(datom -> {
             allowance.take(HEAP_BYTES);
-            values.add(new PeerEntity(db, lineage, time, datom.e()));
+            values.add(new PeerEntity(view, lineage, time, datom.e()));
           });
     } else {
       counted
           .facts(id, known.id())
-          .forEach(datom -> values.add(known.isRef() ? target((Long) datom.v()) : datom.v()));
+          .forEach(datom -> values.add(known.isRef() ? target(db, (Long) datom.v()) : datom.v()));
     }
     boolean several = reverse ? !known.component() : known.many();
     return values.isEmpty() ? null : several ? List.copyOf(values) : values.getFirst();
@@ -64,6 +67,7 @@ record PeerEntity(Db db, PeerDatabase.Lineage lineage, TimeLimit time, long id) 
   public List<Keyword> attributes() {
     List<Integer> attributes = new ArrayList<>();
     return time.read(() -> {
+      Db db = view.get();
       db.attributesOf(id).forEachRemaining(attributes::add);
       return attributes.stream().sorted().map(a -> db.schema().attributeOf(a).ident()).toList();
     });
@@ -81,11 +85,11 @@ record PeerEntity(Db db, PeerDatabase.Lineage lineage, TimeLimit time, long id) 
 
   @Override
   public String toString() {
-    return "entity " + id + " as of " + db.t();
+    return "entity " + id + " as of " + lineage.end().t();
   }
 
-  private Object target(long e) {
+  private Object target(Db db, long e) {
     Keyword ident = db.schema().ident(e);
-    return ident == null ? new PeerEntity(db, lineage, time, e) : ident;
+    return ident == null ? new PeerEntity(view, lineage, time, e) : ident;
   }
 }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Queries {
   /**
-   * A cursor's place is the number of rows already given, and under a policy a hash of the last.
+   * A cursor's place is the number of rows already given, and under a policy a hash of them all.
    */
   private static final Pattern PLACE = Pattern.compile("(\\d{1,9})(-\\d{1,10}|)");
 
@@ -52,11 +52,12 @@ final class Queries {
     long skip = cursor == null ? 0 : Long.parseLong(cursor.place().group(1));
     PeerDatabase main = cursor == null ? asked : asked.at(cursor);
     Supplier<List<@Nullable Object>> arguments = () -> arguments(datalog(), asked, cursor, query);
-    if (cursor != null && skip > 0 && (main.isFiltered() || !cursor.place().group(2).isEmpty())) {
-      requireSamePlace(query, skip, cursor.place().group(2), arguments.get());
+    String given = cursor == null || skip == 0 ? "" : cursor.place().group(2);
+    if (skip > 0 && (main.isFiltered() || !given.isEmpty())) {
+      requireSamePlace(query, skip, given, arguments.get());
     }
     QueryResult relayed = inRelay(main, query, skip, arguments);
-    return relayed != null ? relayed : here(main, query, skip, arguments.get());
+    return relayed != null ? relayed : here(main, query, skip, given, arguments.get());
   }
 
   private @Nullable QueryResult inRelay(
@@ -91,7 +92,7 @@ final class Queries {
         () ->
             ask.apply(true)
                 .map(QueryProtocol.Answered::plan)
-                .orElseGet(() -> here(main, query, skip, arguments.get()).plan());
+                .orElseGet(() -> here(main, query, skip, "", arguments.get()).plan());
     return new RelayedResult(
         answer,
         items,
@@ -135,14 +136,19 @@ final class Queries {
   /** Rights follow the newest facts, so rows can come and go even at a cursor's basis. */
   private void requireSamePlace(
       Query query, long skip, String hash, List<@Nullable Object> arguments) {
-    Datalog.Limits last = new Datalog.Limits(skip - 1, 1, query.timeout(), query.maxBytes());
-    if (!hashOfLast(datalog().run(query.query(), arguments, last)).equals(hash)) {
+    Datalog.Limits given = new Datalog.Limits(0, skip, query.timeout(), query.maxBytes());
+    if (!hashOf("", datalog().run(query.query(), arguments, given)).equals(hash)) {
       throw Cursor.rowsMoved();
     }
   }
 
-  private static String hashOfLast(Answer answer) {
-    return Cursor.hashOf(answer.lastRow());
+  /** Adds a page to the hash of those before it. Its last row alone may equal its neighbours. */
+  private static String hashOf(String before, Answer page) {
+    String hash = before;
+    for (List<@Nullable Object> row : page.unpulledRows()) {
+      hash = Cursor.hashOf(List.of(hash, row));
+    }
+    return hash;
   }
 
   private static String cursor(PeerDatabase main, long rows, String hash) {
@@ -150,13 +156,14 @@ final class Queries {
   }
 
   private QueryResult here(
-      PeerDatabase main, Query query, long skip, List<@Nullable Object> arguments) {
+      PeerDatabase main, Query query, long skip, String given, List<@Nullable Object> arguments) {
     Answer answer = datalog().run(query.query(), arguments, limits(query, skip));
     return new Result(
         main,
+        query,
         answer,
         answer.hasMore()
-            ? cursor(main, skip + answer.size(), main.isFiltered() ? hashOfLast(answer) : "")
+            ? cursor(main, skip + answer.size(), main.isFiltered() ? hashOf(given, answer) : "")
             : null);
   }
 
@@ -167,7 +174,7 @@ final class Queries {
 
     Answer answer =
         datalog().stream(query.query(), arguments(datalog(), db, null, query), limits(query, 0));
-    return new Result(db, answer, null);
+    return new Result(db, query, answer, null);
   }
 
   private static List<@Nullable Object> arguments(
@@ -210,8 +217,15 @@ final class Queries {
     private final @Nullable String next;
     private final Answer answer;
     private final boolean showsPlan;
+    private final List<PeerDatabase> sources = new ArrayList<>();
 
-    Result(PeerDatabase db, Answer answer, @Nullable String next) {
+    Result(PeerDatabase db, Query query, Answer answer, @Nullable String next) {
+      sources.add(db);
+      for (Object arg : query.args()) {
+        if (arg instanceof PeerDatabase source) {
+          sources.add(source);
+        }
+      }
       Rights rights = db.rights();
       this.showsPlan = rights == null || rights.readsAll();
       this.t = db.t();
@@ -251,6 +265,7 @@ final class Queries {
 
     @Override
     public @Nullable Object value() {
+      requireRights();
       List<@Nullable Object> items = answer.toList();
       return !isSingle()
           ? Collections.<@Nullable Object>unmodifiableList(items)
@@ -280,7 +295,24 @@ final class Queries {
 
     @Override
     public Iterator<@Nullable Object> iterator() {
-      return answer.iterator();
+      Iterator<@Nullable Object> rows = answer.iterator();
+      return new Iterator<>() {
+        @Override
+        public boolean hasNext() {
+          return rows.hasNext();
+        }
+
+        @Override
+        public @Nullable Object next() {
+          requireRights();
+          return rows.next();
+        }
+      };
+    }
+
+    /** Fails once the rights by which the rows were found have lapsed. */
+    private void requireRights() {
+      sources.forEach(PeerDatabase::rights);
     }
   }
 }

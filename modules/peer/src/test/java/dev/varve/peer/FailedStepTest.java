@@ -106,7 +106,6 @@ class FailedStepTest {
                 null,
                 null,
                 null,
-                null,
                 null),
             new Follower.View(
                 failing.value(newest.t(), newest.schema(), newest.nextFamily() - 1),
@@ -174,7 +173,8 @@ class FailedStepTest {
       untilFailure = step;
       delivered.clear();
       try (Subscription _ =
-          new LogSubscription(host, connection, follower, 0, saved -> delivered.add(saved.t()))) {
+          new LogSubscription(
+              host, connection, () -> {}, follower, 0, saved -> delivered.add(saved.t()))) {
         host.await(host.delay(Duration.ofSeconds(1)));
       }
       assertThat(untilFailure).isNegative();

@@ -10,6 +10,8 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
+import dev.varve.storage.RefReader;
+import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.AccessWatch;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.TailClient;
@@ -30,17 +32,37 @@ class FreshnessTest {
       new Cluster.Node("storage", Role.STORAGE, STORAGE, STORAGE, true, true);
   private final Cluster cluster = new Cluster(new UUID(0, 1), List.of(member));
   private final Host host = world.host("peer", Role.PEER, new Address("peer", 1));
+  private final TailClient tail = new TailClient(host, cluster);
+  private final PolicyLease lease = new PolicyLease(host, tail, () -> 0, () -> false);
   private final Freshness freshness =
-      Freshness.start(host, new TailClient(host, cluster), () -> Position.start(true));
+      Freshness.start(host, tail, () -> Position.start(true), lease);
+  private RefReader.Ref accessList;
   private int questions;
   private long reachedT;
 
   @Test
   void aPeerThatIsCutOffTrustsItsPolicyForFiveMinutes() {
+    assertThatThrownBy(lease::await).hasMessageContaining("since it started");
+    watchBeside(unused -> true);
+    world.runFor(Duration.ofSeconds(10));
+    world.network().isolate("peer");
     world.runFor(Duration.ofMinutes(4));
-    freshness.requireRecentPolicy();
-    world.runFor(Duration.ofMinutes(2));
-    assertThatThrownBy(freshness::requireRecentPolicy).hasMessageContaining("who may see what");
+    assertThat(lease.current()).isNotNull();
+    world.runFor(Duration.ofMinutes(1));
+    assertThatThrownBy(lease::await).hasMessageContaining("who may see what");
+  }
+
+  @Test
+  void aPeerThatCannotCatchUpServesViewsWhileRightsCannotHaveBeenEnabled() {
+    reachedT = 7;
+    accessList = new RefReader.Ref(1, AccessList.EMPTY.encode());
+    watchBeside(unused -> true);
+    assertThat(lease.await()).isNotNull();
+
+    AccessList required = new AccessList(List.of(AccessList.RIGHTS_REQUIRED), List.of(), List.of());
+    accessList = new RefReader.Ref(2, required.encode());
+    world.runFor(PolicyLease.LENGTH.plusSeconds(1));
+    assertThatThrownBy(lease::await).hasMessageContaining("who may see what");
   }
 
   @Test
@@ -71,7 +93,8 @@ class FreshnessTest {
             (unused, glance) -> {
               questions++;
               return CompletableFuture.completedFuture(
-                  new Glanced(Group.founding(cluster), reachedT, null, suffices.test(glance)));
+                  new Glanced(
+                      Group.founding(cluster), reachedT, accessList, suffices.test(glance)));
             });
     AccessWatch.start(host, cluster, Revocations.NONE).passAnswersTo(freshness::overhear);
   }

@@ -77,10 +77,10 @@ public final class Answer implements Iterable<@Nullable Object> {
     return ((Slice.Whole) slice).tuples().size();
   }
 
-  /** Returns the last row before any pull is made, or no values. Not for a streamed answer. */
-  public List<@Nullable Object> lastRow() {
-    List<@Nullable Object[]> tuples = ((Slice.Whole) slice).tuples();
-    return tuples.isEmpty() ? List.of() : Arrays.asList(columnsOf(tuples.getLast()));
+  /** Returns the rows before any pull is made. Not for a streamed answer. */
+  public List<List<@Nullable Object>> unpulledRows() {
+    return ((Slice.Whole) slice)
+        .tuples().stream().map(tuple -> Arrays.asList(columnsOf(tuple))).toList();
   }
 
   /** Returns a name for each column: its key, or else its variable or aggregate. */

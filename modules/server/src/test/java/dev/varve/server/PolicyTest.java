@@ -350,6 +350,29 @@ class PolicyTest {
   }
 
   @Test
+  void evenIfTheRowsAtThePagesEndAreEqual() {
+    int number = 3;
+    for (String status : List.of("paid", "paid", "void")) {
+      claims.admin(
+          "{'claim/number': 'C-%d', 'claim/region': 'north', 'claim/status': '%s'}"
+              .formatted(number++, status));
+    }
+    String query =
+        "{'query': '[:find [?s ...] :with ?c :where [?c :claim/status ?s]]', 'limit': 1%s}";
+    String cursor = "";
+    for (String status : List.of("open", "paid")) {
+      Answer page = claims.as("ann").ok("query", query.formatted(cursor));
+      assertThat(page.at("result", 0)).isEqualTo(status);
+      cursor = ", 'cursor': '" + page.at("next") + "'";
+    }
+    assertThat(claims.as("ann").ok("query", query.formatted(cursor)).at("result", 0))
+        .isEqualTo("paid");
+    claims.admin("['db/add', OWN, 'claim/region', 'south']");
+    assertThat(claims.as("ann").post("query", query.formatted(cursor)).text())
+        .contains("start again");
+  }
+
+  @Test
   void soIsThatOfAHistory() {
     String history = GuardedClaims.withIds("{'entity': OWN, 'limit': 2%s}");
     Object next = claims.as("ann").ok("history", history.formatted("")).at("next");

@@ -26,6 +26,9 @@ final class Policy {
   /** The entity that has all its facts. */
   final long holder;
 
+  /** It has not changed since this transaction. */
+  final long sinceT;
+
   private final @Nullable List<Rule> rules;
   private final Map<Role, Grants> grants = new ConcurrentHashMap<>();
   private final Set<String> groups = new HashSet<>();
@@ -34,6 +37,7 @@ final class Policy {
   /** Reads that of a database in which rights are enabled. */
   Policy(Db db) {
     schema = db.schema();
+    sinceT = db.t();
     withheld = new Withheld(db);
     holder = schema.entity(RightsSchema.RULES);
     List<Datom> text = db.facts(holder, (int) holder);

@@ -23,6 +23,12 @@ public final class PolicyCache {
     return policy == null || !policy.isInForce() ? null : new Rights(policy, viewer, newest);
   }
 
+  /** Tells whether there are rules or withheld facts. May block. */
+  public boolean isInForce(Db newest) {
+    Policy policy = policy(newest);
+    return policy != null && policy.isInForce();
+  }
+
   /** Does what {@link RightsSchema#isEnabled} does, but quickly while the schema stays. */
   @SuppressWarnings("ReferenceEquality")
   public boolean isEnabled(Schema schema) {

@@ -45,6 +45,16 @@ public final class Rights {
     return newest.t();
   }
 
+  /** Tells whether a change to a record can change these rights. */
+  public boolean followsRecords() {
+    return !grants.narrow.isEmpty();
+  }
+
+  /** Tells whether the viewer certainly had these same rights at an earlier transaction. */
+  public boolean heldAt(long earlierT) {
+    return earlierT == t() || (!followsRecords() && policy.sinceT <= earlierT);
+  }
+
   /** Returns the rights that the same policy would give after further transactions. */
   public Rights after(Db later) {
     return new Rights(policy, viewer, later);
@@ -183,7 +193,10 @@ public final class Rights {
   }
 
   /** Starts to fetch together what judging some entities will read. */
-  void prefetch(List<Long> entities) {
+  public void prefetch(List<Long> entities) {
+    if (!dependsOnEntity(Scan.ANY)) {
+      return;
+    }
     List<Scan> scans = new ArrayList<>();
     for (long e : new LinkedHashSet<>(entities)) {
       scans.add(Scan.entity(e, Scan.ANY));

@@ -1,0 +1,25 @@
+# C213: with rights enabled, a peer that lacked its own write refused the past
+
+## Found by
+
+A model that tested rights on a cluster.
+
+## How it showed
+
+A peer acknowledged a write and was then cut off. A pull of a cached claim as of an earlier t was `not-ready`.
+
+## Cause
+
+Rights waited for every write of the peer's own, since any of them might have changed the policy.
+
+## Fix
+
+The peer notes which of its writes can have: those of an admin with a policy's operation or a function, and imports. Only those are waited for in full. A viewer whose rights follow records waits up to two seconds for the others, so that a move takes effect at once on a sound peer. The rest is left to the lease, as it is on every other peer.
+
+## Cost
+
+A peer that is cut off just after it moved a claim shows that claim's past to its old region until the lease ends.
+
+## Tests
+
+`FilteredViewTest.aPeerThatLacksItsOwnOrdinaryWriteStillReadsThePast`.

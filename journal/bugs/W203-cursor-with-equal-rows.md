@@ -1,0 +1,25 @@
+# W203: a cursor missed a change of rights among equal rows
+
+## Found by
+
+A model that tested rights on a cluster.
+
+## How it showed
+
+The reserves 100, 500, 500 and 900 were paged by two, and the first claim moved south in between. The pages were [100, 500] and [900], with no error.
+
+## Cause
+
+The cursor held a hash of the last row alone, and its equal neighbour had taken its place.
+
+## Fix
+
+It holds a checksum of every row so far, which each page extends. A history's rows are distinct, so its cursor still holds only the last.
+
+## Cost
+
+The check of a later page now returns all earlier rows to the peer, which had to sort them anyway. A cursor that 0.5.0 gave under a policy is `invalid`.
+
+## Tests
+
+`PolicyTest.evenIfTheRowsAtThePagesEndAreEqual`.
