@@ -548,11 +548,6 @@ public final class Snapshot implements Db {
     return Objects.requireNonNull(entityHistory(e, true));
   }
 
-  /** Returns the history of an entity's whole family, which may be giant. */
-  public History familyOf(long e) {
-    return Objects.requireNonNull(historyOf(Key.holding(e), true));
-  }
-
   /** Tells whether an entity's part of a history has to be read through {@link #decode}. */
   public static boolean isLarge(History history, long e) {
     return history.heapBytes() >= BuildLimiter.LEAST_BYTES

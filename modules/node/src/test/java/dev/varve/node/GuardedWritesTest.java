@@ -9,7 +9,10 @@ import static dev.varve.node.Office.refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
+import dev.varve.model.Viewer;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,6 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What docs/rights.md says of writing, under its own policy. */
 class GuardedWritesTest {
+  private static final Viewer SUE = Viewer.of("sue", "adjusters", "north", "south");
+
   @AutoClose private final Office office;
 
   GuardedWritesTest(@TempDir Path dir) {
@@ -84,5 +89,91 @@ class GuardedWritesTest {
         ErrorCode.INVALID, () -> office.write(ADMIN, change + "[:db/setPolicy [" + RULES + "]]"));
     office.setPolicy(RULES);
     office.write(ADMIN, change + "[:db/setPolicy []]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{:db/id \"c\" :claim/number \"C-3\" :claim/region \"north\" :claim/notes [\"c\"]}",
+        "{:db/id \"c\" :claim/region \"north\" :claim/notes [{:note/replies [\"c\"]}]}",
+        "{:claim/number \"C-3\" :claim/region \"north\" :claim/_notes $north}",
+        "{:db/id $hail :note/replies [{:note/body \"Mine\" :claim/region \"north\"}]}",
+        "[:db/add $hail :claim/region \"north\"]"
+      })
+  void noClaimIsMadeAsANoteAndNoNoteStaysBehind(String change) {
+    office.forbids(ANN, change);
+  }
+
+  @Test
+  void aPartThatAlreadyHasARegionMovesWithItsClaim() {
+    office.write(ADMIN, "[:db/add $hail :claim/region \"north\"]");
+    String move = "[:db/add $north :claim/region \"south\"]";
+    office.write(SUE, move + "[:db/add $hail :claim/region \"south\"]");
+    assertThat(office.notes(SAM)).containsExactly("Flood", "Hail");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[:db/add $south :claim/region \"north\"]",
+        "[:db/retract $south :claim/region]",
+        "[:db/retractEntity $south]"
+      })
+  void noRecordIsPutOutOfReachThroughAPath(String change) {
+    office.setPolicy(
+        """
+        {:group "adjusters" :write ["claim/*" "note/*"]}
+        {:group "adjusters" :write ["payment/*"] :whereGroup ["payment/claim" "claim/region"]}
+        """);
+    office.write(SAM, "{:db/id \"paid\" :payment/claim $south :payment/amount 5}");
+    assertThat(office.forbids(SAM, change)).contains("lose rights");
+    office.write(SAM, change + "[:db/retractEntity $paid]");
+  }
+
+  @Test
+  void aClaimIsDeletedThoughANoteOfItWasUnlinked() {
+    office.write(SAM, "[:db/retract $south :claim/notes $flood]");
+    office.write(SAM, "[:db/retractEntity $south]");
+    assertThat(office.notes(SAM)).isEmpty();
+  }
+
+  @Test
+  void aLimitedWriterWritesOnlyOnRecordsAndHerOwnTransaction() {
+    for (Object entity : List.of(Ids.transaction(2), ":status/open", ":db.rights/rules")) {
+      office.forbids(NIA, "[:db/add " + entity + " :note/body \"Approved\"]");
+    }
+    office.write(NIA, "[:db/add \"datomic.tx\" :note/body \"Seen\"]");
+  }
+
+  @Test
+  void noRefFromAnotherRegionBlocksADeletion() {
+    for (String ref :
+        List.of(":claim/related $south", ":claim/related $flood", ":claim/role [1 $south]")) {
+      office.forbids(ANN, "[:db/add $north " + ref + "]");
+    }
+    office.write(ANN, "{:db/id $north :claim/related :status/open :claim/role [1 $hail]}");
+    office.write(ANN, "[:db/add $north :claim/related \"datomic.tx\"]");
+    office.write(SAM, "[:db/retractEntity $south]");
+  }
+
+  @Test
+  void aClaimMovesBetweenTwoRulesThatAllowTheSame() {
+    String rule = "{:group \"%s\" :write [\"claim/*\" %s] :where [\"claim/region\" \"%1$s\"]}";
+    String move = "[:db/add $north :claim/region \"south\"]";
+    office.setPolicy(rule.formatted("north", "") + rule.formatted("south", "note/body"));
+    assertThat(office.forbids(SUE, move)).contains("gain rights");
+    office.setPolicy(rule.formatted("north", "note/body") + rule.formatted("south", "note/body"));
+    office.write(SUE, move);
+  }
+
+  @Test
+  void anAdminMovesANoteUnlessThatShowsHerWhatIsWithheld() {
+    office.setPolicy(
+        RULES + "{:group \"*\" :read [*] :where [:claim/region \"south\"] :withheld true}");
+    office.write(ADMIN, "[:db/withhold $whiplash :note/body 2]");
+    office.write(
+        ADMIN, "[:db/retract $north :claim/notes $hail] [:db/add $south :claim/notes $hail]");
+    office.forbids(ADMIN, "[:db/add $south :claim/notes $whiplash]");
+    office.forbids(ADMIN, "[:db/add $north :claim/region \"south\"]");
   }
 }

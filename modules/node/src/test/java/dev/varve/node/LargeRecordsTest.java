@@ -2,12 +2,16 @@ package dev.varve.node;
 
 import static dev.varve.node.Office.ADMIN;
 import static dev.varve.node.Office.ANN;
+import static dev.varve.node.Office.NOTES;
 import static dev.varve.node.Office.RULES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -43,5 +47,24 @@ class LargeRecordsTest {
             .limit(8)
             .toArray(CompletableFuture<?>[]::new);
     assertThat(CompletableFuture.allOf(crowd)).succeedsWithin(PATIENCE);
+  }
+
+  @Test
+  void aPartIsSeenAtAnyDepthAndAmongAnyNumberOfOwners() {
+    office.write(
+        ADMIN,
+        "{:db/id \"n0\" :note/body \"First\" :claim/_notes $north} {:db/id \"notice\" :note/body \"Notice\"}"
+            + repeated(
+                3000,
+                n ->
+                    "{:db/id \"n%d\" :note/body \"%1$d\" :note/_replies \"n%d\" :note/replies [\"notice\"]}"
+                        .formatted(n + 1, n)));
+    assertThat(office.varve.as(ANN).db().query(NOTES.within(PATIENCE)))
+        .hasSize(3003)
+        .contains("Notice");
+  }
+
+  private static String repeated(int count, IntFunction<String> operation) {
+    return IntStream.range(0, count).mapToObj(operation).collect(Collectors.joining());
   }
 }

@@ -34,9 +34,6 @@ final class Office implements AutoCloseable {
   static final Viewer ADMIN = new Viewer("root", List.of(), true);
   static final Query NOTES = Query.of("[:find [?text ...] :where [_ :note/body ?text]]");
 
-  /** The transaction that made the claims. */
-  static final long MADE = 2;
-
   private static final Pattern NAME = Pattern.compile("\\$(\\w+)");
 
   final Connection varve;

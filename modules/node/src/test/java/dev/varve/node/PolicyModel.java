@@ -99,29 +99,43 @@ final class PolicyModel {
   }
 
   private boolean covers(Rule rule, long e) {
-    if (rule.kind.isEmpty()) {
-      if (owners(e).isEmpty() || components.stream().noneMatch(rule.except::contains)) {
-        return true;
-      }
-    } else if (!values(e, rule.condition.getFirst()).isEmpty()) {
-      if (!meets(rule, values(e, rule.condition.getFirst()))) {
-        return false;
-      }
-      if (!isBeneathException(rule, e, new HashSet<>())) {
-        return true;
-      }
-    } else {
-      List<Object> lost = lastValues(e, rule.condition.getFirst());
-      if (!lost.isEmpty() && !meets(rule, lost)) {
-        return false;
+    if (rule.kind.isEmpty() && components.stream().noneMatch(rule.except::contains)) {
+      return true;
+    }
+    if (isBeneathException(rule, e, new HashSet<>()) || !isOpen(rule, e, new HashSet<>())) {
+      return false;
+    }
+    return (rule.kind.isEmpty() ? isTop(e) : meets(rule, values(e, rule.condition.getFirst())))
+        || owners(e).stream()
+            .anyMatch(ref ->
+                covered.contains(new Cover(rule, ref.e()))
+                    && (viewer.admin() || rules.stream().anyMatch(any -> grants(any, ref))));
+  }
+
+  private boolean isOpen(Rule rule, long e, Set<Long> met) {
+    return met.add(e)
+        && !fails(rule, e)
+        && (isTop(e) || owners(e).stream().anyMatch(ref -> isOpen(rule, ref.e(), met)));
+  }
+
+  private boolean fails(Rule rule, long e) {
+    String a = rule.condition.getFirst();
+    List<Object> own = values(e, a).isEmpty() ? lastValues(e, a) : values(e, a);
+    return !rule.kind.isEmpty() && !own.isEmpty() && !meets(rule, own);
+  }
+
+  private boolean isTop(long e) {
+    return above(e, new HashSet<>()).stream()
+        .allMatch(other -> above(other, new HashSet<>()).contains(e));
+  }
+
+  private Set<Long> above(long e, Set<Long> met) {
+    for (Fact ref : owners(e)) {
+      if (met.add(ref.e())) {
+        above(ref.e(), met);
       }
     }
-    return owners(e).stream()
-        .anyMatch(ref ->
-            covered.contains(new Cover(rule, ref.e()))
-                && !names(rule.except, ref)
-                && (isNear(ref) || owners(e).stream().noneMatch(PolicyModel::isNear))
-                && (viewer.admin() || rules.stream().anyMatch(any -> grants(any, ref))));
+    return met;
   }
 
   private List<Object> lastValues(long e, String a) {
@@ -159,7 +173,7 @@ final class PolicyModel {
 
   private List<Fact> refs(List<Fact> facts, long e) {
     return facts.stream()
-        .filter(fact -> fact.v().equals(e) && components.contains(fact.a().text()))
+        .filter(fact -> fact.v().equals(e) && fact.e() != e && components.contains(fact.a().text()))
         .toList();
   }
 

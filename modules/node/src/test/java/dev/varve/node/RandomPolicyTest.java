@@ -1,8 +1,11 @@
 package dev.varve.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.api.Fact;
+import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
 import dev.varve.node.PolicyModel.Rule;
 import dev.varve.peer.PeerConfig;
@@ -67,13 +70,24 @@ class RandomPolicyTest {
     write(List.of("db/enableRights"));
     for (int round = 0; round < 8; round++) {
       if (round % 2 == 0) {
-        policy = Stream.generate(this::rule).limit(random.nextInt(1, 4)).toList();
-        write(List.of("db/setPolicy", policy.stream().map(Rule::data).toList()));
+        setRandomPolicy();
       }
       for (int i = 0; i < 4; i++) {
         write(i == 0 ? withholding() : change());
       }
       VIEWERS.forEach(this::compare);
+    }
+  }
+
+  private void setRandomPolicy() {
+    while (true) {
+      policy = Stream.generate(this::rule).limit(random.nextInt(1, 4)).toList();
+      try {
+        write(List.of("db/setPolicy", policy.stream().map(Rule::data).toList()));
+        return;
+      } catch (VarveException e) {
+        assertThat(e).hasMessageContaining("would cover no component");
+      }
     }
   }
 
@@ -130,15 +144,19 @@ class RandomPolicyTest {
       case 6 -> List.of("db/add", e, "claim/region", region());
       case 7 -> List.of("db/add", e, "note/body", body());
       case 8 -> List.of("db/retractEntity", e);
-      case 9 ->
-          List.of(
-              "db/add",
-              ":claim/link",
-              "db/isComponent",
-              !components.remove("claim/link") && components.add("claim/link"));
+      case 9 -> toggleOfLink();
       case 10 -> List.of("db/retract", e, any(REFS));
       default -> List.of("db/retract", fact.e(), fact.a(), fact.v());
     };
+  }
+
+  private Object toggleOfLink() {
+    boolean exceptsComponent =
+        policy.stream().flatMap(rule -> rule.except().stream()).anyMatch(components::contains);
+    if (!components.add("claim/link") && !exceptsComponent) {
+      components.remove("claim/link");
+    }
+    return List.of("db/add", ":claim/link", "db/isComponent", components.contains("claim/link"));
   }
 
   private Object withholding() {

@@ -87,7 +87,7 @@ class PolicyTest {
             "['db/retractEntity', NOTE]",
             "['db/add', CORRECTED, 'note/body', 'Paid']",
             "{'claim/number': 'C-9', 'claim/region': 'north', 'claim/party': PARTY, 'claim/notes': [{'note/body': 'New'}]}",
-            "{'payment/claim': ['claim/number', 'C-9'], 'payment/memo': 'Roof'}",
+            "{'payment/claim': ['claim/number', 'C-1'], 'payment/memo': 'Roof'}",
             "['db/retractEntity', ['claim/number', 'C-9']]",
             "{'db/ident': 'claim/status', 'db/valueType': 'string', 'db/cardinality': 'one'}")) {
       claims.as("ann").ok("transact", GuardedClaims.data(change));
@@ -181,14 +181,6 @@ class PolicyTest {
     claims.admin(
         "['db/retractEntity', FOREIGN], ['db/retractEntity', NOTE], ['db/retractEntity', CORRECTED]");
     assertThat(notes("ann", ", 'history': true")).containsExactly("card");
-  }
-
-  @Test
-  void aSharedComponentFollowsTheRecordInWhichItWasMadeWhileThatHoldsIt() {
-    claims.admin("['db/add', FOREIGN, 'claim/notes', NOTE]");
-    assertThat(notes("sam", "")).containsExactly("secret");
-    claims.admin("['db/retract', OWN, 'claim/notes', NOTE]");
-    assertThat(notes("sam", "")).containsExactly("Hail", "secret");
   }
 
   @Test

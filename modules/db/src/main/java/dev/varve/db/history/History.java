@@ -32,9 +32,6 @@ public final class History {
 
   final Layer[] layers;
 
-  /** What a policy has worked out from this, which lasts as long as this is cached. */
-  public @Nullable Object derived;
-
   private History(Layer[] layers) {
     this.layers = layers;
   }

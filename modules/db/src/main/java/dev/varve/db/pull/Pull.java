@@ -421,6 +421,15 @@ public final class Pull {
     for (int i = 0; i < facts.size(); i++) {
       Datom fact = facts.get(i);
       Object value = fact.v();
+      if (rights != null
+          && i % Batches.SIZE == 0
+          && facts.size() > 1
+          && isFollowed(attribute, step)) {
+        rights.prefetch(
+            facts.subList(i, Math.min(facts.size(), i + Batches.SIZE)).stream()
+                .map(ref -> reverse ? Long.valueOf(ref.e()) : (Long) ref.v())
+                .toList());
+      }
       if (step != null && columns != null) {
         value = flatRow(fact.e(), columns.facts(fact.e()), step, trail);
       } else if (attribute.isRef()) {
@@ -437,6 +446,10 @@ public final class Pull {
       }
     }
     return values.isEmpty() ? null : Collections.unmodifiableList(values);
+  }
+
+  private static boolean isFollowed(Attribute attribute, PullPlan.@Nullable Step step) {
+    return attribute.component() || (attribute.isRef() && step != null && step.nested() != null);
   }
 
   /** Returns the row of a referrer whose facts have been read, or null if it matches nothing. */

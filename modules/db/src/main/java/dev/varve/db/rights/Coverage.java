@@ -1,235 +1,193 @@
 package dev.varve.db.rights;
 
+import com.carrotsearch.hppc.BitMixer;
+import dev.varve.db.Batches;
 import dev.varve.db.Db;
-import dev.varve.db.history.Field;
+import dev.varve.db.memory.Allowance;
+import dev.varve.db.rights.Ancestry.Node;
+import dev.varve.db.rights.Ancestry.Verdict;
 import dev.varve.model.Datom;
-import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.Viewer;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out which of a viewer's rules cover each entity of one database value. Thread-safe.
+ * Works out which of a viewer's rules cover each entity of one database value, as docs/rights.md
+ * defines that. Thread-safe.
  *
- * <p>An entity that has the first attribute of a rule's condition must meet that condition. That is
- * enough, unless it lies beneath a ref that the rule excepts. Otherwise an entity is covered if an
- * owner is, unless the rule excepts the ref from that owner or the viewer cannot read it. A rule
- * with no condition also covers whatever has no owner. An entity that has lost the attribute
- * follows its owners only if its last value met the condition, so that a deletion shows nothing.
- *
- * <p>The owners of a component are those in its own family, which cost no further fetch. If it has
- * none there, they are those elsewhere, or failing that its last ones.
+ * <p>It climbs from an entity through all its owners, as far as those that it has lately judged.
+ * Only a read's memory limits a climb, and that refuses.
  */
 final class Coverage {
-  private static final int KNOWN_SLOTS = 8;
-  private static final int MOST_DEPTH = 200;
-  private static final int MOST_OWNERS_VISITED = 1000;
+  private static final int FEWEST_KNOWN = 64;
+  private static final int MOST_KNOWN = 1 << 14;
+  private static final int NODE_BYTES = 640;
 
-  private record Known(long e, long rules) {}
+  /** An entity's verdict. Where it says all about what lies above, it {@code isFinal}. */
+  record Known(long e, Verdict verdict, boolean isFinal) {}
 
-  /** One way up from an entity through its owners. */
-  private static final class Climb {
-    final List<Long> below = new ArrayList<>();
-    int visited;
+  /** An entity's values of an attribute, or failing that its last ones. */
+  private record Values(List<Datom> facts, boolean areHeld) {}
 
-    /** Whether a cycle or a limit was met, after which an answer holds only for this climb. */
-    boolean isCut;
-  }
+  final Owners owners;
 
   private final Db db;
   private final Grants grants;
   private final Viewer viewer;
 
   /** A race only repeats some work. */
-  private final @Nullable Known[] known = new Known[KNOWN_SLOTS];
-
-  private FamilyLinks family = FamilyLinks.NONE;
+  private volatile @Nullable Known[] known = new Known[0];
 
   Coverage(Db db, Grants grants, Viewer viewer) {
     this.db = db;
     this.grants = grants;
     this.viewer = viewer;
+    this.owners = new Owners(db, grants.components);
   }
 
-  /** Returns the mask of the rules that cover an entity. */
-  long of(long e) {
-    return of(e, null, 0);
+  /** Returns the rules that cover an entity. */
+  BitSet of(long e) {
+    return judge(e).verdict.covering();
+  }
+
+  Known judge(long e) {
+    Known last = recall(e);
+    if (last != null) {
+      return last;
+    }
+    Ancestry ancestry = new Ancestry(grants, e);
+    try (Allowance memory = owners.allowance()) {
+      climb(ancestry, memory);
+      ancestry.solve();
+    }
+    return remember(ancestry.nodes);
+  }
+
+  /** Starts to fetch together what judging some entities will first read. */
+  void prefetch(Collection<Long> entities) {
+    List<Scan> scans = new ArrayList<>();
+    for (long e : entities) {
+      if (!grants.conditionals.isEmpty()) {
+        scans.add(Scan.entity(e, Scan.ANY));
+      }
+      scans.addAll(owners.scans(e));
+    }
+    var unused = db.prefetch(scans);
   }
 
   /** Tells whether the rest of a condition's path, from some step on, holds of an entity. */
   boolean leads(long e, Rule.Condition condition, int step) {
-    return leads(db.facts(e, condition.path().get(step).id()), condition, step);
+    return leads(db.facts(e, condition.path().get(step).id()), condition, step, new HashSet<>());
   }
 
-  private boolean leads(List<Datom> facts, Rule.Condition condition, int step) {
+  /** Takes the entities that have been tried at each step, since paths may join again. */
+  private boolean leads(
+      List<Datom> facts, Rule.Condition condition, int step, Set<List<Object>> tried) {
+    int next = step + 1;
     for (Datom fact : facts) {
-      if (step + 1 == condition.path().size()
+      if (next == condition.path().size()
           ? condition.accepts(fact.v(), viewer)
-          : leads((Long) fact.v(), condition, step + 1)) {
+          : tried.add(List.of(next, fact.v()))
+              && leads(
+                  db.facts((Long) fact.v(), condition.path().get(next).id()),
+                  condition,
+                  next,
+                  tried)) {
         return true;
       }
     }
     return false;
   }
 
-  private long of(long e, @Nullable Climb climb, int depth) {
-    if (depth > MOST_DEPTH) {
-      if (climb != null) {
-        climb.isCut = true;
-      }
-      return Grants.EVERYWHERE;
-    }
-    if (Ids.member(e) > 0) {
-      FamilyLinks links = linksOf(e);
-      long owner = links.owner(e);
-      if (owner != Ids.NONE) {
-        return Grants.EVERYWHERE | passed(of(owner, climb, depth + 1), links.via(e));
-      }
-    }
-    Known last = known[slotOf(e)];
-    return last != null && last.e == e
-        ? last.rules
-        : judge(e, climb == null ? new Climb() : climb, depth);
-  }
-
-  private long judge(long e, Climb climb, int depth) {
-    long rules = Grants.EVERYWHERE;
-    long undecided = 0;
-    for (int bit = 0; bit < grants.narrow.size(); bit++) {
-      Rule.Condition condition = grants.narrow.get(bit).condition();
-      List<Datom> first =
-          condition == null ? List.of() : linksOf(e).start(db, e, condition.path().getFirst().id());
-      if (condition == null || (first.isEmpty() && !lastFailed(e, condition))) {
-        undecided |= 1L << bit;
-      } else if (leads(first, condition, 0)) {
-        rules |= 1L << bit;
-      }
-    }
-    if ((rules & grants.exceptingAny) != 0) {
-      long beneath = rules & exceptingAbove(e);
-      rules &= ~beneath;
-      undecided |= beneath;
-    }
-    if (undecided != 0) {
-      rules |= undecided & inherited(e, climb, depth);
-    }
-    if (!climb.isCut) {
-      known[slotOf(e)] = new Known(e, rules);
-    }
-    return rules;
-  }
-
-  /**
-   * Tells whether an entity has lost values that start a condition, and the last did not meet it.
-   */
-  private boolean lastFailed(long e, Rule.Condition condition) {
-    List<Datom> changes = new ArrayList<>();
-    db.history(Scan.entity(e, condition.path().getFirst().id()), -1).forEachRemaining(changes::add);
-    long lastT = changes.stream().mapToLong(Datom::t).max().orElse(0);
-    changes.removeIf(change -> change.t() < lastT);
-    return !changes.isEmpty() && !leads(changes, condition, 0);
-  }
-
-  private long inherited(long e, Climb climb, int depth) {
-    if (climb.below.contains(e) || ++climb.visited > MOST_OWNERS_VISITED) {
-      climb.isCut = true;
-      return 0;
-    }
-    List<Datom> links = nearest(owners(e));
-    long rules = links.isEmpty() ? grants.unconditional : 0;
-    climb.below.add(e);
-    for (Datom link : links) {
-      rules |= passed(of(link.e(), climb, depth + 1), link.a());
-    }
-    climb.below.removeLast();
-    return rules;
-  }
-
-  /**
-   * Returns the rules that except some ref above an entity. Any entity can become a component
-   * without a change to its own family, so even a claim costs a look for its owners.
-   */
-  private long exceptingAbove(long e) {
-    long rules = 0;
-    List<Long> found = new ArrayList<>(List.of(e));
-    for (int i = 0; i < found.size(); i++) {
-      for (Datom link : owners(found.get(i))) {
-        rules |= grants.excepting.get(link.a());
-        if (!found.contains(link.e())) {
-          found.add(link.e());
-        }
-        if (found.size() > MOST_OWNERS_VISITED) {
-          return grants.exceptingAny;
+  private void climb(Ancestry ancestry, Allowance memory) {
+    for (int next = 0; next < ancestry.nodes.size(); ) {
+      List<Node> batch = new ArrayList<>();
+      while (next < ancestry.nodes.size() && batch.size() < Batches.SIZE) {
+        Node node = ancestry.nodes.get(next++);
+        memory.take(NODE_BYTES);
+        Known last = recall(node.e);
+        if (last != null && last.isFinal) {
+          node.settle(last.verdict);
+        } else {
+          batch.add(node);
         }
       }
+      prefetch(batch.stream().map(node -> node.e).toList());
+      for (Node node : batch) {
+        tryConditions(node);
+        owners.of(node.e, memory).forEach(link -> ancestry.link(node, link.e(), link.a()));
+      }
     }
-    return rules;
   }
 
-  /** Tells whether an entity was made as a component. */
-  private static boolean isMember(long e) {
-    return Ids.isOrdinary(e) && Ids.member(e) > 0;
-  }
-
-  /** Returns those of an owner's rules that reach the components of one of its attributes. */
-  private long passed(long rules, int a) {
-    return (rules & grants.readers.get(a)) == 0 ? 0 : rules & ~grants.excepting.get(a);
-  }
-
-  private static int slotOf(long e) {
-    return (int) (Ids.family(e) + e) & (KNOWN_SLOTS - 1);
-  }
-
-  private FamilyLinks linksOf(long e) {
-    FamilyLinks links = family;
-    if (!links.isOf(e)) {
-      links = FamilyLinks.of(db, e, grants.allStarts);
-      family = links;
+  private void tryConditions(Node node) {
+    Map<Integer, Values> byAttribute = new HashMap<>();
+    for (Grants.Conditional rule : grants.conditionals) {
+      Values own =
+          byAttribute.computeIfAbsent(
+              rule.condition().path().getFirst().id(), a -> valuesOf(node.e, a));
+      if (own.facts.isEmpty()) {
+        continue;
+      }
+      if (!leads(own.facts, rule.condition(), 0, new HashSet<>())) {
+        node.fails.set(rule.bit());
+      } else if (own.areHeld) {
+        node.meets.set(rule.bit());
+      }
     }
-    return links;
   }
 
-  /** Returns the reads that find an entity's owners. */
-  List<Scan> ownerScans(long e) {
-    // One that was not made as a component may be referred to by millions, in other ways.
-    return isMember(e)
-        ? List.of(Scan.refsTo(e, Scan.ANY))
-        : grants.components.stream().map(link -> Scan.refsTo(e, link.id())).toList();
-  }
-
-  /** Returns the refs that hold a component, or failing that the last that did. */
-  private List<Datom> owners(long e) {
-    List<Scan> scans = ownerScans(e);
-    var unused = db.prefetch(scans);
-    Map<Field, Datom> last = new HashMap<>();
-    for (Scan scan : scans) {
-      db.history(scan, -1)
-          .forEachRemaining(ref -> {
-            if (db.schema().attributeOf(ref.a()).component()) {
-              last.merge(new Field(ref.e(), ref.a()), ref, (x, y) -> x.t() > y.t() ? x : y);
-            }
-          });
+  private Values valuesOf(long e, int a) {
+    List<Datom> held = db.facts(e, a);
+    if (!held.isEmpty()) {
+      return new Values(held, true);
     }
-    if (last.isEmpty()) {
-      return List.of();
+    List<Datom> last = new ArrayList<>();
+    db.history(Scan.entity(e, a), -1)
+        .forEachRemaining(change -> {
+          if (!last.isEmpty() && change.t() > last.getFirst().t()) {
+            last.clear();
+          }
+          if (last.isEmpty() || change.t() == last.getFirst().t()) {
+            last.add(change);
+          }
+        });
+    return new Values(last, false);
+  }
+
+  private @Nullable Known recall(long e) {
+    @Nullable Known[] slots = known;
+    Known last = slots.length == 0 ? null : slots[slotOf(e, slots)];
+    return last != null && last.e == e ? last : null;
+  }
+
+  /** Returns the first. A long climb makes more room, so that its neighbours need not repeat it. */
+  private Known remember(List<Node> nodes) {
+    @Nullable Known[] slots = known;
+    int wanted = Math.clamp(4L * Integer.highestOneBit(nodes.size()), FEWEST_KNOWN, MOST_KNOWN);
+    if (slots.length < wanted) {
+      slots = new Known[wanted];
+      known = slots;
     }
-    long best = last.values().stream().mapToLong(Coverage::rank).max().orElse(0);
-    return last.values().stream().filter(link -> rank(link) == best).toList();
+    for (Node node : nodes.reversed()) {
+      slots[slotOf(node.e, slots)] = known(node);
+    }
+    return known(nodes.getFirst());
   }
 
-  private static long rank(Datom link) {
-    return link.added() ? Long.MAX_VALUE : link.t();
+  private static Known known(Node node) {
+    return new Known(node.e, node.verdict(), !node.isOnTopCycle());
   }
 
-  private static List<Datom> nearest(List<Datom> links) {
-    List<Datom> near =
-        links.stream()
-            .filter(link -> link.added() && Ids.family(link.e()) == Ids.family((Long) link.v()))
-            .toList();
-    return near.isEmpty() ? links : near;
+  private static int slotOf(long e, @Nullable Known[] slots) {
+    return BitMixer.mixPhi(e) & (slots.length - 1);
   }
 }

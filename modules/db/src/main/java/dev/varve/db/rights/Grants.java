@@ -1,86 +1,99 @@
 package dev.varve.db.rights;
 
-import com.carrotsearch.hppc.IntLongHashMap;
+import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
-import dev.varve.model.ErrorCode;
 import dev.varve.model.Schema;
-import dev.varve.model.VarveException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
-/** Which of a viewer's rules name each attribute of one schema, as masks. Immutable. */
+/**
+ * Which of a viewer's rules name each attribute of one schema. A set of rules has a bit for each,
+ * by its place in their list. Immutable, and so is every set that it gives.
+ */
 final class Grants {
-  /** The bit that stands for all the rules which cover every entity. */
-  static final long EVERYWHERE = 1L << 63;
+  /** A rule's condition, with the rule's bit. */
+  record Conditional(int bit, Rule.Condition condition) {}
 
-  private static final int MOST_NARROW = 63;
+  /** A set of rules for each attribute. */
+  static final class ByAttribute {
+    private static final BitSet NONE = new BitSet();
 
-  /** The other rules, by their bits. */
-  final List<Rule> narrow = new ArrayList<>();
+    private final IntObjectHashMap<BitSet> rules = new IntObjectHashMap<>();
 
-  final IntLongHashMap readers = new IntLongHashMap();
-  final IntLongHashMap writers = new IntLongHashMap();
-  final IntLongHashMap readersOfWithheld = new IntLongHashMap();
+    BitSet of(int a) {
+      return rules.getOrDefault(a, NONE);
+    }
 
-  /** The rules that stop at each attribute of components. */
-  final IntLongHashMap excepting = new IntLongHashMap();
-
-  final long exceptingAny;
-
-  /** The rules whose conditions start with each attribute. */
-  final IntLongHashMap starting = new IntLongHashMap();
-
-  final List<Attribute> components;
-
-  /** The attributes that start the conditions of anybody's rules. */
-  final BitSet allStarts;
-
-  /** The rules that have no condition. */
-  final long unconditional;
-
-  final boolean readsAll;
-
-  /** Whether every change is allowed, and none can gain a right. */
-  final boolean writesAll;
-
-  Grants(List<Rule> rules, Schema schema, BitSet allStarts) {
-    this.allStarts = allStarts;
-    components = schema.attributes().stream().filter(Attribute::component).toList();
-    long plain = EVERYWHERE;
-    for (Rule rule : rules) {
-      long bit = bitOf(rule, schema);
-      if (rule.condition() == null) {
-        plain |= bit;
-      } else {
-        add(starting, rule.condition().path().getFirst(), bit, true);
-      }
-      for (Attribute attribute : schema.attributes()) {
-        boolean reads = rule.reads(attribute, schema);
-        add(readers, attribute, bit, reads);
-        add(readersOfWithheld, attribute, bit, reads && rule.withheld());
-        add(
-            writers,
-            attribute,
-            isPublic(attribute.id()) ? bit & EVERYWHERE : bit,
-            rule.writes(attribute, schema));
-        add(excepting, attribute, bit, attribute.component() && rule.excepts(attribute, schema));
+    private void add(Attribute attribute, int bit, boolean applies) {
+      if (applies) {
+        if (!rules.containsKey(attribute.id())) {
+          rules.put(attribute.id(), new BitSet());
+        }
+        rules.get(attribute.id()).set(bit);
       }
     }
-    schema.attributes().forEach(each -> add(readers, each, EVERYWHERE, isPublic(each.id())));
-
-    unconditional = plain;
-    exceptingAny =
-        components.stream().mapToLong(each -> excepting.get(each.id())).reduce(0, (x, y) -> x | y);
-    readsAll = schema.attributes().stream().allMatch(each -> isEverywhere(readers.get(each.id())));
-    writesAll =
-        narrow.stream().noneMatch(Rule::withheld)
-            && schema.attributes().stream().allMatch(each -> isEverywhere(writers.get(each.id())));
   }
 
-  static boolean isEverywhere(long rules) {
-    return (rules & EVERYWHERE) != 0;
+  /** The rules that cover every entity, and a last one for what everybody sees. */
+  final BitSet everywhere = new BitSet();
+
+  /** The other rules, which have a condition or except a component's ref. */
+  final BitSet narrow = new BitSet();
+
+  final BitSet unconditional = new BitSet();
+  final List<Conditional> conditionals = new ArrayList<>();
+  final ByAttribute readers = new ByAttribute();
+  final ByAttribute writers = new ByAttribute();
+  final ByAttribute readersOfWithheld = new ByAttribute();
+
+  /** The rules that stop at each attribute of components. */
+  final ByAttribute excepting = new ByAttribute();
+
+  final List<Attribute> components;
+  final boolean readsAll;
+  final boolean writesAll;
+
+  /** Whether a change to a record can show a withheld fact. */
+  final boolean showsWithheldNarrowly;
+
+  /** Takes a schema, and the saved one of which unsaved transactions may have made it. */
+  Grants(List<Rule> rules, Schema schema, Schema saved) {
+    List<Attribute> attributes = schema.attributes();
+    components = componentsOf(schema);
+    boolean keepsComponents = components.equals(componentsOf(saved));
+    for (int bit = 0; bit < rules.size(); bit++) {
+      Rule rule = rules.get(bit);
+      boolean isNarrow = rule.isNarrow(schema);
+      (isNarrow ? narrow : everywhere).set(bit);
+      if (rule.condition() == null) {
+        unconditional.set(bit);
+      } else {
+        conditionals.add(new Conditional(bit, rule.condition()));
+      }
+      // A change of the schema that is only tried must not bring what is withheld under a rule.
+      boolean showsWithheld = rule.withheld() && (keepsComponents || !isNarrow);
+      for (Attribute attribute : attributes) {
+        boolean reads = rule.reads(attribute, schema);
+        readers.add(attribute, bit, reads);
+        readersOfWithheld.add(
+            attribute,
+            bit,
+            reads && showsWithheld && attribute.equals(saved.attribute(attribute.id())));
+        writers.add(
+            attribute,
+            bit,
+            rule.writes(attribute, schema) && !(isNarrow && isPublic(attribute.id())));
+        excepting.add(attribute, bit, attribute.component() && rule.excepts(attribute, schema));
+      }
+    }
+    everywhere.set(rules.size());
+    attributes.forEach(each -> readers.add(each, rules.size(), isPublic(each.id())));
+
+    readsAll = attributes.stream().allMatch(each -> everywhere.intersects(readers.of(each.id())));
+    writesAll = attributes.stream().allMatch(each -> everywhere.intersects(writers.of(each.id())));
+    showsWithheldNarrowly = narrow.stream().anyMatch(bit -> rules.get(bit).withheld());
   }
 
   /** No read works without the schema, and the instants and authors of transactions. */
@@ -88,24 +101,7 @@ final class Grants {
     return a <= BuiltIns.TX_AUTHOR && a != BuiltIns.DOC;
   }
 
-  private long bitOf(Rule rule, Schema schema) {
-    if (rule.condition() == null
-        && components.stream().noneMatch(attribute -> rule.excepts(attribute, schema))) {
-      return EVERYWHERE;
-    }
-    if (narrow.size() == MOST_NARROW) {
-      throw new VarveException(
-          ErrorCode.TOO_LARGE,
-          "more than %d rules that cover only some entities apply to this caller: join them with whereGroup"
-              .formatted(MOST_NARROW));
-    }
-    narrow.add(rule);
-    return 1L << (narrow.size() - 1);
-  }
-
-  private static void add(IntLongHashMap masks, Attribute attribute, long bit, boolean applies) {
-    if (applies) {
-      masks.put(attribute.id(), masks.get(attribute.id()) | bit);
-    }
+  static List<Attribute> componentsOf(Schema schema) {
+    return schema.attributes().stream().filter(Attribute::component).toList();
   }
 }

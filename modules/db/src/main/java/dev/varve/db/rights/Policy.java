@@ -1,10 +1,8 @@
 package dev.varve.db.rights;
 
 import dev.varve.db.Db;
-import dev.varve.model.Datom;
 import dev.varve.model.Schema;
 import dev.varve.model.Viewer;
-import dev.varve.model.text.Edn;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -40,8 +38,7 @@ final class Policy {
     sinceT = db.t();
     withheld = new Withheld(db);
     holder = schema.entity(RightsSchema.RULES);
-    List<Datom> text = db.facts(holder, (int) holder);
-    rules = text.isEmpty() ? null : Rule.parseAll(db, Edn.parse((String) text.getFirst().v()));
+    rules = Rule.stored(db);
     if (rules != null) {
       for (Rule rule : rules) {
         groups.add(rule.group());
@@ -64,25 +61,23 @@ final class Policy {
   @SuppressWarnings("ReferenceEquality")
   Grants grants(Viewer viewer, Schema current) {
     if (current != schema) {
-      Grants tried = new Grants(rulesOf(viewer), current, (BitSet) starts.clone());
-      // Renaming an attribute in a speculation must not bring what is withheld under a rule.
-      schema.attributes().stream()
-          .filter(saved -> !saved.equals(current.attribute(saved.id())))
-          .forEach(changed -> tried.readersOfWithheld.remove(changed.id()));
-      return tried;
+      return new Grants(rulesOf(viewer), current, schema);
     }
     List<String> named = new ArrayList<>(viewer.groups());
     named.retainAll(groups);
     Role role = new Role(named, viewer.admin());
     Grants known = grants.get(role);
-    if (known == null) {
-      if (grants.size() >= MOST_GRANTS) {
-        grants.clear();
-      }
-      known = new Grants(rulesOf(viewer), schema, starts);
-      grants.put(role, known);
+    if (known != null) {
+      return known;
     }
-    return known;
+    if (grants.size() >= MOST_GRANTS) {
+      grants.clear();
+    }
+    return grants.computeIfAbsent(role, unused -> new Grants(rulesOf(viewer), schema, schema));
+  }
+
+  boolean startsCondition(int a) {
+    return starts.get(a);
   }
 
   List<Rule> rulesOf(Viewer viewer) {

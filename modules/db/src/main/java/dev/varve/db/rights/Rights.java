@@ -8,9 +8,10 @@ import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.Viewer;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 
 /**
@@ -20,9 +21,9 @@ import java.util.stream.LongStream;
 public final class Rights {
   private final Policy policy;
   private final Viewer viewer;
-  private final Db newest;
-  private final Grants grants;
-  private final Coverage coverage;
+  final Db newest;
+  final Grants grants;
+  final Coverage coverage;
 
   Rights(Policy policy, Viewer viewer, Db newest) {
     this.policy = policy;
@@ -82,7 +83,7 @@ public final class Rights {
 
   /** Tells whether the viewer sees a field's facts, other than those that are withheld. */
   public boolean reads(long e, int a) {
-    return covers(grants.readers.get(a), e) || isDocOfAttribute(e, a);
+    return covers(grants.readers.of(a), e) || isDocOfAttribute(e, a);
   }
 
   /** Returns a quicker way for one thread to ask {@link #reads} of an entity's fields in turn. */
@@ -93,16 +94,16 @@ public final class Rights {
   /** Remembers which rules cover the last entity. */
   public final class FieldTest {
     private long entity = Ids.NONE;
-    private long covering;
+    private BitSet covering = grants.everywhere;
 
     /** Does all the reading that an entity takes, so that asking of its fields only computes. */
     public void open(long e) {
       entity = e;
-      covering = dependsOnEntity(Scan.ANY) ? coverage.of(e) : Grants.EVERYWHERE;
+      covering = dependsOnEntity(Scan.ANY) ? coverage.of(e) : grants.everywhere;
     }
 
     public boolean reads(int a) {
-      return (grants.readers.get(a) & covering) != 0 || isDocOfAttribute(entity, a);
+      return grants.readers.of(a).intersects(covering) || isDocOfAttribute(entity, a);
     }
   }
 
@@ -111,12 +112,12 @@ public final class Rights {
   }
 
   public boolean writes(long e, int a) {
-    return covers(grants.writers.get(a), e);
+    return covers(grants.writers.of(a), e);
   }
 
   /** Tells whether the viewer sees an attribute of any entity at all. */
   public boolean readsAny(int a) {
-    return grants.readers.get(a) != 0 || a == BuiltIns.DOC;
+    return !grants.readers.of(a).isEmpty() || a == BuiltIns.DOC;
   }
 
   /** Tells whether the policy has been set, and does not only withhold facts. */
@@ -134,7 +135,12 @@ public final class Rights {
     return grants.readsAll;
   }
 
-  /** Tells whether every change is allowed, and none can gain a right. */
+  /** Tells whether a change to a record can show the viewer a withheld fact. */
+  public boolean mayGainWithheld() {
+    return grants.showsWithheldNarrowly && !policy.withheld.isEmpty();
+  }
+
+  /** Tells whether the viewer may write every attribute of every entity. */
   public boolean writesAll() {
     return grants.writesAll;
   }
@@ -146,33 +152,23 @@ public final class Rights {
 
   public boolean withholds(Datom datom) {
     return mayWithhold(datom.e())
-        && !covers(grants.readersOfWithheld.get(datom.a()), datom.e())
+        && !covers(grants.readersOfWithheld.of(datom.a()), datom.e())
         && policy.withheld.hides(newest, datom);
   }
 
-  /**
-   * Tells whether a change to a field of an existing entity brings anything under a rule. An entity
-   * far up a path can do that to records that the change never mentions. So does a component that
-   * comes to meet a condition itself, since it would stay behind when its owner left.
-   */
-  public boolean gains(Rights after, long e, int a) {
-    for (Rule rule : grants.narrow) {
-      Rule.Condition condition = rule.condition();
-      for (int step = 0; condition != null && step < condition.path().size(); step++) {
-        if (condition.path().get(step).id() == a
-            && after.coverage.leads(e, condition, step)
-            && !coverage.leads(e, condition, step)) {
-          return true;
-        }
-      }
-    }
-    return grants.starting.containsKey(a) && exceeds(after, e);
+  /** Tells whether an attribute is the first of a condition in anybody's rule. */
+  public boolean startsCondition(int a) {
+    return policy.startsCondition(a);
   }
 
-  /** Tells whether some rule that does not cover an entity now covers it afterwards. */
-  public boolean exceeds(Rights after, long e) {
-    return !after.grants.narrow.equals(grants.narrow)
-        || (!grants.narrow.isEmpty() && (after.coverage.of(e) & ~coverage.of(e)) != 0);
+  /**
+   * Tells whether an entity above one has ever had a value of an attribute.
+   *
+   * @param cleared those above which none has, which a call that says no adds to
+   */
+  public boolean isHadAbove(long e, int a, Set<Long> cleared) {
+    return coverage.owners.anyAbove(
+        e, cleared, owner -> newest.history(Scan.entity(owner, a), -1).hasNext());
   }
 
   /** Tells whether any fact of an attribute, or of {@link Scan#ANY}, is withheld. */
@@ -189,25 +185,18 @@ public final class Rights {
   boolean dependsOnEntity(int a) {
     return a == Scan.ANY
         ? !grants.readsAll && !grants.narrow.isEmpty()
-        : grants.readers.get(a) != 0 && !Grants.isEverywhere(grants.readers.get(a));
+        : !grants.readers.of(a).isEmpty() && !grants.everywhere.intersects(grants.readers.of(a));
   }
 
   /** Starts to fetch together what judging some entities will read. */
   public void prefetch(List<Long> entities) {
-    if (!dependsOnEntity(Scan.ANY)) {
-      return;
+    if (dependsOnEntity(Scan.ANY)) {
+      coverage.prefetch(new LinkedHashSet<>(entities));
     }
-    List<Scan> scans = new ArrayList<>();
-    for (long e : new LinkedHashSet<>(entities)) {
-      scans.add(Scan.entity(e, Scan.ANY));
-      if (grants.exceptingAny != 0 && Ids.member(e) == 0) {
-        scans.addAll(coverage.ownerScans(e));
-      }
-    }
-    var unused = newest.prefetch(scans);
   }
 
-  private boolean covers(long rules, long e) {
-    return Grants.isEverywhere(rules) || (rules != 0 && (rules & coverage.of(e)) != 0);
+  private boolean covers(BitSet rules, long e) {
+    return rules.intersects(grants.everywhere)
+        || (!rules.isEmpty() && rules.intersects(coverage.of(e)));
   }
 }

@@ -1,6 +1,8 @@
 package dev.varve.db.rights;
 
+import dev.varve.db.Db;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
@@ -40,6 +42,12 @@ public final class RightsSchema {
 
   public static boolean isEnabled(Schema schema) {
     return schema.entity(RULES) != Ids.NONE;
+  }
+
+  /** Returns the one fact that holds a database's rules, or none. */
+  public static List<Datom> rulesOf(Db db) {
+    long holder = db.schema().entity(RULES);
+    return holder == Ids.NONE ? List.of() : db.facts(holder, (int) holder);
   }
 
   public static boolean isEnabledBy(Frame frame) {

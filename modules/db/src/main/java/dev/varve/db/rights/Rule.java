@@ -3,6 +3,7 @@ package dev.varve.db.rights;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
+import dev.varve.model.Datom;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
 import dev.varve.model.Symbol;
@@ -33,7 +34,7 @@ public record Rule(
     List<String> except,
     @Nullable Condition condition,
     boolean withheld) {
-  private static final String ALL = "*";
+  static final String ALL = "*";
   private static final String WHERE = "where";
   private static final String WHERE_GROUP = "whereGroup";
   private static final String WHERE_CALLER = "whereCaller";
@@ -60,71 +61,28 @@ public record Rule(
     }
   }
 
-  /** Checks the rules that a caller wrote, and returns them as they are stored. */
-  public static String toText(Db db, @Nullable Object given) {
-    List<Rule> rules = parseAll(db, given, rule -> rule.checkNew(db));
-    String text = Edn.print(rules.stream().map(Rule::toData).toList());
-    // Every call will need these rules. If reading them can fail, it must fail here.
-    var unused = parseAll(db, Edn.parse(text));
-    return text;
-  }
-
-  /**
-   * Refuses to let an attribute cease to hold components while stored rules except any. Its parts
-   * would have no owner, and so no exception above them.
-   */
-  public static void checkEndOfComponents(Db db, String text, Attribute ending) {
-    List<Rule> rules = parseAll(db, Edn.parse(text));
-    for (int i = 0; i < rules.size(); i++) {
-      List<Attribute> excepted = rules.get(i).exceptedComponents(db.schema());
-      if (!excepted.isEmpty()) {
-        throw VarveException.invalid(
-            ("%s must go on holding components while rule %d of the policy excepts those beneath"
-                    + " %s, which could come to be shown: change the policy first")
-                .formatted(ending.ident(), i + 1, excepted.getFirst().ident()));
-      }
-    }
+  /** Tells whether it covers only some entities. */
+  boolean isNarrow(Schema schema) {
+    return condition != null || !exceptedComponents(schema).isEmpty();
   }
 
   List<Attribute> exceptedComponents(Schema schema) {
-    return schema.attributes().stream()
-        .filter(attribute -> attribute.component() && excepts(attribute, schema))
+    return Grants.componentsOf(schema).stream()
+        .filter(attribute -> excepts(attribute, schema))
         .toList();
   }
 
-  /** A stored rule is not held to this, since it must outlast the entities that it names. */
-  private void checkNew(Db db) {
-    for (String name : except) {
-      if (!name.endsWith(ALL) && Grants.isPublic(attribute(db, name).id())) {
-        throw VarveException.invalid("everybody sees " + name + ", so it cannot be left out");
-      }
-    }
-    if (condition == null) {
-      return;
-    }
-    Attribute last = condition.path().getLast();
-    if (condition.value() instanceof List<?> slots) {
-      List<ValueType> types = last.tupleTypes();
-      for (int i = 0; i < slots.size(); i++) {
-        requireTarget(db, types.get(types.size() == 1 ? 0 : i), slots.get(i));
-      }
-    } else {
-      requireTarget(db, last.type(), condition.value());
-    }
-  }
-
-  /** An id that is free today would open the rule to whichever entity took it. */
-  private static void requireTarget(Db db, ValueType type, @Nullable Object value) {
-    if (type == ValueType.REF && value instanceof Long e && !db.exists(e)) {
-      throw VarveException.invalid("where names the entity " + e + ", which does not exist");
-    }
+  /** Returns the rules of a database with rights enabled, or null if none have been set. */
+  static @Nullable List<Rule> stored(Db db) {
+    List<Datom> text = RightsSchema.rulesOf(db);
+    return text.isEmpty() ? null : parseAll(db, Edn.parse((String) text.getFirst().v()));
   }
 
   static List<Rule> parseAll(Db db, @Nullable Object given) {
     return parseAll(db, given, unused -> {});
   }
 
-  private static List<Rule> parseAll(Db db, @Nullable Object given, Consumer<Rule> check) {
+  static List<Rule> parseAll(Db db, @Nullable Object given, Consumer<Rule> check) {
     if (!(given instanceof List<?> rules)) {
       throw VarveException.invalid("a policy is a list of rules, not " + Coercion.describe(given));
     }
@@ -257,7 +215,7 @@ public record Rule(
     return new Condition(kind, path, value, group);
   }
 
-  private static Attribute attribute(Db db, @Nullable Object given) {
+  static Attribute attribute(Db db, @Nullable Object given) {
     Attribute attribute = db.schema().attribute(new Keyword(name(given)));
     if (attribute == null) {
       throw VarveException.invalid("unknown attribute " + Coercion.describe(given));
@@ -275,7 +233,7 @@ public record Rule(
     };
   }
 
-  private Map<Keyword, Object> toData() {
+  Map<Keyword, Object> toData() {
     Map<Keyword, Object> data = new LinkedHashMap<>();
     data.put(new Keyword("group"), group);
     data.put(new Keyword("read"), read);

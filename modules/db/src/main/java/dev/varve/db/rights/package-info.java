@@ -3,8 +3,8 @@
  * dev.varve.db.rights.Rights}, and most do so through {@link dev.varve.db.rights.FilteredDb}.
  *
  * <p>A rule names attributes and covers entities. A fact is shown if one of the viewer's rules does
- * both, and the fact is not withheld. Each such rule is a bit of a mask: {@code Grants} has the
- * masks of attributes, and {@code Coverage} works out those of entities.
+ * both, and the fact is not withheld. {@code Grants} has the rules of attributes, and {@code
+ * Coverage} works out those of entities.
  */
 @NullMarked
 package dev.varve.db.rights;

@@ -3,7 +3,7 @@ package dev.varve.tx.rules;
 import dev.varve.db.Db;
 import dev.varve.db.changes.HistoryQuery;
 import dev.varve.db.rights.RightsSchema;
-import dev.varve.db.rights.Rule;
+import dev.varve.db.rights.RuleChecks;
 import dev.varve.db.rights.Withheld;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
@@ -63,7 +63,8 @@ final class PolicyOperations {
         try {
           rulesAfter(db, changes)
               .ifPresent(text ->
-                  Rule.checkEndOfComponents(db, text, db.schema().attributeOf((int) change.e())));
+                  RuleChecks.checkEndOfComponents(
+                      db, text, db.schema().attributeOf((int) change.e())));
         } catch (VarveException e) {
           throw change.place().locate(e);
         }
@@ -73,13 +74,11 @@ final class PolicyOperations {
 
   private static Optional<String> rulesAfter(Db db, List<Change> changes) {
     long holder = db.schema().entity(RightsSchema.RULES);
-    return holder == Ids.NONE
-        ? Optional.empty()
-        : Stream.concat(
-                changes.stream().filter(set -> set.a() == holder && set.added()).map(Change::v),
-                db.facts(holder, (int) holder).stream().map(Datom::v))
-            .map(String.class::cast)
-            .findFirst();
+    return Stream.concat(
+            changes.stream().filter(set -> set.a() == holder && set.added()).map(Change::v),
+            RightsSchema.rulesOf(db).stream().map(Datom::v))
+        .map(String.class::cast)
+        .findFirst();
   }
 
   /** Returns the definitions that are still to be made. */
@@ -93,7 +92,7 @@ final class PolicyOperations {
   void set(@Nullable Object rules) {
     Ref holder = holder();
     Attribute attribute = reader.attribute(RightsSchema.RULES, place);
-    String text = located(() -> Rule.toText(plan.guard(db).filtered, rules));
+    String text = located(() -> RuleChecks.toText(plan.guard(db).filtered, rules));
     assertion(holder, attribute, reader.value(attribute, text, place));
   }
 

@@ -8,6 +8,7 @@ import dev.varve.model.Scan;
 import dev.varve.model.ValueType;
 import dev.varve.tx.Limits;
 import dev.varve.tx.functions.FunctionRunner;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -66,13 +67,25 @@ final class TupleRefs {
     }
   }
 
-  private long target(Datom fact) {
-    List<ValueType> types = db.schema().attributeOf(fact.a()).tupleTypes();
-    List<?> slots = (List<?>) fact.v();
+  /** Returns the entities that a value refers to, itself or in its slots. */
+  static List<Long> targets(Attribute attribute, Object value) {
+    if (!(value instanceof List<?> slots)) {
+      return attribute.isRef() ? List.of((Long) value) : List.of();
+    }
+    List<ValueType> types = attribute.tupleTypes();
+    List<Long> found = new ArrayList<>(1);
     for (int slot = 0; slot < slots.size(); slot++) {
       if (types.get(types.size() == 1 ? 0 : slot) == ValueType.REF
-          && slots.get(slot) instanceof Long e
-          && targets.contains(e)) {
+          && slots.get(slot) instanceof Long e) {
+        found.add(e);
+      }
+    }
+    return found;
+  }
+
+  private long target(Datom fact) {
+    for (long e : targets(db.schema().attributeOf(fact.a()), fact.v())) {
+      if (targets.contains(e)) {
         return e;
       }
     }

@@ -13,10 +13,8 @@ import dev.varve.model.VarveException;
 import dev.varve.tx.Author;
 import dev.varve.tx.Place;
 import dev.varve.tx.Verdicts;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A refusal quotes facts, and even a write that changes nothing tells what was there. So all
  * that a transaction mentions must be readable, before any rule compares it with the database. What
- * it would change must then be writable, and must bring nothing into its sender's reach.
+ * it would change must then be writable, and must leave its sender's rights as they were.
  */
 final class WriteGuard {
   /** The database that the transaction follows, as a {@link Rights#strict strict view}. */
@@ -53,7 +51,7 @@ final class WriteGuard {
 
   /** Tells whether its verdict rests on facts that a {@link Draft} does not watch. */
   boolean readsRecords() {
-    return rights != null && !rights.writesAll();
+    return rights != null && (!rights.writesAll() || rights.mayGainWithheld());
   }
 
   /** Returns the database after the transaction, as a strict view. */
@@ -175,64 +173,11 @@ final class WriteGuard {
         : refusal;
   }
 
-  /**
-   * Judges the net changes. An entity must be the sender's to write before it is changed, and
-   * afterwards too, unless the change is part of a deletion.
-   */
+  /** Judges the net changes, by the sender's rights before and after them. */
   void checkChanges(List<Change> changes, Supplier<Frame> frame) {
-    if (rights == null || rights.writesAll()) {
-      return;
+    if (rights != null && readsRecords()) {
+      new GuardedChanges(db, db.with(frame.get()), rights, changes).check();
     }
-    Db later = db.with(frame.get());
-    Rights after = rights.after(later);
-    Set<Long> created = new HashSet<>();
-    changes.stream().filter(Change::newEntity).forEach(change -> created.add(change.e()));
-    for (Change change : changes) {
-      long e = change.e();
-      boolean existed = !created.contains(e);
-      if (change.attribute().tupleAttributes().isEmpty()
-          && ((existed && !rights.writes(e, change.a()))
-              || (!after.writes(e, change.a()) && !isOfDeletion(change, later)))) {
-        throw mayNotChange(change.attribute(), change.place());
-      }
-    }
-    for (Change change : changes) {
-      boolean gains = !created.contains(change.e()) && rights.gains(after, change.e(), change.a());
-      if (change.attribute().component()
-          && change.v() instanceof Long part
-          && !created.contains(part)) {
-        if (change.added()) {
-          throw mayNotAdopt(change);
-        }
-        // Its other owners may count now.
-        gains |= rights.exceeds(after, part);
-      }
-      if (gains) {
-        throw forbidden(change.place(), "gain rights by changing " + change.attribute().ident());
-      }
-    }
-    Set<Long> adopted = new HashSet<>();
-    for (Change change : changes) {
-      if (change.added()
-          && change.attribute().component()
-          && change.v() instanceof Long part
-          && !adopted.add(part)) {
-        throw mayNotAdopt(change);
-      }
-    }
-  }
-
-  private static boolean isOfDeletion(Change change, Db later) {
-    return !change.added()
-        && (!later.exists(change.e())
-            || (change.attribute().isRef() && !later.exists((Long) change.v())));
-  }
-
-  /** An owner decides who sees a part, and takes it along when it is deleted. */
-  private VarveException mayNotAdopt(Change link) {
-    return forbidden(
-        link.place(),
-        "make a component of an existing entity, or give one two owners: create a new one, or ask an admin");
   }
 
   /** Judges changes to the schema, before its own rules read the facts that they bear on. */
@@ -260,11 +205,19 @@ final class WriteGuard {
   }
 
   private VarveException mayNotChange(Attribute attribute, Place place) {
-    return forbidden(place, "make this change to " + attribute.ident());
+    return mayNotChange(Objects.requireNonNull(rights), attribute, place);
+  }
+
+  static VarveException mayNotChange(Rights rights, Attribute attribute, Place place) {
+    return forbidden(rights, place, "make this change to " + attribute.ident());
   }
 
   private VarveException forbidden(Place place, String what) {
-    String name = Objects.requireNonNull(rights).viewer().name();
+    return forbidden(Objects.requireNonNull(rights), place, what);
+  }
+
+  static VarveException forbidden(Rights rights, Place place, String what) {
+    String name = rights.viewer().name();
     return place.locate(
         new VarveException(ErrorCode.FORBIDDEN, "the policy does not let " + name + " " + what));
   }

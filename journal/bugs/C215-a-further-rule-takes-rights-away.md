@@ -1,0 +1,26 @@
+# C215: a further rule took rights away, and a ref from another region blocked a deletion
+
+## Found by
+
+Two models: one tested rights on a cluster, and one reviewed the causes.
+
+## How it showed
+
+With a `where` rule for each of two regions, a supervisor could not move a claim between them. Beside a conditional `withheld` rule, an admin could not move a note. A southern adjuster pointed a ref at a northern note, which the north then could not delete.
+
+## Cause
+
+The guard compared rules, and not what they allow. Any conditional `withheld` rule made its holder a limited writer. Nothing checked the target of a plain ref.
+
+## Fix
+
+Rights are compared attribute by attribute. Whoever may write everything is refused only a gain on an entity that has a withheld fact. A limited writer refers only to new entities, and to those of which they see a fact.
+Letting the deletion retract hidden refs was rejected: the north would change southern records, and could orphan payments that it cannot see.
+
+## Cost
+
+A group that sets refs to entities such as parties must read one of their attributes. A ref that was stored earlier, or whose target has since moved, still takes an admin to delete that target.
+
+## Tests
+
+`GuardedWritesTest.aClaimMovesBetweenTwoRulesThatAllowTheSame`, `anAdminMovesANoteUnlessThatShowsHerWhatIsWithheld` and `noRefFromAnotherRegionBlocksADeletion`.
