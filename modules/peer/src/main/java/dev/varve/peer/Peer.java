@@ -264,7 +264,7 @@ public final class Peer implements Connection {
   @Override
   public ImportWriter openImport(String name) {
     requireOpen();
-    return new ImportQueue(host, cluster, name, numbering.importCheck(), this::imported);
+    return ImportQueue.ofKeyed(host, cluster, name, numbering.importCheck(), this::imported);
   }
 
   private void imported(Import.Progress progress) {
