@@ -548,24 +548,21 @@ public final class Snapshot implements Db {
     return Objects.requireNonNull(entityHistory(e, true));
   }
 
-  /** Returns the history of an entity's whole family, which may be giant. */
-  public History familyOf(long e) {
-    return Objects.requireNonNull(historyOf(Key.holding(e), true));
-  }
-
   /** Tells whether an entity's part of a history has to be read through {@link #decode}. */
   public static boolean isLarge(History history, long e) {
     return history.heapBytes() >= BuildLimiter.LEAST_BYTES
         && history.bytesOf(e) >= BuildLimiter.LEAST_BYTES;
   }
 
-  /** Decodes what may be large, and counts it until the same thread next does. */
+  /**
+   * Decodes what may be large, and counts it until the same thread next does. Few threads do so at
+   * once, so the work must only compute.
+   */
   public <T> T decode(Supplier<T> work, ToLongFunction<T> size) {
     NonBlockingAttempt.beforeSlowWork();
-    return source
-        .readMemory()
-        .decoding
-        .pass(() -> {
+    return source.inTurn(
+        source.readMemory().decoding,
+        () -> {
           T decoded = work.get();
           if (pins != null) {
             pins.decoded(size.applyAsLong(decoded));
