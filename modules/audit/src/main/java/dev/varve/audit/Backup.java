@@ -17,7 +17,6 @@ import dev.varve.model.merkle.Frontier;
 import dev.varve.model.merkle.Hash;
 import dev.varve.runtime.Host;
 import dev.varve.storage.SegmentId;
-import dev.varve.storage.access.AccessList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -301,10 +300,11 @@ public final class Backup {
               .copy(segmentsOf(tables), Set.of(), Set.of(), PieceCopier.AT_ONCE);
           return found;
         });
-    AccessList access = AccessList.of(urgent.newest(AccessList.REF));
-    AccessList revoked =
-        new AccessList(List.of(), access.revokedTokens(), access.revokedCertificates());
-    return tail.plusRefusals(source, pieces, refused).withRef(AccessList.REF, revoked.encode());
+    BackedUpAccess now = BackedUpAccess.of(urgent::newest);
+    return held()
+        .map(held -> BackedUpAccess.of(held::ref).merge(now))
+        .orElse(now)
+        .putInto(tail.plusRefusals(source, pieces, refused));
   }
 
   /** Publishes a draft, with all that has been shipped meanwhile. */

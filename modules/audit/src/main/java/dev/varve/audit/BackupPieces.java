@@ -41,7 +41,7 @@ final class BackupPieces implements SegmentReader {
   }
 
   private final Host host;
-  private final ObjectStore store;
+  final ObjectStore store;
   private final UUID database;
   private final Map<SegmentId, CompletableFuture<Piece>> fetching = new ConcurrentHashMap<>();
 

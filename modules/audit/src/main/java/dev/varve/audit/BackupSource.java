@@ -5,6 +5,7 @@ import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.index.root.Catalog;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
+import dev.varve.model.codec.Codec;
 import dev.varve.model.merkle.Frontier;
 import dev.varve.model.merkle.Hash;
 import dev.varve.runtime.Host;
@@ -12,13 +13,14 @@ import dev.varve.segments.SegmentFolder;
 import dev.varve.storage.Block;
 import dev.varve.storage.LogTail;
 import dev.varve.storage.SegmentId;
-import dev.varve.storage.access.AccessList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +75,7 @@ public final class BackupSource extends DatabaseSource {
     ObjectStore patient = store.isLocked() ? store : new PatientStore(host, store);
     BackupPieces pieces = new BackupPieces(host, patient, newest.database());
     return new BackupSource(
-        host, contents, pieces, damage, UnlistedLog.after(contents, host, patient, pieces));
+        host, contents, pieces, damage, UnlistedLog.after(contents, host, pieces));
   }
 
   /** Holds just these contents. */
@@ -105,9 +107,32 @@ public final class BackupSource extends DatabaseSource {
     return contents.catalog().root().database().stored().id();
   }
 
-  /** Returns the tokens and certificates that had been revoked by the backup's end. */
-  public AccessList revocations() {
-    return AccessList.of(contents.ref(AccessList.REF));
+  /** Returns what had been revoked by the backup's end. */
+  public BackedUpAccess access() {
+    return BackedUpAccess.of(contents::ref);
+  }
+
+  /** Returns what {@link #asPinned} takes. */
+  public byte[] pin() {
+    return Codec.of(BackupContents.class).encode(contents);
+  }
+
+  /** Returns this backup with the catalog of an earlier manifest, and all the log since. */
+  public BackupSource asPinned(byte[] pin) {
+    BackupContents earlier = Codec.of(BackupContents.class).decode(pin);
+    if (Arrays.equals(pin, pin())
+        || !earlier.catalog().root().database().equals(contents.catalog().root().database())) {
+      return this;
+    }
+    if (!pieces.list().stream()
+        .map(SegmentId::job)
+        .collect(Collectors.toSet())
+        .containsAll(earlier.jobs())) {
+      throw VarveException.invalid(
+          "the backup no longer has all that this restore began with: restore into a new directory");
+    }
+    return new BackupSource(
+        host, earlier, pieces, manifestDamage, UnlistedLog.after(earlier, host, pieces));
   }
 
   /** Returns text that tells this backup from any other that a restore could mix it up with. */
@@ -165,7 +190,7 @@ public final class BackupSource extends DatabaseSource {
   }
 
   @Override
-  long lastT() {
+  public long lastT() {
     return acknowledged().t();
   }
 

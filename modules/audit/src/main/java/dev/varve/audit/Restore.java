@@ -48,7 +48,10 @@ public final class Restore {
   /** Of the whole backup, since ids that were given past the point must not be given again. */
   private final Inheritance inheritance;
 
+  private final LaterRights rights;
+
   private Restore(RestorePoint point) {
+    this.rights = new LaterRights(point.end.t());
     this.backup = point.backup;
     this.point = point;
     this.parent = backup.catalog().root().database();
@@ -64,8 +67,7 @@ public final class Restore {
     Restore restore = new Restore(point);
     List<String> problems =
         new ArrayList<>(
-            Verifier.verify(point.backup, List.of(), restore.inheritance::see, progress)
-                .problems());
+            Verifier.verify(point.backup, List.of(), restore::see, progress).problems());
     // Either copy of the manifest will do.
     problems.removeAll(point.backup.disagreements());
     point
@@ -77,6 +79,21 @@ public final class Restore {
           "the backup is damaged, and nothing was restored:\n  " + String.join("\n  ", problems));
     }
     return restore;
+  }
+
+  private void see(Frame frame) {
+    inheritance.see(frame);
+    rights.see(frame);
+  }
+
+  /** Tells whether rights had been enabled by the backup's end. */
+  public boolean hadRights() {
+    return rights.wereEverEnabled();
+  }
+
+  /** Returns the changes of the policy and the withholdings that it undoes, as operations. */
+  public List<String> undoneRights() {
+    return rights.undone();
   }
 
   /** Tells whether the database comes back importing. */

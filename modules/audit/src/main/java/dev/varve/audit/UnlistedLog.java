@@ -40,8 +40,8 @@ record UnlistedLog(LogChain chain, List<KeyTable> refusals, @Nullable String gap
   }
 
   /** Blocks. */
-  static UnlistedLog after(
-      BackupContents listed, Host host, ObjectStore store, BackupPieces pieces) {
+  static UnlistedLog after(BackupContents listed, Host host, BackupPieces pieces) {
+    ObjectStore store = pieces.store;
     LogChain chain = listed.chain(host, pieces);
     Set<SegmentId> unlisted = new LinkedHashSet<>(pieces.list());
     Set<SegmentId.Job> earlier = listed.jobs();

@@ -138,7 +138,7 @@ class DisasterDrillTest {
     }
   }
 
-  private static void copyOperatorsFiles(Path from, Path to) throws IOException {
+  static void copyOperatorsFiles(Path from, Path to) throws IOException {
     for (String folder : List.of("", "credentials")) {
       Files.createDirectories(to.resolve(folder));
       try (Stream<Path> files = Files.list(from.resolve(folder))) {
@@ -158,8 +158,7 @@ class DisasterDrillTest {
         .forEach(process -> process.onExit().join());
   }
 
-  private static HttpResponse<String> get(Address address, String path, String token)
-      throws Exception {
+  static HttpResponse<String> get(Address address, String path, String token) throws Exception {
     try (HttpClient client = HttpClient.newHttpClient()) {
       return client.send(
           HttpRequest.newBuilder(URI.create("http://" + address + path))

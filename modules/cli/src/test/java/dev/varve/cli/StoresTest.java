@@ -182,12 +182,26 @@ class StoresTest {
   private static void replacesTheKey(Shell varve, Path home, ClusterDir dir) throws Exception {
     Path key = dir.keys().resolve(KeyFiles.PUBLIC);
     Path old = Files.copy(key, home.resolve("old.pub"));
+    Path earlier =
+        Files.writeString(home.resolve("earlier"), varve.ok("export", "claim/number=C-1").out());
     assertThat(varve.ok("rekey").out()).isEqualTo(Files.readString(key));
     Files.writeString(
         home.resolve("export"), varve.ok("export", "claim/number=C-1", "--since", "kept").out());
     assertThat(check(home, key, old)).isZero();
     assertThat(check(home, key)).isOne();
     assertThat(check(home, old, key)).isOne();
+    Path later =
+        Files.writeString(
+            home.resolve("later"),
+            varve.ok("export", "claim/number=C-1", "--since=" + earlier).out());
+    String current = "--key=" + key;
+    String replaced = "--key=" + old;
+    varve.ok("check", earlier.toString(), current, replaced, "--against=" + later);
+    assertThat(
+            varve.run("check", later.toString(), current, replaced, "--against=" + earlier).err())
+        .contains("invalid", "was signed with " + old);
+    assertThat(varve.run("check", earlier.toString(), current, replaced).err())
+        .contains("invalid", "was signed with " + old);
     // One was signed by each key, and the second is inside JSON.
     assertThat(varve.ok("verify", "--checkpoint", "kept", "export").err())
         .doesNotContain("not checked");

@@ -5,6 +5,7 @@ import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
+import dev.varve.model.Values;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.Hash;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +112,8 @@ public record Export(
    * Proves an entity's export of release 0.2.0 or earlier whole, by a new one of the same entity.
    *
    * @param newer made as of this one's checkpoint, or later with a proof since that checkpoint
-   * @param newerKey the key that signed it, which may have replaced this one's
+   * @param newerKey the key that signed it, which may have replaced this one's. It is the one that
+   *     vouches, so never give a key that has been replaced
    * @throws VarveException corrupt, naming a transaction that was left out
    */
   public Proven checkAgainst(PublicKey key, Export newer, PublicKey newerKey) {
@@ -120,16 +123,37 @@ public record Export(
       throw VarveException.invalid("the two exports are not of the same entity");
     }
     newer.checkExtends(checkpoint);
-    Set<Long> held = transactions.stream().map(one -> one.frame.t()).collect(Collectors.toSet());
-    List<Change> until =
-        whole.stream().filter(change -> change.fact().t() <= checkpoint.size()).toList();
-    for (Change change : until) {
-      if (!held.contains(change.fact().t())) {
+    Set<Datom> held = datoms();
+    Set<Datom> vouched = newer.datoms();
+    for (Datom datom : vouched) {
+      if (datom.t() <= checkpoint.size()
+          && (datom.e() == entity || !isKey(datom))
+          && !held.contains(datom)) {
         throw VarveException.corrupt(
-            "transaction " + change.fact().t() + " changed the entity, and was left out");
+            "transaction " + datom.t() + " changed the entity, and was left out, whole or in part");
       }
     }
+    for (Datom datom : held) {
+      if (datom.e() == entity && !vouched.contains(datom)) {
+        throw VarveException.corrupt(
+            "transaction " + datom.t() + " changed the entity, and the newer export lacks that");
+      }
+    }
+    List<Change> until =
+        whole.stream().filter(change -> change.fact().t() <= checkpoint.size()).toList();
     return new Proven(until, proven.otherFacts, true);
+  }
+
+  private Set<Datom> datoms() {
+    Set<Datom> datoms =
+        new TreeSet<>(
+            Comparator.comparingLong(Datom::t)
+                .thenComparingLong(Datom::e)
+                .thenComparingInt(Datom::a)
+                .thenComparing(Datom::added)
+                .thenComparing(Datom::v, Values::compare));
+    frames().forEach(frame -> datoms.addAll(frame.datoms()));
+    return datoms;
   }
 
   /**

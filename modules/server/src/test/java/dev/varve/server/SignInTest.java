@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,6 +76,32 @@ class SignInTest {
     http.token = provider.sign(provider.claims("di", "operators"));
     assertThat(http.ok("reads", "{'client': 'corp:" + ODD_SUBJECT + "'}").column("call"))
         .containsExactly("/v1/log");
+  }
+
+  @Test
+  void aProviderGivesOnlyItsOwnGroups() throws Exception {
+    List<String> claimed = List.of("auditors", "desk-7", "north", "privacy");
+    String token = provider.sign(ann().claim("groups", claimed));
+    assertThat(show(token).at("groups")).isEqualTo(claimed.subList(0, 3));
+
+    http.revoke(line);
+    Provider ofLastRelease = settings("groups", "RS256", null);
+    http.add(ofLastRelease.toLine());
+    assertThat(show(token).at("groups")).isEqualTo(claimed);
+
+    http.add(
+        new Provider(
+                "shop",
+                provider.issuer + "/shop",
+                "varve",
+                List.of("RS256"),
+                "groups",
+                ofLastRelease.groups(),
+                null,
+                null,
+                "openid")
+            .toLine());
+    assertThat(show(token).at("groups")).isEqualTo(List.of("auditors"));
   }
 
   @Test
@@ -222,6 +249,12 @@ class SignInTest {
   }
 
   private Provider settings(String groupsClaim, String algorithm) {
+    return settings(
+        groupsClaim, algorithm, new Provider.Further(List.of("north"), List.of("desk-")));
+  }
+
+  private Provider settings(
+      String groupsClaim, String algorithm, Provider.@Nullable Further further) {
     Map<Access, List<String>> groups =
         Map.of(
             Access.READ,
@@ -231,7 +264,15 @@ class SignInTest {
             Access.ADMIN,
             List.of("operators"));
     return new Provider(
-        "corp", provider.issuer, "varve", List.of(algorithm), groupsClaim, groups, null, "openid");
+        "corp",
+        provider.issuer,
+        "varve",
+        List.of(algorithm),
+        groupsClaim,
+        groups,
+        further,
+        null,
+        "openid");
   }
 
   private JWTClaimsSet.Builder ann() {

@@ -6,6 +6,7 @@ import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.Copies;
 import dev.varve.cli.directory.Replacements;
 import dev.varve.cli.directory.RevocationList;
+import dev.varve.cli.directory.UnfinishedRevocations;
 import dev.varve.cli.output.Console;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -18,6 +19,7 @@ import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.server.Server;
+import dev.varve.server.auth.Token;
 import dev.varve.storage.LogStore;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
@@ -49,7 +51,7 @@ public final class AccessSync {
   }
 
   /** The cluster's list. */
-  record Merged(AccessList list, long version) {}
+  public record Merged(AccessList list, long version) {}
 
   /** Merges the two lists, which needs a majority of the log group. */
   public static Merged merge(ClusterDir dir, Host admin) {
@@ -63,10 +65,57 @@ public final class AccessSync {
       boolean same = ref.version() > 0 && merged.equals(shared);
       if (same || admin.await(refs.compareAndSet(AccessList.REF, ref.version(), merged.encode()))) {
         new RevocationList(dir).publish(admin, refs);
-        new Replacements(dir, admin, refs).publish(merged.revokedCertificates());
+        Replacements replacements = new Replacements(dir, admin, refs);
+        replacements.publish(merged.revokedCertificates());
+        new UnfinishedRevocations(dir).settle(merged, replacements);
         return new Merged(merged, same ? ref.version() : ref.version() + 1);
       }
     }
+  }
+
+  /**
+   * Founds the log group of a cluster that is about to be restored, with the directory's list.
+   * Until then its nodes knew of no revocation, so whatever others have put there is revoked.
+   */
+  public static Merged foundForRestore(ClusterDir dir, Host admin, List<String> replacements) {
+    QuorumClient quorum = new QuorumClient(admin, dir.cluster(), LogConfig.defaults());
+    AccessFiles files = new AccessFiles(dir);
+    admin.await(quorum.found(files.read(), () -> {}));
+    List<String> foreign =
+        files.foreignLines(AccessList.of(admin.await(quorum.refs().read(AccessList.REF))));
+    files.revokeLines(foreign);
+    Token.parseAll(foreign)
+        .forEach(line ->
+            Console.note(
+                "Revoked "
+                    + line.name()
+                    + ", which was added from elsewhere before the restore had ended"));
+    new Replacements(dir, admin, quorum.refs()).add(replacements);
+    return merge(dir, admin);
+  }
+
+  /**
+   * Sends a revocation that the directory has made, and then revokes whatever else the cluster
+   * turns out to accept from that holder.
+   */
+  void shutOut(UnfinishedRevocations.Holder holder) {
+    UnfinishedRevocations unfinished = new UnfinishedRevocations(dir);
+    boolean certificate = holder.kind() == UnfinishedRevocations.Kind.CERTIFICATE;
+    unfinished.add(holder);
+    while (true) {
+      enforce(certificate ? holder.name() : null);
+      if (!unfinished.read().contains(holder)) {
+        break;
+      }
+      if (certificate) {
+        try (Host admin = dir.admin()) {
+          revokeReplacements(dir, admin, holder.name());
+        }
+      } else {
+        new AccessFiles(dir).revokeToken(holder.name());
+      }
+    }
+    outlastOlderLists();
   }
 
   /**
@@ -90,7 +139,7 @@ public final class AccessSync {
     try (Host admin = dir.admin()) {
       if (dir.setting(ClusterDir.CREATE_IMPORTING) != null && new Copies(dir).isOriginal()) {
         // Tokens may be added before the database is created.
-        Nodes.found(admin, dir.cluster());
+        Nodes.found(admin, dir.cluster(), new AccessFiles(dir).read());
       }
       return merge(dir, admin);
     } catch (IOException e) {
@@ -139,7 +188,7 @@ public final class AccessSync {
   }
 
   /** Follows {@link #enforce}, for the nodes that did not answer it. */
-  void outlastOlderLists() {
+  private void outlastOlderLists() {
     while (System.nanoTime() - sentNs < AccessWatch.TAKES_HOLD.toNanos()) {
       LockSupport.parkNanos(POLL.toNanos());
     }

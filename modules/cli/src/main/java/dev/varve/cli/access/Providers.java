@@ -48,6 +48,19 @@ public final class Providers {
     List<String> admins = new ArrayList<>();
 
     @Option(
+        names = "--group",
+        paramLabel = "GROUP",
+        description =
+            "A further group that this provider may give people, for a policy. May be repeated.")
+    List<String> further = new ArrayList<>();
+
+    @Option(
+        names = "--group-prefix",
+        paramLabel = "TEXT",
+        description = "The same, for every group that starts so.")
+    List<String> prefixes = new ArrayList<>();
+
+    @Option(
         names = "--groups-claim",
         paramLabel = "CLAIM",
         description =
@@ -77,7 +90,15 @@ public final class Providers {
       Map<Access, List<String>> groups =
           Map.of(Access.READ, readers, Access.WRITE, writers, Access.ADMIN, admins);
       return new Provider(
-          name, issuer, audience, algorithms, groupsClaim, groups, consoleClient, consoleScope);
+          name,
+          issuer,
+          audience,
+          algorithms,
+          groupsClaim,
+          groups,
+          new Provider.Further(further, prefixes),
+          consoleClient,
+          consoleScope);
     }
   }
 
@@ -107,22 +128,41 @@ public final class Providers {
       }
       Discovery.fetch(provider.issuer());
     }
+    List<Provider> before = Provider.among(Token.parseAll(files.read().tokens()));
     files.replace(line);
     cluster.enforceEverywhere();
     Console.print("Accepting the tokens of " + provider.issuer());
+    Console.note(
+        "Only the groups that this command names count. Give any others that a policy uses with --group or --group-prefix.");
+    before.stream()
+        .filter(other -> !other.name().equals(name))
+        .forEach(other -> noteIfOld(other, false));
+  }
+
+  private static void noteIfOld(Provider provider, boolean sole) {
+    if (provider.further() == null) {
+      Console.note(
+          "%s was set by release 0.5.0. %s Run \"varve provider set\" for it, with each --group that it may give."
+              .formatted(
+                  provider.name(),
+                  sole
+                      ? "While it is the only provider, all its groups count."
+                      : "Beside another provider, only its groups that have a role count."));
+    }
   }
 
   @Command(description = "List the providers and their settings.")
   void list(@Mixin DirOption dir) {
     List<List<String>> rows = new ArrayList<>();
-    for (Token line : Tokens.listed(dir)) {
-      if (Provider.isIn(line)) {
-        new TreeMap<>(line.options())
-            .forEach((key, values) ->
-                values.forEach(value -> rows.add(List.of(line.name(), "--" + key, value))));
-      }
+    List<Token> lines = Tokens.listed(dir).stream().filter(Provider::isIn).toList();
+    for (Token line : lines) {
+      Map<String, List<String>> options = new TreeMap<>(line.options());
+      options.remove(Provider.FORMAT);
+      options.forEach((key, values) ->
+          values.forEach(value -> rows.add(List.of(line.name(), "--" + key, value))));
     }
     Console.table(rows);
+    Provider.among(lines).forEach(provider -> noteIfOld(provider, lines.size() == 1));
   }
 
   @Command(description = "Stop accepting a provider's tokens.")

@@ -4,13 +4,13 @@ import dev.varve.cli.directory.AccessFiles;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.DirOption;
 import dev.varve.cli.directory.RevocationList;
+import dev.varve.cli.directory.UnfinishedRevocations;
 import dev.varve.cli.output.Console;
 import dev.varve.model.VarveException;
 import dev.varve.node.CertificateAuthority;
 import dev.varve.node.KeyFiles;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
-import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -102,15 +102,8 @@ public final class Secrets {
         authority.issue(
             old.holder().name(), old.holder().role(), pem, hosts.toArray(String[]::new));
       }
-      AccessSync cluster = new AccessSync(dir);
-      cluster.enforce(name);
-      try (Host admin = dir.admin()) {
-        if (AccessSync.revokeReplacements(dir, admin, name)) {
-          list.refresh();
-          cluster.enforce(name);
-        }
-      }
-      cluster.outlastOlderLists();
+      new AccessSync(dir)
+          .shutOut(new UnfinishedRevocations.Holder(UnfinishedRevocations.Kind.CERTIFICATE, name));
       Console.print(replace ? pem.toString() : "Revoked " + name);
       Console.note(
           "HTTPS clients refuse the old certificate once they have %s, which nodes serve as /authority.crl.%s"

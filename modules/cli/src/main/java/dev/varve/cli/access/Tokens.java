@@ -2,6 +2,7 @@ package dev.varve.cli.access;
 
 import dev.varve.cli.directory.AccessFiles;
 import dev.varve.cli.directory.DirOption;
+import dev.varve.cli.directory.UnfinishedRevocations;
 import dev.varve.cli.output.Console;
 import dev.varve.model.Instants;
 import dev.varve.model.VarveException;
@@ -15,6 +16,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -151,7 +153,7 @@ public final class Tokens {
     AccessSync cluster = new AccessSync(dir.get());
     cluster.tryMerge();
     revocation.accept(new AccessFiles(dir.get()));
-    cluster.enforceEverywhere();
+    cluster.shutOut(new UnfinishedRevocations.Holder(UnfinishedRevocations.Kind.LINE, name));
     Console.print("Revoked " + name);
     Console.note(
         "A peer that is cut off from the cluster may show it older facts for %d s more, or for its --token-lease."
@@ -161,5 +163,9 @@ public final class Tokens {
   @Command(description = "Send the cluster any tokens and revocations that only the directory has.")
   void sync(@Mixin DirOption dir) {
     new AccessSync(dir.get()).enforceEverywhere();
+    Optional<String> advice = new UnfinishedRevocations(dir.get()).advice();
+    if (advice.isPresent()) {
+      throw VarveException.invalid(advice.get());
+    }
   }
 }

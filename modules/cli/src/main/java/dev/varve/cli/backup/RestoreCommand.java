@@ -1,6 +1,8 @@
 package dev.varve.cli.backup;
 
+import dev.varve.audit.BackedUpAccess;
 import dev.varve.audit.BackupSource;
+import dev.varve.audit.PassingFaults;
 import dev.varve.audit.Restore;
 import dev.varve.audit.RestorePoint;
 import dev.varve.cli.access.AccessSync;
@@ -11,6 +13,7 @@ import dev.varve.cli.directory.AccessFiles;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.Copies;
 import dev.varve.cli.directory.KeptCredentials;
+import dev.varve.cli.directory.UnfinishedRevocations;
 import dev.varve.cli.node.LocalNodes;
 import dev.varve.cli.output.Console;
 import dev.varve.model.DatabaseInfo;
@@ -21,6 +24,7 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.server.Server;
+import dev.varve.server.auth.Person;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,6 +63,12 @@ public final class RestoreCommand implements Callable<Integer> {
       description = KeptCredentials.DESCRIPTION)
   private @Nullable Path credentialsFrom;
 
+  @Option(
+      names = "--earlier-rights",
+      description =
+          "With --as-of: accept the policy and withholdings of that moment, though later ones hid more.")
+  private boolean earlierRights;
+
   @Mixin private final EncryptionOption encryption = new EncryptionOption();
 
   @Option(
@@ -78,13 +88,17 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ClusterDir dir = new ClusterDir(root);
     try (Sources sources = new Sources()) {
-      BackupSource backup = sources.backup(from, encryption);
-      RestorePoint point = point(backup);
+      BackupSource newest = sources.backup(from, encryption);
+      RestorePin pin = new RestorePin(dir);
+      BackupSource backup = pin.applyTo(newest);
+      RestorePoint point = asOf == null ? pin.endOf(backup) : point(backup, asOf);
       checkUnused(dir, point);
       KeptCredentials kept = kept(dir, backup);
       Restore restore = Restore.checked(point, Console::note);
+      checkRights(restore.undoneRights());
       try (LocalNodes local = new LocalNodes(dir)) {
         checkUnused(dir, point);
+        pin.set(backup);
         dir.set(ClusterDir.RESTORING, point.fingerprint());
         if (!dir.exists()) {
           Up up = new Up();
@@ -92,22 +106,48 @@ public final class RestoreCommand implements Callable<Integer> {
           up.storage = storage;
           up.initialise(dir, kept);
         }
-        if (dir.setting(KeptCredentials.SETTING) != null) {
-          AccessFiles access = new AccessFiles(dir);
-          access.extend(_ -> backup.revocations());
-          access.ensureAdminToken();
-          dir.ensureAdminCredentials();
-        }
-        report(dir, fill(dir, local, restore), restore.isImporting());
+        inheritAccess(dir, newest.access(), restore);
+        fill(dir, local, restore, newest.access());
       }
     }
     return 0;
   }
 
-  private RestorePoint point(BackupSource backup) {
-    if (asOf == null) {
-      return RestorePoint.latest(backup);
+  private void checkRights(List<String> undone) {
+    if (undone.isEmpty()) {
+      return;
     }
+    Console.note(
+        "These changes of rights came later, and are not restored:\n["
+            + String.join("\n ", undone)
+            + "]");
+    if (!earlierRights) {
+      throw VarveException.invalid(
+          "the restored database could show what the backup's end withholds or its policy hides, so nothing was restored."
+              + " Give --earlier-rights to accept that, and make those changes again before you let readers in");
+    }
+  }
+
+  /** People's tokens come from their provider, so their revocations matter under any authority. */
+  private static void inheritAccess(ClusterDir dir, BackedUpAccess backedUp, Restore restore)
+      throws IOException {
+    AccessFiles access = new AccessFiles(dir);
+    access.adopt(backedUp.list());
+    // Those are people whose readmission the lost cluster's directory had not heard of.
+    new UnfinishedRevocations(dir)
+        .read().stream()
+            .map(UnfinishedRevocations.Holder::name)
+            .filter(Person::isNamed)
+            .forEach(access::revokeToken);
+    KeptCredentials.revokeFormerNodes(dir, backedUp.replacements());
+    if (restore.hadRights()) {
+      access.requireRights();
+    }
+    access.ensureAdminToken();
+    dir.ensureAdminCredentials();
+  }
+
+  private static RestorePoint point(BackupSource backup, String asOf) {
     return asOf.matches("\\d{1,18}")
         ? RestorePoint.asOf(backup, Long.parseLong(asOf))
         : RestorePoint.asOf(backup, Instants.parse(asOf));
@@ -148,7 +188,7 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /** Storage nodes on this machine run only for as long as it takes. */
-  private static DatabaseInfo fill(ClusterDir dir, LocalNodes local, Restore restore)
+  private static void fill(ClusterDir dir, LocalNodes local, Restore restore, BackedUpAccess access)
       throws IOException, InterruptedException {
     List<Cluster.Node> stores = dir.nodes(Role.STORAGE);
     Client client = new Client(dir);
@@ -163,12 +203,13 @@ public final class RestoreCommand implements Callable<Integer> {
     dir.set(STARTED, own.stream().map(Cluster.Node::name).collect(Collectors.joining(",")));
     try (Host admin = dir.admin()) {
       Up.check(dir, local.start(own, Up.PATIENCE, () -> client.firstUnhealthy(own)));
-      DatabaseInfo database = restore.into(admin, dir.cluster(), Console::note);
-      AccessSync.merge(dir, admin);
+      PassingFaults.patiently(
+          admin, () -> AccessSync.foundForRestore(dir, admin, access.replacements()));
+      report(dir, restore.into(admin, dir.cluster(), Console::note), restore.isImporting());
       dir.set(ClusterDir.CREATE_IMPORTING, null);
       dir.set(ClusterDir.RESTORING, null);
       new Copies(dir).markUsed();
-      return database;
+      new RestorePin(dir).clear();
     } finally {
       local.stop(own);
       dir.set(STARTED, null);
@@ -194,6 +235,7 @@ public final class RestoreCommand implements Callable<Integer> {
         dir.setting(KeptCredentials.SETTING) == null
             ? "Its credentials, tokens and signing key are new."
             : "Applications keep their credentials and tokens, and need the new cluster.json. The signing key is new.");
+    new UnfinishedRevocations(dir).advice().ifPresent(advice -> Console.note("Warning: " + advice));
     if (dir.nodes().stream().allMatch(node -> Server.isLoopback(node.address()))) {
       Console.note("Start it with: varve up --dir " + dir.root());
     }

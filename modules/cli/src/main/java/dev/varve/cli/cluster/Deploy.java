@@ -2,6 +2,7 @@ package dev.varve.cli.cluster;
 
 import dev.varve.cli.access.AccessSync;
 import dev.varve.cli.client.Client;
+import dev.varve.cli.directory.AccessFiles;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.Copies;
 import dev.varve.cli.directory.DirOption;
@@ -54,7 +55,7 @@ public final class Deploy {
       Copies copies = new Copies(dir);
 
       if (copies.isOriginal()) {
-        Nodes.create(host, cluster, Boolean.parseBoolean(importing));
+        Nodes.create(host, cluster, Boolean.parseBoolean(importing), new AccessFiles(dir).read());
       } else {
         QuorumClient quorum = new QuorumClient(host, cluster, LogConfig.defaults());
         VarveException refusal = copies.notOriginal();

@@ -1,5 +1,6 @@
 package dev.varve.cli.cluster;
 
+import dev.varve.audit.PassingFaults;
 import dev.varve.audit.Recovery;
 import dev.varve.cli.access.AccessSync;
 import dev.varve.cli.client.Client;
@@ -86,7 +87,8 @@ public final class Recover implements Callable<Integer> {
           return 0;
         }
       }
-      syncAccess(dir, host);
+      // A member on an old disk may lack revocations that this directory has.
+      PassingFaults.patiently(host, () -> AccessSync.merge(dir, host));
       if (recovery.isUnfinished()) {
         reportFork(recovery.finish());
         awaitRestarts(host, client, nodes);
@@ -121,15 +123,6 @@ public final class Recover implements Callable<Integer> {
           "the members do not vote yet, and their logs say why. Run this again to finish");
     }
     return true;
-  }
-
-  /** A member on an old disk may lack revocations that this directory has. */
-  private static void syncAccess(ClusterDir dir, Host host) {
-    try {
-      AccessSync.merge(dir, host);
-    } catch (VarveException e) {
-      Console.note("Once writes resume, run \"varve token sync\": " + e.getMessage());
-    }
   }
 
   /** The nodes that were running start afresh as soon as they hear of the recovery. */

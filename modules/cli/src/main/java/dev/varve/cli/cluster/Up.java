@@ -9,6 +9,7 @@ import dev.varve.cli.directory.DirOption;
 import dev.varve.cli.directory.KeptCredentials;
 import dev.varve.cli.directory.Layout;
 import dev.varve.cli.directory.Ports;
+import dev.varve.cli.directory.UnfinishedRevocations;
 import dev.varve.cli.node.LocalNodes;
 import dev.varve.cli.output.Console;
 import dev.varve.model.ErrorCode;
@@ -184,6 +185,7 @@ public final class Up implements Callable<Integer> {
     check(dir, local.start(all, PATIENCE, () -> client.firstUnhealthy(all)));
     AccessSync access = new AccessSync(dir);
     check(dir, local.start(all, PATIENCE, () -> access.spread(null)));
+    new UnfinishedRevocations(dir).advice().ifPresent(advice -> Console.note("Warning: " + advice));
     check(dir, local.start(all, PATIENCE, client::whyNoWrites));
   }
 

@@ -141,7 +141,7 @@ public final class Evidence {
         required = true,
         paramLabel = "FILE",
         description =
-            "The database's checkpoint.pub, from a source that you trust. Repeat it for a replaced key that signed the kept checkpoint. Only the first may have signed the export, since a replaced key may have leaked.")
+            "The database's checkpoint.pub, from a source that you trust. Repeat it for a replaced key that signed the kept checkpoint. Only the first may vouch for the export, or for the one given as --against, since a replaced key may have leaked.")
     private List<Path> keyFiles = new ArrayList<>();
 
     @Option(
@@ -162,10 +162,20 @@ public final class Evidence {
       List<PublicKey> keys = keys(keyFiles);
       PublicKey trusted = keys.getFirst();
       Export export = export(file);
+      Export vouching = against == null ? export : export(against);
+      PublicKey signer = signerOf(vouching, keys);
+      if (!signer.equals(trusted)) {
+        // Whatever is wrong with it under its own key comes first.
+        vouching.checkTransactions(signer);
+        throw VarveException.invalid(
+            ("%s was signed with %s, and only the first --key may vouch for an export, since a replaced key"
+                    + " may have leaked. If that key is current, or you had this file before it was replaced, give it first")
+                .formatted(against == null ? file : against, keyFiles.get(keys.indexOf(signer))));
+      }
       Export.Proven proven =
           against == null
               ? export.checkTransactions(trusted)
-              : checkAgainst(export, export(against), keys);
+              : export.checkAgainst(signerOf(export, keys), vouching, trusted);
       boolean open = export.entity() != null && !proven.complete();
       Checkpoint earlier = kept == null ? null : checkpoint(kept);
       if (earlier != null) {
@@ -189,7 +199,7 @@ public final class Evidence {
                   earlier == null
                       ? ""
                       : ", and starts with the one that you kept at t = " + earlier.size()));
-      if (export.entity() != null && export.attestation() != null) {
+      if (export.entity() != null && export.attestation() != null && against == null) {
         Set<Long> inPart = new HashSet<>();
         export.attestation().excerpts().forEach(frame -> inPart.add(frame.t()));
         export.transactions().forEach(one -> inPart.remove(one.frame().t()));
@@ -212,13 +222,12 @@ public final class Evidence {
       return read(file, text -> Export.fromJson(text.getBytes(StandardCharsets.UTF_8)));
     }
 
-    private static Export.Proven checkAgainst(Export old, Export newer, List<PublicKey> keys) {
-      PublicKey newerKey =
-          keys.stream()
-              .filter(key -> key.signed(newer.checkpoint()))
-              .findFirst()
-              .orElse(keys.getFirst());
-      return old.checkAgainst(keys.getFirst(), newer, newerKey);
+    /** Returns the first key if none has signed it. */
+    private static PublicKey signerOf(Export export, List<PublicKey> keys) {
+      return keys.stream()
+          .filter(key -> key.signed(export.checkpoint()))
+          .findFirst()
+          .orElse(keys.getFirst());
     }
   }
 }

@@ -19,6 +19,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +60,7 @@ public record AccessFiles(ClusterDir dir) {
 
   /** Revokes any token that has a name. */
   public void revokeToken(String name) {
-    extend(list ->
-        new AccessList(
-            List.of(), named(list, name).stream().map(AccessFiles::asRevoked).toList(), List.of()));
+    extend(list -> revoking(named(list, name)));
   }
 
   /** A node of an older release refuses every token if its file of revoked ones has an option. */
@@ -88,10 +87,32 @@ public record AccessFiles(ClusterDir dir) {
 
   /** Adds the line that makes a peer of a release without rights refuse every token. */
   public void requireRights() {
+    adopt(new AccessList(List.of(AccessList.RIGHTS_REQUIRED), List.of(), List.of()));
+  }
+
+  /** Adds a list, and vouches for its lines. */
+  public void adopt(AccessList list) {
     extend(_ -> {
-      markAdded(AccessList.RIGHTS_REQUIRED);
-      return new AccessList(List.of(AccessList.RIGHTS_REQUIRED), List.of(), List.of());
+      list.tokens().forEach(this::markAdded);
+      return list;
     });
+  }
+
+  /** Returns the lines of a list that were added somewhere else. */
+  public List<String> foreignLines(AccessList list) {
+    Set<String> own = Set.copyOf(dir.addedTokens().read());
+    return list.tokens().stream()
+        .filter(line -> !own.contains(line) && !line.equals(AccessList.RIGHTS_REQUIRED))
+        .toList();
+  }
+
+  public void revokeLines(List<String> lines) {
+    extend(_ -> revoking(lines));
+  }
+
+  private static AccessList revoking(List<String> lines) {
+    return new AccessList(
+        List.of(), lines.stream().map(AccessFiles::asRevoked).toList(), List.of());
   }
 
   /** Returns the providers, with those that have been revoked or replaced. */

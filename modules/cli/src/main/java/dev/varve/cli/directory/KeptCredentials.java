@@ -1,5 +1,6 @@
 package dev.varve.cli.directory;
 
+import dev.varve.cli.output.Console;
 import dev.varve.model.VarveException;
 import dev.varve.node.CertificateAuthority;
 import dev.varve.runtime.Cluster;
@@ -12,6 +13,9 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +30,9 @@ public record KeptCredentials(ClusterDir from) {
 
   /** The setting that names the database whose credentials a directory has kept. */
   public static final String SETTING = "credentialsFrom";
+
+  /** The setting that names the lost cluster's nodes. */
+  private static final String FORMER_NODES = "formerNodes";
 
   /** Throws unless the directory has all that it takes. */
   public KeptCredentials {
@@ -42,6 +49,15 @@ public record KeptCredentials(ClusterDir from) {
     }
   }
 
+  /** Revokes the certificates that the lost nodes were given after their directory was copied. */
+  public static void revokeFormerNodes(ClusterDir dir, List<String> replacements) {
+    List<String> nodes =
+        List.of(Objects.requireNonNullElse(dir.setting(FORMER_NODES), "").split(",", -1));
+    List<String> theirs =
+        replacements.stream().filter(entry -> nodes.contains(Replacements.name(entry))).toList();
+    new AccessFiles(dir).extend(_ -> new AccessList(List.of(), List.of(), theirs));
+  }
+
   /** Fills a directory that is being made. */
   void copyTo(ClusterDir dir) throws IOException {
     CertificateAuthority authority = CertificateAuthority.load(from.credentials("authority"));
@@ -54,6 +70,13 @@ public record KeptCredentials(ClusterDir from) {
       SmallFiles.replace(dir.adminToken(), Files.readString(from.adminToken()));
     }
     List<String> listed = from.cluster().nodes().stream().map(Cluster.Node::name).toList();
+    Set<String> nodes = new TreeSet<>(listed);
+    listed.stream()
+        .filter(name -> !Files.exists(from.credentials(name)))
+        .forEach(name ->
+            Console.note(
+                "%s is missing, so the first certificate of the lost node %s is NOT revoked"
+                    .formatted(from.credentials(name), name)));
     try (DirectoryStream<Path> files = Files.newDirectoryStream(from.credentials(), "*.pem")) {
       for (Path pem : files) {
         if (pem.equals(from.credentials("authority"))) {
@@ -65,10 +88,13 @@ public record KeptCredentials(ClusterDir from) {
           SmallFiles.replace(dir.credentials().resolve(pem.getFileName()), Files.readString(pem));
         } else {
           access.revoke(held);
+          nodes.add(held.holder().name());
         }
       }
     }
 
+    new UnfinishedRevocations(from).read().forEach(new UnfinishedRevocations(dir)::add);
+    dir.set(FORMER_NODES, String.join(",", nodes));
     dir.set(SETTING, from.cluster().database());
   }
 }

@@ -6,6 +6,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
+import dev.varve.storage.access.AccessList;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,17 +16,20 @@ import java.util.stream.Stream;
  * does not have. They are kept in a ref, as lines like those of {@link Revocations}.
  */
 public record Replacements(ClusterDir dir, Host admin, Refs refs) {
-  private static final String REF = "access-replacements";
+  private static final String REF = AccessList.REPLACEMENTS_REF;
 
   /** Adds those that this directory holds. */
   public void publish(List<String> revoked) {
-    List<String> own =
+    add(
         revoked.stream()
             .map(Replacements::name)
             .distinct()
             .flatMap(this::held)
             .filter(entry -> !revoked.contains(entry))
-            .toList();
+            .toList());
+  }
+
+  public void add(List<String> own) {
     while (!own.isEmpty()) {
       RefReader.Ref ref = admin.await(refs.read(REF));
       List<String> all = Stream.concat(entries(ref).stream(), own.stream()).distinct().toList();
@@ -56,7 +60,7 @@ public record Replacements(ClusterDir dir, Host admin, Refs refs) {
     return new String(ref.bytes(), StandardCharsets.UTF_8).lines().toList();
   }
 
-  private static String name(String entry) {
+  static String name(String entry) {
     return entry.substring(entry.indexOf(' ') + 1);
   }
 }

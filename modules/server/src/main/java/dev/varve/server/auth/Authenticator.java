@@ -133,7 +133,7 @@ public final class Authenticator {
     return new Caller(
         person.name(),
         role,
-        token.groups(),
+        token.provider().trusted(token.groups(), tokens),
         token.expires(),
         role == Access.ADMIN ? secret : null,
         token.providerLine().hashInHex() + "," + ownHash,

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param groupsClaim a claim's name, or a path of names that starts with a slash
  * @param groups for each role, the groups whose members have it
+ * @param further what else it may say of people. Null if release 0.5.0 stored it
  * @param consoleClient the console's client id, if people may sign in there
  */
 public record Provider(
@@ -27,8 +28,19 @@ public record Provider(
     List<String> algorithms,
     String groupsClaim,
     Map<Access, List<String>> groups,
+    @Nullable Further further,
     @Nullable String consoleClient,
     String consoleScope) {
+  /** Groups that have no role, and that a policy may use. */
+  public record Further(List<String> names, List<String> prefixes) {
+    boolean includes(String group) {
+      return names.contains(group) || prefixes.stream().anyMatch(group::startsWith);
+    }
+  }
+
+  /** The option that tells a line from one of release 0.5.0. */
+  public static final String FORMAT = "format";
+
   private static final String ISSUER = "issuer";
 
   /** Those that sign with a private key. With any other, whoever can check a token can make one. */
@@ -59,6 +71,9 @@ public record Provider(
         line.all("groups-claim").getFirst(),
         Stream.of(Access.values())
             .collect(Collectors.toMap(role -> role, role -> line.all(role.label()))),
+        line.option(FORMAT) == null
+            ? null
+            : new Further(line.all("group"), line.all("group-prefix")),
         line.option("console-client"),
         line.all("console-scope").getFirst());
   }
@@ -81,6 +96,11 @@ public record Provider(
     options.put("algorithm", algorithms);
     options.put("groups-claim", List.of(groupsClaim));
     groups.forEach((role, names) -> options.put(role.label(), names));
+    if (further != null) {
+      options.put(FORMAT, List.of("2"));
+      options.put("group", further.names);
+      options.put("group-prefix", further.prefixes);
+    }
     options.put("console-client", consoleClient == null ? List.of() : List.of(consoleClient));
     options.put("console-scope", List.of(consoleScope));
     options.forEach((key, values) -> {
@@ -89,6 +109,20 @@ public record Provider(
       }
     });
     return Token.withoutSecret(Token.checkName(name), options);
+  }
+
+  /**
+   * Returns those of a token's groups that this provider may assert, among the lines of an access
+   * list. A policy's groups have no provider, so any other could be another provider's.
+   */
+  List<String> trusted(List<String> claimed, List<Token> lines) {
+    if (further == null && lines.stream().filter(Provider::isIn).count() == 1) {
+      return claimed;
+    }
+    return claimed.stream()
+        .filter(
+            group -> roleOf(List.of(group)) != null || (further != null && further.includes(group)))
+        .toList();
   }
 
   /** Returns the highest role that any of these groups has. */

@@ -30,6 +30,9 @@ public record AccessList(
   /** The ref that holds the revoked certificates again, as the authority has signed them. */
   public static final String CRL_REF = "access-crl";
 
+  /** The ref that lists the certificates which were issued in place of revoked ones. */
+  public static final String REPLACEMENTS_REF = "access-replacements";
+
   /**
    * Stands among the tokens once rights are enabled. A release without rights cannot parse its
    * role, and then refuses every token.

@@ -1,0 +1,55 @@
+package dev.varve.audit;
+
+import dev.varve.storage.RefReader;
+import dev.varve.storage.access.AccessList;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * What a backup keeps of who may come in. It has no secret, and nothing that accepts one. It only
+ * grows, since a salvaged or recovered cluster may have forgotten what an earlier backup heard.
+ *
+ * @param list the revocations, the readmissions of people, and each provider's name and issuer
+ * @param replacements the certificates that were issued in place of revoked ones
+ */
+public record BackedUpAccess(AccessList list, List<String> replacements) {
+  private static final Predicate<String> PROVIDER = Pattern.compile("[?&]issuer=").asPredicate();
+  private static final Predicate<String> READMISSION = Pattern.compile("[?&]since=").asPredicate();
+
+  /**
+   * A provider's line is kept as revoked under this hash, which binds its name and revokes none.
+   */
+  private static final String NO_HASH = " " + "f".repeat(64);
+
+  /** Reads the refs of a cluster or of a backup. */
+  static BackedUpAccess of(Function<String, RefReader.Ref> refs) {
+    AccessList all = AccessList.of(refs.apply(AccessList.REF));
+    Stream<String> providers =
+        all.tokens().stream().filter(PROVIDER).map(line -> line.replaceFirst(" \\w+$", NO_HASH));
+    return new BackedUpAccess(
+        new AccessList(
+            all.tokens().stream().filter(READMISSION).toList(),
+            Stream.concat(all.revokedTokens().stream(), providers).distinct().toList(),
+            all.revokedCertificates()),
+        new String(refs.apply(AccessList.REPLACEMENTS_REF).bytes(), StandardCharsets.UTF_8)
+            .lines()
+            .toList());
+  }
+
+  BackedUpAccess merge(BackedUpAccess other) {
+    return new BackedUpAccess(
+        list.merge(other.list),
+        Stream.concat(replacements.stream(), other.replacements.stream()).distinct().toList());
+  }
+
+  BackupTail putInto(BackupTail tail) {
+    return tail.withRef(AccessList.REF, list.encode())
+        .withRef(
+            AccessList.REPLACEMENTS_REF,
+            String.join("\n", replacements).getBytes(StandardCharsets.UTF_8));
+  }
+}
