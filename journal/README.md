@@ -10,6 +10,8 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | Entry | Subject |
 | --- | --- |
 | [Log replication](log-replication.md) | Why the writer appends straight to a quorum, not through Raft, and how that survives an old disk |
+| [Former groups](former-groups.md) | Why members that start together ask the other storage nodes, and what no rule can detect |
+| [Fitness](fitness.md) | What trimming, health and `can-lose` take as proof that a node works |
 | [The transactor's pipeline](transactor-pipeline.md) | Rehearsing a transaction in parallel, so that the one serial thread does little |
 | [The commit path](commit-path.md) | The collector's pauses, thread hops, and what a commit's tail is made of |
 | [Stops of commits](commit-stops.md) | One large array that stopped the whole writer, and log members that deleted together |

@@ -39,6 +39,7 @@ import dev.varve.simhost.SimWorld;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentStore;
+import dev.varve.storage.fitness.Fitness;
 import dev.varve.storage.segment.SegmentClient;
 import dev.varve.transactor.Transactor;
 import dev.varve.transactor.TransactorConfig;
@@ -126,6 +127,7 @@ final class Rig {
       if (chosen.test(node)) {
         SimHost host = world.host(node);
         hosts.put(node.name(), host);
+        Fitness.serve(host, cluster, node.role());
         QuorumClient client = new QuorumClient(host, cluster, LogConfig.defaults());
         SegmentClient segments = new SegmentClient(host, cluster, client.refs());
         if (node.role() == Role.STORAGE) {

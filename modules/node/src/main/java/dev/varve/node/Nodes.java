@@ -21,6 +21,7 @@ import dev.varve.segments.SegmentNode;
 import dev.varve.storage.Refs;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.RevokedTokens;
+import dev.varve.storage.fitness.Fitness;
 import dev.varve.storage.segment.SegmentClient;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.transactor.Transactor;
@@ -49,6 +50,7 @@ public final class Nodes {
   /** Starts one in a cluster whose peers take tokens. */
   public static Running start(
       Host host, Cluster cluster, Role role, NodeConfig config, RevokedTokens tokens) {
+    Fitness.serve(host, cluster, role);
     return switch (role) {
       case STORAGE -> storage(host, cluster, config);
       case TRANSACTOR -> {

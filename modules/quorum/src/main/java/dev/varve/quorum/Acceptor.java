@@ -139,6 +139,7 @@ final class Acceptor {
     if (!request.force() && writer() != null) {
       return CompletableFuture.completedFuture(vote(Verdict.LEASED));
     }
+    requireRoom();
     store.promise(claim.epoch());
     lease.renew(claim, host.nowNs());
     return onceDurable(vote(Verdict.GRANTED));
@@ -170,15 +171,23 @@ final class Acceptor {
   CompletableFuture<Vote> append(Append append) {
     append.record().verify();
     hear(append.beat());
-    if (store.journal().unsyncedBytes() > config.windowBytes()) {
-      throw new VarveException(ErrorCode.OVERLOADED, host.name() + " is waiting for its disk");
-    }
+    requireRoom();
     store.promise(append.record().mark().epoch());
     Early entry = new Early(append, host.nowNs(), new CompletableFuture<>());
     early.add(entry);
     earlyBytes += append.record().frames().length;
     retryEarly();
     return entry.vote;
+  }
+
+  private void requireRoom() {
+    if (store.isBackedUp()) {
+      throw waitingForDisk();
+    }
+  }
+
+  private VarveException waitingForDisk() {
+    return new VarveException(ErrorCode.OVERLOADED, host.name() + " is waiting for its disk");
   }
 
   /** Takes the waiting appends in order, up to one that does not fit and may go on waiting. */
@@ -253,11 +262,13 @@ final class Acceptor {
     if (caller.hasMissed(store.group().era())) {
       return CompletableFuture.completedFuture(vote(Verdict.FENCED));
     }
+    requireRoom();
     store.trim(t);
     return onceDurable(vote(Verdict.GRANTED));
   }
 
   CompletableFuture<RefVote> ref(RefCall call) {
+    requireRoom();
     String name = call.name();
     Register before = store.refs().get(name);
     boolean granted =
@@ -316,6 +327,9 @@ final class Acceptor {
 
   CompletableFuture<Report> poll(Stamp asker) {
     standing.absorb(asker);
+    if (store.hangs()) {
+      return CompletableFuture.failedFuture(waitingForDisk());
+    }
     if (!asker.voting()
         && !asker.node().equals(host.name())
         && store.group().includes(asker.node())
@@ -355,6 +369,7 @@ final class Acceptor {
 
   Report report() {
     CompletableFuture<VarveException> failed = store.journal().failed();
+    String hang = store.hangs() ? waitingForDisk().getMessage() : null;
     return new Report(
         standing.stamp(),
         store.promised(),
@@ -366,7 +381,7 @@ final class Acceptor {
         standing.tookOver(),
         writer(),
         host.wallMicros(),
-        failed.isDone() ? failed.resultNow().getMessage() : null);
+        failed.isDone() ? failed.resultNow().getMessage() : hang);
   }
 
   private @Nullable String writer() {

@@ -160,7 +160,7 @@ final class Gossip {
         reports.put(last.from, last.report);
       }
     });
-    if (!store.hasFailed()) {
+    if (!store.hasFailed() && !store.isBackedUp()) {
       catchUp.consider(reports);
     }
   }

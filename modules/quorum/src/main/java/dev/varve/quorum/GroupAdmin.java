@@ -160,6 +160,13 @@ final class GroupAdmin {
     return voters;
   }
 
+  CompletableFuture<Boolean> votesDurably(Member member) {
+    Stamp noNews = new Stamp(host.name(), false, Group.founding(view.cluster()), Map.of());
+    return electorate
+        .call(member, Protocol.POLL, noNews)
+        .handle((report, _) -> report != null && report.stamp().voting());
+  }
+
   boolean hasRunSince(Map<String, Long> voters) {
     Predicate<Stamp> same =
         stamp -> Objects.equals(voters.get(stamp.node()), stamp.incarnationOf(stamp.node()));
@@ -390,17 +397,20 @@ final class GroupAdmin {
   private void checkCanTakeOver(Group from, List<Member> next) {
     List<Probed> probed = probe(next);
     Set<String> voting = new HashSet<>();
-    probed.stream()
-        .filter(node -> node.report != null && node.report.stamp().voting())
-        .forEach(node -> voting.add(node.name));
+    for (int i = 0; i < next.size(); i++) {
+      if (probed.get(i).report != null && host.await(votesDurably(next.get(i)))) {
+        voting.add(next.get(i).name());
+      }
+    }
     for (Probed node : probed) {
       Report report = node.report;
       boolean joins = !from.includes(node.name);
-      if (report == null && (joins || !Group.isMajority(next, voting::contains))) {
+      String trouble = report == null ? node.failure : report.failure();
+      if (trouble != null && (joins || !Group.isMajority(next, voting::contains))) {
         throw new VarveException(
             ErrorCode.UNAVAILABLE,
             "the new group needs more of its nodes up, and %s is not: %s"
-                .formatted(node.name, node.failure));
+                .formatted(node.name, trouble));
       }
       if (report != null
           && joins

@@ -14,7 +14,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
@@ -33,6 +35,9 @@ final class Journal {
   private static final long SLOW_SYNC_NS = Duration.ofMillis(100).toNanos();
 
   private static final Duration TURN = Duration.ofMillis(200);
+
+  /** A longer tail is left to the scrub, since syncs wait for this check. */
+  private static final int MOST_FILES_SIZED = 32;
 
   /** Entries that share a sync. */
   private static final class Write {
@@ -61,6 +66,7 @@ final class Journal {
   private final CompletableFuture<VarveException> failed = new CompletableFuture<>();
   private CompletableFuture<Unit> durable = Unit.done();
   private boolean writing;
+  private long writingSinceNs;
   private long file;
   private int size;
   private long states;
@@ -69,6 +75,9 @@ final class Journal {
   private @Nullable Reach synced;
   private long unsyncedBytes;
   private volatile Disk.@Nullable OpenFile open;
+
+  /** The size of each file. It belongs to the loop that writes. */
+  private final Map<Long, Long> sizes = new HashMap<>();
 
   Journal(Host host, Executor loop, Loop diskLoop, long lastFile, long states) {
     this.host = host;
@@ -128,6 +137,11 @@ final class Journal {
     return size;
   }
 
+  /** Tells whether the write that is under way has taken longer than this. */
+  boolean hasWaited(Duration time) {
+    return writing && !failed.isDone() && host.nowNs() - writingSinceNs > time.toNanos();
+  }
+
   long unsyncedBytes() {
     return unsyncedBytes;
   }
@@ -146,6 +160,7 @@ final class Journal {
     try {
       for (long number : files) {
         host.disk().delete(JournalFormat.path(number));
+        sizes.remove(number);
       }
       host.disk().syncDirectory(JournalFormat.DIRECTORY);
     } catch (IOException e) {
@@ -184,10 +199,23 @@ final class Journal {
       if (current != null) {
         current.checkInPlace();
       }
+      for (long number : expected.reversed().stream().limit(MOST_FILES_SIZED).toList()) {
+        try (Disk.OpenFile kept = host.disk().open(JournalFormat.path(number))) {
+          requireSize(kept, number, sizes.getOrDefault(number, kept.size()));
+        }
+      }
       return null;
     } catch (IOException e) {
       return "cannot find its log's files: " + e;
     }
+  }
+
+  /** A copy that is put over a file keeps the file's identity, and shows only by its size. */
+  private void requireSize(Disk.OpenFile found, long number, long size) throws IOException {
+    if (found.size() != size) {
+      throw new IOException(JournalFormat.path(number) + " has been overwritten");
+    }
+    sizes.put(number, size);
   }
 
   /** Fails, and renames every file, so that the journal is opened again empty. */
@@ -230,6 +258,7 @@ final class Journal {
       return;
     }
     writing = true;
+    writingSinceNs = host.nowNs();
     Write write = waiting.remove();
     diskLoop.execute(() -> {
       try {
@@ -263,9 +292,11 @@ final class Journal {
     if (target == null) {
       throw new IOException("the journal is closed");
     }
+    requireSize(target, write.file, write.offset);
     target.write(write.offset, write.bytes.buffer(), 0, write.bytes.size());
     target.sync();
     target.checkInPlace();
+    requireSize(target, write.file, (long) write.offset + write.bytes.size());
     if (write.offset == 0) {
       host.disk().syncDirectory(JournalFormat.DIRECTORY);
     }

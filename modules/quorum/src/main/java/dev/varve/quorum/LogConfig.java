@@ -32,7 +32,7 @@ public record LogConfig(
         32 << 20,
         64 << 10,
         4 << 20,
-        64 << 20);
+        (int) Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16));
   }
 
   public LogConfig withSizes(int fileBytes, int spanBytes, int copyBytes) {

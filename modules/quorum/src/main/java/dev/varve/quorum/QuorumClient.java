@@ -95,6 +95,11 @@ public final class QuorumClient {
     return host.spawn(() -> admin.hasRunSince(voters));
   }
 
+  /** Tells whether a member votes, by a call that it answers only once its journal is synced. */
+  public CompletableFuture<Boolean> votesDurably(Group.Member member) {
+    return admin.votesDurably(member);
+  }
+
   /** Returns the latest time that the clocks of a quorum have reached. */
   public CompletableFuture<Long> clockMicros() {
     return host.spawn(admin::clockMicros);

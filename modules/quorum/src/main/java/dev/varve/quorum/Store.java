@@ -22,7 +22,7 @@ final class Store {
   private static final int TICKS_BETWEEN_CHECKS = 4;
 
   private final UUID database;
-  private final int fileBytes;
+  private final LogConfig config;
   private final Journal journal;
   private final Chain chain;
   private final Registers refs;
@@ -48,7 +48,7 @@ final class Store {
 
   Store(Replay.Result disk, Journal journal, LogConfig config) {
     this.database = disk.state().database();
-    this.fileBytes = config.fileBytes();
+    this.config = config;
     this.journal = journal;
     this.chain = disk.chain();
     this.refs = disk.refs();
@@ -67,6 +67,16 @@ final class Store {
 
   boolean hasFailed() {
     return journal.failed().isDone();
+  }
+
+  /** Tells whether a sync has outlasted the patience of all who wait for it. */
+  boolean hangs() {
+    return journal.hasWaited(config.patience());
+  }
+
+  /** Tells whether nothing more may be queued for the disk. */
+  boolean isBackedUp() {
+    return hangs() || (!hasFailed() && journal.unsyncedBytes() > config.windowBytes());
   }
 
   Chain chain() {
@@ -246,7 +256,7 @@ final class Store {
   }
 
   private void rollIfFull() {
-    if (journal.fileSize() - checkpointBytes > fileBytes) {
+    if (journal.fileSize() - checkpointBytes > config.fileBytes()) {
       checkpoint();
     }
   }

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -554,5 +555,44 @@ class DiskTest {
       disk.delete(JournalFormat.path(file));
     }
     disk.syncDirectory(JournalFormat.DIRECTORY);
+  }
+
+  @Test
+  void aLogThatIsOverwrittenInPlaceAcknowledgesNothingMore() throws IOException {
+    Rig rig = Rig.of(3);
+    LogWriter writer = rig.writer("a");
+    SimDisk.Image earlier = rig.world.disk("s1").copy();
+    rig.write(writer, 1, 5);
+    rig.run(500);
+    rig.host("s3").pause();
+    for (var file : earlier.files().entrySet()) {
+      try (var same = rig.host("s1").disk().open(file.getKey())) {
+        same.truncate(file.getValue().length);
+      }
+    }
+    assertThat(rig.failure(writer.append(Rig.batch(6, "x")))).isNotNull();
+    assertThat(rig.votes("s1")).isFalse();
+  }
+
+  @Test
+  void aMemberWhoseDiskHangsSaysSoAndQueuesNothingMore() {
+    Rig rig = Rig.of(3);
+    var refs = rig.client("indexer", Role.INDEXER).refs();
+    SimDisk disk = rig.world.disk("s1");
+    disk.hang(true);
+    for (int version = 0; version < 300; version++) {
+      rig.await(refs.compareAndSet("r", version, new byte[10_000]));
+      rig.run(200);
+    }
+    assertThat(rig.await(rig.admin().status()).nodes().getFirst().state())
+        .isEqualTo(LogStatus.State.DISK_FAILED);
+
+    LongAdder queued = new LongAdder();
+    disk.watch((_, bytes) -> queued.add(bytes.length));
+    disk.hang(false);
+    rig.run(2000);
+    assertThat(queued.sum()).isLessThan(1_000_000);
+    rig.host("s2").kill();
+    assertThat(rig.await(refs.read("r")).version()).isEqualTo(300);
   }
 }

@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
@@ -59,6 +60,7 @@ final class Balancer implements AutoCloseable {
   private final Shortfall shortfall = new Shortfall();
   private final AtomicBoolean hurried = new AtomicBoolean();
   private final LongAdder droppedCount;
+  private final Map<String, Long> unfitSinceNs = new HashMap<>();
   private long nextFullPassNs;
   private long nextOfferNs;
   private long offerPauseNs;
@@ -185,6 +187,9 @@ final class Balancer implements AutoCloseable {
       localStore.segments().stream().filter(id -> !arrivals.contains(id)).forEach(ids::add);
     }
     localStore.damaged().forEach(repairer::want);
+    if (full) {
+      noteUnfit(keepers, !waiting.isEmpty());
+    }
     shortfall.checked(pass(keepers, me, ids, true));
     if (full) {
       shortfall.clear(doubts, keepers.version());
@@ -295,7 +300,7 @@ final class Balancer implements AutoCloseable {
     return lackingOwners;
   }
 
-  /** Asks each segment's owners that answer, and stand-ins for those long silent. */
+  /** Asks each segment's owners that answer, and stand-ins for those long unfit. */
   private Map<Keeper, Map<SegmentId, Holding>> survey(
       Keepers keepers, Keeper me, List<SegmentId> held, boolean offer) {
     Map<Long, Set<Keeper>> targets = new HashMap<>();
@@ -316,14 +321,27 @@ final class Balancer implements AutoCloseable {
 
   private Set<Keeper> targets(Keepers keepers, long shard) {
     Set<Keeper> targets = new LinkedHashSet<>(keepers.owners(shard));
-    if (targets.stream().anyMatch(this::longSilent)) {
-      targets.addAll(keepers.ownersAmong(shard, keeper -> !longSilent(keeper)));
+    if (targets.stream().anyMatch(this::longUnfit)) {
+      targets.addAll(keepers.ownersAmong(shard, keeper -> !longUnfit(keeper)));
     }
     return targets;
   }
 
-  private boolean longSilent(Keeper keeper) {
-    return neighbours.isSilentFor(keeper, config.standInAfter());
+  /** A keeper that answers and stores nothing needs a stand-in as much as a silent one. */
+  private void noteUnfit(Keepers keepers, boolean copiesAreMissing) {
+    Set<String> unfit = new TreeSet<>();
+    if (copiesAreMissing) {
+      keepers.all().forEach(keeper -> unfit.add(keeper.name()));
+      unfit.removeAll(host.await(client.takers(keepers)));
+    }
+    unfitSinceNs.keySet().retainAll(unfit);
+    unfit.forEach(name -> unfitSinceNs.putIfAbsent(name, host.nowNs()));
+  }
+
+  private boolean longUnfit(Keeper keeper) {
+    Long sinceNs = unfitSinceNs.get(keeper.name());
+    return neighbours.isSilentFor(keeper, config.standInAfter())
+        || (sinceNs != null && host.nowNs() - sinceNs >= config.standInAfter().toNanos());
   }
 
   /** Only the drained node knows that it is empty and will stay so, so it strikes itself off. */

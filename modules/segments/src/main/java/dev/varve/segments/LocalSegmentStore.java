@@ -9,6 +9,7 @@ import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
+import dev.varve.storage.fitness.DiskProbe;
 import dev.varve.storage.segment.Keepers;
 import dev.varve.storage.segment.SegmentProtocol;
 import dev.varve.storage.segment.SegmentProtocol.Holding;
@@ -65,13 +66,14 @@ final class LocalSegmentStore implements AutoCloseable {
   /** How long a failed write counts against this node's health, if no later one succeeds. */
   private static final Duration FAILURE_LASTS = Duration.ofMinutes(1);
 
-  private record Failure(String cause, long atNs) {}
+  private record Failure(String cause, int bytes, long atNs) {}
 
-  private record Staged(SegmentId id, String path, CompletableFuture<Unit> done) {}
+  private record Staged(SegmentId id, String path, int bytes, CompletableFuture<Unit> done) {}
 
   final OpenSegments open;
   private final Host host;
   private final Disk disk;
+  private final DiskProbe probe;
   private final Loop loop;
   private final DiskThreads writers;
   private final DeletedJobs deleted;
@@ -82,6 +84,10 @@ final class LocalSegmentStore implements AutoCloseable {
   private final LongAdder directorySyncs;
   private final LongAdder diskFailures;
   private volatile @Nullable Failure lastFailure;
+
+  /** As that, but it outlasts a success, since a small segment may fit where it did not. */
+  private volatile @Nullable Failure lastMisfit;
+
   private volatile @Nullable Keepers keepers;
   private volatile Consumer<SegmentId> onArrival = _ -> {};
   private volatile Runnable onNewKeepers = () -> {};
@@ -89,6 +95,7 @@ final class LocalSegmentStore implements AutoCloseable {
   LocalSegmentStore(Host host, UUID database, SegmentConfig config) {
     this.host = host;
     this.disk = host.disk();
+    this.probe = DiskProbe.of(host);
     this.loop = host.newLoop("segment-shelf");
     this.writers = new DiskThreads(host, "segment-write", WRITE_THREADS);
     this.deleted = new DeletedJobs(disk, database);
@@ -102,10 +109,37 @@ final class LocalSegmentStore implements AutoCloseable {
   }
 
   private @Nullable String trouble() {
-    Failure failure = lastFailure;
+    Failure failure = ifRecent(lastFailure);
+    return failure == null ? probe.trouble() : "its disk refuses segments: " + failure.cause();
+  }
+
+  private @Nullable Failure ifRecent(@Nullable Failure failure) {
     return failure == null || host.nowNs() - failure.atNs() > FAILURE_LASTS.toNanos()
         ? null
-        : "its disk refuses segments: " + failure.cause();
+        : failure;
+  }
+
+  /** Answers {@link SegmentProtocol#ROOM}. Blocks. */
+  Disk.Room room() throws IOException {
+    requireAnsweringDisk();
+    Disk.Room room = disk.room();
+    Failure misfit = ifRecent(lastMisfit);
+    if (room.totalBytes() > 0
+        && room.freeBytes() - reserve(room) < (misfit == null ? 1 : misfit.bytes)) {
+      return new Disk.Room(room.totalBytes(), 0);
+    }
+    String trouble = trouble();
+    if (trouble != null) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, trouble);
+    }
+    return room;
+  }
+
+  /** Whatever is queued for a hung disk holds its memory, and keeps its caller waiting. */
+  void requireAnsweringDisk() {
+    if (probe.hangs()) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, "its disk does not answer");
+    }
   }
 
   /** Names who hears of each segment as it is listed, and of each keeper list as it is adopted. */
@@ -310,10 +344,10 @@ final class LocalSegmentStore implements AutoCloseable {
               out.write(0, file, 0, file.length);
               out.sync();
             }
-            staged.add(new Staged(id, temporary, done));
+            staged.add(new Staged(id, temporary, file.length, done));
             loop.execute(this::commit);
           } catch (IOException | RuntimeException e) {
-            refuse(new Staged(id, temporary, done), e);
+            refuse(new Staged(id, temporary, file.length, done), e);
           }
         });
     return done;
@@ -322,11 +356,15 @@ final class LocalSegmentStore implements AutoCloseable {
   /** Without a log that can be written, nothing could be declared dead and deleted. */
   private void checkRoom(int bytes) throws IOException {
     Disk.Room room = disk.room();
-    long reserve = Math.min(MOST_RESERVE_BYTES, room.totalBytes() / (20 * MIB) * MIB);
+    long reserve = reserve(room);
     if (reserve > 0 && room.freeBytes() - bytes < reserve) {
       throw new IOException(
           "No space left on device, but for " + reserve + " bytes kept for the log");
     }
+  }
+
+  private static long reserve(Disk.Room room) {
+    return Math.min(MOST_RESERVE_BYTES, room.totalBytes() / (20 * MIB) * MIB);
   }
 
   /** Gives every staged file its name, with one sync of the directory for them all. */
@@ -355,7 +393,11 @@ final class LocalSegmentStore implements AutoCloseable {
       disk.syncDirectory(DIRECTORY);
     } catch (IOException e) {
       for (Staged next : renamed) {
-        refuse(listed.contains(next.id) ? next : new Staged(next.id, path(next.id), next.done), e);
+        refuse(
+            listed.contains(next.id)
+                ? next
+                : new Staged(next.id, path(next.id), next.bytes, next.done),
+            e);
       }
       return;
     }
@@ -375,7 +417,8 @@ final class LocalSegmentStore implements AutoCloseable {
     if (cause instanceof IOException) {
       LOG.warn("Cannot store {}: {}", file.id, cause.toString());
       diskFailures.increment();
-      lastFailure = new Failure(String.valueOf(cause.getMessage()), host.nowNs());
+      lastFailure = new Failure(String.valueOf(cause.getMessage()), file.bytes, host.nowNs());
+      lastMisfit = lastFailure;
       file.done.completeExceptionally(
           new VarveException(
               ErrorCode.UNAVAILABLE, "its disk refuses the write: " + cause.getMessage(), cause));

@@ -111,7 +111,7 @@ public final class SegmentNode implements AutoCloseable {
     node.serve(
         SegmentFolder.INSPECT_DELETED,
         _ -> host.spawnHeavy("inspect", () -> SegmentFolder.inspectDeleted(host.disk())));
-    node.serve(SegmentProtocol.ROOM, _ -> host.spawn(() -> host.disk().room()));
+    node.serve(SegmentProtocol.ROOM, _ -> host.spawn(node.localStore::room));
     node.serveCaller(SegmentProtocol.DELETE, node::delete);
     node.serve(Neighbours.HEARTBEAT, beat -> host.spawn(() -> node.balancer.answer(beat)));
     node.loop.execute(node::load);
@@ -207,6 +207,7 @@ public final class SegmentNode implements AutoCloseable {
    * what frees them.
    */
   private CompletableFuture<Unit> delete(Network.Caller caller, Jobs request) {
+    localStore.requireAnsweringDisk();
     CompletableFuture<?> eraHeard =
         request.jobs().stream().anyMatch(SegmentId.Job::isIrreplaceable)
             ? refs.read(Keepers.REF)
@@ -295,6 +296,7 @@ public final class SegmentNode implements AutoCloseable {
   }
 
   private CompletableFuture<Unit> store(Put put) {
+    localStore.requireAnsweringDisk();
     if (put.keepersVersion() != localStore.keepersVersion() || !localStore.takesSegments()) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE, "its keeper list is another, or does not name it");
@@ -336,6 +338,7 @@ public final class SegmentNode implements AutoCloseable {
   }
 
   private CompletableFuture<Holdings> check(Survey survey) {
+    localStore.requireAnsweringDisk();
     return reach(survey.keepersVersion())
         .thenCompose(_ -> host.spawnHeavy("check", () -> checkedHoldings(survey)));
   }
@@ -385,6 +388,7 @@ public final class SegmentNode implements AutoCloseable {
   }
 
   private SegmentFolder.Ids listChecked() {
+    localStore.requireAnsweringDisk();
     repairer.findVanished();
     return new SegmentFolder.Ids(List.copyOf(localStore.segments()));
   }

@@ -1,5 +1,6 @@
 package dev.varve.cli.cluster;
 
+import dev.varve.audit.CommitCheck;
 import dev.varve.audit.RedundancyCheck;
 import dev.varve.cli.client.Client;
 import dev.varve.cli.directory.ClusterDir;
@@ -14,6 +15,8 @@ import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,6 +31,7 @@ import picocli.CommandLine.Parameters;
 public final class CanLose implements Callable<Integer> {
   private static final Duration PAUSE = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Set<Role> WRITING = Set.of(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
 
   @Mixin private final DirOption dirOption = new DirOption();
 
@@ -46,6 +50,7 @@ public final class CanLose implements Callable<Integer> {
     List<Cluster.Node> going = going(dir);
     try (Host host = dir.admin()) {
       RedundancyCheck margin = new RedundancyCheck(host, dir.cluster());
+      CommitCheck writes = new CommitCheck(host, dir.cluster());
       List<String> told = List.of();
       while (true) {
         List<String> objections = new ArrayList<>();
@@ -59,6 +64,10 @@ public final class CanLose implements Callable<Integer> {
             .map(Cluster.Node::role)
             .distinct()
             .forEach(role -> objections.addAll(lackOfStandby(dir, host, role, going)));
+        if (objections.isEmpty()
+            && going.stream().anyMatch(node -> WRITING.contains(node.role()))) {
+          objections.addAll(writes.objections(notCountedOn(dir, going)));
+        }
         if (objections.isEmpty()) {
           Console.print(
               "Yes: " + (zone != null ? "the zone " + zone : name) + " may be taken away now");
@@ -96,6 +105,22 @@ public final class CanLose implements Callable<Integer> {
     return nodes;
   }
 
+  /** Returns the nodes that go, and any failing transactor or indexer beside a sound one. */
+  private static Set<String> notCountedOn(ClusterDir dir, List<Cluster.Node> going) {
+    Set<String> names = new TreeSet<>(going.stream().map(Cluster.Node::name).toList());
+    for (Role role : List.of(Role.TRANSACTOR, Role.INDEXER)) {
+      List<Client.Health> staying =
+          new Client(dir)
+              .health(dir.nodes(role).stream().filter(node -> !going.contains(node)).toList());
+      if (staying.stream().anyMatch(other -> other.isUp() && !other.isFailing())) {
+        staying.stream()
+            .filter(Client.Health::isFailing)
+            .forEach(other -> names.add(other.node().name()));
+      }
+    }
+    return names;
+  }
+
   /** Only storage has data, but writes need a transactor and an indexer. */
   private static List<String> lackOfStandby(
       ClusterDir dir, Host host, Role role, List<Cluster.Node> going) {
@@ -120,7 +145,7 @@ public final class CanLose implements Callable<Integer> {
       return true;
     } catch (VarveException e) {
       // An indexer says this over a connection that has been accepted.
-      return e.getMessage().contains(" is not serving ") && node.role() == Role.INDEXER;
+      return TxProtocol.STANDING.isNotServed(e) && node.role() == Role.INDEXER;
     }
   }
 }

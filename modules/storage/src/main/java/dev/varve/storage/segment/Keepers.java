@@ -217,6 +217,13 @@ public final class Keepers {
     return domainsOf(holders) >= safeDomains();
   }
 
+  /** Tells whether these keepers include an owner of every shard, and span so many domains. */
+  public boolean canDoWith(Predicate<String> names, int domains) {
+    List<Keeper> owners = all.stream().filter(keeper -> !keeper.draining()).toList();
+    return domainsOf(owners.stream().filter(k -> names.test(k.name())).toList()) >= domains
+        && domainsOf(owners.stream().filter(k -> !names.test(k.name())).toList()) < copies;
+  }
+
   /**
    * Returns how many copies the keepers that are up should have among them. A zone that is down is
    * made up for only by a zone that has no copy, since the others have no room for its share.

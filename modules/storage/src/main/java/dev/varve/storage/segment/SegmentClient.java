@@ -3,6 +3,7 @@ package dev.varve.storage.segment;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
@@ -20,9 +21,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -101,16 +104,29 @@ public final class SegmentClient implements SegmentStore {
   @Override
   public CompletableFuture<Boolean> fullyCopied(List<SegmentId> ids) {
     Keepers keepers = roster.keepers();
-    return haveCopies(keepers, ids, keepers.copiesAmong(this::isUp));
+    return haveCopies(keepers, ids, keepers.copiesAmong(this::isUp))
+        .thenCompose(copied ->
+            copied || !keepers.hasZones()
+                ? CompletableFuture.completedFuture(copied)
+                : takers(keepers)
+                    .thenCompose(takers ->
+                        haveCopies(
+                            keepers, ids, keepers.copiesAmong(k -> takers.contains(k.name())))));
   }
 
   @Override
   public void standInFor(List<SegmentId> ids) {
     Keepers keepers = roster.keepers();
+    if (!ids.isEmpty()) {
+      takers(keepers).thenAccept(takers -> offerToStandIns(keepers, ids, takers));
+    }
+  }
+
+  private void offerToStandIns(Keepers keepers, List<SegmentId> ids, Set<String> takers) {
     Map<Keeper, List<SegmentId>> offers = new LinkedHashMap<>();
     for (SegmentId id : ids) {
       List<Keeper> owners = keepers.owners(id.shard());
-      keepers.ownersAmong(id.shard(), this::isUp).stream()
+      keepers.ownersAmong(id.shard(), keeper -> takers.contains(keeper.name())).stream()
           .filter(keeper -> !owners.contains(keeper))
           .forEach(keeper -> offers.computeIfAbsent(keeper, unused -> new ArrayList<>()).add(id));
     }
@@ -138,27 +154,45 @@ public final class SegmentClient implements SegmentStore {
   @Override
   public CompletableFuture<Boolean> mustDoWithTwoCopies(List<SegmentId> ids) {
     Keepers keepers = roster.keepers();
-    AtomicBoolean down = new AtomicBoolean();
-    AtomicBoolean filling = new AtomicBoolean();
-    List<CompletableFuture<?>> asked = new ArrayList<>();
-    for (Keeper keeper : keepers.all()) {
-      asked.add(
-          host.network()
-              .call(keeper.address(), SegmentProtocol.ROOM, Unit.UNIT, ROOM_TIMEOUT)
-              .whenComplete((room, unused) -> {
-                if (room == null) {
-                  down.set(true);
-                } else if (room.freeBytes() < room.totalBytes() / 2) {
-                  filling.set(true);
-                }
-              }));
-    }
-    return Unit.all(asked)
-        .exceptionally(unused -> Unit.UNIT)
-        .thenCompose(unused ->
-            down.get() && filling.get()
-                ? haveCopies(keepers, ids, 2)
-                : CompletableFuture.completedFuture(false));
+    return rooms(keepers)
+        .thenCompose(rooms -> {
+          boolean anyUnfit = takersAmong(rooms).size() < keepers.all().size();
+          boolean filling =
+              rooms.values().stream().anyMatch(room -> room.freeBytes() < room.totalBytes() / 2);
+          return anyUnfit && filling
+              ? haveCopies(keepers, ids, 2)
+              : CompletableFuture.completedFuture(false);
+        });
+  }
+
+  /** Asks which keepers can store a segment now. One whose disk is full, hung or dead cannot. */
+  public CompletableFuture<Set<String>> takers(Keepers keepers) {
+    return rooms(keepers).thenApply(SegmentClient::takersAmong);
+  }
+
+  private static Set<String> takersAmong(Map<String, Disk.Room> rooms) {
+    Map<String, Disk.Room> takers = new TreeMap<>(rooms);
+    takers.values().removeIf(room -> room.freeBytes() == 0);
+    return takers.keySet();
+  }
+
+  /** Leaves out the keepers that are down, or whose disks are. */
+  private CompletableFuture<Map<String, Disk.Room>> rooms(Keepers keepers) {
+    Map<String, Disk.Room> rooms = new ConcurrentHashMap<>();
+    return Unit.all(
+            keepers.all().stream()
+                .map(keeper ->
+                    brieflyIfDown(
+                            keeper,
+                            host.network()
+                                .call(
+                                    keeper.address(),
+                                    SegmentProtocol.ROOM,
+                                    Unit.UNIT,
+                                    ROOM_TIMEOUT))
+                        .thenAccept(room -> rooms.put(keeper.name(), room)))
+                .toList())
+        .handle((unused, unused2) -> rooms);
   }
 
   @Override

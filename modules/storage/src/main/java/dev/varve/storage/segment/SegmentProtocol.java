@@ -36,7 +36,10 @@ public final class SegmentProtocol {
   public static final Rpc<Survey, Holdings> CHECK = internal("check", Survey.class, Holdings.class);
 
   public static final Rpc<Unit, Jobs> JOBS = internal("jobs", Unit.class, Jobs.class);
+
+  /** Gives no free bytes once segments no longer fit, and fails while the disk is hung or dead. */
   public static final Rpc<Unit, Disk.Room> ROOM = internal("room", Unit.class, Disk.Room.class);
+
   public static final Rpc<Jobs, Unit> DELETE = internal("delete", Jobs.class, Unit.class);
 
   /**
