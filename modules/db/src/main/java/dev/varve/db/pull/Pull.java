@@ -235,7 +235,10 @@ public final class Pull {
     int base = rows.start(trail.e(), plan);
     if (history.isGiant() || (rights != null && rights.mayWithhold(trail.e()))) {
       readApart(trail, base);
-    } else if (snapshot != null && Snapshot.isLarge(history, trail.e())) {
+      return complete(base, trail, history);
+    }
+    rows.judge(trail.e());
+    if (snapshot != null && Snapshot.isLarge(history, trail.e())) {
       snapshot.decode(
           () -> {
             rows.readOpened(plan, base);
@@ -418,6 +421,15 @@ public final class Pull {
     for (int i = 0; i < facts.size(); i++) {
       Datom fact = facts.get(i);
       Object value = fact.v();
+      if (rights != null
+          && i % Batches.SIZE == 0
+          && facts.size() > 1
+          && isFollowed(attribute, step)) {
+        rights.prefetch(
+            facts.subList(i, Math.min(facts.size(), i + Batches.SIZE)).stream()
+                .map(ref -> reverse ? Long.valueOf(ref.e()) : (Long) ref.v())
+                .toList());
+      }
       if (step != null && columns != null) {
         value = flatRow(fact.e(), columns.facts(fact.e()), step, trail);
       } else if (attribute.isRef()) {
@@ -434,6 +446,10 @@ public final class Pull {
       }
     }
     return values.isEmpty() ? null : Collections.unmodifiableList(values);
+  }
+
+  private static boolean isFollowed(Attribute attribute, PullPlan.@Nullable Step step) {
+    return attribute.component() || (attribute.isRef() && step != null && step.nested() != null);
   }
 
   /** Returns the row of a referrer whose facts have been read, or null if it matches nothing. */

@@ -3,6 +3,7 @@ package dev.varve.db.rights;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
+import dev.varve.model.Datom;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
 import dev.varve.model.Symbol;
@@ -33,7 +34,7 @@ public record Rule(
     List<String> except,
     @Nullable Condition condition,
     boolean withheld) {
-  private static final String ALL = "*";
+  static final String ALL = "*";
   private static final String WHERE = "where";
   private static final String WHERE_GROUP = "whereGroup";
   private static final String WHERE_CALLER = "whereCaller";
@@ -48,59 +49,40 @@ public record Rule(
    * Holds of an entity from which a path of attributes leads to some value.
    *
    * @param value null if the value is the viewer's name, or one of their groups
+   * @param group the rule's own, which all to whom it applies are in, and so singles out nobody
    */
-  record Condition(String kind, List<Attribute> path, @Nullable Object value) {
+  record Condition(String kind, List<Attribute> path, @Nullable Object value, String group) {
     boolean accepts(Object found, Viewer viewer) {
       return switch (kind) {
-        case WHERE_GROUP -> viewer.groups().contains(found);
+        case WHERE_GROUP -> !group.equals(found) && viewer.groups().contains(found);
         case WHERE_CALLER -> !viewer.name().isEmpty() && viewer.name().equals(found);
         default -> Values.compare(value, found) == 0;
       };
     }
   }
 
-  /** Checks the rules that a caller wrote, and returns them as they are stored. */
-  public static String toText(Db db, @Nullable Object given) {
-    List<Rule> rules = parseAll(db, given, rule -> rule.checkNew(db));
-    String text = Edn.print(rules.stream().map(Rule::toData).toList());
-    // Every call will need these rules. If reading them can fail, it must fail here.
-    var unused = parseAll(db, Edn.parse(text));
-    return text;
+  /** Tells whether it covers only some entities. */
+  boolean isNarrow(Schema schema) {
+    return condition != null || !exceptedComponents(schema).isEmpty();
   }
 
-  /** A stored rule is not held to this, since it must outlast the entities that it names. */
-  private void checkNew(Db db) {
-    for (String name : except) {
-      if (!name.endsWith(ALL) && Grants.isPublic(attribute(db, name).id())) {
-        throw VarveException.invalid("everybody sees " + name + ", so it cannot be left out");
-      }
-    }
-    if (condition == null) {
-      return;
-    }
-    Attribute last = condition.path().getLast();
-    if (condition.value() instanceof List<?> slots) {
-      List<ValueType> types = last.tupleTypes();
-      for (int i = 0; i < slots.size(); i++) {
-        requireTarget(db, types.get(types.size() == 1 ? 0 : i), slots.get(i));
-      }
-    } else {
-      requireTarget(db, last.type(), condition.value());
-    }
+  List<Attribute> exceptedComponents(Schema schema) {
+    return Grants.componentsOf(schema).stream()
+        .filter(attribute -> excepts(attribute, schema))
+        .toList();
   }
 
-  /** An id that is free today would open the rule to whichever entity took it. */
-  private static void requireTarget(Db db, ValueType type, @Nullable Object value) {
-    if (type == ValueType.REF && value instanceof Long e && !db.exists(e)) {
-      throw VarveException.invalid("where names the entity " + e + ", which does not exist");
-    }
+  /** Returns the rules of a database with rights enabled, or null if none have been set. */
+  static @Nullable List<Rule> stored(Db db) {
+    List<Datom> text = RightsSchema.rulesOf(db);
+    return text.isEmpty() ? null : parseAll(db, Edn.parse((String) text.getFirst().v()));
   }
 
   static List<Rule> parseAll(Db db, @Nullable Object given) {
     return parseAll(db, given, unused -> {});
   }
 
-  private static List<Rule> parseAll(Db db, @Nullable Object given, Consumer<Rule> check) {
+  static List<Rule> parseAll(Db db, @Nullable Object given, Consumer<Rule> check) {
     if (!(given instanceof List<?> rules)) {
       throw VarveException.invalid("a policy is a list of rules, not " + Coercion.describe(given));
     }
@@ -173,7 +155,9 @@ public record Rule(
         patterns(db, fields, "read"),
         patterns(db, fields, "write"),
         patterns(db, fields, "except"),
-        kinds.isEmpty() ? null : condition(db, kinds.getFirst(), fields.get(kinds.getFirst())),
+        kinds.isEmpty()
+            ? null
+            : condition(db, group, kinds.getFirst(), fields.get(kinds.getFirst())),
         (Boolean) Coercion.to(ValueType.BOOLEAN, fields.getOrDefault("withheld", false)));
   }
 
@@ -204,7 +188,7 @@ public record Rule(
     }
   }
 
-  private static Condition condition(Db db, String kind, @Nullable Object given) {
+  private static Condition condition(Db db, String group, String kind, @Nullable Object given) {
     int values = kind.equals(WHERE) ? 1 : 0;
     if (!(given instanceof List<?> items) || items.size() <= values) {
       throw VarveException.invalid(
@@ -221,17 +205,17 @@ public record Rule(
       if (path.getLast().type() != ValueType.STRING) {
         throw VarveException.invalid(kind + " must end with an attribute of type string");
       }
-      return new Condition(kind, path, null);
+      return new Condition(kind, path, null, group);
     }
     Object last = items.getLast();
     Object value = last == null ? null : db.coerce(path.getLast(), last);
     if (value == null) {
       throw VarveException.invalid(Coercion.describe(last) + " is no value, or names no entity");
     }
-    return new Condition(kind, path, value);
+    return new Condition(kind, path, value, group);
   }
 
-  private static Attribute attribute(Db db, @Nullable Object given) {
+  static Attribute attribute(Db db, @Nullable Object given) {
     Attribute attribute = db.schema().attribute(new Keyword(name(given)));
     if (attribute == null) {
       throw VarveException.invalid("unknown attribute " + Coercion.describe(given));
@@ -249,7 +233,7 @@ public record Rule(
     };
   }
 
-  private Map<Keyword, Object> toData() {
+  Map<Keyword, Object> toData() {
     Map<Keyword, Object> data = new LinkedHashMap<>();
     data.put(new Keyword("group"), group);
     data.put(new Keyword("read"), read);
