@@ -9,6 +9,7 @@ import dev.varve.cli.backup.BackupLocation;
 import dev.varve.cli.backup.ExtractCommand;
 import dev.varve.cli.backup.RestoreCommand;
 import dev.varve.cli.backup.VerifyCommand;
+import dev.varve.cli.cluster.AcceptClock;
 import dev.varve.cli.cluster.CanLose;
 import dev.varve.cli.cluster.Demo;
 import dev.varve.cli.cluster.Deploy;
@@ -85,6 +86,7 @@ public final class Main {
           Members.class,
           ZonesCommand.class,
           CanLose.class,
+          AcceptClock.class,
           Recover.class,
           Deploy.Init.class,
           Deploy.Create.class,

@@ -69,7 +69,7 @@ public final class Embedded {
 
   /** As {@link #open(Path)}, and {@linkplain PeerConfig#withDatabase names the database}. */
   public static Connection open(Path directory, @Nullable UUID database) {
-    return open(directory, database, SteadyClock.SYSTEM);
+    return open(directory, database, SteadyClock.resumed(directory));
   }
 
   /**

@@ -51,6 +51,9 @@ public final class Nodes {
   public static Running start(
       Host host, Cluster cluster, Role role, NodeConfig config, RevokedTokens tokens) {
     Fitness.serve(host, cluster, role);
+    if (role == Role.STORAGE || role == Role.TRANSACTOR) {
+      ClockWatch.start(host, cluster, config.log());
+    }
     return switch (role) {
       case STORAGE -> storage(host, cluster, config);
       case TRANSACTOR -> {

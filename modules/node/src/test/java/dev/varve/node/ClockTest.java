@@ -7,11 +7,14 @@ import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.model.TxRequest;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,5 +82,31 @@ class ClockTest {
         .db(Basis.NEWEST.asOf(date).within(PATIENCE))
         .entity(":book/main")
         .get("db/doc");
+  }
+
+  @Test
+  void everyWayOfOpeningDoubtsAJumpSinceTheLastRun() throws IOException {
+    UUID identity;
+    try (Connection connection = Embedded.open(dir)) {
+      identity = connection.info().id();
+    }
+    // The last run saw a clock that was a year earlier, and has doubted this one for an hour.
+    Path file = dir.resolve("clock");
+    String[] kept = Files.readString(file).split(" ", -1);
+    Duration year = Duration.ofDays(365);
+    Files.writeString(
+        file,
+        "%s %s %s %s"
+            .formatted(
+                kept[0],
+                Instant.parse(kept[1]).minus(year),
+                Instant.parse(kept[2]).minus(year),
+                Duration.ofNanos(System.nanoTime()).minusHours(1)));
+
+    assertThatThrownBy(() -> Embedded.open(dir, identity).close())
+        .hasMessageContaining("clock has jumped");
+    assertThatThrownBy(() -> Embedded.open(dir).close()).hasMessageContaining("clock has jumped");
+    Files.delete(file);
+    Embedded.open(dir, identity).close();
   }
 }

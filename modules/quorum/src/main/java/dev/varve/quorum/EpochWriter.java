@@ -409,6 +409,11 @@ final class EpochWriter implements LogWriter {
     if (ended.isDone()) {
       return;
     }
+    VarveException fault = QuorumLog.clockFault(host);
+    if (fault != null) {
+      end(fault);
+      return;
+    }
     links().forEach(link -> link.silentTicks += link.awaited ? 1 : 0);
     long limit = config.lease().dividedBy(config.tick()) / 2;
     boolean inTouch = group.isQuorum(n -> links.containsKey(n) && links.get(n).silentTicks < limit);

@@ -10,6 +10,7 @@ import dev.varve.quorum.Protocol.Report;
 import dev.varve.quorum.Protocol.Vote;
 import dev.varve.quorum.QuorumCall.Electorate;
 import dev.varve.quorum.QuorumCall.Outcome;
+import dev.varve.runtime.ClockDoubt;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.LogStore;
@@ -54,8 +55,20 @@ final class QuorumLog implements LogStore {
     return host.spawn(() -> elect(writer, force));
   }
 
+  /** Returns why a node may date no more transactions, if it may not. */
+  static @Nullable VarveException clockFault(Host host) {
+    ClockDoubt.Jump jump = ClockDoubt.of(host).jump();
+    return jump != null && jump.stopsWrites()
+        ? new VarveException(ErrorCode.UNAVAILABLE, jump.describe())
+        : null;
+  }
+
   @Override
   public CompletableFuture<Tenure> tenure() {
+    VarveException fault = clockFault(host);
+    if (fault != null) {
+      return CompletableFuture.failedFuture(fault);
+    }
     return probe(false)
         .thenApply(probes -> {
           long t = probes.replies().stream().mapToLong(r -> r.committed().t()).max().orElse(0);
@@ -84,6 +97,10 @@ final class QuorumLog implements LogStore {
   }
 
   private EpochWriter elect(String name, boolean force) {
+    VarveException fault = clockFault(host);
+    if (fault != null) {
+      throw fault;
+    }
     Claim claim = new Claim(nextEpoch(force), name, host.random().nextLong());
     Outcome<Vote> promises =
         host.await(electorate.ask(Protocol.PROMISE, new Promise(claim, force), Vote::granted));

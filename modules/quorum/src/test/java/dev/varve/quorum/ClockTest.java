@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.model.Batch;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
+import dev.varve.runtime.ClockDoubt;
+import dev.varve.runtime.Role;
 import dev.varve.storage.LogWriter;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -79,5 +83,38 @@ class ClockTest {
     return rig.failure(
         writer.append(
             Batch.watermark(new Position(writer.start().t(), rig.host(node).wallMicros(), true))));
+  }
+
+  @Test
+  void aWriterStopsWhileItHasLongDoubtedItsClock() {
+    Rig group = Rig.of(3);
+    QuorumClient client = group.client("a", Role.TRANSACTOR);
+    AtomicReference<ClockDoubt.Jump> doubted =
+        new AtomicReference<>(new ClockDoubt.Jump(Instant.EPOCH, Duration.ofMinutes(4)));
+    ClockDoubt clock =
+        group
+            .host("a")
+            .shared(
+                ClockDoubt.class,
+                () ->
+                    new ClockDoubt() {
+                      @Override
+                      public Jump jump() {
+                        return doubted.get();
+                      }
+
+                      @Override
+                      public void accept() {
+                        doubted.set(null);
+                      }
+                    });
+    LogWriter first = group.await(client.log().acquire("a", true));
+    group.write(first, 1, 1);
+
+    doubted.set(new ClockDoubt.Jump(Instant.EPOCH, Duration.ofMinutes(5)));
+    assertThat(group.await(first.ended())).hasMessageContaining("clock");
+    assertThat(group.failure(client.log().acquire("a", true))).isEqualTo(ErrorCode.UNAVAILABLE);
+    clock.accept();
+    group.write(group.await(client.log().acquire("a", true)), 2, 2);
   }
 }

@@ -1,5 +1,8 @@
 package dev.varve.runtime.system;
 
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.ClockDoubt;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
 import java.io.IOException;
@@ -16,10 +19,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A wall clock that follows a step forward only once it has lasted, since instants never go back.
- * Meanwhile it runs on by the timer. The machine's sleep is no such step. Thread-safe.
+ * Meanwhile it runs on by the timer. The machine's sleep is no such step. A clock that dates
+ * transactions never follows a large step by itself. Thread-safe.
  */
-public final class SteadyClock implements InstantSource {
-  public static final InstantSource SYSTEM = system();
+public final class SteadyClock implements InstantSource, ClockDoubt {
+  public static final InstantSource SYSTEM = system(false);
 
   /** One line: the id of the machine's boot, and the fields of a {@link Trust}. */
   private static final String FILE = "clock";
@@ -28,36 +32,60 @@ public final class SteadyClock implements InstantSource {
 
   private static final Duration SMALL_STEP = Duration.ofSeconds(1);
   private static final Duration PROBATION = Duration.ofMinutes(1);
+  private static final Duration LARGE_STEP = Duration.ofMinutes(5);
 
   /**
    * What the wall clock is trusted to have shown when the timer, and the uptime, were zero.
    *
    * @param doubtedAt the timer when the wall clock began to disagree, or null while it agrees
+   * @param setBack how far it has followed the wall clock back. Undoing that is no large step
    */
-  private record Trust(Instant timerZero, Instant boot, @Nullable Duration doubtedAt) {}
+  private record Trust(
+      Instant timerZero, Instant boot, @Nullable Duration doubtedAt, Duration setBack) {
+    Trust doubted(@Nullable Duration at) {
+      return new Trust(timerZero, boot, at, setBack);
+    }
+  }
 
   private final InstantSource wall;
   private final Supplier<Duration> timer;
   private final Supplier<Duration> uptime;
+  private final boolean dates;
   private volatile Trust trust;
   private @Nullable Trust kept;
 
   /** Takes a timer that stands still while the machine sleeps, and an uptime that does not. */
   SteadyClock(InstantSource wall, Supplier<Duration> timer, Supplier<Duration> uptime) {
+    this(wall, timer, uptime, false);
+  }
+
+  SteadyClock(
+      InstantSource wall, Supplier<Duration> timer, Supplier<Duration> uptime, boolean dates) {
+    this.dates = dates;
     this.wall = wall;
     this.timer = timer;
     this.uptime = uptime;
+    this.trust = believed();
+  }
+
+  private Trust believed() {
     Duration up = uptime.get();
     Duration elapsed = timer.get();
     Instant now = wall.instant();
-    this.trust = new Trust(now.minus(elapsed), now.minus(up), null);
+    return new Trust(now.minus(elapsed), now.minus(up), null, Duration.ZERO);
   }
 
-  private static SteadyClock system() {
+  /** Returns a clock that dates transactions, and believes the machine's as it is now. */
+  public static SteadyClock dating() {
+    return system(true);
+  }
+
+  private static SteadyClock system(boolean dates) {
     return new SteadyClock(
         InstantSource.system(),
         () -> Duration.ofNanos(System.nanoTime()),
-        () -> uptime(Path.of("/proc/uptime")));
+        () -> uptime(Path.of("/proc/uptime")),
+        dates);
   }
 
   /**
@@ -65,7 +93,7 @@ public final class SteadyClock implements InstantSource {
    * restarted.
    */
   public static SteadyClock resumed(Path directory) {
-    SteadyClock clock = system();
+    SteadyClock clock = dating();
     try {
       clock.resume(Files.readString(directory.resolve(FILE)), bootId());
     } catch (IOException | DateTimeException e) {
@@ -77,22 +105,31 @@ public final class SteadyClock implements InstantSource {
   /** A step that is shorter than the probation does less harm than waiting for it would. */
   void resume(String line, String bootId) {
     String[] fields = line.split(" ", -1);
-    if (fields.length != 4 || !fields[0].equals(bootId)) {
+    if (fields.length < 4 || !fields[0].equals(bootId)) {
       return;
     }
     Instant timerZero = Instant.parse(fields[1]);
     Instant boot = Instant.parse(fields[2]);
     Instant afterSleep = boot.plus(Duration.between(trust.boot, trust.timerZero));
     timerZero = afterSleep.isAfter(timerZero) ? afterSleep : timerZero;
-    if (trust.timerZero.isAfter(timerZero.plus(PROBATION))) {
-      trust =
-          new Trust(timerZero, boot, fields[3].equals("null") ? null : Duration.parse(fields[3]));
-    }
+    Duration setBack = fields.length > 4 ? Duration.parse(fields[4]) : Duration.ZERO;
+    trust =
+        trust.timerZero.isAfter(timerZero.plus(PROBATION))
+            ? new Trust(
+                timerZero,
+                boot,
+                fields[3].equals("null") ? null : Duration.parse(fields[3]),
+                setBack)
+            : new Trust(
+                trust.timerZero,
+                trust.boot,
+                null,
+                behind(trust.timerZero, timerZero.plus(setBack)));
   }
 
   String line(String bootId) {
     Trust now = trust;
-    return bootId + " " + now.timerZero + " " + now.boot + " " + now.doubtedAt;
+    return bootId + " " + now.timerZero + " " + now.boot + " " + now.doubtedAt + " " + now.setBack;
   }
 
   /** Keeps what it trusts on a host's disk, for {@link #resumed}, as long as the host runs. */
@@ -117,11 +154,39 @@ public final class SteadyClock implements InstantSource {
     return Files.readString(BOOT_ID).strip();
   }
 
-  /** Blocks until a jump has ended, or has lasted long enough to be followed. */
+  /** Blocks until a jump has ended or is followed. Throws if a large one outlasts the probation. */
   public void awaitTrust(Host host) {
     while (!isNear(wall.instant(), instant())) {
+      Jump jump = jump();
+      if (jump != null && jump.lasted().compareTo(PROBATION) >= 0) {
+        throw new VarveException(
+            ErrorCode.UNAVAILABLE, "the database cannot be opened: " + jump.describe());
+      }
       host.await(host.delay(SMALL_STEP));
     }
+  }
+
+  @Override
+  public @Nullable Jump jump() {
+    Instant steady = instant();
+    Trust last = trust;
+    Instant shown = wall.instant();
+    return last.doubtedAt != null && isLarge(shown, steady, last)
+        ? new Jump(shown, timer.get().minus(last.doubtedAt))
+        : null;
+  }
+
+  @Override
+  public void accept() {
+    trust = believed();
+  }
+
+  private boolean isLarge(Instant shown, Instant expected, Trust last) {
+    return dates && shown.isAfter(expected.plus(last.setBack).plus(LARGE_STEP));
+  }
+
+  private static Duration behind(Instant one, Instant other) {
+    return one.isBefore(other) ? Duration.between(one, other) : Duration.ZERO;
   }
 
   @Override
@@ -133,26 +198,34 @@ public final class SteadyClock implements InstantSource {
     Instant expected = last.timerZero.plus(elapsed);
     if (isNear(now, expected)) {
       if (last.doubtedAt != null) {
-        trust = new Trust(last.timerZero, last.boot, null);
+        trust = last.doubted(null);
       }
       return now;
     }
     Duration up = uptime.get();
+    Instant afterSleep = last.boot.plus(up);
+    // The timer is read again, so that a pause since its first reading is not taken for a sleep.
+    Instant zeroAfterSleep = afterSleep.minus(timer.get());
+    if (zeroAfterSleep.isAfter(last.timerZero.plus(SMALL_STEP))) {
+      last = new Trust(zeroAfterSleep, last.boot, last.doubtedAt, last.setBack);
+      trust = last;
+      expected = zeroAfterSleep.plus(elapsed);
+    }
     Duration doubtedAt = last.doubtedAt == null ? elapsed : last.doubtedAt;
     boolean ahead = now.isAfter(expected);
-    if ((ahead && isNear(now, last.boot.plus(up)))
-        || elapsed.minus(doubtedAt).compareTo(PROBATION) >= 0) {
-      trust = new Trust(now.minus(elapsed), now.minus(up), null);
+    if (isNear(now, expected)
+        || (ahead && isNear(now, afterSleep))
+        || (elapsed.minus(doubtedAt).compareTo(PROBATION) >= 0 && !isLarge(now, expected, last))) {
+      trust =
+          new Trust(
+              now.minus(elapsed), now.minus(up), null, behind(now, expected.plus(last.setBack)));
       return now;
     }
     if (last.doubtedAt == null) {
-      trust = new Trust(last.timerZero, last.boot, doubtedAt);
+      trust = last.doubted(doubtedAt);
       if (ahead) {
         LoggerFactory.getLogger(SteadyClock.class)
-            .warn(
-                "The clock has jumped ahead to {}, and is followed if it stays there for {} s",
-                now,
-                PROBATION.toSeconds());
+            .warn("The clock has jumped ahead to {}, and is not followed for now", now);
       }
     }
     return ahead ? expected : now;

@@ -4,6 +4,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Instants;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
+import dev.varve.runtime.ClockDoubt;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
 import dev.varve.runtime.DataDirectory;
@@ -114,6 +115,9 @@ public final class SystemHost implements TransportHost {
       Function<SystemHost, Transport> connect) {
     this.name = name;
     this.clock = clock;
+    if (clock instanceof ClockDoubt doubt) {
+      shared.put(ClockDoubt.class, doubt);
+    }
     this.disk = dataDir;
     this.heap = HeapBudget.PROCESS.open();
     heap.export(metrics);
@@ -170,11 +174,13 @@ public final class SystemHost implements TransportHost {
         dataDir != null && credentials.holder().role() == Role.STORAGE
             ? SteadyClock.resumed(dataDir.path())
             : null;
+    InstantSource believing =
+        credentials.holder().role() == Role.TRANSACTOR ? SteadyClock.dating() : SteadyClock.SYSTEM;
     SystemHost started =
         new SystemHost(
             name,
             dataDir,
-            judge == null ? SteadyClock.SYSTEM : judge,
+            judge == null ? believing : judge,
             host ->
                 new TlsNetwork(
                     host, new Greeting(cluster.database(), era), listen, credentials, revoked));

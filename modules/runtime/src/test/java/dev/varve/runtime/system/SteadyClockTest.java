@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -91,5 +92,41 @@ class SteadyClockTest {
     assertThat(restarted(clock, "first").instant()).isEqualTo(truth().plus(error));
     error = YEAR;
     assertThat(restarted(clock, "second").instant()).isEqualTo(truth().plus(YEAR));
+  }
+
+  private SteadyClock dating() {
+    return new SteadyClock(() -> truth().plus(error), () -> awake, () -> awake.plus(slept), true);
+  }
+
+  @Test
+  void aLargeStepDatesNothingUntilItIsAcceptedWhateverSleepsAndRestartsCome() {
+    SteadyClock first = dating();
+    error = YEAR;
+    assertThat(first.jump().stopsWrites()).isFalse();
+    awake = awake.plusHours(1);
+    slept = Duration.ofDays(3);
+    assertThat(first.instant()).isEqualTo(truth());
+
+    SteadyClock second = dating();
+    second.resume(first.line("boot"), "boot");
+    assertThat(second.instant()).isEqualTo(truth());
+    assertThat(second.jump().stopsWrites()).isTrue();
+    second.accept();
+    assertThat(second.instant()).isEqualTo(truth().plus(YEAR));
+
+    error = Duration.ZERO;
+    assertThat(first.jump()).isNull();
+    assertThat(first.instant()).isEqualTo(truth());
+  }
+
+  @Test
+  void aSmallStepAndTheEndOfALongStepBackNeedNobody() {
+    SteadyClock dating = dating();
+    for (Duration step : List.of(YEAR.negated(), Duration.ZERO, Duration.ofMinutes(2))) {
+      error = step;
+      assertThat(dating.jump()).isNull();
+      awake = awake.plusMinutes(1);
+      assertThat(dating.instant()).isEqualTo(truth().plus(error));
+    }
   }
 }

@@ -1,0 +1,53 @@
+package dev.varve.runtime;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's doubt of its machine's clock. Meanwhile {@link Host#wallMicros} runs on by the timer.
+ */
+public interface ClockDoubt {
+  /** That of a node whose clock is always believed. */
+  ClockDoubt NONE =
+      new ClockDoubt() {
+        @Override
+        public @Nullable Jump jump() {
+          return null;
+        }
+
+        @Override
+        public void accept() {}
+      };
+
+  /**
+   * A large step ahead that the machine's timers did not count.
+   *
+   * @param shown what the machine's clock says now
+   */
+  record Jump(Instant shown, Duration lasted) {
+    private static final Duration GRACE = Duration.ofMinutes(5);
+
+    /** Tells whether writes must stop. If the clock is right, the timer dates them far behind. */
+    public boolean stopsWrites() {
+      return lasted.compareTo(GRACE) >= 0;
+    }
+
+    public String describe() {
+      return "its clock has jumped ahead to "
+          + shown.truncatedTo(ChronoUnit.SECONDS)
+          + ". Mend the clock, or if it is right, run \"varve accept-clock\" (for an embedded database, close it and delete its file \"clock\")";
+    }
+  }
+
+  static ClockDoubt of(Host host) {
+    return host.shared(ClockDoubt.class, () -> NONE);
+  }
+
+  /** Returns the jump that is not being followed, if there is one. */
+  @Nullable Jump jump();
+
+  /** Follows the machine's clock from here. */
+  void accept();
+}
