@@ -118,8 +118,12 @@ public final class SystemHost implements TransportHost {
     this.heap = HeapBudget.PROCESS.open();
     heap.export(metrics);
     this.timers = scheduler("timer");
+    // Before Java 24, callers that wait inside `synchronized` can hold every carrier of virtual
+    // threads.
     this.cheapThreads =
-        Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name(name + "-task").factory());
+        Runtime.version().feature() < 24
+            ? Executors.newCachedThreadPool(threads("task"))
+            : Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name(name + "-task").factory());
     this.heavyThreads = Executors.newCachedThreadPool(threads("worker"));
     executors.add(cheapThreads);
     executors.add(heavyThreads);
