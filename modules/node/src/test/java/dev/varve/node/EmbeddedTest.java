@@ -28,7 +28,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -204,6 +206,28 @@ class EmbeddedTest {
     assertThat(List.of(heard.take(), heard.take(), heard.take())).containsExactly(2L, 3L, 4L);
     subscription.close();
     assertThat(subscription.ended().join()).isEqualTo(4);
+  }
+
+  @Test
+  void closingASubscriptionWaitsForAListenerThatIsAtWork() throws InterruptedException {
+    BlockingQueue<String> steps = new LinkedBlockingQueue<>();
+    Subscription subscription =
+        varve.subscribe(
+            1,
+            _ -> {
+              steps.add("began");
+              steps.add(
+                  new CompletableFuture<String>()
+                      .completeOnTimeout("handled", 300, TimeUnit.MILLISECONDS)
+                      .join());
+            });
+    assertThat(steps.take()).isEqualTo("began");
+
+    subscription.close();
+
+    List<String> atClose = List.copyOf(steps);
+    subscription.ended().join();
+    assertThat(atClose).endsWith("handled").containsExactlyElementsOf(steps);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -33,6 +34,11 @@ final class LogSubscription implements Subscription {
 
   private static final Duration RETRY = Duration.ofMillis(200);
 
+  /** Bounded, since the listener may be waiting for a lock that the closing thread holds. */
+  private static final Duration LISTENER_PATIENCE = Duration.ofSeconds(5);
+
+  private record Delivery(Thread thread, CompletableFuture<Unit> done) {}
+
   private final Host host;
   private final Connection connection;
   private final Runnable requireOpen;
@@ -41,6 +47,7 @@ final class LogSubscription implements Subscription {
   private final CompletableFuture<Long> ended;
   private volatile CompletableFuture<Position> waiting = new CompletableFuture<>();
   private volatile boolean closed;
+  private volatile @Nullable Delivery delivery;
   private long deliveredT;
 
   /** Takes what throws once the connection has closed, which no patience will mend. */
@@ -69,6 +76,14 @@ final class LogSubscription implements Subscription {
   public void close() {
     closed = true;
     waiting.complete(follower.position());
+    Delivery last = delivery;
+    if (last != null && !last.done.isDone() && !last.thread.equals(Thread.currentThread())) {
+      try {
+        host.awaitAtMost(LISTENER_PATIENCE, last.done);
+      } catch (VarveException ignored) {
+        // An interrupt or a closed connection ends the wait. It is closed all the same.
+      }
+    }
   }
 
   private long run() {
@@ -84,12 +99,25 @@ final class LogSubscription implements Subscription {
       while (!closed && log.hasNext()) {
         Transaction next = patiently(log::next);
         if (next != null) {
-          listener.accept(next);
-          deliveredT = next.t();
+          deliver(next);
         }
       }
     }
     return deliveredT;
+  }
+
+  /** It is announced first, so either {@link #close} sees it, or it sees that. */
+  private void deliver(Transaction next) {
+    Delivery begun = new Delivery(Thread.currentThread(), new CompletableFuture<>());
+    delivery = begun;
+    try {
+      if (!closed) {
+        listener.accept(next);
+        deliveredT = next.t();
+      }
+    } finally {
+      begun.done.complete(Unit.UNIT);
+    }
   }
 
   /** Returns null, after a pause, if a read fails for a reason that may pass. */
