@@ -45,14 +45,6 @@ public interface Backend {
   }
 
   /**
-   * Returns the one datom of a field that holds at t, if that is known without its entity's
-   * history.
-   */
-  default @Nullable Datom peekValue(long e, int a, long t) {
-    return null;
-  }
-
-  /**
    * Gives a taker the histories of distinct keys up to t at least, one at a time and on any thread,
    * until it returns false. What is missing is fetched together, and nothing else keeps it
    * meanwhile.

@@ -237,10 +237,6 @@ public final class Snapshot implements Db {
     if (field != null) {
       return field;
     }
-    Datom sole = soleValue(e, a);
-    if (sole != null) {
-      return List.of(sole);
-    }
     History history = historyOf(e);
     if (!history.isGiant()) {
       return isLarge(history, e)
@@ -580,14 +576,10 @@ public final class Snapshot implements Db {
     return entityHistory(e, false) != null;
   }
 
-  private @Nullable Datom soleValue(long e, int a) {
-    return t == baseT ? source.peekValue(e, a, t) : null;
-  }
-
   private List<Scan> missing(List<Scan> scans) {
     List<Scan> missing = new ArrayList<>();
     for (Scan scan : scans) {
-      if ((!isOneEntity(scan) || soleValue(scan.firstE(), scan.a()) == null) && !isInMemory(scan)) {
+      if (!isInMemory(scan)) {
         missing.add(scan);
       }
     }

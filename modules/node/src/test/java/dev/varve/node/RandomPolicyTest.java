@@ -165,9 +165,8 @@ class RandomPolicyTest {
     if (withheld.add(fact)) {
       return List.of("db/withhold", fact.e(), fact.a(), fact.t(), fact.v());
     }
-    withheld.removeIf(
-        other -> other.e() == fact.e() && other.a().equals(fact.a()) && other.t() == fact.t());
-    return List.of("db/release", fact.e(), fact.a(), fact.t());
+    withheld.remove(fact);
+    return List.of("db/release", fact.e(), fact.a(), fact.t(), fact.v());
   }
 
   private Map<String, Object> newEntity(int depth) {

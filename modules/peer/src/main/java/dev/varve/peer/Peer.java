@@ -90,7 +90,7 @@ public final class Peer implements Connection {
   private final WriterClient writer;
   private final Numbering numbering;
   private final Bases bases;
-  private final PolicyCache policies = new PolicyCache();
+  private final PolicyCache policies;
   private final Viewers viewers;
   private final PeerDatabase.Shared shared;
   private final Runnable onClose;
@@ -100,6 +100,7 @@ public final class Peer implements Connection {
     this.host = host;
     this.cluster = cluster;
     this.onClose = onClose;
+    this.policies = new PolicyCache(host);
     this.tail = new TailClient(host, cluster);
     SegmentReader segments = Backoff.around(host, new SegmentClient(host, cluster, tail));
     if (cluster.nodes(Role.RELAY).isEmpty()) {

@@ -1,6 +1,7 @@
 package dev.varve.db.rights;
 
 import dev.varve.db.Db;
+import dev.varve.model.Datom;
 import dev.varve.model.Schema;
 import dev.varve.model.Viewer;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ final class Policy {
 
   private record Role(List<String> groups, boolean admin) {}
 
-  private final Schema schema;
+  final Schema schema;
   final Withheld withheld;
 
   /** The entity that has all its facts. */
@@ -33,10 +34,11 @@ final class Policy {
   private final BitSet starts = new BitSet();
 
   /** Reads that of a database in which rights are enabled. */
-  Policy(Db db) {
+  Policy(Db db, Withheld withheld) {
     schema = db.schema();
-    sinceT = db.t();
-    withheld = new Withheld(db);
+    long rulesT = RightsSchema.rulesOf(db).stream().mapToLong(Datom::t).max().orElse(0);
+    sinceT = Math.max(schema.t(), Math.max(rulesT, withheld.changedT));
+    this.withheld = withheld;
     holder = schema.entity(RightsSchema.RULES);
     rules = Rule.stored(db);
     if (rules != null) {

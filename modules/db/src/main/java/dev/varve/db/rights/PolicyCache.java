@@ -4,14 +4,46 @@ import dev.varve.db.Db;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.Viewer;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.NonBlockingAttempt;
+import dev.varve.runtime.Unit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** Follows the policy of one growing database, and reads it only when it changes. Thread-safe. */
+/**
+ * Follows the policy of one growing database. When that changes, one caller reads the change and
+ * the others wait for it. Thread-safe.
+ */
 public final class PolicyCache {
-  /** A policy that held from one transaction to another. It is null until rights are enabled. */
-  private record Known(Schema schema, long fromT, long toT, @Nullable Policy policy) {}
+  /** Some are kept for calls that took their database just before a change. */
+  private static final int MOST_KEPT = 8;
 
-  private volatile Known known = new Known(Schema.BUILT_IN, 0, 0, null);
+  /** A policy that held from one transaction to another. */
+  private record Known(Policy policy, long fromT, AtomicLong toT) {}
+
+  private record Enabling(Schema schema, boolean isEnabled) {}
+
+  private final @Nullable Host host;
+  private final AtomicReference<@Nullable CompletableFuture<Unit>> reading =
+      new AtomicReference<>();
+  private volatile Enabling enabling = new Enabling(Schema.BUILT_IN, false);
+
+  /** Newest first. */
+  private volatile List<Known> recent = List.of();
+
+  /** Makes one for a single thread, which never has to wait for another. */
+  public PolicyCache() {
+    this(null);
+  }
+
+  public PolicyCache(@Nullable Host host) {
+    this.host = host;
+  }
 
   /**
    * Returns a viewer's rights, or null if there is no policy. May block.
@@ -29,37 +61,87 @@ public final class PolicyCache {
     return policy != null && policy.isInForce();
   }
 
+  /** Returns what is withheld. May block. */
+  public Withheld withheld(Db newest) {
+    Policy policy = policy(newest);
+    return policy == null ? Withheld.NONE : policy.withheld;
+  }
+
   /** Does what {@link RightsSchema#isEnabled} does, but quickly while the schema stays. */
   @SuppressWarnings("ReferenceEquality")
   public boolean isEnabled(Schema schema) {
-    Known last = known;
-    if (last.schema == schema) {
-      return last.policy != null;
+    Enabling last = enabling;
+    if (last.schema != schema) {
+      last = new Enabling(schema, RightsSchema.isEnabled(schema));
+      enabling = last;
     }
-    boolean isEnabled = RightsSchema.isEnabled(schema);
-    if (!isEnabled) {
-      known = new Known(schema, 0, 0, null);
-    }
-    return isEnabled;
+    return last.isEnabled;
   }
 
   @SuppressWarnings("ReferenceEquality")
   private @Nullable Policy policy(Db db) {
-    Known last = known;
-    Schema schema = db.schema();
-    long t = db.t();
-    if (last.schema == schema) {
-      if (last.policy == null || (t >= last.fromT && t <= last.toT)) {
+    if (!isEnabled(db.schema())) {
+      return null;
+    }
+    while (true) {
+      Known last = lastUpTo(db.t());
+      if (last != null && stillHolds(last, db)) {
         return last.policy;
       }
-      Scan facts = Scan.entity(last.policy.holder, Scan.ANY);
-      if (t > last.toT && !db.history(facts, last.toT).hasNext()) {
-        known = new Known(schema, last.fromT, t, last.policy);
-        return last.policy;
+      NonBlockingAttempt.beforeSlowWork();
+      CompletableFuture<Unit> own = new CompletableFuture<>();
+      CompletableFuture<Unit> other = reading.compareAndExchange(null, own);
+      if (other != null && host != null) {
+        host.await(other);
+        continue;
+      }
+      try {
+        if (lastUpTo(db.t()) == last) {
+          return read(db, last);
+        }
+      } finally {
+        reading.compareAndSet(own, null);
+        own.complete(Unit.UNIT);
       }
     }
-    Policy policy = RightsSchema.isEnabled(schema) ? new Policy(db) : null;
-    known = new Known(schema, t, t, policy);
+  }
+
+  private @Nullable Known lastUpTo(long t) {
+    for (Known known : recent) {
+      if (known.fromT <= t) {
+        return known;
+      }
+    }
+    return null;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean stillHolds(Known known, Db db) {
+    if (known.policy.schema != db.schema()) {
+      return false;
+    }
+    long toT = known.toT.get();
+    if (db.t() > toT) {
+      if (db.history(Scan.entity(known.policy.holder, Scan.ANY), toT).hasNext()) {
+        return false;
+      }
+      known.toT.accumulateAndGet(db.t(), Math::max);
+    }
+    return true;
+  }
+
+  private Policy read(Db db, @Nullable Known last) {
+    Policy policy =
+        new Policy(
+            db,
+            last == null
+                ? Withheld.NONE.advanced(db, 0)
+                : last.policy.withheld.advanced(db, last.toT.get()));
+    List<Known> all = new ArrayList<>(recent);
+    all.removeIf(known -> known.fromT == policy.sinceT);
+    all.add(new Known(policy, policy.sinceT, new AtomicLong(db.t())));
+    all.sort(Comparator.comparingLong(Known::fromT).reversed());
+    recent = all.stream().limit(MOST_KEPT).toList();
     return policy;
   }
 }

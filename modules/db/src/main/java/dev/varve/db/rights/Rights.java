@@ -24,6 +24,7 @@ public final class Rights {
   final Db newest;
   final Grants grants;
   final Coverage coverage;
+  private final WithheldValues withheld;
 
   Rights(Policy policy, Viewer viewer, Db newest) {
     this.policy = policy;
@@ -31,6 +32,7 @@ public final class Rights {
     this.newest = newest;
     this.grants = policy.grants(viewer, newest.schema());
     this.coverage = new Coverage(newest, grants, viewer);
+    this.withheld = new WithheldValues(newest, policy.withheld);
   }
 
   public Viewer viewer() {
@@ -153,7 +155,7 @@ public final class Rights {
   public boolean withholds(Datom datom) {
     return mayWithhold(datom.e())
         && !covers(grants.readersOfWithheld.of(datom.a()), datom.e())
-        && policy.withheld.hides(newest, datom);
+        && withheld.hides(datom);
   }
 
   /** Tells whether an attribute is the first of a condition in anybody's rule. */

@@ -1,14 +1,16 @@
 package dev.varve.db.rights;
 
-import com.carrotsearch.hppc.LongObjectHashMap;
+import com.carrotsearch.hppc.BitMixer;
+import com.carrotsearch.hppc.IntIntHashMap;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Scan;
 import dev.varve.model.Values;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -18,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The assertions that are withheld. Each takes with it the retraction that ended it, and the
@@ -27,48 +30,84 @@ import java.util.stream.LongStream;
  * guesses at it.
  */
 public final class Withheld {
-  /** Names an assertion without its value: the nth that a transaction made of an attribute. */
-  private record Mark(int a, long t, long nth) {}
+  /** Every peer keeps them all, at about 50 bytes each. */
+  public static final int MOST = 200_000;
 
-  private final LongObjectHashMap<Set<Mark>> marks = new LongObjectHashMap<>();
-  private final Set<Integer> attributes = new HashSet<>();
+  private static final int SHARDS = 256;
 
-  Withheld(Db db) {
-    for (List<Long> tuple : stored(db)) {
-      long e = tuple.getFirst();
-      if (!marks.containsKey(e)) {
-        marks.put(e, new HashSet<>());
-      }
-      marks.get(e).add(new Mark(tuple.get(1).intValue(), tuple.get(2), tuple.get(3)));
-      attributes.add(tuple.get(1).intValue());
+  static final Withheld NONE =
+      new Withheld(Collections.nCopies(SHARDS, List.of()), new IntIntHashMap(), 0);
+
+  /** Names an assertion without its value: the nth that a transaction made of a field. */
+  private record Mark(long e, int a, long t, long nth) {
+    static final Comparator<Mark> ORDER =
+        Comparator.comparingLong(Mark::e)
+            .thenComparingInt(Mark::a)
+            .thenComparingLong(Mark::t)
+            .thenComparingLong(Mark::nth);
+
+    static Mark of(List<?> tuple) {
+      return new Mark(
+          (Long) tuple.get(0),
+          ((Long) tuple.get(1)).intValue(),
+          (Long) tuple.get(2),
+          (Long) tuple.get(3));
     }
   }
 
-  /** Returns the values of {@link RightsSchema#WITHHELD}. */
-  @SuppressWarnings("unchecked")
-  public static Set<List<Long>> stored(Db db) {
-    Set<List<Long>> tuples = new HashSet<>();
-    Attribute withheld = db.schema().attribute(RightsSchema.WITHHELD);
-    if (withheld != null) {
-      db.scan(Scan.entity(db.schema().entity(RightsSchema.RULES), withheld.id()))
-          .forEachRemaining(fact -> tuples.add((List<Long>) fact.v()));
+  /** The last transaction that withheld or released anything. */
+  final long changedT;
+
+  /** Sorted marks, by their entities' hashes. A change copies only the shards that it touches. */
+  private final List<List<Mark>> shards;
+
+  private final IntIntHashMap countsByAttribute;
+  private final int size;
+
+  private Withheld(List<List<Mark>> shards, IntIntHashMap countsByAttribute, long changedT) {
+    this.shards = shards;
+    this.countsByAttribute = countsByAttribute;
+    this.changedT = changedT;
+    this.size = shards.stream().mapToInt(List::size).sum();
+  }
+
+  /** Returns those of a database, given that these were its own at an earlier transaction. */
+  Withheld advanced(Db db, long earlierT) {
+    Map<Integer, Set<Mark>> touched = new HashMap<>();
+    IntIntHashMap counts = countsByAttribute.clone();
+    long lastT = changedT;
+    for (Iterator<Datom> changes = changesAfter(db, earlierT); changes.hasNext(); ) {
+      Datom change = changes.next();
+      Mark mark = Mark.of((List<?>) change.v());
+      Set<Mark> shard =
+          touched.computeIfAbsent(shardOf(mark.e), place -> new HashSet<>(shards.get(place)));
+      // A mark comes and goes by turns, so the order of its changes does not matter.
+      if (!shard.remove(mark)) {
+        shard.add(mark);
+      }
+      counts.addTo(mark.a, change.added() ? 1 : -1);
+      lastT = Math.max(lastT, change.t());
     }
-    return tuples;
+    List<List<Mark>> next = new ArrayList<>(shards);
+    touched.forEach((place, shard) -> next.set(place, shard.stream().sorted(Mark.ORDER).toList()));
+    return touched.isEmpty() ? this : new Withheld(next, counts, lastT);
+  }
+
+  private static Iterator<Datom> changesAfter(Db db, long t) {
+    Attribute withheld = db.schema().attribute(RightsSchema.WITHHELD);
+    return withheld == null
+        ? Collections.emptyIterator()
+        : db.history(Scan.entity(db.schema().entity(RightsSchema.RULES), withheld.id()), t);
   }
 
   /** Returns, by entity, the attributes of the facts that were withheld or released after t. */
   public static NavigableMap<Long, Set<Integer>> changedAfter(Db db, long t) {
     NavigableMap<Long, Set<Integer>> changed = new TreeMap<>();
-    Attribute withheld = db.schema().attribute(RightsSchema.WITHHELD);
-    if (withheld != null) {
-      db.history(Scan.entity(db.schema().entity(RightsSchema.RULES), withheld.id()), t)
-          .forEachRemaining(datom -> {
-            List<?> tuple = (List<?>) datom.v();
-            changed
-                .computeIfAbsent((Long) tuple.get(0), unused -> new HashSet<>())
-                .add(((Long) tuple.get(1)).intValue());
-          });
-    }
+    changesAfter(db, t)
+        .forEachRemaining(change -> {
+          Mark mark = Mark.of((List<?>) change.v());
+          changed.computeIfAbsent(mark.e, unused -> new HashSet<>()).add(mark.a);
+        });
     return changed;
   }
 
@@ -81,6 +120,11 @@ public final class Withheld {
             values.add(datom.v());
           }
         });
+    return named(e, a, t, values);
+  }
+
+  /** Sorts all the values that a transaction asserted of a field, and gives each its tuple. */
+  static Map<List<Long>, Object> named(long e, int a, long t, List<Object> values) {
     values.sort(Values::compare);
     Map<List<Long>, Object> named = new LinkedHashMap<>();
     values.forEach(v -> named.put(List.of(e, (long) a, t, (long) named.size()), v));
@@ -94,57 +138,53 @@ public final class Withheld {
         && attribute.tupleAttributes().isEmpty();
   }
 
+  public int size() {
+    return size;
+  }
+
+  /** Takes a tuple as {@link #assertions} gives them. */
+  public boolean contains(List<Long> tuple) {
+    Mark mark = Mark.of(tuple);
+    return mark.equals(ceiling(mark));
+  }
+
   boolean isEmpty() {
-    return attributes.isEmpty();
+    return size == 0;
   }
 
   LongStream entities(int a) {
-    return Arrays.stream(marks.keys().toArray())
-        .filter(e -> marks.get(e).stream().anyMatch(mark -> mark.a == a));
-  }
-
-  boolean touches(long e) {
-    return !isEmpty() && marks.containsKey(e);
+    return shards.stream().flatMap(List::stream).filter(mark -> mark.a == a).mapToLong(Mark::e);
   }
 
   boolean touches(Attribute attribute) {
-    return attributes.contains(attribute.id())
-        || !Collections.disjoint(attributes, attribute.tupleAttributes());
+    return countsByAttribute.get(attribute.id()) > 0
+        || attribute.tupleAttributes().stream().anyMatch(a -> countsByAttribute.get(a) > 0);
   }
 
-  /** Takes a datom of an entity that this {@link #touches}, and a database that has it. */
-  boolean hides(Db db, Datom datom) {
-    long heldT = datom.added() ? datom.t() : datom.t() - 1;
-    List<Integer> sources = db.schema().attributeOf(datom.a()).tupleAttributes();
-    for (int slot = 0; slot < sources.size(); slot++) {
-      Object v = ((List<?>) datom.v()).get(slot);
-      if (v != null && hides(db, datom.e(), sources.get(slot), v, heldT)) {
-        return true;
-      }
-    }
-    return hides(db, datom.e(), datom.a(), datom.v(), heldT);
+  boolean touches(long e) {
+    return !isEmpty() && ceiling(new Mark(e, 0, 0, 0)) instanceof Mark next && next.e == e;
   }
 
-  private boolean hides(Db db, long e, int a, Object v, long heldT) {
-    Set<Mark> own = marks.get(e);
-    if (own.stream().noneMatch(mark -> mark.a == a)) {
-      return false;
-    }
-    long assertedT = -1;
-    for (Iterator<Datom> all = db.history(Scan.entity(e, a), -1); all.hasNext(); ) {
-      Datom datom = all.next();
-      if (datom.added() && datom.t() <= heldT && Values.compare(datom.v(), v) == 0) {
-        assertedT = Math.max(assertedT, datom.t());
-      }
-    }
-    for (Mark mark : own) {
-      if (mark.a == a && (mark.t == assertedT || assertedT < 0)) {
-        Object marked = assertions(db, e, a, mark.t).get(List.of(e, (long) a, mark.t, mark.nth));
-        if (Values.compare(marked, v) == 0) {
-          return true;
-        }
-      }
-    }
-    return false;
+  boolean touches(long e, int a) {
+    return ceiling(new Mark(e, a, 0, 0)) instanceof Mark next && next.e == e && next.a == a;
+  }
+
+  /** Tells whether any value that one transaction asserted of a field is withheld. */
+  boolean touches(long e, int a, long t) {
+    return ceiling(new Mark(e, a, t, 0)) instanceof Mark next
+        && next.e == e
+        && next.a == a
+        && next.t == t;
+  }
+
+  private @Nullable Mark ceiling(Mark least) {
+    List<Mark> shard = shards.get(shardOf(least.e));
+    int found = Collections.binarySearch(shard, least, Mark.ORDER);
+    int place = found < 0 ? -found - 1 : found;
+    return place < shard.size() ? shard.get(place) : null;
+  }
+
+  private static int shardOf(long e) {
+    return (int) BitMixer.mix64(e) & (SHARDS - 1);
   }
 }

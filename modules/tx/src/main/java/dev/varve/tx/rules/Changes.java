@@ -68,7 +68,7 @@ final class Changes {
     changes.reduce(composites);
     changes.checkUniqueness();
     if (plan.viewer == null || plan.viewer.admin()) {
-      PolicyOperations.check(reads.db, changes.net);
+      PolicyOperations.check(reads, plan, changes.net);
     }
     return changes.net;
   }

@@ -13,12 +13,14 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Values;
 import dev.varve.model.VarveException;
+import dev.varve.tx.Limits;
 import dev.varve.tx.Place;
 import dev.varve.tx.protocol.EncodedRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +58,21 @@ final class PolicyOperations {
             + " does not have");
   }
 
-  /** Refuses an admin's net changes if they would undo what the policy says. */
-  static void check(Db db, List<Change> changes) {
+  /** Refuses an admin's net changes if they would undo what the policy says, or overfill it. */
+  static void check(Reads reads, Plan plan, List<Change> changes) {
+    Db db = reads.db;
+    if (plan.changesPolicy) {
+      long withheld = db.schema().entity(RightsSchema.WITHHELD);
+      int more =
+          changes.stream()
+              .filter(mark -> mark.a() == withheld)
+              .mapToInt(mark -> mark.added() ? 1 : -1)
+              .sum();
+      if (more > 0) {
+        Limits.check(
+            "the number of withheld facts", reads.guard.withheld().size() + more, Withheld.MOST);
+      }
+    }
     for (Change change : changes) {
       if (change.a() == BuiltIns.IS_COMPONENT && !change.added() && change.v().equals(true)) {
         try {
@@ -99,27 +114,46 @@ final class PolicyOperations {
   /** Takes {@code [db/withhold e a t]}, with the value after it if t asserted several. */
   void withhold(List<?> op) {
     Ref holder = holder();
-    Map<List<Long>, Object> found = located(() -> assertions(op));
+    Withheld withheld = plan.guard(db).withheld();
+    // A guess at a value that is withheld already must not be confirmed.
+    List<List<Long>> found =
+        located(() -> assertions(op, tuple -> op.size() == 4 || !withheld.contains(tuple)));
+    if (found.isEmpty()) {
+      throw place.invalid("that transaction asserted no such value, or it is withheld already");
+    }
     if (found.size() > 1) {
       throw place.invalid(
           "that transaction asserted "
               + found.size()
               + " values: give the one to withhold after t");
     }
-    assertion(
-        holder, reader.attribute(RightsSchema.WITHHELD, place), found.keySet().iterator().next());
-  }
-
-  /** Takes {@code [db/release e a t]}. */
-  void release(List<?> op) {
-    Ref holder = holder();
-    Attribute withheld = reader.attribute(RightsSchema.WITHHELD, place);
-    for (List<Long> tuple : located(() -> assertions(op)).keySet()) {
-      plan.retracts.add(new Plan.Retract(holder, withheld, tuple, place));
+    if (!withheld.contains(found.getFirst())) {
+      assertion(holder, reader.attribute(RightsSchema.WITHHELD, place), found.getFirst());
     }
   }
 
-  private Map<List<Long>, Object> assertions(List<?> op) {
+  /**
+   * Takes {@code [db/release e a t]}, with the value after it if several are withheld. As with a
+   * retraction, one that is not withheld changes nothing, so that only a commit confirms a guess.
+   */
+  void release(List<?> op) {
+    Ref holder = holder();
+    WriteGuard guard = plan.guard(db);
+    if (op.size() == 5) {
+      guard.checkGuess(place);
+    }
+    List<List<Long>> found = located(() -> assertions(op, guard.withheld()::contains));
+    if (found.size() > 1) {
+      throw place.invalid(
+          found.size()
+              + " values of that transaction are withheld: give the one to release after t");
+    }
+    Attribute withheld = reader.attribute(RightsSchema.WITHHELD, place);
+    found.forEach(tuple -> plan.retracts.add(new Plan.Retract(holder, withheld, tuple, place)));
+  }
+
+  /** Returns the tuples of the assertions that an operation names, among those that pass a test. */
+  private List<List<Long>> assertions(List<?> op, Predicate<List<Long>> among) {
     if (op.stream().anyMatch(Objects::isNull) || !(op.get(3) instanceof Long t) || t < 1) {
       throw VarveException.invalid(
           "give an entity, an attribute and the number of the transaction that asserted the fact");
@@ -131,22 +165,16 @@ final class PolicyOperations {
       throw VarveException.invalid(Coercion.describe(op.get(2)) + " cannot be withheld");
     }
     Map<List<Long>, Object> found = Withheld.assertions(db, e, attribute.id(), Ids.number(t));
+    if (found.isEmpty()) {
+      throw VarveException.invalid(
+          "transaction %d asserted no such %s of %s"
+              .formatted(Ids.number(t), attribute.ident(), Coercion.describe(op.get(1))));
+    }
     if (op.size() == 5) {
-      // A guess at a value that is withheld already must not be confirmed.
-      found.keySet().removeAll(Withheld.stored(db));
       Object value = seen.coerce(attribute, op.get(4));
       found.values().removeIf(v -> Values.compare(v, value) != 0);
     }
-    if (found.isEmpty()) {
-      throw VarveException.invalid(
-          "transaction %d asserted no such %s of %s%s"
-              .formatted(
-                  Ids.number(t),
-                  attribute.ident(),
-                  Coercion.describe(op.get(1)),
-                  op.size() == 5 ? ", or it is withheld already" : ""));
-    }
-    return found;
+    return found.keySet().stream().filter(among).toList();
   }
 
   private Ref holder() {

@@ -64,7 +64,7 @@ public final class TxRules {
     }
   }
 
-  private final PolicyCache policies = new PolicyCache();
+  private final PolicyCache policies;
   private final Extensions extensions;
   private final @Nullable CurrentValueCache present;
   private final IdRanges ranges;
@@ -96,6 +96,7 @@ public final class TxRules {
     this.extensions = new Extensions(missing);
     this.minder = new FunctionRunner(extensions, host);
     this.host = host;
+    this.policies = new PolicyCache(host);
     this.ranges = ranges;
     this.present = present;
   }
@@ -145,13 +146,14 @@ public final class TxRules {
       throw new KeyIsSaved(Ids.t(saved));
     }
     Viewer viewer = rights == null ? null : rights.viewer();
+    PolicyCache tried = new PolicyCache();
     Plan plan =
         plan(
             db,
             encoded.decode(),
             encoded.digest(),
             viewer,
-            before -> new WriteGuard(before, rights, true));
+            before -> new WriteGuard(before, rights, tried, true));
     List<Datom> last =
         db.t() == 0 ? List.of() : db.facts(Ids.transaction(db.t()), BuiltIns.TX_INSTANT);
     long settled =
@@ -206,7 +208,7 @@ public final class TxRules {
       throw new VarveException(
           ErrorCode.UNAVAILABLE, "the peer that sent this has not yet heard of the policy");
     }
-    return new WriteGuard(db, rights, false);
+    return new WriteGuard(db, rights, policies, false);
   }
 
   /** Returns the entity of the transaction that has a key at the newest t, or {@link Ids#NONE}. */

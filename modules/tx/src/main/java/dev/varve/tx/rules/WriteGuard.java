@@ -1,7 +1,9 @@
 package dev.varve.tx.rules;
 
 import dev.varve.db.Db;
+import dev.varve.db.rights.PolicyCache;
 import dev.varve.db.rights.Rights;
+import dev.varve.db.rights.Withheld;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
@@ -13,7 +15,9 @@ import dev.varve.model.VarveException;
 import dev.varve.tx.Author;
 import dev.varve.tx.Place;
 import dev.varve.tx.Verdicts;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -34,14 +38,17 @@ final class WriteGuard {
   final Db filtered;
 
   private final Db db;
+  private final PolicyCache policies;
   private final @Nullable Rights rights;
 
   /** Whether it may replace a withheld value. That tests a guess at it, so it must be on record. */
   private final boolean mayCorrect;
 
+  private final Map<Reads.Field, Boolean> holdsWithheld = new HashMap<>();
   private boolean holdsHidden;
 
-  WriteGuard(Db db, @Nullable Rights rights, boolean isSpeculative) {
+  WriteGuard(Db db, @Nullable Rights rights, PolicyCache policies, boolean isSpeculative) {
+    this.policies = policies;
     this.db = db;
     this.rights = rights;
     this.seen = rights == null ? db : rights.strict(db);
@@ -101,22 +108,34 @@ final class WriteGuard {
       checkField(existing.applyAsLong(swap.entity()), swap.attribute(), swap.place(), false);
     }
     for (Plan.Assert add : plan.asserts) {
-      checkField(existing.applyAsLong(add.entity()), add.attribute(), add.place(), mayCorrect);
+      long e = existing.applyAsLong(add.entity());
+      if (add.attribute().many()
+          && add.value() instanceof Ref.Temp target
+          && existing.applyAsLong(target) == Ids.NONE) {
+        // A new entity is no guess at a withheld value, and replaces none.
+        checkReadable(e, add.attribute(), add.place());
+      } else {
+        checkField(e, add.attribute(), add.place(), mayCorrect);
+      }
     }
     for (Plan.Retract drop : plan.retracts) {
       checkField(existing.applyAsLong(drop.entity()), drop.attribute(), drop.place(), mayCorrect);
     }
   }
 
-  private void checkField(long e, Attribute attribute, Place place, boolean mayBeWithheld) {
-    Rights own = Objects.requireNonNull(rights);
-    if (e == Ids.NONE) {
-      return;
-    }
-    if (!own.reads(e, attribute.id())) {
+  private void checkReadable(long e, Attribute attribute, Place place) {
+    if (e != Ids.NONE && !Objects.requireNonNull(rights).reads(e, attribute.id())) {
       throw mayNotChange(attribute, place);
     }
-    if (own.mayWithhold(e) && db.facts(e, attribute.id()).stream().anyMatch(own::withholds)) {
+  }
+
+  private void checkField(long e, Attribute attribute, Place place, boolean mayBeWithheld) {
+    Rights own = Objects.requireNonNull(rights);
+    checkReadable(e, attribute, place);
+    if (own.mayWithhold(e)
+        && holdsWithheld.computeIfAbsent(
+            new Reads.Field(e, attribute.id()),
+            field -> db.facts(e, field.a()).stream().anyMatch(own::withholds))) {
       if (!mayBeWithheld) {
         throw forbidden(place, "change " + attribute.ident() + " while it has a withheld value");
       }
@@ -124,6 +143,17 @@ final class WriteGuard {
     }
     for (int source : attribute.tupleAttributes()) {
       checkField(e, db.schema().attributeOf(source), place, false);
+    }
+  }
+
+  Withheld withheld() {
+    return policies.withheld(db);
+  }
+
+  /** Naming a withheld value tests a guess at it. */
+  void checkGuess(Place place) {
+    if (rights != null && !mayCorrect) {
+      throw forbidden(place, "try out the release of a value");
     }
   }
 
