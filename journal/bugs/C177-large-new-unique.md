@@ -20,11 +20,14 @@ Straight after the import, while the indexer was merging on the same cores, the 
 
 One more pass, outside the serial stage. A program that made such an attribute unique in one step must now take two.
 
-## Limit
-
-Attributes that become unique together share the room: each gets half of what the one before had. One that is under the limit, but over its share, is still read in the serial stage.
-So is one that outgrows a successor's smaller heap. To refuse by the share would have broken a migration of a dozen small attributes.
-
 ## Tests
 
 `EffortTest.norIsOneThatOutgrowsTheWritersMemory` and `moreMemoryAllowsMoreValues`.
+
+## Several attributes at once
+
+Each interim index had half the room of the one before, however little those held, so the thirteenth small one did not fit. They now draw on one count of free values.
+A large attribute that still finds no room is `overloaded`, and is not read in the serial stage. A survey passes over what its own transaction retracts, so a repair beside the constraint needs no scan there either.
+
+`EffortTest.severalAreNotReadInTheirTurnToBecomeUniqueTogether` now passes, beside `oneThatOthersHaveLeftNoRoomForIsNotReadInItsTurnEither`.
+A successor with a smaller heap, and a function's look-up, still read the attribute until the indexer has built its index.

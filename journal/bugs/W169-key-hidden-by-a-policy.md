@@ -14,7 +14,7 @@ The command chose between the two forms by a query of `db/txKey`, and took what 
 
 ## Fix
 
-It asks the writer, by inquiries with `attempt: -1`. If neither form is saved, it has the other one refused before it uses its own.
+It asks the writer, by inquiries with `attempt: -1`. A run of several first has the bare key refused, at an attempt so high that later runs know it for a mark, and use `K/1`.
 
 ## Not chosen
 
@@ -22,7 +22,7 @@ Always numbering would change the key of a lone transaction, which callers look 
 
 ## Cost
 
-With a caller's `--key`, four short calls in place of one query, and one stored refusal.
+With a caller's `--key`, up to three short calls in place of one query. A run of several stores one refusal.
 
 ## Tests
 

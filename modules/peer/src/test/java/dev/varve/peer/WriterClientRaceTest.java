@@ -125,7 +125,7 @@ class WriterClientRaceTest {
                 throw new OutOfMemoryError("as if");
               }
               CompletableFuture<?> reply = new CompletableFuture<>();
-              if (arguments[1].equals(TxProtocol.OFFER)) {
+              if (arguments[1].equals(TxProtocol.SEND)) {
                 attempts.add(reply);
               }
               return reply;

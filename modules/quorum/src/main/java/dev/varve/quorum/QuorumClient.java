@@ -28,7 +28,7 @@ public final class QuorumClient {
     QuorumCall.Electorate electorate = new QuorumCall.Electorate(host, view, config);
     TailClient tail = new TailClient(host, cluster);
     this.host = host;
-    this.log = new QuorumLog(electorate, tail);
+    this.log = new QuorumLog(electorate, tail, this::clockMicros);
     this.refs = new QuorumRefs(electorate, tail);
     this.admin = new GroupAdmin(electorate, refs);
   }

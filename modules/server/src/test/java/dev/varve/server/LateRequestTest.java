@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Connection;
 import dev.varve.api.Sender;
-import dev.varve.model.ErrorCode;
-import dev.varve.model.VarveException;
 import dev.varve.node.Embedded;
 import dev.varve.server.auth.Access;
 import dev.varve.server.http.ServerConfig;
@@ -17,7 +15,6 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -61,12 +58,12 @@ class LateRequestTest {
   }
 
   @Test
-  void oneThatHearsLateThatItNeedsTheAdminRoleIsNoNewerForThat(@TempDir Path dir) {
+  void anAdminsIsOfferedOnceWithItsTokenAndIsNoNewerForThat(@TempDir Path dir) {
     try (Connection varve = Embedded.open(dir.resolve("db"));
         TestServer other = new TestServer(dir.resolve("other"), varve, ServerConfig.defaults())) {
       varve.transact("[{:db/ident :x/y}]");
       Connection slow =
-          forbiddingAfter(
+          heldUpFor(
               varve,
               () -> {
                 assertThat(other.post("transact", SWAP).outcome()).isEqualTo("409 conflict");
@@ -80,14 +77,13 @@ class LateRequestTest {
     }
   }
 
-  /** Forbids every write without an admin's token, and says so only once something has happened. */
-  private static Connection forbiddingAfter(Connection varve, Runnable meanwhile) {
+  /** Passes a write on only once something has happened. */
+  private static Connection heldUpFor(Connection varve, Runnable meanwhile) {
     InvocationHandler handler =
         (_, method, args) -> {
-          if (args != null && args[0] instanceof Sender sender && sender.adminToken() == null) {
+          if (args != null && args[0] instanceof Sender sender) {
+            assertThat(sender.adminToken()).isNotNull();
             meanwhile.run();
-            return CompletableFuture.failedFuture(
-                new VarveException(ErrorCode.FORBIDDEN, "it needs the admin role"));
           }
           return method.invoke(varve, args);
         };

@@ -196,11 +196,12 @@ class SignInTest {
         Token.of(
             "temp", Access.ADMIN, secret, Instant.now().plusSeconds(600), List.of("north east")));
     assertThat(show(secret).at("groups")).isEqualTo(List.of("north east"));
-    assertThat(http.authenticator.isAdmin(http.access, secret)).isTrue();
+    assertThat(http.authenticator.isAdmin(http.access, secret, Duration.ZERO)).isTrue();
     assertThat(http.access.isAdminToken(secret)).as("to code that knows no expiry").isFalse();
     http.clockAhead = Duration.ofMinutes(10);
     assertThat(show(secret).text()).contains("unauthorized", "expired");
-    assertThat(http.authenticator.isAdmin(http.access, secret)).isFalse();
+    assertThat(http.authenticator.isAdmin(http.access, secret, Duration.ZERO)).isFalse();
+    assertThat(http.authenticator.isAdmin(http.access, secret, Duration.ofDays(1))).isTrue();
   }
 
   @Test

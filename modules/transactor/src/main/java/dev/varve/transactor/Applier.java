@@ -17,18 +17,17 @@ import dev.varve.storage.access.RevokedTokens;
 import dev.varve.tx.Verdicts;
 import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.tx.functions.StillRunning;
+import dev.varve.tx.protocol.TxProtocol;
 import dev.varve.tx.rules.Draft;
 import dev.varve.tx.rules.KeyIsSaved;
+import dev.varve.tx.rules.NotPrepared;
 import dev.varve.tx.rules.Plan;
 import dev.varve.tx.rules.RecentChanges;
 import dev.varve.tx.rules.Stamp;
 import dev.varve.tx.rules.TxRules;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -52,14 +51,10 @@ final class Applier implements AutoCloseable {
   /** What the serial stage takes in one piece. */
   sealed interface Work permits Attempt, ImportSession.Slice {}
 
-  private record Tried(@Nullable String key, long digest) {
-    static Tried of(Attempt attempt) {
-      return new Tried(attempt.request.key(), attempt.digest());
-    }
-  }
-
   private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
-  private static final Duration TRY_KEPT = Duration.ofSeconds(2);
+
+  /** Others' writes may spoil each survey before its turn. */
+  private static final int MOST_TURNS_MISSED = 5;
 
   /** How many attempts share one hand-over to the committer, at most. */
   private static final int BURST = 32;
@@ -92,7 +87,6 @@ final class Applier implements AutoCloseable {
   private final LongAdder rejudged;
   private final Queue<Work> ready = new ConcurrentLinkedQueue<>();
   private final Queue<ImportSession.Slice> slices = new ArrayDeque<>();
-  private final Map<Tried, CompletableFuture<?>> tries = new HashMap<>();
   private final AtomicBoolean drainIsDue = new AtomicBoolean();
   private final RecentChanges recent = new RecentChanges(RECENT_BITS);
   private final VarveException behind = Admission.writerIsBehind();
@@ -246,10 +240,7 @@ final class Applier implements AutoCloseable {
     for (int left = BURST; left > 0 && !isFull(group) && !isOver(startNs); left--) {
       Work work = mayBlock || isQuick(ready.peek()) ? ready.poll() : null;
       if (work instanceof Attempt attempt) {
-        refuseIfAbandoned(attempt);
-        Optional<VarveException> refusal = apply(attempt, group);
-        attempt.judgedNs = OptionalLong.of(host.nowNs());
-        attempt.judged.complete(refusal);
+        take(attempt, group);
       } else if (work instanceof ImportSession.Slice slice) {
         slices.add(slice);
       } else {
@@ -350,6 +341,29 @@ final class Applier implements AutoCloseable {
     }
   }
 
+  private void take(Attempt attempt, Group group) {
+    refuseIfAbandoned(attempt);
+    try {
+      Optional<VarveException> refusal = apply(attempt, group);
+      attempt.plan = null;
+      attempt.judgedNs = OptionalLong.of(host.nowNs());
+      attempt.judged.complete(refusal);
+    } catch (NotPrepared _) {
+      missTurn(attempt);
+      attempt.prepareAgain.run();
+    }
+  }
+
+  /** Lets its next preparation see all that came before it. */
+  private void missTurn(Attempt attempt) {
+    buffer.flush();
+    if (++attempt.turnsMissed > MOST_TURNS_MISSED) {
+      attempt.refusal =
+          new VarveException(
+              ErrorCode.OVERLOADED, "other writes keep changing what it has to check");
+    }
+  }
+
   /** Returns its refusal, if it has one. */
   private Optional<VarveException> apply(Attempt attempt, Group group) {
     CompletableFuture<TxResult> reply = attempt.reply;
@@ -364,13 +378,13 @@ final class Applier implements AutoCloseable {
       // An import has saved it meanwhile.
       group.onConfirm.add(_ -> retries.repeat(attempt, e.t()));
       return Optional.empty();
+    } catch (NotPrepared e) {
+      throw e;
     } catch (RuntimeException | StackOverflowError e) {
       VarveException refusal = refusal(attempt, e);
       group.onConfirm.add(
           _ -> once(binding(attempt, refusal), () -> reply.completeExceptionally(refusal), reply));
       return Optional.of(refusal);
-    } finally {
-      attempt.plan = null;
     }
     append(outcome, group);
     group.onCommit.add(() -> reply.complete(outcome.result()));
@@ -406,18 +420,18 @@ final class Applier implements AutoCloseable {
         slice.call.foundSaved(Ids.t(attempt.saved));
         continue;
       }
-      CompletableFuture<?> tried =
-          attempt.isWaitedFor || tries.isEmpty() ? null : tries.get(Tried.of(attempt));
-      if (tried != null) {
-        hold(slice, attempt, tried);
-        return group;
-      }
       TxRules.Outcome outcome;
       try {
         outcome = judge(attempt, group.end);
       } catch (StillRunning slow) {
-        remember(Tried.of(attempt), slow.end());
+        // An import's predicates cannot be tried ahead of its turn, so this counts as that try.
+        attempt.plan = null;
+        attempt.isWaitedFor = true;
         hold(slice, attempt, slow.end());
+        return group;
+      } catch (NotPrepared _) {
+        missTurn(attempt);
+        hold(slice, attempt, slice.prepareAgain(attempt));
         return group;
       } catch (RuntimeException | StackOverflowError e) {
         // A key that was saved just now is compared in the next session.
@@ -449,16 +463,11 @@ final class Applier implements AutoCloseable {
     Draft.prefetch(drafts, recent);
   }
 
-  /**
-   * An import's predicates cannot be tried ahead, since the transactions before theirs are not
-   * applied yet. So slow ones are left to end while others write, and count as that try.
-   */
-  private void hold(ImportSession.Slice slice, Attempt attempt, CompletableFuture<?> predicates) {
-    attempt.plan = null;
-    attempt.isWaitedFor = true;
+  /** Has an import wait for long work on its next attempt, while others write. */
+  private void hold(ImportSession.Slice slice, Attempt attempt, CompletableFuture<?> work) {
     slice.attempts.addFirst(attempt);
     slice.hold(true);
-    predicates.whenComplete((_, failure) ->
+    work.whenComplete((_, failure) ->
         run(() -> {
           if (failure != null) {
             Preparation.failed(attempt, VarveException.from(failure));
@@ -466,13 +475,6 @@ final class Applier implements AutoCloseable {
           slice.hold(false);
           scheduleDrain();
         }));
-  }
-
-  /** An importer may tire of waiting and begin another session, which then shares the try. */
-  private void remember(Tried request, CompletableFuture<?> predicates) {
-    tries.put(request, predicates);
-    predicates.whenComplete(
-        (_, _) -> host.schedule(TRY_KEPT, () -> run(() -> tries.remove(request))));
   }
 
   /**
@@ -519,12 +521,39 @@ final class Applier implements AutoCloseable {
         throw e;
       }
       requireAccess(attempt);
+      requireNonePending(attempt);
+      if (e.code() == ErrorCode.FORBIDDEN && attempt.hasUncheckedToken()) {
+        attempt.wantsAdmin = true;
+        throw new NotPrepared();
+      }
+      if (TxRules.isOverrun(e) || (attempt.plan != null && attempt.plan.wasSlow())) {
+        attempt.slowVerdict = e;
+      }
       throw guard.refuse(attempt, e);
     }
     requireAccess(attempt);
     guard.requireSentAnew(attempt);
     requireRoom(outcome.frame(), after);
     return outcome;
+  }
+
+  /** It may be at fault only for want of a transaction that its peer is still sending. */
+  private void requireNonePending(Attempt attempt) {
+    for (TxProtocol.Pending earlier : attempt.sending.call().after()) {
+      boolean isRefused = earlier.followsRefusal() && guard.hasRefused(earlier);
+      if (!isRefused && rules.savedAs(buffer.latest(), earlier.key()) == Ids.NONE) {
+        attempt.fate = Attempt.Fate.HANDED_BACK;
+        throw new VarveException(ErrorCode.UNAVAILABLE, "one whose key it names is still to come");
+      }
+    }
+  }
+
+  private void requireUnsaved(Attempt attempt) {
+    String key = attempt.request.key();
+    long saved = key == null ? Ids.NONE : rules.savedAs(buffer.latest(), key);
+    if (saved != Ids.NONE) {
+      throw new KeyIsSaved(Ids.t(saved));
+    }
   }
 
   /** A peer that knows no rights would go on showing the past to every token. */
@@ -542,11 +571,16 @@ final class Applier implements AutoCloseable {
       // Not final: the same request may be on its way through another peer.
       throw new VarveException(ErrorCode.UNAVAILABLE, "its sender's credentials have been revoked");
     }
-    if (attempt.tokenHash == null) {
+    if (attempt.sending.wasExpired()) {
+      throw new VarveException(
+          ErrorCode.UNAUTHORIZED, "the token has expired by the writer's clock");
+    }
+    String tokenHash = attempt.sending.tokenHash();
+    if (tokenHash == null) {
       return;
     }
     boolean isRecent = tokens.isRecent();
-    if (tokens.isRevoked(attempt.tokenHash)) {
+    if (tokens.isRevoked(tokenHash)) {
       throw new VarveException(ErrorCode.UNAUTHORIZED, "the token has been revoked");
     }
     if (!isRecent) {
@@ -569,8 +603,12 @@ final class Applier implements AutoCloseable {
   }
 
   private TxRules.Outcome applyRules(Attempt attempt, Position after) {
-    if (attempt.refusal != null) {
-      throw attempt.refusal;
+    VarveException refusal = attempt.refusal;
+    if (refusal != null) {
+      if (Verdicts.isVerdict(refusal) && attempt.saved == Ids.NONE) {
+        requireUnsaved(attempt);
+      }
+      throw refusal;
     }
     if (live.noveltyBytes() >= config.noveltyLimit(after)) {
       throw Admission.indexingIsBehind();
@@ -582,14 +620,17 @@ final class Applier implements AutoCloseable {
     }
     Db db = buffer.latest();
     Plan plan = attempt.plan;
-    if (plan == null || !plan.holdsAt(db, rulesT)) {
-      String key = attempt.request.key();
-      long saved = key == null ? Ids.NONE : rules.savedAs(db, key);
-      if (saved != Ids.NONE) {
-        throw new KeyIsSaved(Ids.t(saved));
+    if (plan != null && plan.refusal() != null) {
+      // After a missed turn its functions have seen a database that it could have followed.
+      if (attempt.turnsMissed == 0 && !plan.holdsAt(db, rulesT)) {
+        throw new NotPrepared();
       }
+    } else if (plan == null || !plan.holdsAt(db, rulesT)) {
+      requireUnsaved(attempt);
       plan = rules.plan(db, attempt.request, plan, attempt.author.viewer());
     }
+    attempt.plan = plan;
+    plan.surveys.mustBeAhead = true;
     return rules.apply(db, plan, stamp, recent, attempt.isWaitedFor);
   }
 
@@ -601,6 +642,7 @@ final class Applier implements AutoCloseable {
         || e.getCause() instanceof ClassNotFoundException
         || e.code() == ErrorCode.OVERLOADED
         || e.code() == ErrorCode.UNAUTHORIZED
+        || e.code() == ErrorCode.LOST_HISTORY
         || e.code() == ErrorCode.INTERNAL) {
       return e;
     }

@@ -20,7 +20,7 @@ final class Attempt implements Applier.Work {
   enum Fate {
     /** Its error says it all. */
     PLAIN,
-    /** Its ticket, that of an attempt which it names, or the list of tokens was too old. */
+    /** Its ticket or the list of tokens was too old, or one that it names is still to come. */
     HANDED_BACK,
     /** An attempt that it names met a passing failure. */
     FOLLOWING,
@@ -32,7 +32,10 @@ final class Attempt implements Applier.Work {
   final long number;
 
   final EncodedRequest request;
-  final Author author;
+
+  /** Becomes an admin once an admin's token that came with it has been checked. */
+  Author author;
+
   final Origin origin;
   final CompletableFuture<TxResult> reply = new CompletableFuture<>();
 
@@ -65,8 +68,19 @@ final class Attempt implements Applier.Work {
   /** The answer, unless the key turns out to be saved. */
   @Nullable VarveException refusal;
 
-  /** That of the token with which it came, if any. */
-  @Nullable String tokenHash;
+  Sending sending = Sending.PLAIN;
+
+  /** Whether the serial stage has found that it needs its admin's token checked. */
+  boolean wantsAdmin;
+
+  /** How often the serial stage has sent it back to be prepared on the database of its turn. */
+  int turnsMissed;
+
+  /** Does that, and offers it again. An import's attempts stay in their slice instead. */
+  Runnable prepareAgain = () -> {};
+
+  /** The rules' verdict, if that took so long that a resend must not start the work again. */
+  @Nullable VarveException slowVerdict;
 
   Fate fate = Fate.PLAIN;
 
@@ -114,6 +128,10 @@ final class Attempt implements Applier.Work {
 
   @Nullable Draft lastDraft() {
     return plan == null ? draft : plan.draft();
+  }
+
+  boolean hasUncheckedToken() {
+    return !author.admin() && sending.adminCheck() != null;
   }
 
   long digest() {

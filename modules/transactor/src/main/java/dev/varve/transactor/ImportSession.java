@@ -10,11 +10,16 @@ import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,13 +84,17 @@ final class ImportSession {
       return stopped;
     }
 
-    /** Tells whether its session waits for slow predicates, outside the serial stage. */
+    /** Tells whether its session waits for long work, outside the serial stage. */
     boolean isHeld() {
       return held;
     }
 
     void hold(boolean isHeld) {
       held = isHeld;
+    }
+
+    CompletableFuture<Unit> prepareAgain(Attempt attempt) {
+      return step(this, _ -> preparation.rehearseInTurn(attempt));
     }
 
     void refuse(VarveException why) {
@@ -100,6 +109,10 @@ final class ImportSession {
   private static final int SLICE_BYTES = 56 << 10;
   private static final int FETCHED_AHEAD = 96;
   private static final int REHEARSED_AHEAD = 6;
+
+  /** An importer has no more calls in flight. */
+  private static final int REPLIES_KEPT = 128;
+
   private static final Duration ROOM_POLL = Duration.ofMillis(20);
   private static final Duration ROOM_PATIENCE = Duration.ofSeconds(10);
 
@@ -115,7 +128,10 @@ final class ImportSession {
   // Guarded by this.
   private final List<CompletableFuture<Unit>> lastJudged = new ArrayList<>();
   private CompletableFuture<?> lastOffered = Unit.done();
+  private final Map<Long, CompletableFuture<TxProtocol.Loaded>> replies = new HashMap<>();
   private long calls;
+
+  private final Map<Call, List<EncodedRequest>> unanswered = new ConcurrentHashMap<>();
 
   private volatile boolean stopped;
 
@@ -155,9 +171,12 @@ final class ImportSession {
       reply.completeExceptionally(startAgain());
       return;
     }
-    calls++;
+    replies.remove(calls - REPLIES_KEPT);
+    replies.put(calls++, reply);
     BooleanSupplier isStopped = () -> stopped;
     Call call = new Call(reply);
+    unanswered.put(call, load.requests());
+    reply.whenComplete((_, _) -> unanswered.remove(call));
     Slice slice = new Slice(call);
     for (EncodedRequest request : load.requests()) {
       if (slice.attempts.size() == SLICE_ATTEMPTS || slice.bytes >= SLICE_BYTES) {
@@ -172,6 +191,26 @@ final class ImportSession {
     }
     slice.endsCall = true;
     start(slice);
+  }
+
+  /** Returns the reply to one of the last calls that it has taken. */
+  synchronized CompletableFuture<TxProtocol.Loaded> reply(long call) {
+    CompletableFuture<TxProtocol.Loaded> reply = replies.get(call);
+    if (reply == null) {
+      throw startAgain();
+    }
+    return reply;
+  }
+
+  boolean isIdle() {
+    return unanswered.isEmpty();
+  }
+
+  /** Returns the replies that are still to come to calls with any of some keys. */
+  Stream<CompletableFuture<TxProtocol.Loaded>> callsWith(Set<String> keys) {
+    return unanswered.entrySet().stream()
+        .filter(call -> call.getValue().stream().anyMatch(request -> keys.contains(request.key())))
+        .map(call -> call.getKey().reply);
   }
 
   private void start(Slice slice) {

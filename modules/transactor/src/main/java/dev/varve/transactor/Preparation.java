@@ -246,7 +246,7 @@ final class Preparation {
         () -> {
           if (rules.readsOnlyMemory(db, plan)) {
             attempt.plan = plan;
-            rules.rehearse(db, plan, recent);
+            rules.rehearse(db, plan, recent, attempt.author, false);
             attempt.draft = plan.draft();
             attempt.plan = attempt.draft == null ? plan : null;
           }
@@ -262,6 +262,17 @@ final class Preparation {
   /** Rehearses one that waits for no other, and so tries its predicates too. */
   void rehearseAlone(Attempt attempt) {
     rehearse(List.of(attempt), true);
+  }
+
+  /** Rehearses one that the serial stage has sent back. Functions that refused it run again. */
+  void rehearseInTurn(Attempt attempt) {
+    Plan plan = attempt.plan;
+    if (plan != null
+        && plan.refusal() != null
+        && !plan.holdsAt(latest.get(), lastRulesT.getAsLong())) {
+      attempt.plan = null;
+    }
+    rehearse(List.of(attempt), attempt.isWaitedFor);
   }
 
   private void rehearse(List<Attempt> attempts, boolean mayBeNext) {
@@ -284,7 +295,7 @@ final class Preparation {
       plan = rules.plan(db, attempt.request, plan, attempt.author.viewer());
       attempt.plan = plan;
     }
-    rules.rehearse(db, plan, recent, mayBeNext);
+    rules.rehearse(db, plan, recent, attempt.author, mayBeNext);
   }
 
   private static void tentatively(Attempt attempt, Runnable step) {

@@ -12,7 +12,9 @@ import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.Author;
 import dev.varve.tx.protocol.TxProtocol;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * commit. A {@link Origin.Numbered numbered} one shows that by a higher number than any that was
  * refused, and a {@link Origin.Call call} by having begun after the last refusal.
  *
- * <p>Only the serial stage calls {@link #refuse} and {@link #requireSentAnew}. The rest is
- * thread-safe.
+ * <p>Only the serial stage calls {@link #refuse}, {@link #hasRefused} and {@link #requireSentAnew}.
+ * The rest is thread-safe.
  */
 final class RefusalGuard {
   /**
@@ -37,8 +39,12 @@ final class RefusalGuard {
   /** A few refusals that quote long values would otherwise hold up all others. */
   private static final int LONGEST_KEPT_BYTES = 4096;
 
+  private static final int KEPT_CHARACTERS = 500;
+  private static final int MOST_REFUSED_CALLS = 1 << 15;
+
   final Tickets tickets;
   private final Refusals refusals;
+  private final SequencedSet<Long> refusedCalls = new LinkedHashSet<>();
 
   RefusalGuard(Tickets tickets, Refusals refusals) {
     this.tickets = tickets;
@@ -144,6 +150,15 @@ final class RefusalGuard {
     return refusals.store(attempt.refusalNumber);
   }
 
+  /** Tells whether this writer has lately refused a call, of which its peer may not have heard. */
+  boolean hasRefused(TxProtocol.Pending call) {
+    return refusedCalls.contains(callHash(call.key(), call.call()));
+  }
+
+  private static long callHash(String key, long call) {
+    return Hashing.xxh3_64().hashLongLongToLong(Name.hashOf(key), call);
+  }
+
   private long lastRefusal(Attempt attempt, String key) {
     return tickets.hasRefused()
         ? tickets.lastRefusal(Name.hashOf(key), attempt.author.admin())
@@ -184,7 +199,10 @@ final class RefusalGuard {
   private VarveException note(
       Attempt attempt, String key, VarveException refusal, boolean keepsReply) {
     Name name = Name.of(key);
-    boolean bindsAdmins = refusal.code() != ErrorCode.FORBIDDEN || attempt.author.admin();
+    boolean bindsAdmins =
+        refusal.code() != ErrorCode.FORBIDDEN
+            || attempt.author.admin()
+            || attempt.sending.isOnlyOffer();
     if (!(attempt.origin instanceof Origin.Call call) || call.shared()) {
       attempt.refusalNumber =
           refusals.add(
@@ -193,12 +211,31 @@ final class RefusalGuard {
     }
     // Only now, so that a lookup which began after this moment finds it.
     tickets.noteRefusal(name.hash(), bindsAdmins);
+    refusedCalls.add(callHash(key, attempt.sending.call().id()));
+    if (refusedCalls.size() > MOST_REFUSED_CALLS) {
+      refusedCalls.removeFirst();
+    }
     return refusal;
   }
 
   private static @Nullable Row reply(long request, VarveException refusal) {
     byte[] told = REFUSALS.encode(TxProtocol.Refusal.of(refusal));
+    if (told.length > LONGEST_KEPT_BYTES) {
+      told = REFUSALS.encode(shortened(TxProtocol.Refusal.of(refusal)));
+    }
     return told.length > LONGEST_KEPT_BYTES ? null : new Row(request, told);
+  }
+
+  /** Keeps the code, the reason and the place, and leaves out the values. */
+  private static TxProtocol.Refusal shortened(TxProtocol.Refusal whole) {
+    int[] start = whole.message().codePoints().limit(KEPT_CHARACTERS).toArray();
+    ConflictException.Detail detail = whole.conflict();
+    return new TxProtocol.Refusal(
+        whole.code(),
+        new String(start, 0, start.length) + " (the rest of this refusal was too long to keep)",
+        detail == null
+            ? null
+            : new ConflictException.Detail(detail.reason(), detail.path(), null, null));
   }
 
   /** A call that may or may not be older than the refusal is handed back for a newer ticket. */

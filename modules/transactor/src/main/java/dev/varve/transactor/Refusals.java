@@ -72,6 +72,7 @@ final class Refusals implements AutoCloseable {
       WritersRefs refs,
       SegmentStore store,
       RefusalFilters filters,
+      LogClock clock,
       RefusalConfig config) {
     this.host = host;
     this.config = config;
@@ -81,8 +82,8 @@ final class Refusals implements AutoCloseable {
     this.journal =
         new RefusalJournal(
             host, refs, config.pageBytes(), host.await(head), tables.listed().firstPage());
-    this.cipher = new ReplyCipher(host, store);
-    this.expiry = new ReplyExpiry(host);
+    this.cipher = new ReplyCipher(host, store, clock);
+    this.expiry = new ReplyExpiry(host, clock);
     this.compactor =
         new RefusalCompactor(host, store, tables, filters, expiry, config.keysPerPart());
     this.queue = new RefusalQueue(host, this::awaitJournal, this::append);

@@ -57,11 +57,13 @@ final class ReplyCipher {
 
   private final Host host;
   private final SegmentStore store;
+  private final LogClock clock;
   private final Map<Period, byte[]> secrets = new ConcurrentHashMap<>();
   private volatile @Nullable Period current;
   private long begunNs;
 
-  ReplyCipher(Host host, SegmentStore store) {
+  ReplyCipher(Host host, SegmentStore store, LogClock clock) {
+    this.clock = clock;
     this.host = host;
     this.store = store;
   }
@@ -71,7 +73,7 @@ final class ReplyCipher {
   }
 
   long untilMicros() {
-    return host.wallMicros() + TimeUnit.MICROSECONDS.convert(LIFE);
+    return clock.micros() + TimeUnit.MICROSECONDS.convert(LIFE);
   }
 
   /** Blocks when a period begins. */

@@ -7,20 +7,25 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Tells when stored replies have had their time. The wall clock is read once for each date, and a
- * timer counts from there, so a clock that jumps later neither cuts that short nor prolongs it.
- * Thread-safe.
+ * Tells when stored replies have had their time. The {@link LogClock} is read once for each date,
+ * and a timer counts from there, so a clock that jumps later neither cuts that short nor prolongs
+ * it. Thread-safe.
  */
 final class ReplyExpiry {
   private final Host host;
+  private final LogClock clock;
   private final Map<Long, Long> dueNs = new ConcurrentHashMap<>();
 
-  ReplyExpiry(Host host) {
+  ReplyExpiry(Host host, LogClock clock) {
+    this.clock = clock;
     this.host = host;
   }
 
   boolean hasPassed(long untilMicros) {
-    long due = dueNs.computeIfAbsent(untilMicros, this::dueNs);
+    Long due = dueNs.get(untilMicros);
+    if (due == null) {
+      due = dueNs.merge(untilMicros, dueNs(untilMicros), (first, _) -> first);
+    }
     return host.nowNs() - due >= 0;
   }
 
@@ -29,7 +34,7 @@ final class ReplyExpiry {
   }
 
   private long dueNs(long untilMicros) {
-    long leftNs = TimeUnit.MICROSECONDS.toNanos(untilMicros - host.wallMicros());
+    long leftNs = TimeUnit.MICROSECONDS.toNanos(untilMicros - clock.micros());
     return host.nowNs() + Math.clamp(leftNs, 0, ReplyCipher.LIFE.toNanos());
   }
 }

@@ -14,6 +14,7 @@ import dev.varve.tx.rules.KeyIsSaved;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -75,11 +76,17 @@ final class Retries {
   /** Refuses each attempt whose key is saved with another request. Blocks. */
   void check(List<Attempt> attempts) {
     List<Attempt> saved = attempts.stream().filter(attempt -> attempt.saved != Ids.NONE).toList();
-    List<CompletableFuture<Frame>> firsts =
-        saved.stream().map(attempt -> frames.get(Ids.t(attempt.saved))).toList();
+    // Each frame is let go as it arrives, since short requests may have become very long ones.
+    List<CompletableFuture<Optional<ConflictException>>> reuses =
+        saved.stream()
+            .map(attempt ->
+                frames
+                    .get(Ids.t(attempt.saved))
+                    .thenApply(first -> Optional.ofNullable(reuse(attempt, first))))
+            .toList();
     repeated.add(saved.size());
     for (int i = 0; i < saved.size(); i++) {
-      saved.get(i).refusal = reuse(saved.get(i), host.await(firsts.get(i)));
+      saved.get(i).refusal = host.await(reuses.get(i)).orElse(null);
     }
   }
 

@@ -7,18 +7,19 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys whose last attempt was sent back with no verdict, and which their peers will send again.
- * An attempt that names one is sent back too, or it would be refused for a key that is still to be
- * saved. Thread-safe.
+ * The keys whose last attempt was sent back with no verdict, and which are to be sent again. An
+ * attempt that names one is sent back too, or it would be refused for a key that is still to be
+ * saved. This serves chains that pass through several peers, or through one of an earlier release.
+ * Any other peer lists in each offer what it is still sending. Thread-safe.
  */
 final class Returns {
   /**
    * How an attempt was sent back.
    *
-   * @param handedBack whether its peer sends it again at once, and not after a rest
-   * @param untilNs when the first of its chain is taken to have been given up
+   * @param promptUntilNs until when those that name it may be sent again at once, with no rest
+   * @param untilNs when the first of its chain has been given up by its peer
    */
-  record Return(boolean handedBack, long untilNs) {}
+  record Return(long promptUntilNs, long untilNs) {}
 
   /** A peer rests for a second at most. */
   private static final long PATIENCE_NS = Duration.ofSeconds(3).toNanos();
@@ -34,8 +35,15 @@ final class Returns {
     this.clockNs = clockNs;
   }
 
-  Return now(boolean handedBack) {
-    return new Return(handedBack, clockNs.getAsLong() + PATIENCE_NS);
+  /** Takes how much longer its caller waits, where that is known. */
+  Return now(boolean handedBack, long leftNs) {
+    long nowNs = clockNs.getAsLong();
+    return new Return(
+        handedBack ? nowNs + PATIENCE_NS : nowNs, nowNs + Math.max(PATIENCE_NS, leftNs));
+  }
+
+  boolean isPrompt(Return how) {
+    return clockNs.getAsLong() - how.promptUntilNs < 0;
   }
 
   /** Notes how a key's attempt was sent back, or with null that it was not. */

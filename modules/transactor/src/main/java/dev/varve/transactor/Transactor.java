@@ -13,25 +13,19 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.IdRanges;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
-import dev.varve.model.Viewer;
 import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Network;
-import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.LogStore;
 import dev.varve.storage.LogWriter;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
 import dev.varve.storage.SegmentStore;
-import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.RevokedTokens;
-import dev.varve.storage.tail.TailClient;
-import dev.varve.tx.Author;
 import dev.varve.tx.cache.CurrentValueCache;
-import dev.varve.tx.protocol.AdminProtocol;
 import dev.varve.tx.protocol.SavedKeys;
 import dev.varve.tx.protocol.TxProtocol;
 import dev.varve.tx.rules.TxRules;
@@ -182,34 +176,11 @@ public final class Transactor implements AutoCloseable {
 
   private void serve() {
     Network network = host.network();
-    network.serve(
-        TxProtocol.OFFER, (caller, offer) -> offer(caller, offer, null, null, null, null));
-    network.serve(
-        TxProtocol.FORWARDED,
-        (caller, call) ->
-            offer(
-                caller,
-                call.relayed().offer(),
-                call.relayed().attempt(),
-                call.relayed().adminToken(),
-                call.tokenHash(),
-                call.tokenHash() == null ? null : Author.UNDESCRIBED));
-    network.serve(
-        TxProtocol.FOR_VIEWER,
-        (caller, call) ->
-            offer(
-                caller,
-                call.offer(),
-                call.attempt(),
-                call.adminToken(),
-                call.tokenHash(),
-                call.viewer()));
-    network.serve(
-        AdminProtocol.OFFER,
-        (caller, asked) -> offer(caller, asked.offer(), null, asked.token(), null, null));
+    new Offers(host, refs, tokens, this::writing).serve();
     network.serve(TxProtocol.TICKET, (_, _) -> writing().ticket());
     network.serve(
-        TxProtocol.LOAD, (caller, load) -> writing().load(load, author(caller, null, null)));
+        TxProtocol.LOAD, (caller, load) -> writing().load(load, Offers.author(caller, null, null)));
+    network.serve(TxProtocol.AWAIT_LOAD, (_, call) -> writing().awaitLoad(call));
     network.serve(SavedKeys.FIND, (_, keys) -> keys.findIn(newest(), host));
     network.serve(SavedKeys.DIGESTS, (_, keys) -> writing().digests(keys));
     network.serve(TxProtocol.HAIL, (_, hail) -> detector.hailed(hail));
@@ -280,53 +251,6 @@ public final class Transactor implements AutoCloseable {
           : standby();
     }
     return writing;
-  }
-
-  /** The peer's word for a token is not taken, or any peer's credentials would be an admin's. */
-  private CompletableFuture<TxProtocol.Answer> offer(
-      Network.Caller caller,
-      TxProtocol.Offer offer,
-      @Nullable Long attempt,
-      @Nullable String adminToken,
-      @Nullable String tokenHash,
-      @Nullable Viewer viewer) {
-    TxProtocol.Submit submit = offer.submit();
-    Author author = author(caller, submit.onBehalfOf(), viewer);
-    WriterTerm writing = writing(submit);
-    CompletableFuture<Unit> informed =
-        tokenHash == null || tokens.isRecent() ? Unit.done() : tokens.refresh();
-    if (adminToken == null) {
-      return writing.offer(offer, attempt, author, tokenHash, informed);
-    }
-    CompletableFuture<?> cleared =
-        new TailClient(host, cluster)
-            .peek(AccessList.REF)
-            .thenAccept(ref -> {
-              if (!author.admin() && !tokens.isAdmin(AccessList.of(ref), adminToken)) {
-                throw new VarveException(
-                    ErrorCode.FORBIDDEN,
-                    "the cluster has no such admin token. After an upgrade, run \"varve token sync\"");
-              }
-            })
-            .thenCompose(_ -> informed);
-    // It takes its place among the arrivals now, since the next may name its key.
-    CompletableFuture<TxProtocol.Answer> answer =
-        writing.offer(
-            offer,
-            attempt,
-            new Author(author.name(), true, author.isRevoked(), viewer),
-            tokenHash,
-            cleared);
-    return cleared.thenCompose(_ -> answer);
-  }
-
-  private static Author author(
-      Network.Caller caller, @Nullable String client, @Nullable Viewer viewer) {
-    return new Author(
-        client == null ? caller.name() : caller.name() + "/" + client,
-        caller.role() == Role.ADMIN,
-        caller.isRevoked(),
-        viewer);
   }
 
   private WriterTerm writing() {
@@ -502,6 +426,7 @@ public final class Transactor implements AutoCloseable {
                     new WritersRefs(host, refs, writer.epoch()),
                     segments,
                     refusalFilters,
+                    new LogClock(host, log::clockMicros),
                     config.refusals()));
         // It may have been frozen while a certificate was revoked, and those go by the list it has.
         CompletableFuture<Unit> informed = tokens.isRecent() ? Unit.done() : tokens.refresh();

@@ -3,7 +3,6 @@ package dev.varve.transactor;
 import dev.varve.db.LiveDb;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
-import dev.varve.model.Keyword;
 import dev.varve.model.Position;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
@@ -14,12 +13,12 @@ import dev.varve.tx.Author;
 import dev.varve.tx.Verdicts;
 import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.protocol.NamedKeys;
 import dev.varve.tx.protocol.SavedKeys;
 import dev.varve.tx.protocol.TxProtocol;
 import dev.varve.tx.rules.TxRules;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -51,9 +50,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("UndefinedEquals") // Replies are told apart by identity.
 final class WriterTerm {
-  /** How many imports are followed at once. One that is pushed out starts again. */
-  private static final int MOST_LOADS = 64;
-
   /** Enough to hide two round trips to storage at the highest rate. */
   private static final int PREPARED_AT_ONCE = 256;
 
@@ -63,8 +59,8 @@ final class WriterTerm {
   /** With more unanswered, about 25 requests, work is spread over the cores. */
   private static final int QUIET_BYTES = 32 << 10;
 
-  private static final List<Object> KEY_NAMES =
-      Arrays.asList("db/txKey", ":db/txKey", new Keyword("db/txKey"));
+  /** How long an importer that asks after a slow call waits to hear that it is still running. */
+  private static final Duration LOAD_POLL = Duration.ofSeconds(5);
 
   private final Host host;
   private final long epoch;
@@ -80,6 +76,7 @@ final class WriterTerm {
   private final Tickets tickets;
   private final Admission admission;
   private final Returns returns;
+  private final ImportSessions loads = new ImportSessions();
   private final LongConsumer replyNs;
   private final LongAdder notAdmitted;
   private final PreparationLimiter planning;
@@ -93,7 +90,6 @@ final class WriterTerm {
   private final Map<CompletableFuture<?>, Function<String, VarveException>> unanswered =
       new LinkedHashMap<>();
   private final Map<String, Attempt> lastByKey = new HashMap<>();
-  private final LinkedHashMap<String, ImportSession> loads = new LinkedHashMap<>();
   private boolean open = true;
 
   WriterTerm(
@@ -164,10 +160,10 @@ final class WriterTerm {
       TxProtocol.Offer offer,
       @Nullable Long number,
       Author author,
-      @Nullable String tokenHash,
+      Sending sending,
       CompletableFuture<?> cleared) {
     if (!tickets.isOwn(offer.ticket())) {
-      returns.note(offer.submit().encoded().key(), returns.now(true));
+      returns.note(offer.submit().encoded().key(), returns.now(true, sending.call().leftNs()));
       return CompletableFuture.completedFuture(new TxProtocol.Answer(tickets.issue(), null, null));
     }
     boolean isKeyless = offer.waitedNs() == TxProtocol.Offer.ONLY_CALL;
@@ -182,7 +178,7 @@ final class WriterTerm {
         number == null || isKeyless
             ? tickets.origin(offer.ticket(), offer.waitedNs())
             : new Origin.Numbered(number);
-    Attempt attempt = admit(offer.submit().encoded(), author, origin, tokenHash, cleared);
+    Attempt attempt = admit(offer.submit().encoded(), author, origin, sending, cleared);
     return attempt.released.handle((result, failure) ->
         failure == null
             ? new TxProtocol.Answer(tickets.issue(), result, null)
@@ -207,7 +203,7 @@ final class WriterTerm {
       EncodedRequest request,
       Author author,
       Origin origin,
-      @Nullable String tokenHash,
+      Sending sending,
       CompletableFuture<?> cleared) {
     long arrivedNs = host.nowNs();
     String key = request.key();
@@ -228,7 +224,11 @@ final class WriterTerm {
           case Admission.Drop _ ->
               throw Retries.unknown("the transactor is too busy to look for an earlier attempt");
         };
-    attempt.tokenHash = tokenHash;
+    attempt.sending = sending;
+    attempt.prepareAgain = () -> prepareAgain(attempt);
+    if (attempt.refusal == null && origin.equals(new Origin.Numbered(TxProtocol.Relayed.INQUIRY))) {
+      attempt.refusal = VarveException.invalid("an inquiry asks only about its key");
+    }
     enter(attempt);
     attempt.judged.thenAccept(refusal -> {
       returns.note(key, refusal.map(e -> returnOf(attempt, e)).orElse(null));
@@ -243,7 +243,7 @@ final class WriterTerm {
           // Or each of a queue of resends would wait for the log in turn.
           retries.repeat(attempt, earlier, saved);
         } else {
-          inheritOverrun(attempt, earlier);
+          shareSlowVerdict(attempt, earlier);
           startOnce(cleared, attempt, delayNs);
         }
       });
@@ -276,29 +276,37 @@ final class WriterTerm {
   }
 
   /**
-   * An overrun can take longer than a peer waits for one attempt. If each resend ran the functions
-   * again, none would be answered in time.
+   * A verdict can take longer than a caller waits, so a resend that came meanwhile gets it too. A
+   * numbered one finds it among the stored replies instead.
    */
-  private static void inheritOverrun(Attempt attempt, Attempt earlier) {
-    VarveException refusal = earlier.refusal;
+  private static void shareSlowVerdict(Attempt attempt, Attempt earlier) {
     if (attempt.refusal == null
-        && refusal != null
-        && TxRules.isOverrun(refusal)
-        && attempt.digest() == earlier.digest()) {
-      attempt.refusal = refusal;
+        && earlier.slowVerdict != null
+        && attempt.origin instanceof Origin.Call
+        && earlier.origin instanceof Origin.Call
+        && attempt.digest() == earlier.digest()
+        && (earlier.author.admin()
+            || earlier.slowVerdict.code() != ErrorCode.FORBIDDEN
+            || !attempt.hasUncheckedToken())
+        && attempt.author.name().equals(earlier.author.name())
+        && Objects.equals(attempt.author.viewer(), earlier.author.viewer())) {
+      attempt.refusal = earlier.slowVerdict;
+      attempt.slowVerdict = earlier.slowVerdict;
     }
   }
 
-  /** Returns null for a refusal that a peer passes on to its caller. */
+  /** Returns null unless its peer or its caller is to send it again. */
   private Returns.@Nullable Return returnOf(Attempt attempt, VarveException refusal) {
     if (attempt.follows != null) {
       return attempt.follows;
     }
+    TxProtocol.Call call = attempt.sending.call();
     boolean isResent =
         attempt.fate != Attempt.Fate.OVERTAKEN
             && (refusal.code() == ErrorCode.UNAVAILABLE
-                || refusal.code() == ErrorCode.UNKNOWN_OUTCOME);
-    return isResent ? returns.now(attempt.fate == Attempt.Fate.HANDED_BACK) : null;
+                || refusal.code() == ErrorCode.UNKNOWN_OUTCOME
+                || refusal.code() == ErrorCode.OVERLOADED);
+    return isResent ? returns.now(attempt.fate == Attempt.Fate.HANDED_BACK, call.leftNs()) : null;
   }
 
   CompletableFuture<TxProtocol.Loaded> load(TxProtocol.Load call, Author author) {
@@ -311,7 +319,18 @@ final class WriterTerm {
     }
     CompletableFuture<TxProtocol.Loaded> reply = expect(Retries::unknown);
     try {
-      ImportSession load = session(call, author);
+      ImportSession load =
+          loads.of(
+              call,
+              () ->
+                  new ImportSession(
+                      host,
+                      call.session(),
+                      author,
+                      preparation,
+                      applier,
+                      retries,
+                      this::hasRoomToLoad));
       Admission.Admit admitted = admission.admitLoad(bytes);
       reply.whenComplete((_, _) -> admission.release(admitted));
       load.take(call, reply);
@@ -321,33 +340,21 @@ final class WriterTerm {
     return reply;
   }
 
+  CompletableFuture<TxProtocol.Awaited> awaitLoad(TxProtocol.LoadName call) {
+    CompletableFuture<TxProtocol.Loaded> reply =
+        loads.find(call.name(), call.session()).reply(call.call());
+    return CompletableFuture.anyOf(reply, host.delay(LOAD_POLL))
+        .thenApply(_ -> new TxProtocol.Awaited(reply.isDone() ? reply.join() : null));
+  }
+
+  /** Waits for any earlier run that is still saving these keys, so that a new one sees its work. */
   CompletableFuture<SavedKeys.Digests> digests(SavedKeys keys) {
     return host.spawn(() -> {
+      host.await(loads.answered(keys.keys()));
       long[] found = host.await(keys.findIn(live.latest(), host));
       host.await(settled());
       return retries.digests(found);
     });
-  }
-
-  private synchronized ImportSession session(TxProtocol.Load call, Author author) {
-    ImportSession load = loads.get(call.name());
-    if (load != null && load.session == call.session()) {
-      return load;
-    }
-    if (call.call() != 0) {
-      throw ImportSession.startAgain();
-    }
-    if (load != null) {
-      load.stop();
-    }
-    load =
-        new ImportSession(
-            host, call.session(), author, preparation, applier, retries, this::hasRoomToLoad);
-    loads.putLast(call.name(), load);
-    if (loads.size() > MOST_LOADS) {
-      loads.pollFirstEntry().getValue().stop();
-    }
-    return load;
   }
 
   /** An import stops short of slowing other writes. */
@@ -399,7 +406,7 @@ final class WriterTerm {
       open = false;
       left = new LinkedHashMap<>(unanswered);
       unanswered.clear();
-      loads.values().forEach(ImportSession::stop);
+      loads.stop();
     }
     left.forEach(
         (reply, error) -> reply.completeExceptionally(error.apply(stopped() + ": " + cause)));
@@ -455,12 +462,53 @@ final class WriterTerm {
 
   private void startOnce(CompletableFuture<?> cleared, Attempt attempt, long delayNs) {
     cleared.whenComplete((_, failure) -> {
-      if (failure == null) {
+      if (failure != null) {
+        attempt.reply.completeExceptionally(failure);
+      } else if (attempt.sending.isOnlyOffer() || !attempt.hasUncheckedToken()) {
         start(attempt, delayNs);
       } else {
-        attempt.reply.completeExceptionally(failure);
+        // It may follow a refusal that only an admin can pass.
+        checkAdmin(attempt).thenRun(() -> start(attempt, delayNs));
       }
     });
+  }
+
+  /** Makes an attempt an admin's, or gives it the refusal that it gets unless its key is saved. */
+  private static CompletableFuture<Unit> checkAdmin(Attempt attempt) {
+    return Objects.requireNonNull(attempt.sending.adminCheck())
+        .get()
+        .handle((_, failure) -> {
+          Author author = attempt.author;
+          if (failure == null) {
+            attempt.author = new Author(author.name(), true, author.isRevoked(), author.viewer());
+          } else {
+            attempt.refusal = VarveException.from(failure);
+          }
+          return Unit.UNIT;
+        });
+  }
+
+  /** It keeps its place before those with its key, and those that name it. */
+  private void prepareAgain(Attempt attempt) {
+    preparation
+        .spawn(
+            attempt.request.body().length,
+            () -> {
+              if (attempt.wantsAdmin && attempt.hasUncheckedToken()) {
+                attempt.refusal = attempt.slowVerdict;
+                attempt.past = null;
+                host.await(checkAdmin(attempt));
+                if (attempt.refusal == null && !guard.isKnown(attempt)) {
+                  lookUpRefusals(attempt);
+                }
+              }
+              preparation.rehearseInTurn(attempt);
+              applier.offer(attempt);
+            })
+        .exceptionally(failure -> {
+          failToPrepare(attempt, failure);
+          return Unit.UNIT;
+        });
   }
 
   private void start(Attempt attempt, long delayNs) {
@@ -485,7 +533,7 @@ final class WriterTerm {
             && !attempt.reply.isDone()
             && admission.queuedBytes() <= QUIET_BYTES
             && guard.isKnown(attempt)
-            && preparation.prepareAtOnce(attempt, request -> findKeys(request.data(), named));
+            && preparation.prepareAtOnce(attempt, request -> named.addAll(NamedKeys.in(request)));
     if (prepared) {
       offerInOrder(attempt, named);
     }
@@ -496,7 +544,7 @@ final class WriterTerm {
   private void plan(Attempt attempt) {
     attempt.startedNs = OptionalLong.of(host.nowNs());
     List<String> named = new ArrayList<>(0);
-    Consumer<TxRequest> decoded = request -> findKeys(request.data(), named);
+    Consumer<TxRequest> decoded = request -> named.addAll(NamedKeys.in(request));
     boolean isKnown = guard.isKnown(attempt);
     if (isKnown && preparation.planIfKnown(attempt, decoded)) {
       rehearse(attempt, named);
@@ -518,8 +566,9 @@ final class WriterTerm {
     try {
       VarveException told =
           guard.lookUp(attempt, Objects.requireNonNull(attempt.request.key())).told();
-      if (told != null && told.code() == ErrorCode.TOO_LARGE) {
-        // It would be told the same after its functions had run, and that may take too long.
+      if (told != null) {
+        // It would be told the same after its functions or surveys had run, and that may take too
+        // long.
         attempt.refusal = told;
       }
     } catch (VarveException e) {
@@ -535,6 +584,11 @@ final class WriterTerm {
   private void offerInOrder(Attempt attempt, List<String> named) {
     attempt.preparedNs = OptionalLong.of(host.nowNs());
     if (named.isEmpty()) {
+      VarveException refusal = attempt.plan == null ? null : attempt.plan.refusal();
+      if (refusal != null) {
+        // It waited for no other, so an overrun counts whatever has been written since.
+        Preparation.failed(attempt, refusal);
+      }
       applier.offer(attempt);
     } else {
       judged(named, attempt.number).thenRun(() -> offerAfter(attempt, named));
@@ -542,10 +596,11 @@ final class WriterTerm {
   }
 
   private void offerAfter(Attempt attempt, List<String> named) {
+    attempt.sending.call().after().forEach(pending -> named.removeIf(pending.key()::equals));
     Returns.Return before = attempt.saved == Ids.NONE ? returns.among(named) : null;
     if (before != null && attempt.refusal == null) {
       attempt.follows = before;
-      attempt.fate = before.handedBack() ? Attempt.Fate.HANDED_BACK : Attempt.Fate.FOLLOWING;
+      attempt.fate = returns.isPrompt(before) ? Attempt.Fate.HANDED_BACK : Attempt.Fate.FOLLOWING;
       attempt.refusal = unavailable("a transaction whose key it names is still to be sent again");
     }
     applier.offer(attempt);
@@ -563,7 +618,8 @@ final class WriterTerm {
       }
       VarveException refusal = attempt.refusal;
       if (refusal != null && isBackPressure(refusal, attempt)) {
-        attempt.reply.completeExceptionally(refusal);
+        // A successor may have saved its key, unless the log confirms that there is none.
+        committer.confirm(_ -> attempt.reply.completeExceptionally(refusal));
         return Unit.done();
       }
       return preparation
@@ -582,24 +638,9 @@ final class WriterTerm {
         Retries.unknown("the transactor could not read from storage: " + e.getMessage()));
   }
 
-  /** Tells whether a refusal says nothing of the database, and so need not wait for storage. */
+  /** Tells whether a refusal says nothing of the database, and so needs no preparation. */
   private boolean isBackPressure(VarveException refusal, Attempt attempt) {
     return refusal.code() == ErrorCode.OVERLOADED && preparation.isCertainlyUnsaved(attempt);
-  }
-
-  /** Finds lookup refs on keys without the schema, which may itself be still in flight. */
-  private static void findKeys(@Nullable Object data, List<String> keys) {
-    if (data instanceof Map<?, ?> map) {
-      map.values().forEach(value -> findKeys(value, keys));
-    } else if (data instanceof List<?> list) {
-      if (list.size() == 2
-          && list.get(1) instanceof String key
-          && KEY_NAMES.contains(list.get(0))) {
-        keys.add(key);
-      } else {
-        list.forEach(item -> findKeys(item, keys));
-      }
-    }
   }
 
   private String stopped() {

@@ -77,6 +77,11 @@ final class DistantLog implements LogStore {
   }
 
   @Override
+  public CompletableFuture<Long> clockMicros() {
+    return call(() -> CompletableFuture.completedFuture(trueClock.wallMicros()));
+  }
+
+  @Override
   public CompletableFuture<Unit> trim(long t) {
     return log.trim(t);
   }

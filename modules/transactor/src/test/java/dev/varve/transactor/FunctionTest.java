@@ -95,10 +95,10 @@ public class FunctionTest {
   void resendsThatWaitedForAnOverrunDoNotEachRunItAgain() {
     SlowIncrement.HOSTS.put("resent", rig.a.host);
     String request = "[test/endless \"resent\"]";
-    CompletableFuture<TxResult> first = rig.a.send("k", request);
+    CompletableFuture<TxResult> first = rig.a.forward("k", request, 0);
     assertThat(rig.outcome(first)).isEqualTo("unknown-outcome");
     List<CompletableFuture<TxResult>> resends =
-        List.of(rig.a.send("k", request), rig.a.send("k", request));
+        List.of(rig.a.forward("k", request, 0), rig.a.forward("k", request, 0));
     rig.run(1000);
     CompletableFuture<TxResult> changed = rig.a.send("k", "");
     assertThat(resends).map(rig::outcome).containsOnly("too-large");

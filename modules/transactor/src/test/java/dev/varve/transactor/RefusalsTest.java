@@ -161,7 +161,13 @@ class RefusalsTest {
   private Refusals takeOver() {
     WritersRefs own = new WritersRefs(host, unreliable(Refs.class, refs), ++epoch);
     Refusals refusals =
-        new Refusals(host, own, unreliable(SegmentStore.class, segments), filters, TINY);
+        new Refusals(
+            host,
+            own,
+            unreliable(SegmentStore.class, segments),
+            filters,
+            new LogClock(host, () -> CompletableFuture.completedFuture(host.wallMicros())),
+            TINY);
     refusals.startUpkeep();
     return refusals;
   }

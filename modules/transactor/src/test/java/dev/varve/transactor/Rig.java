@@ -1,5 +1,6 @@
 package dev.varve.transactor;
 
+import dev.varve.api.Sender;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.root.StoredReader;
 import dev.varve.index.run.RunConfig;
@@ -16,6 +17,7 @@ import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
+import dev.varve.peer.write.WriterClient;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -25,6 +27,7 @@ import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
 import dev.varve.storage.SegmentReader;
+import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.RevokedTokens;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
@@ -49,16 +52,25 @@ final class Rig {
   /** The hash of the token that forwarded requests come with. */
   static final String TOKEN = "0a";
 
-  /** What one transactor knows of that token. */
+  /** The secret of the only admin's token. */
+  static final String ADMIN = "admin";
+
+  /** What one transactor knows of those tokens. */
   static final class Tokens implements RevokedTokens {
     boolean revoked;
     boolean recent = true;
+    Duration expiredFor = Duration.ZERO;
     CompletableFuture<Unit> refreshed = new CompletableFuture<>();
     Supplier<CompletableFuture<?>> settled = Unit::done;
 
     @Override
     public boolean isRevoked(String hash) {
       return revoked && hash.equals(TOKEN);
+    }
+
+    @Override
+    public boolean isAdmin(AccessList list, String secret, Duration age) {
+      return secret.equals(ADMIN) && age.compareTo(expiredFor) >= 0;
     }
 
     @Override
@@ -107,7 +119,7 @@ final class Rig {
       return send(from, submit, new TxProtocol.Ticket(link.epoch, 0), attempts++);
     }
 
-    private CompletableFuture<TxResult> send(
+    CompletableFuture<TxResult> send(
         Host from, TxProtocol.Submit submit, TxProtocol.Ticket ticket, long attempt) {
       var relayed = new TxProtocol.Relayed(new TxProtocol.Offer(submit, ticket, 0), attempt, null);
       var call = new TxProtocol.Forwarded(relayed, 0, null);
@@ -227,6 +239,29 @@ final class Rig {
     a.awaitWriting();
     b = new Node("b");
     a.commit("schema", SCHEMA);
+  }
+
+  /** One peer's way to the writer. */
+  final class Client {
+    private final WriterClient writer;
+
+    Client(Host host) {
+      writer = new WriterClient(host, cluster);
+    }
+
+    CompletableFuture<TxResult> send(String key, String operations) {
+      return send(Sender.SELF, key, operations, Duration.ofMinutes(2));
+    }
+
+    CompletableFuture<TxResult> send(Sender sender, String key, String operations, Duration limit) {
+      return writer.transactFor(sender, TxRequest.of(Edn.parseAll(operations)).withKey(key), limit);
+    }
+  }
+
+  /** Returns a sender as the HTTP server makes it if it has an attempt, and otherwise Java's. */
+  static Sender sender(String adminToken, Long attempt) {
+    return new Sender(
+        "client", adminToken, null, Duration.ZERO, attempt, attempt == null ? null : TOKEN);
   }
 
   Node restart(String name) {

@@ -172,4 +172,12 @@ class BadInputTest {
         .startsWith("invalid")
         .contains("thousands separators");
   }
+
+  @Test
+  void anEmptyKeyIsRefused() {
+    for (String key : List.of("", " ")) {
+      assertThat(ledger.failure(Ledger.request("").withKey(key)))
+          .hasMessageContaining("key is empty");
+    }
+  }
 }

@@ -3,11 +3,13 @@ package dev.varve.tx;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.rules.NotPrepared;
 import dev.varve.tx.rules.Plan;
 import dev.varve.tx.rules.Stamp;
 import java.util.List;
@@ -16,7 +18,6 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How much a transaction reads and holds, above all while others wait for it. */
 class EffortTest {
@@ -89,9 +90,6 @@ class EffortTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C177: each gets half the room of the one before",
-      withExceptions = AssertionError.class)
   void severalAreNotReadInTheirTurnToBecomeUniqueTogether() {
     Ledger writer = writerWith(1000, 4 << 20);
     writer.tx(
@@ -100,6 +98,37 @@ class EffortTest {
     send(writer, others);
     makeUnique(writer);
     assertThat(serial.facts).isLessThan(500);
+  }
+
+  @Test
+  void oneThatOthersHaveLeftNoRoomForIsNotReadInItsTurnEither() {
+    Ledger writer = writerWith(101_000, 40 << 20);
+    for (String other : List.of(":claim/amount", ":claim/tags")) {
+      writer.tx(many(101_000, i -> "{" + other + " \"" + i + "\"}"));
+      send(writer, "[:db/add " + other + " :db/unique :value]");
+    }
+    assertThatThrownBy(() -> makeUnique(writer))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    assertThat(serial.facts).isLessThan(100);
+  }
+
+  @Test
+  void aConstraintWhoseClashWasMendedAfterItsSurveyIsSentBackForAnother() {
+    ledger.tx("[:db/add :note/body :db/index true]");
+    ledger.tx("{:note/body \"0\"}" + many(1000, i -> "{:note/body \"" + i + "\"}"));
+    String change = "[:db/add :note/body :db/unique :value]";
+    String repair = "[:db/retract 1048576 :note/body]";
+    Plan together = rehearsed(change + repair);
+    together.surveys.mustBeAhead = true;
+    assertThat(apply(together).datomCount()).isPositive();
+
+    Plan later = rehearsed(change);
+    later.surveys.mustBeAhead = true;
+    ledger.tx(repair);
+    assertThatThrownBy(() -> apply(later)).isInstanceOf(NotPrepared.class);
+    ledger.rules.rehearse(ledger.db(), later, ledger.recent);
+    assertThat(apply(later).datomCount()).isPositive();
+    assertThat(serial.facts).isLessThan(60);
   }
 
   private static Ledger writerWith(int values, long presentBytes) {
@@ -125,6 +154,7 @@ class EffortTest {
     }
     writer.tx("{:note/body \"after " + writer.db().t() + "\"}");
     Stamp stamp = new Stamp(writer.author, writer.position, Ledger.NOW_MICROS);
+    plan.surveys.mustBeAhead = true;
     writer.rules.apply(serial.of(writer.db()), plan, stamp, writer.recent);
   }
 

@@ -44,8 +44,9 @@ final class Nemesis {
           "relay.queryAt",
           "relay.valuesAt",
           "relay.historyAt",
-          "tx.offer",
-          "tx.forwardedOffer",
+          // Twice, since it carries both Java's writes and those that came over HTTP.
+          "tx.send",
+          "tx.send",
           "tx.sync",
           "feed.poll");
 
@@ -156,10 +157,7 @@ final class Nemesis {
                   case 0 -> m -> m.from().equals(target);
                   case 1 -> m -> m.rpc().equals(rpc) && m.reply() == replies;
                   // The other peers can then settle these writes before they arrive.
-                  default ->
-                      m ->
-                          m.from().equals(peer)
-                              && List.of("tx.offer", "tx.forwardedOffer").contains(m.rpc());
+                  default -> m -> m.from().equals(peer) && m.rpc().equals("tx.send");
                 });
         world.schedule(Chance.upTo(random, 50, 1000), trap::disarm);
         later(trap::close);

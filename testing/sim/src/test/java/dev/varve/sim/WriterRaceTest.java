@@ -52,7 +52,7 @@ class WriterRaceTest {
       String next = stage.standby(Role.TRANSACTOR);
       stage.trial.write("p1", Claims.setReserve(0, 1));
       long t = stage.rig.ledger.shownT();
-      SimNetwork.Trap lost = stage.network.drop(Stage.from(old, "tx.offer"));
+      SimNetwork.Trap lost = stage.network.drop(Stage.from(old, "tx.send"));
       Write swap = stage.trial.writers.prepare(Claims.swap(0, 1, 2), true);
       CompletableFuture<Boolean> reply = stage.send("p1", swap);
       stage.until(() -> swap.savedT > 0);
@@ -72,7 +72,7 @@ class WriterRaceTest {
     Stage.play(stage -> {
       String old = stage.active(Role.TRANSACTOR);
       stage.trial.write("p1", Claims.setReserve(0, 1));
-      SimNetwork.Trap heldUp = stage.network.hold(Stage.from("p1", "tx.offer"));
+      SimNetwork.Trap heldUp = stage.network.hold(Stage.from("p1", "tx.send"));
       Write swap = stage.trial.writers.prepare(Claims.swap(0, 1, 2), true);
       CompletableFuture<Boolean> first = stage.send("p1", swap);
       stage.world.runFor(Duration.ofMillis(100));
@@ -104,7 +104,7 @@ class WriterRaceTest {
     Stage.play(stage -> {
       String old = stage.active(Role.TRANSACTOR);
       stage.trial.write("p1", Claims.setReserve(0, 1));
-      SimNetwork.Trap heldUp = stage.network.hold(Stage.from("p1", "tx.offer"));
+      SimNetwork.Trap heldUp = stage.network.hold(Stage.from("p1", "tx.send"));
       Write swap = stage.trial.writers.prepare(Claims.swap(0, 1, 2), true);
       CompletableFuture<Boolean> first = stage.send("p1", swap);
       stage.world.runFor(Duration.ofMillis(100));

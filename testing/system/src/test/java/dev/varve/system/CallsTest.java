@@ -58,6 +58,7 @@ class CallsTest {
             "relay.valuesAt",
             "segments.read",
             "tx.adminOffer",
+            "tx.awaitLoad",
             "tx.forwardedOffer",
             "tx.hail",
             "tx.load",
@@ -65,6 +66,7 @@ class CallsTest {
             "tx.offerForViewer",
             "tx.savedDigests",
             "tx.savedKeys",
+            "tx.send",
             "tx.sync",
             "tx.ticket");
   }

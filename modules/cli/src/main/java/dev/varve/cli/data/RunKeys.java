@@ -23,6 +23,9 @@ final class RunKeys {
   /** Starts the names that the command draws. */
   static final String DRAWN = "varve-run-";
 
+  /** A run of several has its bare name refused at this attempt, which tells later runs of it. */
+  private static final long MARK = 1_000_000;
+
   /**
    * What the writer knows of a key.
    *
@@ -98,25 +101,36 @@ final class RunKeys {
     if (keys.name().startsWith(DRAWN)) {
       return numbered;
     }
-    String usual = items.size() == 1 ? keys.name() : numbered;
-    String other = items.size() == 1 ? numbered : keys.name();
-    if (other.length() > Limits.NAME_LENGTH
-        || keyed.stream().anyMatch(item -> item.key().equals(other))
-        || ask(usual).t() > 0) {
-      return usual;
+    String name = keys.name();
+    if (keyed.stream().anyMatch(item -> item.key().equals(name))) {
+      return numbered;
     }
-    Standing standing = ask(other);
-    return standing.t() > 0 || (!keyless.isEmpty() && !shutOut(other, standing)) ? other : usual;
+    Standing bare = ask(name);
+    if (bare.t() > 0 || bare.refused() >= MARK) {
+      return bare.t() > 0 ? name : numbered;
+    }
+    if (items.size() > 1 || keyless.isEmpty()) {
+      return keyless.isEmpty() || shutOut(name) ? numbered : name;
+    }
+    long t = numbered.length() > Limits.NAME_LENGTH ? 0 : ask(numbered).t();
+    if (t > 0) {
+      throw PlaceKeys.conflict(
+          "%s: the key %s was saved at t = %s, perhaps by an earlier run of this. In place of --key, give the transaction that key if so, and otherwise its own"
+              .formatted(items.getFirst().place(), Coercion.describe(numbered), t),
+          numbered,
+          t);
+    }
+    return name;
   }
 
   /**
    * Has a key refused, since an earlier run's request may still be held up with it. Returns false
    * if that has been saved instead.
    */
-  private boolean shutOut(String key, Standing standing) {
+  private boolean shutOut(String key) {
     Map<String, @Nullable Object> invalid = request(List.of("no operation"));
     invalid.put("key", key);
-    invalid.put("attempt", standing.refused() + 1);
+    invalid.put("attempt", MARK);
     try {
       transact.applyAsLong(invalid);
     } catch (VarveException e) {

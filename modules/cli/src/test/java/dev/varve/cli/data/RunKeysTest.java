@@ -93,6 +93,15 @@ class RunKeysTest {
   }
 
   @Test
+  void aLonePaymentIsNotTakenForAnEqualOneWhoseKeyOnlyLooksNumbered() {
+    transact(payment("invoice", 1, "invoice/1"));
+    assertThatThrownBy(() -> run("invoice", List.of(1), 1)).hasMessageContaining("invoice/1");
+    run("other", List.of(1), 1);
+    transact(payment("other", 1, "other/1"));
+    assertThat(saved("other")).hasSize(2);
+  }
+
+  @Test
   void aPaymentThatTheLastReleaseNumberedAmongAllIsNotSavedAgain() {
     transact(payment("former", 2, "former/2"));
     assertThatThrownBy(() -> run("former", List.of(-1, 2), 2))

@@ -6,6 +6,7 @@ import dev.varve.model.VarveException;
 import dev.varve.tx.AttributePredicate;
 import dev.varve.tx.EntityPredicate;
 import dev.varve.tx.TxFunction;
+import dev.varve.tx.Verdicts;
 import dev.varve.tx.protocol.EncodedRequest;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
@@ -33,6 +34,7 @@ public final class Worker {
     private volatile CompletableFuture<Wire.Body> answer = new CompletableFuture<>();
     private final Map<ByteBuffer, byte[]> foreseen = new HashMap<>();
     private boolean over;
+    private volatile boolean hasFailedToRead;
 
     private Call(long number, List<Wire.Foreseen> reads) {
       this.number = number;
@@ -53,7 +55,11 @@ public final class Worker {
       wire.send(number, read);
       Wire.Body body = answer.join();
       if (body instanceof Wire.Failed failed) {
-        throw failed.refusal().toException("");
+        VarveException failure = failed.refusal().toException("");
+        if (!Verdicts.isVerdict(failure)) {
+          hasFailedToRead = true;
+        }
+        throw failure;
       }
       return body;
     }
@@ -131,7 +137,16 @@ public final class Worker {
 
   private static void fail(Call call, Throwable thrown) {
     try {
-      call.end(Wire.Failed.of(thrown));
+      // The node would take such a code for a fault of its own, and have the call made again.
+      boolean isMisleading =
+          thrown instanceof VarveException e
+              && !Verdicts.isVerdict(e)
+              && !call.hasFailedToRead
+              && !(e.getCause() instanceof ClassNotFoundException);
+      call.end(
+          isMisleading
+              ? Wire.Failed.of(new IllegalStateException(thrown))
+              : Wire.Failed.of(thrown));
     } catch (Throwable _) {
       try {
         // Its particulars are no values.
@@ -170,7 +185,9 @@ public final class Worker {
     T found = loaded.get(request.name());
     if (found == null) {
       throw new VarveException(
-          ErrorCode.INTERNAL, "it has left the class path since the node started");
+          ErrorCode.INTERNAL,
+          "it has left the class path since the node started",
+          new ClassNotFoundException(request.name()));
     }
     return found;
   }

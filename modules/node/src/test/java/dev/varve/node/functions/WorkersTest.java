@@ -76,6 +76,7 @@ public class WorkersTest {
             case "loop" -> loop(Path.of((String) arguments.getLast()));
             case "late" -> late(Path.of((String) arguments.getLast()));
             case "null" -> "" + before.coerce(before.attribute("x/number"), null);
+            case "passing" -> throw new VarveException(ErrorCode.UNAVAILABLE, "no rate");
             case "memory" -> throw new OutOfMemoryError("no buffer");
             case "wordless" -> throw VarveException.invalid(new Exception().getMessage());
             case "unprintable" -> throw new Unprintable();
@@ -401,6 +402,13 @@ public class WorkersTest {
         .hasSizeLessThan(2000)
         .contains("IllegalStateException: nono")
         .endsWith("the rest is cut)");
+  }
+
+  @Test
+  void aCodeForAPassingFaultRefusesItsTransactionToo() {
+    assertThatThrownBy(() -> call(apart, "passing"))
+        .isInstanceOf(ConflictException.class)
+        .hasMessageContaining("no rate");
   }
 
   @Test

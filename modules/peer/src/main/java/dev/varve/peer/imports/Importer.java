@@ -31,9 +31,9 @@ import org.slf4j.LoggerFactory;
  * <p>A session's first call is empty, and nothing more is sent until it is answered. Only a first
  * call starts a session, so no late call of an abandoned one can save what a later one refused.
  *
- * <p>A call is answered only as a whole, and its transactions may be costly. So after one has
- * failed, calls are small and go one at a time. They grow, as does the window, while answers are
- * prompt.
+ * <p>A call is answered only as a whole, and its transactions may be costly. So it waits for as
+ * long as the writer says that it is working on one. After one has failed, calls are small and go
+ * one at a time. They grow, as does the window, while answers are prompt.
  */
 public final class Importer {
   /** Where the items of an ordered import come from, which decides how they are checked. */
@@ -60,6 +60,7 @@ public final class Importer {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
   private record Sent(
+      long call,
       List<ImportEncoder.Entry> entries,
       long bytes,
       long atNs,
@@ -89,9 +90,10 @@ public final class Importer {
   Importer(Host host, Cluster cluster, String name, Consumer<Import.Progress> listener) {
     this.host = host;
     this.transactors = cluster.nodes(Role.TRANSACTOR).stream().map(Cluster.Node::address).toList();
-    this.name = name;
     this.listener = listener;
     newSession();
+    // A new session ends the last one of its name, and other runs may have this import's.
+    this.name = name + "#" + session;
   }
 
   /** Does what {@link dev.varve.api.Connection#importAll} says, with no need of a peer. */
@@ -229,6 +231,7 @@ public final class Importer {
     bytesInFlight += bytes;
     inFlight.add(
         new Sent(
+            load.call(),
             entries,
             bytes,
             host.nowNs(),
@@ -240,7 +243,7 @@ public final class Importer {
     Sent oldest = inFlight.element();
     TxProtocol.Loaded loaded;
     try {
-      loaded = awaitUnlessReplaced(writer, oldest.reply());
+      loaded = awaitReply(oldest);
     } catch (VarveException e) {
       turnFrom(writer, e);
       startAgain(0, e);
@@ -267,6 +270,28 @@ public final class Importer {
                   : place);
     }
     startAgain(loaded.saved(), refusal);
+  }
+
+  /** Starting again would throw away the work that the writer has done on a slow call. */
+  private TxProtocol.Loaded awaitReply(Sent sent) {
+    try {
+      return awaitUnlessReplaced(writer, sent.reply());
+    } catch (VarveException e) {
+      if (e.code() != ErrorCode.UNKNOWN_OUTCOME) {
+        throw e;
+      }
+    }
+    TxProtocol.LoadName call = new TxProtocol.LoadName(name, session, sent.call());
+    TxProtocol.Loaded loaded = null;
+    while (loaded == null) {
+      loaded =
+          awaitUnlessReplaced(
+                  writer,
+                  host.network()
+                      .call(transactors.get(writer), TxProtocol.AWAIT_LOAD, call, CALL_LIMIT))
+              .loaded();
+    }
+    return loaded;
   }
 
   /** A writer that is paused or cut off would keep a call for all of its long limit. */

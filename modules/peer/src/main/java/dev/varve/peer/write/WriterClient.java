@@ -7,21 +7,21 @@ import dev.varve.model.Position;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
-import dev.varve.model.Viewer;
-import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
-import dev.varve.tx.protocol.AdminProtocol;
+import dev.varve.tx.protocol.NamedKeys;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +38,7 @@ public final class WriterClient implements AutoCloseable {
 
   private final Host host;
   private final WriterSearch search;
+  private final Chains chains = new Chains();
   private final LongConsumer onSaved;
   private final BooleanSupplier hasRightsEnabled;
 
@@ -80,17 +81,17 @@ public final class WriterClient implements AutoCloseable {
 
   public CompletableFuture<TxResult> transactFor(
       Sender sender, TxRequest request, Duration timeout) {
-    return start(write(sender, request, timeout));
+    return new Write(sender, request, timeout).start();
   }
 
   /** Commits a transaction and waits for it. An interrupt ends the call, as its timeout would. */
   public TxResult transactAndWait(Sender sender, TxRequest request, Duration timeout) {
-    Exchange<TxResult> write = write(sender, request, timeout);
-    CompletableFuture<TxResult> answer = start(write);
+    Write write = new Write(sender, request, timeout);
+    CompletableFuture<TxResult> answer = write.start();
     try {
       return host.await(answer);
     } catch (VarveException e) {
-      write.giveUp(e.getMessage());
+      write.exchange.giveUp(e.getMessage());
       if (answer.isCompletedExceptionally()) {
         throw VarveException.from(answer.exceptionNow());
       }
@@ -124,51 +125,81 @@ public final class WriterClient implements AutoCloseable {
     return host.network().era().closed("the connection");
   }
 
-  private Exchange<TxResult> write(Sender sender, TxRequest request, Duration timeout) {
-    long ageNs = sender.age().toNanos();
-    String key = request.key() == null ? freshKey() : request.key();
-    TxProtocol.Submit submit = new TxProtocol.Submit(request.withKey(key), sender.client());
-    return new Exchange<>(
-        host,
-        search,
-        this::send,
-        key,
-        timeout,
-        (finding, waitedNs, limit) ->
-            offer(
-                    finding.writer(),
-                    new TxProtocol.Offer(
-                        submit,
-                        finding.ticket(),
-                        request.key() == null ? TxProtocol.Offer.ONLY_CALL : ageNs + waitedNs),
-                    sender,
-                    limit)
-                .thenApply(answer -> heard(finding, answer)));
-  }
+  /** Makes the offers of one transaction. */
+  private final class Write implements Exchange.Sender<TxResult> {
+    private final Sender sender;
+    private final boolean isKeyless;
+    private final TxProtocol.Submit submit;
+    private final Exchange<TxResult> exchange;
+    private final Chains.Link link;
 
-  private CompletableFuture<TxProtocol.Answer> offer(
-      Address writer, TxProtocol.Offer offer, Sender sender, Duration limit) {
-    String adminToken = sender.adminToken();
-    Long attempt = sender.attempt();
-    Viewer viewer = sender.viewer();
-    // Until rights are enabled, the writer may be of a release that knows no viewers. One that has
-    // a
-    // policy refuses a token that comes without its viewer, and the offer is then made again.
-    boolean isOfToken = attempt != null && sender.tokenHash() != null;
-    if (viewer != null && (!isOfToken || hasRightsEnabled.getAsBoolean())) {
-      TxProtocol.ForViewer call =
-          new TxProtocol.ForViewer(offer, viewer, attempt, adminToken, sender.tokenHash());
-      return host.network().call(writer, TxProtocol.FOR_VIEWER, call, limit);
+    Write(Sender sender, TxRequest request, Duration timeout) {
+      String key = request.key() == null ? freshKey() : request.key();
+      this.sender = sender;
+      this.isKeyless = request.key() == null;
+      this.submit = new TxProtocol.Submit(request.withKey(key), sender.client());
+      this.exchange = new Exchange<>(host, search, WriterClient.this::send, key, timeout, this);
+      this.link =
+          chains.add(
+              key, exchange.startNs, NamedKeys.in(request), () -> WriterClient.this.send(exchange));
     }
-    if (attempt != null) {
-      TxProtocol.Relayed relayed = new TxProtocol.Relayed(offer, attempt, adminToken);
-      TxProtocol.Forwarded call = new TxProtocol.Forwarded(relayed, 0, sender.tokenHash());
-      return host.network().call(writer, TxProtocol.FORWARDED, call, limit);
+
+    CompletableFuture<TxResult> start() {
+      CompletableFuture<TxResult> answer;
+      try {
+        answer = WriterClient.this.start(exchange);
+      } catch (RuntimeException | Error e) {
+        link.end(e);
+        throw e;
+      }
+      answer.whenComplete((unused, failure) -> link.end(failure));
+      return answer;
     }
-    return adminToken == null
-        ? host.network().call(writer, TxProtocol.OFFER, offer, limit)
-        : host.network()
-            .call(writer, AdminProtocol.OFFER, new AdminProtocol.Offer(offer, adminToken), limit);
+
+    @Override
+    public boolean maySend(WriterSearch.Route route) {
+      return link.mayLeave(route);
+    }
+
+    @Override
+    public CompletableFuture<Exchange.Reply<TxResult>> send(
+        WriterSearch.Finding to, long waitedNs, Duration limit) {
+      if (link.isStranded()) {
+        return CompletableFuture.completedFuture(
+            new Exchange.Refused<>(
+                new VarveException(
+                    ErrorCode.UNAVAILABLE,
+                    "a transaction whose key it names has to be sent again first")));
+      }
+      return link.leave(
+              to.route(),
+              after ->
+                  host.network()
+                      .call(
+                          to.writer(), TxProtocol.SEND, sent(to.ticket(), waitedNs, after), limit))
+          .thenApply(answer -> heard(to, answer));
+    }
+
+    private TxProtocol.Sent sent(
+        TxProtocol.Ticket ticket, long waitedNs, List<TxProtocol.Pending> after) {
+      long ageNs = sender.age().toNanos() + waitedNs;
+      Instant expires = sender.expires();
+      String tokenHash =
+          sender.attempt() == null && sender.viewer() == null ? null : sender.tokenHash();
+      // Until rights are enabled, all tokens may hear one another's refusals.
+      boolean isDescribed =
+          sender.attempt() == null || tokenHash == null || hasRightsEnabled.getAsBoolean();
+      return new TxProtocol.Sent(
+          new TxProtocol.Offer(submit, ticket, isKeyless ? TxProtocol.Offer.ONLY_CALL : ageNs),
+          isDescribed ? sender.viewer() : null,
+          sender.attempt(),
+          sender.adminToken(),
+          tokenHash,
+          expires == null
+              ? Long.MAX_VALUE
+              : TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, expires)),
+          new TxProtocol.Call(exchange.startNs, ageNs, exchange.remainingNs(), after));
+    }
   }
 
   private Exchange.Reply<TxResult> heard(WriterSearch.Finding asked, TxProtocol.Answer answer) {

@@ -156,8 +156,9 @@ class WriterClientTest {
   private void answer(String name, Supplier<CompletableFuture<TxResult>> reply, boolean active) {
     Network network = world.host(cluster.node(name)).network();
     network.serve(
-        TxProtocol.OFFER,
-        (_, offer) -> {
+        TxProtocol.SEND,
+        (_, sent) -> {
+          TxProtocol.Offer offer = sent.offer();
           if (active && !offer.ticket().equals(TICKET)) {
             return CompletableFuture.completedFuture(new TxProtocol.Answer(TICKET, null, null));
           }

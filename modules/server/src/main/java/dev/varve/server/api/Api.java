@@ -98,25 +98,29 @@ final class Api {
         .build();
   }
 
-  /** An admin's token goes to the transactor only with a transaction that turns out to need it. */
   private static TxResult commit(Connection connection, TxRequest transaction, Request request) {
-    String name = request.client().name();
-    String secret = request.client().adminSecret();
+    Caller client = request.client();
     UUID database = request.database();
     long attempt =
         request.number("attempt", TxProtocol.Relayed.INQUIRY, TxProtocol.Relayed.HIGHEST, 0);
-    try {
-      Sender sender =
-          new Sender(name, null, database, Duration.ZERO, attempt, request.client().tokenHash());
-      return await(connection.transactFor(sender, transaction, request.timeout()), request);
-    } catch (CompletionException refusal) {
-      if (secret == null || VarveException.from(refusal).code() != ErrorCode.FORBIDDEN) {
-        throw refusal;
-      }
-      Sender admin =
-          new Sender(name, secret, database, Duration.ZERO, attempt, request.client().tokenHash());
-      return await(connection.transactFor(admin, transaction, request.timeLeft()), request);
-    }
+    // However slowly its body came, the call began before its token expired.
+    Instant now = Instant.now();
+    Instant expires = client.expires();
+    Duration age =
+        expires == null || now.isBefore(expires)
+            ? Duration.ZERO
+            : Duration.between(expires, now).plusSeconds(1);
+    Sender sender =
+        new Sender(
+            client.name(),
+            client.adminSecret(),
+            database,
+            age,
+            attempt,
+            client.tokenHash(),
+            null,
+            expires);
+    return await(connection.transactFor(sender, transaction, request.timeout()), request);
   }
 
   /** A write that has failed is sent no more, so one whose token is revoked is made to fail. */

@@ -5,6 +5,7 @@ import dev.varve.model.VarveException;
 import dev.varve.storage.access.AccessList;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.LinkedHashMap;
@@ -49,17 +50,19 @@ public final class Authenticator {
       if (known == null
           || known.among() != tokens
           || !MessageDigest.isEqual(given, known.header())) {
-        known = new Known(given, tokens, identify(secret(authorization), accepted));
+        known =
+            new Known(given, tokens, identify(secret(authorization), accepted, clock.instant()));
       }
-      check(known.client(), needed);
+      check(known.client(), needed, clock.instant());
       return known.client();
     }
   }
 
   /** Judges a token for the writer, which does not take a peer's word for it. */
-  public boolean isAdmin(AccessList list, String secret) {
+  public boolean isAdmin(AccessList list, String secret, Duration age) {
     try {
-      check(identify(secret, TokenSource.of(list)), Access.ADMIN);
+      Instant began = clock.instant().minus(age);
+      check(identify(secret, TokenSource.of(list), began), Access.ADMIN, began);
       return true;
     } catch (VarveException e) {
       if (e.code() == ErrorCode.UNAVAILABLE) {
@@ -98,8 +101,8 @@ public final class Authenticator {
     return keysByIssuer.computeIfAbsent(issuer, _ -> new ProviderKeys(issuer, clock));
   }
 
-  private Caller identify(String secret, TokenSource source) {
-    return AccessToken.looksLikeOne(secret) ? person(secret, source) : holder(secret, source);
+  private Caller identify(String secret, TokenSource source, Instant now) {
+    return AccessToken.looksLikeOne(secret) ? person(secret, source, now) : holder(secret, source);
   }
 
   private static Caller holder(String secret, TokenSource source) {
@@ -118,9 +121,9 @@ public final class Authenticator {
         standing(source, tokens, token, () -> {}));
   }
 
-  private Caller person(String secret, TokenSource source) {
+  private Caller person(String secret, TokenSource source, Instant now) {
     List<Token> tokens = source.get();
-    AccessToken token = AccessToken.verify(secret, tokens, this::keys, clock.instant());
+    AccessToken token = AccessToken.verify(secret, tokens, this::keys, now);
     Person person = token.person();
     String ownHash = person.requireAdmitted(source, token.issued());
     Access role = token.provider().roleOf(token.groups());
@@ -172,9 +175,9 @@ public final class Authenticator {
     return new VarveException(ErrorCode.UNAUTHORIZED, "the token is unknown or has been revoked");
   }
 
-  private void check(Caller caller, Access needed) {
+  private void check(Caller caller, Access needed, Instant now) {
     Instant expires = caller.expires();
-    if (expires != null && !clock.instant().isBefore(expires)) {
+    if (expires != null && !now.isBefore(expires)) {
       throw new VarveException(ErrorCode.UNAUTHORIZED, "the token expired at " + expires);
     }
     if (!caller.access().includes(needed)) {

@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +49,11 @@ public final class AccessWatch implements RevokedTokens {
 
   private static final int RELAYS_PER_ROUND = 2;
 
+  /** As {@link RevokedTokens#isAdmin}. */
+  public interface AdminCheck {
+    boolean isAdmin(AccessList list, String secret, Duration age);
+  }
+
   /** What a node knows to be revoked, which covers an {@link AccessVersion}. */
   record Revoked(AccessList list, long accessVersion) {}
 
@@ -71,7 +75,7 @@ public final class AccessWatch implements RevokedTokens {
   private volatile long heardNs;
   private volatile long confirmedVersion;
   private volatile Supplier<CompletableFuture<?>> settled = Unit::done;
-  private volatile BiPredicate<AccessList, String> adminCheck = AccessList::isAdminToken;
+  private volatile AdminCheck adminCheck = RevokedTokens.NONE::isAdmin;
   private volatile ObjLongConsumer<List<Glanced>> listener = (unused, unused2) -> {};
 
   private final Rounds refreshes = new Rounds(this::glanceBriefly);
@@ -147,8 +151,8 @@ public final class AccessWatch implements RevokedTokens {
   }
 
   @Override
-  public boolean isAdmin(AccessList current, String secret) {
-    return adminCheck.test(current, secret);
+  public boolean isAdmin(AccessList current, String secret, Duration age) {
+    return adminCheck.isAdmin(current, secret, age);
   }
 
   @Override
@@ -158,7 +162,7 @@ public final class AccessWatch implements RevokedTokens {
   }
 
   /** Gives {@link #isAdmin} a check that knows more kinds of token than this module does. */
-  public void checkAdminsWith(BiPredicate<AccessList, String> check) {
+  public void checkAdminsWith(AdminCheck check) {
     adminCheck = check;
   }
 

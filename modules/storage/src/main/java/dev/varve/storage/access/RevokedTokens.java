@@ -1,6 +1,7 @@
 package dev.varve.storage.access;
 
 import dev.varve.runtime.Unit;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -14,8 +15,10 @@ public interface RevokedTokens {
 
   /**
    * Tells whether a list gives a token the admin role. Throws unavailable if it cannot tell yet.
+   *
+   * @param age how long ago its call began, which is when it must not yet have expired
    */
-  default boolean isAdmin(AccessList list, String secret) {
+  default boolean isAdmin(AccessList list, String secret, Duration age) {
     return list.isAdminToken(secret);
   }
 

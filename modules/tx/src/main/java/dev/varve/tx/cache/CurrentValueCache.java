@@ -281,9 +281,17 @@ public final class CurrentValueCache implements LiveDb {
     return index;
   }
 
+  /** As {@link #interimIndex}, but one that found no room before is begun again. */
+  public void prepareInterimIndex(int a) {
+    synchronized (this) {
+      interim.forgetIfAbandoned(a);
+    }
+    interimIndex(a);
+  }
+
   /** Returns the most values that an {@link #interimIndex} can hold. */
   public long mostInterimValues() {
-    return interim.mostValues(0);
+    return interim.mostValues();
   }
 
   /** Returns the t at which the summary last started empty, which it does again at each jump. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public final class InterimIndex {
   volatile long usedNs;
 
   private final long mostValues;
+  private final AtomicLong freeValues;
   private final LongLongHashMap firsts = new LongLongHashMap();
 
   /** The hashes that several entities have had, with all of those. */
@@ -39,7 +41,9 @@ public final class InterimIndex {
   private int rivals;
   private boolean abandoned;
 
-  InterimIndex(long mostValues) {
+  /** Takes the room that it shares with the others. */
+  InterimIndex(long mostValues, AtomicLong freeValues) {
+    this.freeValues = freeValues;
     this.mostValues = mostValues;
   }
 
@@ -50,14 +54,16 @@ public final class InterimIndex {
     }
     long hash = hash(new UniqueValue(fact.a(), fact.v()));
     long e = fact.e();
+    boolean hasRoom = true;
     long first = firsts.getOrDefault(hash, Ids.NONE);
     if (first == Ids.NONE) {
       firsts.put(hash, e);
+      hasRoom = freeValues.decrementAndGet() >= 0;
     } else if (first != e
         && contested.computeIfAbsent(hash, unused -> new LinkedHashSet<>(List.of(first))).add(e)) {
       rivals++;
     }
-    if (firsts.size() > mostValues || rivals > Math.min(MOST_RIVALS, mostValues / 8)) {
+    if (!hasRoom || firsts.size() > mostValues || rivals > Math.min(MOST_RIVALS, mostValues / 8)) {
       abandon();
     }
     return !abandoned;
@@ -65,9 +71,14 @@ public final class InterimIndex {
 
   /** Makes it know nothing from now on. */
   synchronized void abandon() {
+    freeValues.addAndGet(abandoned ? 0 : firsts.size());
     abandoned = true;
     firsts.release();
     contested.clear();
+  }
+
+  synchronized boolean isAbandoned() {
+    return abandoned;
   }
 
   /** Returns all who may hold a value, or null if that is not known. */

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 
 /** The {@link InterimIndex} of each attribute that has one. Its user holds the appender's lock. */
@@ -22,11 +23,13 @@ final class InterimIndexes {
 
   private final Host host;
   private final long limitBytes;
+  private final AtomicLong freeValues;
   private final Map<Integer, InterimIndex> indexes = new TreeMap<>();
 
   InterimIndexes(Host host, long limitBytes) {
     this.host = host;
     this.limitBytes = limitBytes;
+    this.freeValues = new AtomicLong(limitBytes / InterimIndex.BYTES_PER_VALUE);
   }
 
   /** Returns an attribute's index, which may still be being filled from the newest database. */
@@ -40,14 +43,18 @@ final class InterimIndexes {
     return index;
   }
 
-  /** Each takes half of the room that those before it have left. This needs no lock. */
-  long mostValues(int earlierIndexes) {
-    long roomBytes = limitBytes >> Math.min(earlierIndexes + 1, Long.SIZE - 1);
-    return Math.min(MOST_VALUES, roomBytes / InterimIndex.BYTES_PER_VALUE);
+  /** One may take half of the room, if the others have left that much. This needs no lock. */
+  long mostValues() {
+    return Math.min(MOST_VALUES, limitBytes / 2 / InterimIndex.BYTES_PER_VALUE);
+  }
+
+  /** Lets an index that found no room be begun again. */
+  void forgetIfAbandoned(int a) {
+    indexes.computeIfPresent(a, (unused, index) -> index.isAbandoned() ? null : index);
   }
 
   private InterimIndex begin(int a, Db db) {
-    InterimIndex index = new InterimIndex(mostValues(indexes.size()));
+    InterimIndex index = new InterimIndex(mostValues(), freeValues);
     host.spawnHeavy("interim-index", () -> fill(index, db.scan(Scan.attribute(a))))
         .whenComplete((unused, failure) -> {
           if (failure == null) {

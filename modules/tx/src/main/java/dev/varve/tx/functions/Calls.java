@@ -86,7 +86,8 @@ public final class Calls {
     return result;
   }
 
-  private static VarveException refusal(String name, Place place, Throwable thrown) {
+  /** Only a stand-in's error can be a passing one here, since no read has failed. */
+  private VarveException refusal(String name, Place place, Throwable thrown) {
     return switch (thrown) {
       case ConflictException e ->
           place.conflict(
@@ -94,7 +95,8 @@ public final class Calls {
               name + " refused: " + e.getMessage(),
               e.detail().expected(),
               e.detail().actual());
-      case VarveException e -> place.at(name).locate(e);
+      case VarveException e when Verdicts.isVerdict(e) || extensions.areStandIns() ->
+          place.at(name).locate(e);
       case Isolation.OutOfHeap e ->
           new VarveException(ErrorCode.TOO_LARGE, place + ": " + name + " " + e.getMessage(), e);
       case OutOfMemoryError e -> new VarveException(ErrorCode.OVERLOADED, name + " met " + e);

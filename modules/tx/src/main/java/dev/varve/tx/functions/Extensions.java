@@ -66,6 +66,10 @@ public final class Extensions {
         });
   }
 
+  boolean areStandIns() {
+    return apart != null;
+  }
+
   boolean wereDisturbed() {
     return apart != null && apart.wasDisturbed();
   }

@@ -40,6 +40,10 @@ public record EncodedRequest(@Nullable String key, byte[] body) {
 
   /** Encodes a request, or throws the invalid or too-large error that says why it cannot be. */
   public static EncodedRequest of(TxRequest request) {
+    if (request.key() != null && request.key().isBlank()) {
+      throw VarveException.invalid(
+          "the key is empty: give each transaction its own, or leave it out");
+    }
     checkText("the key", request.key(), Limits.NAME_LENGTH);
     checkText("the user", request.user(), Limits.NAME_LENGTH);
     checkText("the reason", request.reason(), Limits.REASON_LENGTH);
@@ -58,19 +62,29 @@ public record EncodedRequest(@Nullable String key, byte[] body) {
   }
 
   public TxRequest decode() {
+    int start = Doubt.length(body);
+    TxRequest request;
     try {
-      return CODEC.decode(body).withKey(key);
+      request = CODEC.decode(start == 0 ? body : Arrays.copyOfRange(body, start, body.length));
     } catch (VarveException e) {
+      // No verdict: a sound request can have a form that only another release knows.
       throw new VarveException(
-          ErrorCode.INVALID, "the request does not parse: " + e.getMessage(), e);
+          e.code() == ErrorCode.TOO_LARGE ? ErrorCode.TOO_LARGE : ErrorCode.INTERNAL,
+          "the request does not parse: " + e.getMessage(),
+          e);
     }
+    if (start > 0) {
+      Doubt.check(body, request);
+    }
+    return request.withKey(key);
   }
 
   /**
    * Returns the digest of the data, user and reason, which the frame keeps to recognise a retry.
    */
   public long digest() {
-    return Hashing.xxh3_64().hashBytesToLong(body);
+    int start = Doubt.length(body);
+    return Hashing.xxh3_64().hashBytesToLong(body, start, body.length - start);
   }
 
   private static void checkText(String what, @Nullable String text, int limit) {

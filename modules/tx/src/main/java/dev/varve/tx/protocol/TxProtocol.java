@@ -55,6 +55,53 @@ public final class TxProtocol {
   }
 
   /**
+   * Names a write that its peer has not seen saved or refused.
+   *
+   * @param call its {@link Call#id}
+   * @param followsRefusal whether the peer has passed on the refusal of one before it. Only then
+   *     may the writer go by a refusal that the peer has not heard, since a caller who does not
+   *     hear of one may send that write anew
+   */
+  public record Pending(String key, long call, boolean followsRefusal) {}
+
+  /**
+   * What a peer knows of the call for which it makes an offer.
+   *
+   * @param id tells it from other calls with its key
+   * @param ageNs how long ago its client began it
+   * @param leftNs how much longer the peer may send it again
+   * @param after the earlier writes whose keys it names. It is handed back rather than refused
+   *     while one of them is neither saved nor refused
+   */
+  public record Call(long id, long ageNs, long leftNs, List<Pending> after) {
+    public static final Call UNKNOWN = new Call(0, 0, 0, List.of());
+  }
+
+  /**
+   * An offer with all of its sender's rights, so that its verdict binds every copy.
+   *
+   * @param viewer whose rights it has. The writer takes the peer's word for that, since a peer may
+   *     write anything for itself. A policy refuses a token that comes without one
+   * @param attempt as in {@link Relayed}, or null if the request cannot arrive late or twice
+   * @param adminToken a secret, which the writer checks if the request turns out to need the role
+   * @param tokenHash as in {@link Forwarded}
+   * @param expiresMicros when that token expires, or {@link Long#MAX_VALUE}
+   */
+  public record Sent(
+      Offer offer,
+      @Nullable Viewer viewer,
+      @Nullable Long attempt,
+      @Nullable String adminToken,
+      @Nullable String tokenHash,
+      long expiresMicros,
+      Call call) {
+    @Override
+    public String toString() {
+      return offer + " as attempt " + attempt;
+    }
+  }
+
+  /**
    * An offer whose request came by a way that may deliver it late or twice, as HTTP may.
    *
    * @param attempt its sender's count. Once its key has been refused, only a higher one commits
@@ -113,7 +160,7 @@ public final class TxProtocol {
    * and none after one that is refused. One whose key is saved with the same request is passed
    * over.
    *
-   * @param name a new session ends the one before of the same import
+   * @param name a new session ends the one before with this name, so each importer has its own
    * @param call counts from 0 in each session. A call out of turn is refused. Call 0 starts the
    *     session however late it arrives, so it should carry no transactions
    */
@@ -129,6 +176,12 @@ public final class TxProtocol {
    * @param refusal why the next is not, which ends the session
    */
   public record Loaded(int saved, int repeated, long facts, long t, @Nullable Refusal refusal) {}
+
+  /** Names a {@link Load} that was sent earlier. */
+  public record LoadName(String name, long session, long call) {}
+
+  /** Has the reply to that call, or null while the writer is still working on it. */
+  public record Awaited(@Nullable Loaded loaded) {}
 
   /** An error as part of a reply. */
   public record Refusal(
@@ -206,7 +259,15 @@ public final class TxProtocol {
   public static final Rpc<Load, Loaded> LOAD =
       Rpc.restricted("tx.load", Load.class, Loaded.class, Role.PEER);
 
+  /** Waits some seconds more for the reply to a call of {@link #LOAD}. */
+  public static final Rpc<LoadName, Awaited> AWAIT_LOAD =
+      Rpc.restricted("tx.awaitLoad", LoadName.class, Awaited.class, Role.PEER);
+
   /** Commits a transaction, or returns the first reply to its key. */
+  public static final Rpc<Sent, Answer> SEND =
+      Rpc.restricted("tx.send", Sent.class, Answer.class, Role.PEER);
+
+  /** As {@link #SEND}, for peers of release 0.5.0 or earlier. */
   public static final Rpc<Offer, Answer> OFFER =
       Rpc.restricted("tx.offer", Offer.class, Answer.class, Role.PEER);
 
@@ -214,7 +275,7 @@ public final class TxProtocol {
   public static final Rpc<Forwarded, Answer> FORWARDED =
       Rpc.restricted("tx.forwardedOffer", Forwarded.class, Answer.class, Role.PEER);
 
-  /** As {@link #OFFER}. Peers use it once rights are enabled, when every writer knows it. */
+  /** As {@link #OFFER}, once rights are enabled. */
   public static final Rpc<ForViewer, Answer> FOR_VIEWER =
       Rpc.restricted("tx.offerForViewer", ForViewer.class, Answer.class, Role.PEER);
 

@@ -10,9 +10,11 @@ import dev.varve.model.Frame;
 import dev.varve.model.Scan;
 import dev.varve.model.Values;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.tx.Place;
 import dev.varve.tx.UniqueValue;
 import dev.varve.tx.cache.InterimIndex;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -20,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,32 +42,66 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
   /** So many values need no index however small the heap, since a pass over them is short. */
   private static final int ALWAYS_ALLOWED = 100_000;
 
+  /** So many may be read on a network thread. */
+  private static final int FEW = 1000;
+
   /** Two facts that cannot both hold. */
   record Clash(Datom one, Datom other) {}
 
+  private record Held(long e, UniqueValue value) {}
+
   /** Reads the whole attribute, ahead of the serial stage. */
-  void survey(Reads reads, Surveys surveys) {
+  void survey(Reads reads, Surveys surveys, List<Change> changes) {
     Db db = reads.db;
-    if (kind == Kind.UNIQUE
-        && reads.isBeingIndexed(attribute.id())
-        && db.estimate(Scan.attribute(attribute.id())) > MOST_UNINDEXED) {
+    long values = db.estimate(Scan.attribute(attribute.id()));
+    if (values > FEW) {
+      NonBlockingAttempt.beforeSlowWork();
+    }
+    if (kind == Kind.UNIQUE && reads.isBeingIndexed(attribute.id()) && values > MOST_UNINDEXED) {
       throw stillBeingIndexed();
     }
     requireIndexIfLarge(reads, surveys);
-    surveys.findings.put(subject(), new Surveys.Finding(db.t(), firstClash(db, everything())));
+    Set<Held> retracted = new HashSet<>();
+    for (Change change : changes) {
+      if (!change.added() && change.a() == attribute.id()) {
+        retracted.add(new Held(change.e(), new UniqueValue(change.a(), change.v())));
+      }
+    }
+    List<Datom> passedOver = new ArrayList<>();
+    long[] seen = {0};
+    Predicate<Datom> isPassedOver =
+        fact -> {
+          seen[0]++;
+          boolean goes =
+              !retracted.isEmpty()
+                  && retracted.contains(new Held(fact.e(), new UniqueValue(fact.a(), fact.v())));
+          if (goes) {
+            passedOver.add(fact);
+          }
+          return goes;
+        };
+    Clash clash = firstClash(db, everything(), isPassedOver);
+    surveys.findings.put(subject(), new Surveys.Finding(db.t(), clash, passedOver, seen[0]));
     if (lacksIndex(reads)) {
-      reads.interimIndex(attribute.id());
+      reads.prepareInterimIndex(attribute.id());
     }
   }
 
   /**
    * Checks the database after a frame. Unless an {@link InterimIndex} serves, it reads the whole
    * attribute if there was no survey, or what that found has been mended.
+   *
+   * @throws NotPrepared instead, if {@link Surveys#mustBeAhead}
    */
   void check(Reads before, Frame frame, Surveys surveys) {
+    Surveys.Finding found = surveys.findings.get(subject());
+    if (surveys.mustBeAhead
+        && found == null
+        && !(lacksIndex(before) && surveys.needsIndex.getOrDefault(attribute.id(), false))) {
+      throw new NotPrepared();
+    }
     requireIndexIfLarge(before, surveys);
     Db after = before.db.with(frame);
-    Surveys.Finding found = surveys.findings.get(subject());
     Clash known = found == null ? null : found.clash();
     if (known != null && kind == Kind.UNIQUE && !lacksIndex(before)) {
       check(after, Scan.value(attribute.id(), known.one().v()));
@@ -76,13 +113,24 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
       checkAmong(after, suspects);
       return;
     }
-    if (found != null && known == null) {
-      if (lacksIndex(before)) {
+    if (found != null
+        && known == null
+        && found.passedOver().stream().noneMatch(fact -> holds(after, fact))) {
+      if (lacksIndex(before) && surveys.mustBeAhead && found.values() > ALWAYS_ALLOWED) {
+        throw new VarveException(
+            ErrorCode.OVERLOADED,
+            "the writer has no memory left to keep "
+                + attribute.ident()
+                + " unique until it is indexed: try again in a minute, or add db/index first");
+      } else if (lacksIndex(before)) {
         sweepSince(after, found.t());
       } else {
         checkSince(after, found.t());
       }
       return;
+    }
+    if (surveys.mustBeAhead) {
+      throw new NotPrepared();
     }
     check(after, everything());
   }
@@ -206,16 +254,19 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
   }
 
   private void check(Db db, Scan scan) {
-    Clash clash = firstClash(db, scan);
+    Clash clash = firstClash(db, scan, unused -> false);
     if (clash != null) {
       throw conflict(clash);
     }
   }
 
-  private @Nullable Clash firstClash(Db db, Scan scan) {
+  private @Nullable Clash firstClash(Db db, Scan scan, Predicate<Datom> isPassedOver) {
     Datom previous = null;
     for (Iterator<Datom> facts = db.scan(scan); facts.hasNext(); ) {
       Datom fact = facts.next();
+      if (isPassedOver.test(fact)) {
+        continue;
+      }
       if (previous != null
           && (kind == Kind.SINGLE
               ? previous.e() == fact.e()

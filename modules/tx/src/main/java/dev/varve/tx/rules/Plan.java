@@ -3,6 +3,7 @@ package dev.varve.tx.rules;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
 import dev.varve.tx.Place;
 import dev.varve.tx.functions.ReadSet;
@@ -116,6 +117,10 @@ public final class Plan {
   /** Is set if it called functions. */
   @Nullable ReadSet functionsRead;
 
+  /** The verdict of functions that were slow to refuse it. It then has no operations. */
+  @Nullable VarveException refusal;
+
+  boolean wasSlow;
   boolean changesPolicy;
   boolean enablesRights;
 
@@ -153,6 +158,16 @@ public final class Plan {
     return hasRulesOf(rulesT)
         && !readFacts
         && (functionsRead == null || (guard(db).seen.equals(db) && functionsRead.holdsAt(db)));
+  }
+
+  /** Returns what applying it will throw, for any database at which it {@link #holdsAt holds}. */
+  public @Nullable VarveException refusal() {
+    return refusal;
+  }
+
+  /** Tells whether its functions, its predicates or a survey took long. */
+  public boolean wasSlow() {
+    return wasSlow;
   }
 
   /** Returns what its last rehearsal left, if that can go on without this plan. */

@@ -206,6 +206,12 @@ final class Reads {
     return present == null ? null : present.interimIndex(a);
   }
 
+  void prepareInterimIndex(int a) {
+    if (present != null) {
+      present.prepareInterimIndex(a);
+    }
+  }
+
   /** A speculation holds up nobody, and has no limit. */
   long mostInterimValues() {
     return present == null ? Long.MAX_VALUE : present.mostInterimValues();

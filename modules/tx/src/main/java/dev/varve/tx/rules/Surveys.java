@@ -1,6 +1,8 @@
 package dev.varve.tx.rules;
 
+import dev.varve.model.Datom;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +20,11 @@ public final class Surveys {
    * How the data stood against a constraint at t.
    *
    * @param clash two facts that break it, if any do
+   * @param passedOver the facts that were left out, since the request would retract them
+   * @param values how many were read
    */
-  public record Finding(long t, Constraint.@Nullable Clash clash) {}
+  public record Finding(
+      long t, Constraint.@Nullable Clash clash, List<Datom> passedOver, long values) {}
 
   record Subject(int a, Constraint.Kind kind) {}
 
@@ -29,4 +34,7 @@ public final class Surveys {
   final Map<Integer, Boolean> needsIndex = new HashMap<>();
 
   @Nullable Holders holders;
+
+  /** Whether applying the request throws {@link NotPrepared} rather than read an attribute. */
+  public boolean mustBeAhead;
 }

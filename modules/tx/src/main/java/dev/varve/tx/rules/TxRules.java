@@ -64,6 +64,11 @@ public final class TxRules {
     }
   }
 
+  /** Work that takes longer is not done again while others wait, or for a resend. */
+  private static final long SLOW_NS = 50_000_000;
+
+  private static final Author ANY_ADMIN = new Author("", true);
+
   private final PolicyCache policies = new PolicyCache();
   private final Extensions extensions;
   private final @Nullable CurrentValueCache present;
@@ -108,6 +113,11 @@ public final class TxRules {
     return e.code() == ErrorCode.TOO_LARGE
         && (e.getCause() instanceof TimeoutException
             || e.getCause() instanceof Isolation.OutOfHeap);
+  }
+
+  /** Tells whether an operation calls a function. */
+  public static boolean isCall(@Nullable Object operation) {
+    return Parser.isCall(operation);
   }
 
   /** Lists the transaction functions and predicates on the class path. */
@@ -171,6 +181,7 @@ public final class TxRules {
     Plan plan = plan(db, encoded.decode(), encoded.digest(), viewer);
     if (earlier != null) {
       plan.surveys = earlier.surveys;
+      plan.wasSlow |= earlier.wasSlow;
     }
     return plan;
   }
@@ -188,15 +199,40 @@ public final class TxRules {
       Function<Db, WriteGuard> guards) {
     Plan plan = new Plan(db.t(), request, digest, viewer, guards);
     if (Parser.callsFunctions(request.data())) {
-      minder.run(calls -> {
-        new Parser(db, calls, plan).request(request);
-        return Unit.UNIT;
-      });
+      try {
+        timed(
+            plan,
+            () ->
+                minder.run(calls -> {
+                  new Parser(db, calls, plan).request(request);
+                  return Unit.UNIT;
+                }));
+      } catch (VarveException e) {
+        if (!Verdicts.isVerdict(e) || !(plan.wasSlow || isOverrun(e))) {
+          throw e;
+        }
+        // Functions that have overrun may still be adding to the first plan.
+        Plan refused = new Plan(db.t(), request, digest, viewer, guards);
+        refused.refusal = e;
+        refused.wasSlow = true;
+        refused.readFacts = plan.readFacts;
+        refused.functionsRead = plan.functionsRead;
+        return refused;
+      }
     } else {
       new Parser(db, null, plan).request(request);
     }
     plan.asserts.sort(Plan.Assert.ORDER);
     return plan;
+  }
+
+  private void timed(Plan plan, Runnable work) {
+    long startNs = host == null ? 0 : host.nowNs();
+    try {
+      work.run();
+    } finally {
+      plan.wasSlow |= host != null && host.nowNs() - startNs > SLOW_NS;
+    }
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -279,21 +315,26 @@ public final class TxRules {
    * @throws VarveException a refusal, which a later database may not repeat, or a failure to read
    */
   public void rehearse(Db db, Plan plan, RecentChanges recent) {
-    rehearse(db, plan, recent, false);
+    rehearse(db, plan, recent, ANY_ADMIN, false);
   }
 
   /**
    * As {@link #rehearse(Db, Plan, RecentChanges)}.
    *
+   * @param author must have the right to a change of the schema before it is surveyed
    * @param mayBeNext whether it could follow this very database. Only then are its predicates
    *     tried, which must see no state that could never be
    */
-  public void rehearse(Db db, Plan plan, RecentChanges recent, boolean mayBeNext) {
+  public void rehearse(Db db, Plan plan, RecentChanges recent, Author author, boolean mayBeNext) {
     plan.notes.advance(db.t(), recent);
-    if (savedAs(db, plan) != Ids.NONE) {
+    if (plan.refusal != null || savedAs(db, plan) != Ids.NONE) {
       return;
     }
-    Reads reads = new Reads(db, plan, present, ranges).rehearsing();
+    Reads reads = new Reads(db, plan, present, ranges);
+    // One that its turn has sent back must reach its survey, however heavy it is.
+    if (!plan.surveys.mustBeAhead) {
+      reads.rehearsing();
+    }
     Resolver resolver = new Resolver(reads, plan);
     List<Change> changes;
     try {
@@ -308,13 +349,15 @@ public final class TxRules {
       reads.guard.checkChanges(changes, () -> frame(plan, changes, db.t() + 1, 0, "", Map.of()));
     }
     if (mayBeNext) {
-      tryPredicates(db, plan, resolver, changes, toSchema.isEmpty());
+      timed(plan, () -> tryPredicates(db, plan, resolver, changes, toSchema.isEmpty()));
     }
     if (!toSchema.isEmpty()) {
       SchemaRules rules = new SchemaRules(db, extensions, plan.enablesRights);
+      SchemaRights.check(db, toSchema, author);
       rules.check(toSchema);
       for (Constraint constraint : rules.newConstraints()) {
-        constraint.survey(reads, plan.surveys);
+        reads.guard.checkConstraint(constraint.attribute());
+        timed(plan, () -> constraint.survey(reads, plan.surveys, changes));
       }
     } else if (!plan.changesPolicy
         && !reads.guard.readsRecords()
@@ -385,6 +428,9 @@ public final class TxRules {
     }
     if (!Objects.equals(plan.viewer, stamp.author().viewer())) {
       throw new IllegalArgumentException("the plan was not made for its author");
+    }
+    if (plan.refusal != null) {
+      throw plan.refusal;
     }
     if (plan.changesPolicy && !stamp.author().admin()) {
       throw PolicyOperations.needsAdmin(stamp.author().name());

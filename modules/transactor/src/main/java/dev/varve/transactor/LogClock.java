@@ -1,0 +1,50 @@
+package dev.varve.transactor;
+
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The time by most log members' clocks, on which writers agree however wrong their own are.
+ * Thread-safe.
+ */
+final class LogClock {
+  private static final Duration ASK_EVERY = Duration.ofSeconds(20);
+  private static final Duration PATIENCE = Duration.ofMillis(250);
+
+  private final Host host;
+  private final Supplier<CompletableFuture<Long>> members;
+
+  /** How far their time is ahead of this host's timer. */
+  private volatile long leadMicros;
+
+  private volatile long askedNs;
+  private volatile CompletableFuture<?> answered = Unit.done();
+
+  /** Goes by this host's clock until the members have answered. */
+  LogClock(Host host, Supplier<CompletableFuture<Long>> members) {
+    this.host = host;
+    this.members = members;
+    this.leadMicros = host.wallMicros() - host.nowNs() / 1000;
+    ask();
+  }
+
+  /** Blocks briefly if it has not asked lately. */
+  long micros() {
+    if (host.nowNs() - askedNs > ASK_EVERY.toNanos()) {
+      ask();
+    }
+    Duration left = PATIENCE.minusNanos(host.nowNs() - askedNs);
+    if (!answered.isDone() && left.isPositive()) {
+      host.awaitAtMost(left, answered);
+    }
+    return host.nowNs() / 1000 + leadMicros;
+  }
+
+  private void ask() {
+    askedNs = host.nowNs();
+    answered = members.get().thenAccept(now -> leadMicros = now - host.nowNs() / 1000);
+  }
+}

@@ -1,0 +1,208 @@
+package dev.varve.transactor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.api.Sender;
+import dev.varve.model.Instants;
+import dev.varve.model.TxRequest;
+import dev.varve.model.TxResult;
+import dev.varve.model.text.Edn;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimNetwork;
+import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.protocol.TxProtocol;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A request comes once, with all its rights, and its answer can be believed. */
+class OneOfferTest {
+  private static final String INDEX = "[:db/add :claim/count :db/index true]";
+  private static final Duration LIMIT = Duration.ofMinutes(1);
+
+  private Rig rig = new Rig();
+  private Rig.Client client = connect();
+
+  @Test
+  void aChainFollowsAnAdminsChangeOfTheSchema() {
+    CompletableFuture<TxResult> first = client.send(Rig.sender(Rig.ADMIN, 0L), "0", INDEX, LIMIT);
+    assertThat(List.of(first, client.send("1", after("0"))))
+        .map(rig::outcome)
+        .containsExactly("t=3", "t=4");
+  }
+
+  @Test
+  void forbiddenBindsACopyThatHasAnAdminsToken() {
+    assertThat(send(Rig.sender(null, 0L), "k", INDEX)).isEqualTo("forbidden");
+    assertThat(send(Rig.sender(Rig.ADMIN, 0L), "k", INDEX)).isEqualTo("forbidden");
+    assertThat(send(Rig.sender(Rig.ADMIN, 1L), "k", INDEX)).isEqualTo("t=3");
+  }
+
+  @Test
+  void anExpiredTokenRefusesNoSavedKeyAndSettlesNoOther() {
+    Sender admin = Rig.sender(Rig.ADMIN, 0L);
+    String other = INDEX.replace("count", "text");
+    assertThat(send(admin, "saved", INDEX)).isEqualTo("t=3");
+    rig.a.tokens.expiredFor = Duration.ofSeconds(2);
+    assertThat(send(admin, "saved", INDEX)).isEqualTo("t=3");
+    assertThat(send(admin, "new", other)).isEqualTo("unauthorized");
+    rig.a.tokens.expiredFor = Duration.ZERO;
+    assertThat(send(admin, "new", other)).isEqualTo("t=4");
+  }
+
+  @Test
+  void theWriterJudgesTheExpiryOfAnOrdinaryTokenToo() {
+    Instant expires = Instants.ofMicros(rig.peer.wallMicros()).plusSeconds(1);
+    Sender sender = new Sender("client", null, null, Duration.ZERO, 0L, Rig.TOKEN, null, expires);
+    assertThat(send(sender, "saved", "")).isEqualTo("t=3");
+    rig.run(2000);
+    assertThat(send(sender, "saved", "")).isEqualTo("t=3");
+    assertThat(send(sender, "new", "")).isEqualTo("unauthorized");
+  }
+
+  @Test
+  void aCallThatBeganBeforeItsTokenExpiredOutlastsAFailover() {
+    rig.a.host.kill();
+    CompletableFuture<TxResult> call = client.send(Rig.sender(Rig.ADMIN, 0L), "k", INDEX, LIMIT);
+    rig.run(5000);
+    rig.b.tokens.expiredFor = Duration.ofSeconds(2);
+    rig.failOver();
+    assertThat(rig.outcome(call)).isEqualTo("t=3");
+  }
+
+  @Test
+  void aReplacedWriterDoesNotCallItsSuccessorsKeyUnsaved() {
+    String large = "{:claim/text \"" + "x".repeat(20_000) + "\"}";
+    rig = new Rig(1, false, TransactorConfig.defaults().withMemory(30_000, 100 << 20));
+    rig.a.link.calls.hold();
+    rig.a.send("filler", large);
+    rig.failOver();
+    rig.b.commit("k", large);
+
+    CompletableFuture<TxResult> resend = rig.a.send("k", large);
+    rig.run(100);
+    rig.a.link.calls.release();
+    assertThat(rig.outcome(resend)).isEqualTo("unknown-outcome");
+  }
+
+  @Test
+  void aChainWaitsForAFirstThatIsHeldUpOnItsWay() {
+    int[] offers = {0};
+    SimNetwork.Trap held = rig.world.network().hold(offers().and(_ -> ++offers[0] == 1));
+    List<CompletableFuture<TxResult>> chain = chain(50, "");
+    rig.run(10_000);
+    held.close();
+    assertSavedInOrder(chain);
+    assertThat(offers[0]).isLessThanOrEqualTo(100);
+  }
+
+  @Test
+  void aChainWhoseFirstIsGivenUpIsNotRefusedForGood() {
+    int[] offers = {0};
+    rig.world.network().drop(offers().and(_ -> ++offers[0] == 1));
+    client.send(Sender.SELF, "0", "", Duration.ofSeconds(1));
+    assertThat(send(Rig.sender(null, 0L), "1", after("0"))).isEqualTo("unavailable");
+    client.send("0", "");
+    assertThat(send(Rig.sender(null, 0L), "1", after("0"))).isEqualTo("t=4");
+  }
+
+  @Test
+  void aChainThroughTwoPeersWaitsAsLongAsTheFirstsCallerDoes() {
+    SimNetwork.Trap cut =
+        rig.world.network().hold(message -> message.reply() && message.to().equals("far"));
+    CompletableFuture<TxResult> first =
+        rig.new Client(rig.world.host("far", Role.PEER)).send("0", "");
+    rig.run(5000);
+    CompletableFuture<TxResult> second = client.send("1", after("0"));
+    rig.run(1000);
+    cut.close();
+    assertSavedInOrder(List.of(first, second));
+  }
+
+  @Test
+  void aChainOutlastsASuccessorThatShedsPartOfIt() {
+    rig = new Rig(1, false, TransactorConfig.defaults().withMemory(100_000, 100 << 20));
+    client = connect();
+    rig.a.host.pause();
+    List<CompletableFuture<TxResult>> chain =
+        chain(40, "{:claim/text \"" + "x".repeat(20_000) + "\"}");
+    rig.failOver();
+    assertSavedInOrder(chain);
+  }
+
+  @Test
+  void aChainIsRefusedWithItsFirstInOneMoreRound() {
+    int[] offers = {0};
+    rig.world.network().drop(offers().and(_ -> ++offers[0] < 0));
+    assertThat(chain(50, after("never"))).map(rig::outcome).containsOnly("lookup");
+    assertThat(offers[0]).isLessThan(100);
+  }
+
+  @Test
+  void aChainIsNotRefusedForARefusalThatItsCallerNeverHeard() {
+    int[] replies = {0};
+    rig.world
+        .network()
+        .drop(SimNetwork.replies(TxProtocol.SEND.name()).and(_ -> ++replies[0] == 1));
+    client.send(Sender.SELF, "0", after("later"), Duration.ofSeconds(1));
+    rig.run(100);
+    assertThat(send(Sender.SELF, "1", after("0"))).isEqualTo("unavailable");
+  }
+
+  /** Such a peer says which transactions a restore has lost: here 2 to 9. */
+  @Test
+  void aRequestOfAPeerFromBeforeTheLastReleaseIsNeverRefusedForItsForm() {
+    String call = Scripted.call(_ -> List.of()).replace("]", " %d]");
+    rig.a.commit("saved", call.formatted(5));
+    assertThat(doubted("saved", call.formatted(5), 0)).isEqualTo("t=3");
+    assertThat(doubted("k", call.formatted(5), 0)).isEqualTo("lost-history");
+    assertThat(doubted("k", call.formatted(10), 1)).isEqualTo("internal");
+    assertThat(doubted("k", call.formatted(10), 0)).isEqualTo("t=4");
+  }
+
+  private String doubted(String key, String operations, int strayBytes) {
+    byte[] empty = EncodedRequest.of(TxRequest.of(List.of())).body();
+    byte[] request = EncodedRequest.of(TxRequest.of(Edn.parseAll(operations))).body();
+    ByteBuffer body = ByteBuffer.allocate(empty.length + 16 + request.length + strayBytes);
+    body.put(empty).putLong(1).putLong(9).put(request);
+    var submit = new TxProtocol.Submit(new EncodedRequest(key, body.array()), null);
+    return rig.outcome(rig.a.send(rig.peer, submit, TxProtocol.Ticket.NONE, 0));
+  }
+
+  private Rig.Client connect() {
+    rig.world.network().delay(Duration.ofMillis(1), Duration.ofMillis(1));
+    Rig.Client made = rig.new Client(rig.peer);
+    rig.world.await(made.send("hello", ""));
+    return made;
+  }
+
+  private String send(Sender sender, String key, String operations) {
+    return rig.outcome(client.send(sender, key, operations, LIMIT));
+  }
+
+  private List<CompletableFuture<TxResult>> chain(int links, String operations) {
+    return IntStream.range(0, links)
+        .mapToObj(i -> client.send("" + i, operations + (i == 0 ? "" : after("" + (i - 1)))))
+        .toList();
+  }
+
+  private void assertSavedInOrder(List<CompletableFuture<TxResult>> chain) {
+    assertThat(chain)
+        .map(rig::outcome)
+        .containsExactlyElementsOf(
+            IntStream.range(3, 3 + chain.size()).mapToObj(t -> "t=" + t).toList());
+  }
+
+  private static Predicate<SimNetwork.Message> offers() {
+    return SimNetwork.requests(TxProtocol.SEND.name());
+  }
+
+  static String after(String key) {
+    return "{:db/id [:db/txKey \"" + key + "\"]}";
+  }
+}
