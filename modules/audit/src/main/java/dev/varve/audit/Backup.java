@@ -1,11 +1,13 @@
 package dev.varve.audit;
 
 import dev.varve.index.log.SealedReader;
+import dev.varve.index.log.StretchWriter;
 import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.root.TreeReader;
 import dev.varve.index.run.RunRef;
+import dev.varve.index.run.write.RunWriter;
 import dev.varve.model.Batch;
 import dev.varve.model.Frame;
 import dev.varve.model.Position;
@@ -39,7 +41,8 @@ public final class Backup {
   private static final int SHIPPED_BYTES = 32 << 20;
   private static final int READ_BYTES = 4 << 20;
   private static final Set<String> OWN_FILES =
-      Set.of(BackupManifest.OLD_FILE + ".tmp", BackupPieces.FOLDER, "lost+found");
+      Set.of(
+          BackupManifest.OLD_FILE + ".tmp", BackupPieces.FOLDER, UnlistedLog.FORKS, "lost+found");
 
   /**
    * What a backup holds, and what it cost.
@@ -76,9 +79,12 @@ public final class Backup {
   private final DatabaseSource urgent;
 
   private final Host host;
+  private final ObjectStore target;
   private final BackupPieces pieces;
+  private final PieceSweeper sweeper;
   private final Turns turns;
   private final AtomicLong ownJobs;
+  private final StretchWriter.Sizes sizes;
 
   // These two are used in turns.
   private final ManifestWriter manifests;
@@ -86,16 +92,24 @@ public final class Backup {
 
   /** Becomes the one writer of a place that is empty, or has a backup of the same database. */
   Backup(DatabaseSource source, ObjectStore target) {
+    this(source, target, StretchWriter.Sizes.defaults());
+  }
+
+  /** Takes the sizes of its own stretches of the log. */
+  Backup(DatabaseSource source, ObjectStore target, StretchWriter.Sizes sizes) {
+    this.sizes = sizes;
     UUID database = source.catalog().root().database().stored().id();
     checkTarget(target);
     this.source = source;
     this.urgent = source.withOwnRate();
     this.host = source.host;
     this.pieces = new BackupPieces(host, target, database);
+    this.target = target;
+    this.sweeper = new PieceSweeper(source, pieces);
     this.turns = new Turns(host, "manifests");
     this.manifests = new ManifestWriter(host, target, database);
-    // No manifest so far names these jobs, and no writer that this one has fenced uses them.
-    this.ownJobs = new AtomicLong((manifests.generation() + 1) << 32);
+    // Numbers that came from the store could be given twice, once files are late or lost.
+    this.ownJobs = new AtomicLong(host.secrets().nextLong() >>> 2);
     BackupContents found = manifests.contents();
     this.published = found == null ? null : new BackupTail(found);
     if (target.isLocked()) {
@@ -128,7 +142,8 @@ public final class Backup {
     List<String> others = names.stream().filter(name -> !OWN_FILES.contains(name)).toList();
     boolean isBackup =
         names.contains(BackupManifest.OLD_FILE)
-            || names.contains(BackupManifest.COPY)
+            || names.contains(BackupManifest.COPIES)
+            || names.contains(BackupManifest.OLD_COPY)
             || others.equals(List.of(BackupManifest.FOLDER))
             || !BackupManifest.generations(target).isEmpty();
     if (!isBackup && !others.isEmpty()) {
@@ -139,7 +154,8 @@ public final class Backup {
 
   private static boolean hasManifest(Predicate<String> has) {
     return has.test(BackupManifest.FOLDER)
-        || has.test(BackupManifest.COPY)
+        || has.test(BackupManifest.COPIES)
+        || has.test(BackupManifest.OLD_COPY)
         || has.test(BackupManifest.OLD_FILE);
   }
 
@@ -147,6 +163,11 @@ public final class Backup {
   Result update(Consumer<String> progress) {
     BackupContents previous = inTurn(this::held).orElse(null);
     Position goal = source.acknowledged();
+    if (previous != null && goal.t() > previous.end().t()) {
+      // Another history's later log would stay in the store, and look like the trace of a loss.
+      requireSameHistory(
+          rootOf(source, previous.end().t()).equals(previous.log().tree().root()), previous);
+    }
     PieceCopier copier = new PieceCopier(source, pieces, progress);
     Set<SegmentId.Job> checked = previous == null ? Set.of() : previous.jobs();
     BackupTail draft = plusLog(source.outlastCollection(_ -> copy(copier, checked)), goal);
@@ -198,21 +219,32 @@ public final class Backup {
    * after that. So the catalogs that a successor reads lack it too.
    */
   private BackupTail copy(PieceCopier copier, Set<SegmentId.Job> checked) {
-    List<SegmentId> present = pieces.list();
-    Catalog catalog = Catalog.decode(source.newest(Catalog.REF));
+    List<SegmentId> listed = pieces.list();
+    Set<SegmentId> present = new HashSet<>(listed);
+    UnlistedLog.markForks(target, source.catalog().root().database());
+    Catalog catalog =
+        source.catalogToCopy((id, blocks) -> {
+          present.add(id);
+          return pieces.put(id, blocks);
+        });
     RefusalRefs.Snapshot refused = source.refusals();
     // A shipment that is under way may have put pieces, and has yet to name them.
-    inTurn(this::held);
-    Set<SegmentId.Job> needed = manifests.jobsInUse();
-    needed.addAll(DatabaseSource.jobs(catalog));
+    long heldT = inTurn(this::held).map(held -> held.end().t()).orElse(Long.MAX_VALUE);
+    Set<SegmentId.Job> needed = DatabaseSource.jobs(catalog);
     refused.tables().forEach(table -> needed.add(table.job()));
-    source.forEach(
-        present.stream().filter(id -> !needed.contains(id.job())).toList(),
-        PieceCopier.AT_ONCE,
-        pieces::delete);
+    sweeper.sweep(listed, needed, manifests.expire());
+
+    // New log is stored in order, so that an interruption leaves no gap.
+    List<SegmentId> newLog =
+        catalog.log().stretches().stream()
+            .filter(stretch -> stretch.lastT() > heldT)
+            .flatMap(stretch -> stretch.segments().stream())
+            .toList();
+    copier.copy(newLog, present, checked, 1);
+    present.addAll(newLog);
     List<SegmentId> wanted = new ArrayList<>(segmentsOf(refused.tables()));
     wanted.addAll(source.segmentsOf(catalog));
-    copier.copy(wanted, Set.copyOf(present), checked);
+    copier.copy(wanted, present, checked, PieceCopier.AT_ONCE);
     return new BackupTail(BackupContents.of(catalog)).plusRefusals(source, pieces, refused);
   }
 
@@ -226,7 +258,7 @@ public final class Backup {
   private BackupTail plusLog(BackupTail tail, Position goal) {
     long afterT = tail.contents().end().t();
     return tail.plusLog(
-        source, pieces, ownJob(), goal, each -> source.stored.replay(afterT, goal.t(), each));
+        this::ownStretch, goal, each -> source.stored.replay(afterT, goal.t(), each));
   }
 
   /** Reads from the backup's last transaction on, which shows that the history is the same. */
@@ -254,7 +286,7 @@ public final class Backup {
       more =
           !batch.frames().isEmpty() && bytes < SHIPPED_BYTES && end.settledMicros() < startMicros;
     }
-    BackupTail longer = tail.plusLog(source, pieces, ownJob(), end, frames::forEach);
+    BackupTail longer = tail.plusLog(this::ownStretch, end, frames::forEach);
     return new Shipment(publish(plusRefs(longer)), bytes >= SHIPPED_BYTES);
   }
 
@@ -265,7 +297,8 @@ public final class Backup {
           RefusalRefs.Snapshot found = urgent.refusals();
           List<KeyTable> tables = new ArrayList<>(found.tables());
           tables.removeAll(tail.contents().refusals());
-          new PieceCopier(urgent, pieces, _ -> {}).copy(segmentsOf(tables), Set.of(), Set.of());
+          new PieceCopier(urgent, pieces, _ -> {})
+              .copy(segmentsOf(tables), Set.of(), Set.of(), PieceCopier.AT_ONCE);
           return found;
         });
     AccessList access = AccessList.of(urgent.newest(AccessList.REF));
@@ -292,8 +325,7 @@ public final class Backup {
     Hash root =
         made.end().t() == held.end().t()
             ? made.log().tree().root()
-            : new TreeReader(host, new BackupSource(host, made, pieces).stored)
-                .root(held.end().t());
+            : rootOf(new BackupSource(host, made, pieces), held.end().t());
     requireSameHistory(root.equals(held.log().tree().root()), held);
     return level;
   }
@@ -309,6 +341,10 @@ public final class Backup {
         : Optional.empty();
   }
 
+  private Hash rootOf(DatabaseSource database, long t) {
+    return new TreeReader(host, database.stored).root(t);
+  }
+
   private static void requireSameHistory(boolean same, BackupContents held) {
     if (!same) {
       throw VarveException.corrupt(
@@ -316,8 +352,9 @@ public final class Backup {
     }
   }
 
-  private SegmentId.Job ownJob() {
-    return new SegmentId.Job(0, ownJobs.getAndIncrement());
+  private StretchWriter ownStretch(Frontier before) {
+    SegmentId.Job job = new SegmentId.Job(0, ownJobs.getAndIncrement());
+    return new StretchWriter(host, pieces::put, sizes, RunWriter.Throttle.NONE, job, before);
   }
 
   /** The new backup must be sound, and must start with the history of the one that it replaces. */

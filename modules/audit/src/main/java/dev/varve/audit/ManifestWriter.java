@@ -11,17 +11,28 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The right to add manifests to a backup. Its methods block. One thread may {@link #publish} while
- * another asks for the {@link #jobsInUse}.
+ * another lets old ones {@link #expire}.
  *
  * <p>Each manifest takes the next generation by put-if-absent. Where there is no lock, a writer
  * begins by repeating the newest under its own name. That takes the generation which the writer
  * before would need next, and so fences it.
  */
 final class ManifestWriter {
+  /**
+   * What the manifests need.
+   *
+   * @param expired the jobs of those that have just been deleted
+   * @param oldestT where the oldest that is left ends, or {@link Long#MAX_VALUE} if none is
+   *     finished
+   */
+  record Use(Set<SegmentId.Job> jobs, Set<SegmentId.Job> expired, long oldestT) {}
+
   /** How long a restore may go on reading what a newer manifest has dropped. */
   static final Duration GRACE = Duration.ofHours(6);
 
@@ -36,7 +47,8 @@ final class ManifestWriter {
   /** The newest generation that it found. Earlier ones are read late, since they may be many. */
   private long inherited;
 
-  private boolean mayHaveOldFile = true;
+  /** The generation of the only copy, or 0 if there may be others. */
+  private long copied;
 
   /** The manifests in the store that have been read or written, by generation. */
   private final NavigableMap<Long, BackupManifest> kept = new ConcurrentSkipListMap<>();
@@ -49,7 +61,9 @@ final class ManifestWriter {
     do {
       readNewest();
     } while (!store.isLocked() && !append(contents()));
-    if (!store.isLocked() && kept.lastEntry().getValue().write(store)) {
+    boolean overwrites = !store.isLocked() && kept.lastEntry().getValue().write(store);
+    confirm();
+    if (overwrites) {
       throw VarveException.invalid(
           "this store ignores If-None-Match, so it could not keep two backups from mixing");
     }
@@ -110,14 +124,9 @@ final class ManifestWriter {
     while (!append(contents)) {
       adoptNext();
     }
-    // After a long pause, the generation may have been free only because it was deleted.
+
     confirm();
-    kept.lastEntry().getValue().writeCopy(store);
-    if (mayHaveOldFile) {
-      // An older release would take it for the newest backup.
-      drop(0);
-      mayHaveOldFile = false;
-    }
+    replaceCopy();
     List<BackupManifest> old =
         kept.reversed().values().stream().skip(ALWAYS_KEPT - 1).limit(2).toList();
     if (old.size() == 2 && old.getFirst().jobs().containsAll(old.getLast().jobs())) {
@@ -126,24 +135,49 @@ final class ManifestWriter {
   }
 
   /**
-   * Deletes the manifests that were replaced long ago, and returns the jobs that the rest name.
-   * Fails unless this was still the only writer at some moment during the call.
+   * Deletes the manifests that were replaced long ago, and returns what the rest need. Fails unless
+   * this was still the only writer at some moment during the call.
    */
-  Set<SegmentId.Job> jobsInUse() {
+  Use expire() {
     // It may be one whose put seemed to fail.
     BackupManifest newest = BackupManifest.newest(store);
     if (!store.isLocked() && (newest == null || newest.writer() != self)) {
       throw fenced();
     }
-    Set<SegmentId.Job> jobs = new HashSet<>(newest == null ? Set.of() : newest.jobs());
     BackupManifest.generations(store).forEach(this::readOlder);
     long expiredMicros = host.wallMicros() - GRACE.toNanos() / 1000;
     List<BackupManifest> all = List.copyOf(kept.values());
+    Set<SegmentId.Job> expired = new HashSet<>();
     for (int i = 1; i < all.size() && all.get(i).writtenMicros() < expiredMicros; i++) {
       drop(all.get(i - 1).generation());
+      expired.addAll(all.get(i - 1).jobs());
     }
-    kept.values().forEach(manifest -> jobs.addAll(manifest.jobs()));
-    return jobs;
+    List<BackupContents> left =
+        Stream.concat(Stream.ofNullable(newest), kept.values().stream())
+            .flatMap(manifest -> Stream.ofNullable(manifest.contents()))
+            .toList();
+    return new Use(
+        left.stream().flatMap(contents -> contents.jobs().stream()).collect(Collectors.toSet()),
+        expired,
+        left.stream().mapToLong(contents -> contents.end().t()).min().orElse(Long.MAX_VALUE));
+  }
+
+  /** Each copy has a name of its own, so a put that arrives late cannot undo a newer one. */
+  private void replaceCopy() {
+    long generation = generation();
+    kept.lastEntry().getValue().writeCopy(store);
+    List<Long> copies = List.of(copied);
+    if (copied == 0) {
+      // An older release would take these for the newest backup.
+      drop(0);
+      store.delete(BackupManifest.OLD_COPY);
+      copies = BackupManifest.generations(store, BackupManifest.COPIES);
+    }
+    copied = 0;
+    copies.stream()
+        .filter(other -> other < generation)
+        .forEach(older -> store.delete(BackupManifest.name(BackupManifest.COPIES, older)));
+    copied = generation;
   }
 
   private boolean append(@Nullable BackupContents contents) {
@@ -170,6 +204,7 @@ final class ManifestWriter {
         ErrorCode.FENCED, "another backup has begun to write to the same place, so this one stops");
   }
 
+  /** After a long pause, a generation may have been free only because it was deleted. */
   private void confirm() {
     List<Long> found = BackupManifest.generations(store);
     while (!found.isEmpty() && found.getLast() > generation()) {

@@ -343,7 +343,9 @@ class BackupTest {
       world.runFor(Duration.ofNanos(micros * 1000));
       host.powerLoss();
       assertThat(Rig.problems(open("b"))).as("after %d us", micros).isEmpty();
-      outcomes.add(open("b").lastT());
+      long listedT = open("b").contents.end().t();
+      outcomes.add(listedT);
+      assertThat(RestorePoint.latest(open("b")).end.t()).isBetween(listedT, newT);
       assertThat(backUp(rig, "b").end().t()).isEqualTo(newT);
     }
     assertThat(outcomes).containsExactly(oldT, newT);
@@ -422,9 +424,9 @@ class BackupTest {
       String name = file.getKey().replaceFirst("pieces/|/\\d+$", "");
       world.disk("b").restore(sound);
       world.disk("b").flipByte(file.getKey(), world.random().nextInt(file.getValue().length));
-      assertNamed(name, !name.equals(BackupManifest.COPY));
+      assertNamed(name, !name.endsWith(BackupManifest.FOLDER));
       world.host("b", Role.ADMIN).disk().delete(file.getKey());
-      if (name.equals(BackupManifest.COPY)) {
+      if (name.equals(BackupManifest.COPIES)) {
         // A backup that was killed just before its last put looks the same.
         checked(open("b"));
       } else {
@@ -516,10 +518,10 @@ class BackupTest {
     rig.stop(Role.STORAGE, Role.TRANSACTOR);
     world.disk(names.getLast()).restore(behind);
     Disk empty = world.host("empty", Role.ADMIN).disk();
-    StoppedSource survivor =
-        rig.stopped(disks -> names.subList(0, 2).forEach(name -> disks.put(name, empty)));
+    SalvagedSource survivor =
+        rig.stopped(disks -> names.subList(0, 2).forEach(name -> disks.put(name, empty))).salvage();
 
-    assertThat(survivor.salvage()).anyMatch(risk -> risk.contains("after t = " + t + " "));
+    assertThat(survivor.risks()).anyMatch(risk -> risk.contains("after t = " + t + " "));
     assertThat(Backup.run(survivor, folder("b"), _ -> {}).end().t()).isEqualTo(t);
     Rig child = restore("b", "child-");
     rig.start(Role.STORAGE, Role.TRANSACTOR);
@@ -534,9 +536,15 @@ class BackupTest {
     rig.write(2);
     backUp(rig, "b");
     long t = rig.write(3).t();
-    world.disk("b").flipByte(BackupManifest.name(1), 9);
-    assertThatThrownBy(() -> backUp(rig, "b")).hasMessageContaining("delete that file");
-    world.host("b", Role.ADMIN).disk().delete(BackupManifest.name(1));
+    List<String> both =
+        List.of(BackupManifest.name(1), BackupManifest.name(BackupManifest.COPIES, 1));
+    both.forEach(file -> world.disk("b").flipByte(file, 9));
+
+    for (String file : both) {
+      assertThatThrownBy(() -> backUp(rig, "b")).hasMessageContainingAll(file, "delete that file");
+      world.host("b", Role.ADMIN).disk().delete(file);
+    }
+
     assertThat(backUp(rig, "b").end().t()).isEqualTo(t);
     assertThat(Rig.problems(open("b"))).isEmpty();
   }
@@ -567,10 +575,7 @@ class BackupTest {
   }
 
   private Rig restore(RestorePoint point, String name) {
-    Rig child = new Rig(world, name);
-    Restore.checked(point, _ -> {}).into(child.admin, child.cluster, _ -> {});
-    child.start(Role.TRANSACTOR, Role.INDEXER);
-    return child;
+    return Rig.restored(world, point, name);
   }
 
   private BackupSource open(String disk) throws IOException {

@@ -22,6 +22,8 @@ import dev.varve.quorum.Registers.Value;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Network;
 import dev.varve.runtime.Unit;
+import dev.varve.storage.access.AccessList;
+import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailProtocol;
 import java.util.Comparator;
@@ -137,6 +139,7 @@ final class Acceptor {
     if (!request.force() && writer() != null) {
       return CompletableFuture.completedFuture(vote(Verdict.LEASED));
     }
+    requireRoom();
     store.promise(claim.epoch());
     lease.renew(claim, host.nowNs());
     return onceDurable(vote(Verdict.GRANTED));
@@ -168,15 +171,23 @@ final class Acceptor {
   CompletableFuture<Vote> append(Append append) {
     append.record().verify();
     hear(append.beat());
-    if (store.journal().unsyncedBytes() > config.windowBytes()) {
-      throw new VarveException(ErrorCode.OVERLOADED, host.name() + " is waiting for its disk");
-    }
+    requireRoom();
     store.promise(append.record().mark().epoch());
     Early entry = new Early(append, host.nowNs(), new CompletableFuture<>());
     early.add(entry);
     earlyBytes += append.record().frames().length;
     retryEarly();
     return entry.vote;
+  }
+
+  private void requireRoom() {
+    if (store.isBackedUp()) {
+      throw waitingForDisk();
+    }
+  }
+
+  private VarveException waitingForDisk() {
+    return new VarveException(ErrorCode.OVERLOADED, host.name() + " is waiting for its disk");
   }
 
   /** Takes the waiting appends in order, up to one that does not fit and may go on waiting. */
@@ -251,11 +262,13 @@ final class Acceptor {
     if (caller.hasMissed(store.group().era())) {
       return CompletableFuture.completedFuture(vote(Verdict.FENCED));
     }
+    requireRoom();
     store.trim(t);
     return onceDurable(vote(Verdict.GRANTED));
   }
 
   CompletableFuture<RefVote> ref(RefCall call) {
+    requireRoom();
     String name = call.name();
     Register before = store.refs().get(name);
     boolean granted =
@@ -293,11 +306,8 @@ final class Acceptor {
   }
 
   TailProtocol.Glanced glance(TailProtocol.Glance asked) {
-    if (!standing.mayHaveJoined().isEmpty()) {
-      // Its answer would pass for that of every member.
-      throw new VarveException(
-          ErrorCode.UNAVAILABLE, host.name() + " does not know yet whether it is the only member");
-    }
+    // Its answer would count toward those of every member.
+    requireKnownGroup();
     Value chosen = store.refs().value(store.refs().get(asked.name()).chosenId());
     return new TailProtocol.Glanced(
         store.group(),
@@ -317,7 +327,27 @@ final class Acceptor {
 
   CompletableFuture<Report> poll(Stamp asker) {
     standing.absorb(asker);
+    if (store.hangs()) {
+      return CompletableFuture.failedFuture(waitingForDisk());
+    }
+    if (!asker.voting()
+        && !asker.node().equals(host.name())
+        && store.group().includes(asker.node())
+        && !store.hasFailed()) {
+      // The asker's cluster file may be older, and would let it vote on this member's word.
+      requireKnownGroup();
+    }
     return onceDurable(report());
+  }
+
+  private void requireKnownGroup() {
+    if (standing.mayHaveGrown()) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "%s does not know yet whether the group has grown, since it has not heard from %s"
+              .formatted(
+                  host.name(), standing.mayHaveJoined().stream().map(Group.Member::name).toList()));
+    }
   }
 
   CompletableFuture<Unit> found(long incarnation) {
@@ -325,8 +355,21 @@ final class Acceptor {
     return onceDurable(Unit.UNIT);
   }
 
+  /** Its ballot is below any proposer's, so it never displaces a later list. */
+  CompletableFuture<Value> takeFirstAccess(Value first) {
+    Register held = store.refs().get(AccessList.REF);
+    if (held.acceptedId() == 0) {
+      store.put(
+          AccessList.REF,
+          held.accept(new Registers.Ballot(0, first.id()), first).choose(first),
+          first);
+    }
+    return onceDurable(copyRef(AccessList.REF).chosen());
+  }
+
   Report report() {
     CompletableFuture<VarveException> failed = store.journal().failed();
+    String hang = store.hangs() ? waitingForDisk().getMessage() : null;
     return new Report(
         standing.stamp(),
         store.promised(),
@@ -338,7 +381,7 @@ final class Acceptor {
         standing.tookOver(),
         writer(),
         host.wallMicros(),
-        failed.isDone() ? failed.resultNow().getMessage() : null);
+        failed.isDone() ? failed.resultNow().getMessage() : hang);
   }
 
   private @Nullable String writer() {

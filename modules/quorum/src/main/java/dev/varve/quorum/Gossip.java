@@ -71,7 +71,9 @@ final class Gossip {
     Predicate<Member> due =
         node -> !askedNs.containsKey(node.name()) || nowNs - askedNs.get(node.name()) > silentNs();
     store.group().everyone().stream().filter(due).forEach(member -> poll(member, nowNs));
-    standing.mayHaveJoined().stream().filter(due).forEach(node -> askOutsider(node, nowNs));
+    if (standing.mayHaveGrown()) {
+      standing.mayHaveJoined().stream().filter(due).forEach(node -> askOutsider(node, nowNs));
+    }
   }
 
   private long silentNs() {
@@ -158,7 +160,7 @@ final class Gossip {
         reports.put(last.from, last.report);
       }
     });
-    if (!store.hasFailed()) {
+    if (!store.hasFailed() && !store.isBackedUp()) {
       catchUp.consider(reports);
     }
   }

@@ -10,6 +10,7 @@ import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
+import dev.varve.storage.access.AccessList;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.Group.Member;
 import dev.varve.storage.tail.GroupView;
@@ -106,7 +107,7 @@ final class GroupAdmin {
         nodes);
   }
 
-  void found(Runnable check) {
+  void found(@Nullable AccessList access, Runnable check) {
     Group group = view.group();
     List<Probed> probed =
         probe(Stream.concat(group.everyone().stream(), view.outsiders(group).stream()).toList());
@@ -125,6 +126,9 @@ final class GroupAdmin {
       }
     }
     check.run();
+    if (access != null) {
+      giveFirstAccess(group, access);
+    }
     for (Member member : group.members()) {
       long incarnation =
           reports.stream()
@@ -137,6 +141,15 @@ final class GroupAdmin {
     }
   }
 
+  /** If an earlier try was cut short, its list is the one that the other founders get. */
+  private void giveFirstAccess(Group group, AccessList access) {
+    Registers.Value first =
+        Registers.Value.ABSENT.next(host.random().nextLong(1, Long.MAX_VALUE), access.encode());
+    for (Member member : group.members()) {
+      first = host.await(electorate.call(member, Protocol.FIRST_ACCESS, first));
+    }
+  }
+
   Map<String, Long> voters() {
     Map<String, Long> voters = new TreeMap<>();
     for (Probed node : probe(view.group().everyone())) {
@@ -145,6 +158,13 @@ final class GroupAdmin {
       }
     }
     return voters;
+  }
+
+  CompletableFuture<Boolean> votesDurably(Member member) {
+    Stamp noNews = new Stamp(host.name(), false, Group.founding(view.cluster()), Map.of());
+    return electorate
+        .call(member, Protocol.POLL, noNews)
+        .handle((report, _) -> report != null && report.stamp().voting());
   }
 
   boolean hasRunSince(Map<String, Long> voters) {
@@ -210,8 +230,10 @@ final class GroupAdmin {
     if (status.hasQuorum()) {
       return false;
     }
-    // A lone member may be on a disk from before that node joined.
-    if (state == null && !group.isLone()) {
+    // Members that have all restarted may be on disks from before that node joined.
+    if (state == null
+        && !group.isLone()
+        && !states.values().stream().allMatch(State.RECOVERING::equals)) {
       throw VarveException.invalid(name + " is not a member of the log group");
     }
     // Otherwise the rest may be writing out of this operator's sight.
@@ -297,6 +319,21 @@ final class GroupAdmin {
     }
   }
 
+  /** Clients that find it in their cluster file then need not wait for it to start. */
+  void noteListing(Member node) {
+    while (true) {
+      RefReader.Ref last = host.await(refs.read(Outsiders.REF));
+      List<Member> listed =
+          Stream.concat(Outsiders.listedIn(last).nodes().stream(), Stream.of(node))
+              .distinct()
+              .toList();
+      if (host.await(
+          refs.compareAndSet(Outsiders.REF, last.version(), new Outsiders(listed).encode()))) {
+        return;
+      }
+    }
+  }
+
   /** Applies an edit to the very group that the change then replaces. */
   Group change(UnaryOperator<List<Member>> edit) {
     Group from = steadyGroup();
@@ -360,17 +397,20 @@ final class GroupAdmin {
   private void checkCanTakeOver(Group from, List<Member> next) {
     List<Probed> probed = probe(next);
     Set<String> voting = new HashSet<>();
-    probed.stream()
-        .filter(node -> node.report != null && node.report.stamp().voting())
-        .forEach(node -> voting.add(node.name));
+    for (int i = 0; i < next.size(); i++) {
+      if (probed.get(i).report != null && host.await(votesDurably(next.get(i)))) {
+        voting.add(next.get(i).name());
+      }
+    }
     for (Probed node : probed) {
       Report report = node.report;
       boolean joins = !from.includes(node.name);
-      if (report == null && (joins || !Group.isMajority(next, voting::contains))) {
+      String trouble = report == null ? node.failure : report.failure();
+      if (trouble != null && (joins || !Group.isMajority(next, voting::contains))) {
         throw new VarveException(
             ErrorCode.UNAVAILABLE,
             "the new group needs more of its nodes up, and %s is not: %s"
-                .formatted(node.name, node.failure));
+                .formatted(node.name, trouble));
       }
       if (report != null
           && joins

@@ -44,6 +44,10 @@ final class Protocol {
   /** Tells one incarnation of a founder that its disk is rightly empty. */
   static final Rpc<Long, Unit> FOUND = Rpc.restricted("log.found", Long.class, Unit.class);
 
+  /** Gives a founder the first access list unless it has one, and returns the one that it holds. */
+  static final Rpc<Value, Value> FIRST_ACCESS =
+      Rpc.restricted("log.first-access", Value.class, Value.class);
+
   /** The ref through which changes of the group are agreed. */
   static final String GROUP_REF = "varve/log-group";
 
@@ -53,7 +57,10 @@ final class Protocol {
 
   /** Tells whether only an operator may change a ref. Any storage node may change the others. */
   static boolean isOperators(String ref) {
-    return ref.equals(GROUP_REF) || ref.equals(AccessList.REF) || ref.equals(AccessList.CRL_REF);
+    return ref.equals(GROUP_REF)
+        || ref.equals(Outsiders.REF)
+        || ref.equals(AccessList.REF)
+        || ref.equals(AccessList.CRL_REF);
   }
 
   /**

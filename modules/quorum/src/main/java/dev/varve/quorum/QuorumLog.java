@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class QuorumLog implements LogStore {
   private final Electorate electorate;
+  private final GrowthGuard guard;
   private final Host host;
   private final LogTail tail;
   private final Supplier<CompletableFuture<Long>> clock;
@@ -38,7 +39,12 @@ final class QuorumLog implements LogStore {
   /** The highest epoch that has stood in the way, perhaps on a member too slow for any quorum. */
   private final AtomicLong obstacle = new AtomicLong();
 
-  QuorumLog(Electorate electorate, LogTail tail, Supplier<CompletableFuture<Long>> clock) {
+  QuorumLog(
+      Electorate electorate,
+      GrowthGuard guard,
+      LogTail tail,
+      Supplier<CompletableFuture<Long>> clock) {
+    this.guard = guard;
     this.electorate = electorate;
     this.host = electorate.host();
     this.tail = tail;
@@ -124,7 +130,7 @@ final class QuorumLog implements LogStore {
 
   private long nextEpoch(boolean force) {
     long generation = electorate.view().group().generation();
-    Outcome<Report> probes = host.await(probe(force));
+    Outcome<Report> probes = guard.check(host.await(probe(force)));
     electorate.view().requireSameEra();
     if (probes.won()) {
       probes.ayes().forEach(report -> noteObstacle(report.promised()));

@@ -3,20 +3,26 @@ package dev.varve.tx.rules;
 import dev.varve.db.Db;
 import dev.varve.db.changes.HistoryQuery;
 import dev.varve.db.rights.RightsSchema;
-import dev.varve.db.rights.Rule;
+import dev.varve.db.rights.RuleChecks;
 import dev.varve.db.rights.Withheld;
 import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
 import dev.varve.model.Coercion;
+import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Values;
 import dev.varve.model.VarveException;
+import dev.varve.tx.Limits;
 import dev.varve.tx.Place;
 import dev.varve.tx.protocol.EncodedRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Expands the operations that change a policy into facts, which data cannot spell out itself. */
@@ -52,6 +58,44 @@ final class PolicyOperations {
             + " does not have");
   }
 
+  /** Refuses an admin's net changes if they would undo what the policy says, or overfill it. */
+  static void check(Reads reads, Plan plan, List<Change> changes) {
+    Db db = reads.db;
+    if (plan.changesPolicy) {
+      long withheld = db.schema().entity(RightsSchema.WITHHELD);
+      int more =
+          changes.stream()
+              .filter(mark -> mark.a() == withheld)
+              .mapToInt(mark -> mark.added() ? 1 : -1)
+              .sum();
+      if (more > 0) {
+        Limits.check(
+            "the number of withheld facts", reads.guard.withheld().size() + more, Withheld.MOST);
+      }
+    }
+    for (Change change : changes) {
+      if (change.a() == BuiltIns.IS_COMPONENT && !change.added() && change.v().equals(true)) {
+        try {
+          rulesAfter(db, changes)
+              .ifPresent(text ->
+                  RuleChecks.checkEndOfComponents(
+                      db, text, db.schema().attributeOf((int) change.e())));
+        } catch (VarveException e) {
+          throw change.place().locate(e);
+        }
+      }
+    }
+  }
+
+  private static Optional<String> rulesAfter(Db db, List<Change> changes) {
+    long holder = db.schema().entity(RightsSchema.RULES);
+    return Stream.concat(
+            changes.stream().filter(set -> set.a() == holder && set.added()).map(Change::v),
+            RightsSchema.rulesOf(db).stream().map(Datom::v))
+        .map(String.class::cast)
+        .findFirst();
+  }
+
   /** Returns the definitions that are still to be made. */
   List<?> enable() {
     plan.enablesRights = !RightsSchema.isEnabled(db.schema());
@@ -63,61 +107,74 @@ final class PolicyOperations {
   void set(@Nullable Object rules) {
     Ref holder = holder();
     Attribute attribute = reader.attribute(RightsSchema.RULES, place);
-    String text = located(() -> Rule.toText(plan.guard(db).seen, rules));
+    String text = located(() -> RuleChecks.toText(plan.guard(db).filtered, rules));
     assertion(holder, attribute, reader.value(attribute, text, place));
   }
 
   /** Takes {@code [db/withhold e a t]}, with the value after it if t asserted several. */
   void withhold(List<?> op) {
     Ref holder = holder();
-    Map<List<Long>, Object> found = located(() -> assertions(op));
+    Withheld withheld = plan.guard(db).withheld();
+    // A guess at a value that is withheld already must not be confirmed.
+    List<List<Long>> found =
+        located(() -> assertions(op, tuple -> op.size() == 4 || !withheld.contains(tuple)));
+    if (found.isEmpty()) {
+      throw place.invalid("that transaction asserted no such value, or it is withheld already");
+    }
     if (found.size() > 1) {
       throw place.invalid(
           "that transaction asserted "
               + found.size()
               + " values: give the one to withhold after t");
     }
-    assertion(
-        holder, reader.attribute(RightsSchema.WITHHELD, place), found.keySet().iterator().next());
-  }
-
-  /** Takes {@code [db/release e a t]}. */
-  void release(List<?> op) {
-    Ref holder = holder();
-    Attribute withheld = reader.attribute(RightsSchema.WITHHELD, place);
-    for (List<Long> tuple : located(() -> assertions(op)).keySet()) {
-      plan.retracts.add(new Plan.Retract(holder, withheld, tuple, place));
+    if (!withheld.contains(found.getFirst())) {
+      assertion(holder, reader.attribute(RightsSchema.WITHHELD, place), found.getFirst());
     }
   }
 
-  private Map<List<Long>, Object> assertions(List<?> op) {
+  /**
+   * Takes {@code [db/release e a t]}, with the value after it if several are withheld. As with a
+   * retraction, one that is not withheld changes nothing, so that only a commit confirms a guess.
+   */
+  void release(List<?> op) {
+    Ref holder = holder();
+    WriteGuard guard = plan.guard(db);
+    if (op.size() == 5) {
+      guard.checkGuess(place);
+    }
+    List<List<Long>> found = located(() -> assertions(op, guard.withheld()::contains));
+    if (found.size() > 1) {
+      throw place.invalid(
+          found.size()
+              + " values of that transaction are withheld: give the one to release after t");
+    }
+    Attribute withheld = reader.attribute(RightsSchema.WITHHELD, place);
+    found.forEach(tuple -> plan.retracts.add(new Plan.Retract(holder, withheld, tuple, place)));
+  }
+
+  /** Returns the tuples of the assertions that an operation names, among those that pass a test. */
+  private List<List<Long>> assertions(List<?> op, Predicate<List<Long>> among) {
     if (op.stream().anyMatch(Objects::isNull) || !(op.get(3) instanceof Long t) || t < 1) {
       throw VarveException.invalid(
           "give an entity, an attribute and the number of the transaction that asserted the fact");
     }
-    Db seen = plan.guard(db).seen;
+    Db seen = plan.guard(db).filtered;
     long e = HistoryQuery.subject(seen, op.get(1));
     Attribute attribute = db.attribute(op.get(2));
     if (attribute == null || !Withheld.isPossible(attribute)) {
       throw VarveException.invalid(Coercion.describe(op.get(2)) + " cannot be withheld");
     }
     Map<List<Long>, Object> found = Withheld.assertions(db, e, attribute.id(), Ids.number(t));
+    if (found.isEmpty()) {
+      throw VarveException.invalid(
+          "transaction %d asserted no such %s of %s"
+              .formatted(Ids.number(t), attribute.ident(), Coercion.describe(op.get(1))));
+    }
     if (op.size() == 5) {
-      // A guess at a value that is withheld already must not be confirmed.
-      found.keySet().removeAll(Withheld.stored(db));
       Object value = seen.coerce(attribute, op.get(4));
       found.values().removeIf(v -> Values.compare(v, value) != 0);
     }
-    if (found.isEmpty()) {
-      throw VarveException.invalid(
-          "transaction %d asserted no such %s of %s%s"
-              .formatted(
-                  Ids.number(t),
-                  attribute.ident(),
-                  Coercion.describe(op.get(1)),
-                  op.size() == 5 ? ", or it is withheld already" : ""));
-    }
-    return found;
+    return found.keySet().stream().filter(among).toList();
   }
 
   private Ref holder() {

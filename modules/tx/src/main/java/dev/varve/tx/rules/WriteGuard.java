@@ -1,21 +1,24 @@
 package dev.varve.tx.rules;
 
 import dev.varve.db.Db;
+import dev.varve.db.rights.PolicyCache;
 import dev.varve.db.rights.Rights;
+import dev.varve.db.rights.Withheld;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
+import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import dev.varve.tx.Author;
 import dev.varve.tx.Place;
 import dev.varve.tx.Verdicts;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -25,36 +28,43 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A refusal quotes facts, and even a write that changes nothing tells what was there. So all
  * that a transaction mentions must be readable, before any rule compares it with the database. What
- * it would change must then be writable, and must bring nothing into its sender's reach.
+ * it would change must then be writable, and must leave its sender's rights as they were.
  */
 final class WriteGuard {
-  /** What the sender sees of the database that the transaction follows. */
+  /** The database that the transaction follows, as a {@link Rights#strict strict view}. */
   final Db seen;
 
+  /** The same, where hidden facts read as absent. */
+  final Db filtered;
+
   private final Db db;
+  private final PolicyCache policies;
   private final @Nullable Rights rights;
 
   /** Whether it may replace a withheld value. That tests a guess at it, so it must be on record. */
   private final boolean mayCorrect;
 
+  private final Map<Reads.Field, Boolean> holdsWithheld = new HashMap<>();
   private boolean holdsHidden;
 
-  WriteGuard(Db db, @Nullable Rights rights, boolean isSpeculative) {
+  WriteGuard(Db db, @Nullable Rights rights, PolicyCache policies, boolean isSpeculative) {
+    this.policies = policies;
     this.db = db;
     this.rights = rights;
-    this.seen = rights == null ? db : rights.filter(db);
+    this.seen = rights == null ? db : rights.strict(db);
+    this.filtered = rights == null ? db : rights.filter(db);
     this.mayCorrect = rights != null && rights.viewer().admin() && !isSpeculative;
   }
 
   /** Tells whether its verdict rests on facts that a {@link Draft} does not watch. */
   boolean readsRecords() {
-    return rights != null && !rights.writesAll();
+    return rights != null && (!rights.writesAll() || rights.mayGainWithheld());
   }
 
-  /** Returns what the sender sees of the database after the transaction. */
+  /** Returns the database after the transaction, as a strict view. */
   Db seenAfter(Frame frame) {
     Db after = db.with(frame);
-    return rights == null ? after : rights.after(after).filter(after);
+    return rights == null ? after : rights.after(after).strict(after);
   }
 
   /**
@@ -98,22 +108,34 @@ final class WriteGuard {
       checkField(existing.applyAsLong(swap.entity()), swap.attribute(), swap.place(), false);
     }
     for (Plan.Assert add : plan.asserts) {
-      checkField(existing.applyAsLong(add.entity()), add.attribute(), add.place(), mayCorrect);
+      long e = existing.applyAsLong(add.entity());
+      if (add.attribute().many()
+          && add.value() instanceof Ref.Temp target
+          && existing.applyAsLong(target) == Ids.NONE) {
+        // A new entity is no guess at a withheld value, and replaces none.
+        checkReadable(e, add.attribute(), add.place());
+      } else {
+        checkField(e, add.attribute(), add.place(), mayCorrect);
+      }
     }
     for (Plan.Retract drop : plan.retracts) {
       checkField(existing.applyAsLong(drop.entity()), drop.attribute(), drop.place(), mayCorrect);
     }
   }
 
-  private void checkField(long e, Attribute attribute, Place place, boolean mayBeWithheld) {
-    Rights own = Objects.requireNonNull(rights);
-    if (e == Ids.NONE) {
-      return;
-    }
-    if (!own.reads(e, attribute.id())) {
+  private void checkReadable(long e, Attribute attribute, Place place) {
+    if (e != Ids.NONE && !Objects.requireNonNull(rights).reads(e, attribute.id())) {
       throw mayNotChange(attribute, place);
     }
-    if (own.mayWithhold(e) && db.facts(e, attribute.id()).stream().anyMatch(own::withholds)) {
+  }
+
+  private void checkField(long e, Attribute attribute, Place place, boolean mayBeWithheld) {
+    Rights own = Objects.requireNonNull(rights);
+    checkReadable(e, attribute, place);
+    if (own.mayWithhold(e)
+        && holdsWithheld.computeIfAbsent(
+            new Reads.Field(e, attribute.id()),
+            field -> db.facts(e, field.a()).stream().anyMatch(own::withholds))) {
       if (!mayBeWithheld) {
         throw forbidden(place, "change " + attribute.ident() + " while it has a withheld value");
       }
@@ -124,9 +146,39 @@ final class WriteGuard {
     }
   }
 
+  Withheld withheld() {
+    return policies.withheld(db);
+  }
+
+  /** Naming a withheld value tests a guess at it. */
+  void checkGuess(Place place) {
+    if (rights != null && !mayCorrect) {
+      throw forbidden(place, "try out the release of a value");
+    }
+  }
+
+  boolean shows(Datom datom) {
+    return rights == null || rights.shows(datom);
+  }
+
+  /** Refuses to watch an entity that is wholly hidden, or bisection would date its changes. */
+  void checkWatched(long e, Place place) {
+    Scan own = Scan.entity(e, Scan.ANY);
+    if (rights != null
+        && !filtered.exists(e)
+        && !filtered.history(own, -1).hasNext()
+        && db.history(own, -1).hasNext()) {
+      throw forbidden(place, "see the entity that db/unchangedSince is asked of");
+    }
+  }
+
+  VarveException hiddenChange(long sinceT, Place place) {
+    return forbidden(place, "see what has changed after t = " + sinceT + ": read it again");
+  }
+
   /** Checks a fact that the retraction of an entity has reached. */
   void checkReached(Datom fact, Place place) {
-    if (rights != null && !rights.shows(fact)) {
+    if (!shows(fact)) {
       if (!mayCorrect) {
         throw forbidden(place, "retract all of this entity");
       }
@@ -151,64 +203,11 @@ final class WriteGuard {
         : refusal;
   }
 
-  /**
-   * Judges the net changes. An entity must be the sender's to write before it is changed, and
-   * afterwards too, unless the change is part of a deletion.
-   */
+  /** Judges the net changes, by the sender's rights before and after them. */
   void checkChanges(List<Change> changes, Supplier<Frame> frame) {
-    if (rights == null || rights.writesAll()) {
-      return;
+    if (rights != null && readsRecords()) {
+      new GuardedChanges(db, db.with(frame.get()), rights, changes).check();
     }
-    Db later = db.with(frame.get());
-    Rights after = rights.after(later);
-    Set<Long> created = new HashSet<>();
-    changes.stream().filter(Change::newEntity).forEach(change -> created.add(change.e()));
-    for (Change change : changes) {
-      long e = change.e();
-      boolean existed = !created.contains(e);
-      if (change.attribute().tupleAttributes().isEmpty()
-          && ((existed && !rights.writes(e, change.a()))
-              || (!after.writes(e, change.a()) && !isOfDeletion(change, later)))) {
-        throw mayNotChange(change.attribute(), change.place());
-      }
-    }
-    for (Change change : changes) {
-      boolean gains = !created.contains(change.e()) && rights.gains(after, change.e(), change.a());
-      if (change.attribute().component()
-          && change.v() instanceof Long part
-          && !created.contains(part)) {
-        if (change.added()) {
-          throw mayNotAdopt(change);
-        }
-        // Its other owners may count now.
-        gains |= rights.exceeds(after, part);
-      }
-      if (gains) {
-        throw forbidden(change.place(), "gain rights by changing " + change.attribute().ident());
-      }
-    }
-    Set<Long> adopted = new HashSet<>();
-    for (Change change : changes) {
-      if (change.added()
-          && change.attribute().component()
-          && change.v() instanceof Long part
-          && !adopted.add(part)) {
-        throw mayNotAdopt(change);
-      }
-    }
-  }
-
-  private static boolean isOfDeletion(Change change, Db later) {
-    return !change.added()
-        && (!later.exists(change.e())
-            || (change.attribute().isRef() && !later.exists((Long) change.v())));
-  }
-
-  /** An owner decides who sees a part, and takes it along when it is deleted. */
-  private VarveException mayNotAdopt(Change link) {
-    return forbidden(
-        link.place(),
-        "make a component of an existing entity, or give one two owners: create a new one, or ask an admin");
   }
 
   /** Judges changes to the schema, before its own rules read the facts that they bear on. */
@@ -236,11 +235,19 @@ final class WriteGuard {
   }
 
   private VarveException mayNotChange(Attribute attribute, Place place) {
-    return forbidden(place, "make this change to " + attribute.ident());
+    return mayNotChange(Objects.requireNonNull(rights), attribute, place);
+  }
+
+  static VarveException mayNotChange(Rights rights, Attribute attribute, Place place) {
+    return forbidden(rights, place, "make this change to " + attribute.ident());
   }
 
   private VarveException forbidden(Place place, String what) {
-    String name = Objects.requireNonNull(rights).viewer().name();
+    return forbidden(Objects.requireNonNull(rights), place, what);
+  }
+
+  static VarveException forbidden(Rights rights, Place place, String what) {
+    String name = rights.viewer().name();
     return place.locate(
         new VarveException(ErrorCode.FORBIDDEN, "the policy does not let " + name + " " + what));
   }
