@@ -18,6 +18,7 @@ import dev.varve.model.Symbol;
 import dev.varve.model.TxRequest;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
+import dev.varve.model.Viewer;
 import dev.varve.peer.PeerConfig;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -82,13 +83,34 @@ final class LargeCalls {
     }
     RelayedLargeCalls.run(Path.of(args[0]), eager, docs);
     try (Connection varve = Embedded.open(Path.of(args[0]), eager, PeerConfig.defaults())) {
-      leaveIteratorsOpen(varve, docs);
-      KINDS.forEach((name, call) -> {
-        long startNs = System.nanoTime();
-        crowd(docs, name, doc -> call.applyAsLong(varve, doc));
-        System.out.println(name + ": " + Duration.ofNanos(System.nanoTime() - startNs));
-      });
+      makeAll(varve, docs);
     }
+  }
+
+  /** Makes the same calls as a user whose rule covers only some entities. */
+  static final class OfAView {
+    private OfAView() {}
+
+    public static void main(String[] args) {
+      NodeConfig eager = NodeConfig.embedded().withIndexAfter(1);
+      try (Connection varve = Embedded.open(Path.of(args[0]), eager, PeerConfig.defaults())) {
+        List<Doc> docs = load(varve);
+        varve.transact(
+            "[{:db/ident :doc/parts :db/valueType :ref :db/cardinality :many :db/isComponent true}]");
+        varve.transact("[[:db/enableRights]]");
+        varve.transact("[[:db/setPolicy [{:group \"*\" :write [*] :except [:doc/parts]}]]]");
+        makeAll(varve.as(Viewer.of("ann")), docs);
+      }
+    }
+  }
+
+  private static void makeAll(Connection varve, List<Doc> docs) {
+    leaveIteratorsOpen(varve, docs);
+    KINDS.forEach((name, call) -> {
+      long startNs = System.nanoTime();
+      crowd(docs, name, doc -> call.applyAsLong(varve, doc));
+      System.out.println(name + ": " + Duration.ofNanos(System.nanoTime() - startNs));
+    });
   }
 
   /** Takes one step in each of many scans of the largest values, and then finishes some of them. */

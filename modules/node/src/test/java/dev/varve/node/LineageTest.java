@@ -3,6 +3,7 @@ package dev.varve.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.api.Bookmark;
 import dev.varve.api.Change;
 import dev.varve.api.Database;
 import dev.varve.api.HistoryRequest;
@@ -56,6 +57,20 @@ class LineageTest {
         .isEqualTo(List.of("C-1"));
     assertThatThrownBy(() -> db.with(high).after().query(second))
         .hasMessageContaining("give it to that same value");
+  }
+
+  @Test
+  void aBookmarkNeverNamesATransactionThatWasNotSaved() {
+    Database tried = db.with(TxRequest.of(List.of(Map.of("claim/number", "A")))).after();
+    Bookmark saved = claims.varve.bookmark(claims.varve.transact("[]").t());
+    TxRequest guarded = TxRequest.of(List.of(List.of("db/unchangedSince", CLAIM, saved)));
+    for (ThrowingCallable read :
+        List.<ThrowingCallable>of(
+            () -> tried.asOf(saved), () -> tried.since(saved), () -> tried.with(guarded))) {
+      assertThatThrownBy(read).hasMessageContaining("was not saved");
+    }
+    assertThat(tried.asOf(db.bookmark()).t()).isEqualTo(db.t());
+    assertThat(tried.since(db.bookmark()).entity(List.of("claim/number", "A"))).isNotNull();
   }
 
   @Test

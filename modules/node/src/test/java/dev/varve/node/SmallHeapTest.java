@@ -54,6 +54,11 @@ class SmallHeapTest {
   }
 
   @Test
+  void soItIsOnAUsersView(@TempDir Path folder) throws IOException, InterruptedException {
+    run(LargeCalls.OfAView.class, "-Xmx512m", folder);
+  }
+
+  @Test
   void severalDatabasesShareIt(@TempDir Path folder) throws IOException, InterruptedException {
     run(SeveralDatabases.class, "-Xmx384m", folder);
   }

@@ -142,7 +142,7 @@ public final class Numbering {
   }
 
   /** Checks the bookmarks in a request's guards, and puts their numbers in their place. */
-  TxRequest withoutBookmarks(TxRequest request) {
+  private TxRequest withoutBookmarks(TxRequest request) {
     return request.withEachUnchangedSince(
         given -> given instanceof Bookmark bookmark ? (Object) checked(bookmark) : given);
   }

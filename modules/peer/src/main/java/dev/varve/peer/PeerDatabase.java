@@ -148,7 +148,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public Database asOf(Bookmark bookmark) {
-    Snapshot earlier = (Snapshot) unchecked().asOf(numbering().checked(bookmark));
+    Snapshot earlier = (Snapshot) unchecked().asOf(numberOf(bookmark));
     UUID named = Objects.requireNonNullElse(shared.numbersFrom(), bookmark.database());
     Cut at = new Cut(earlier.withToday(shared.bases().laterNames(named)));
     return new PeerDatabase(shared.withNumbersFrom(named), time, origin, at, sinceT, history);
@@ -267,7 +267,19 @@ final class PeerDatabase implements Database {
 
   @Override
   public Database since(Bookmark bookmark) {
-    return after(numbering().checked(bookmark));
+    return after(numberOf(bookmark));
+  }
+
+  /** A bookmark names a saved transaction, whose number a speculation may have given to another. */
+  private long numberOf(Bookmark bookmark) {
+    long t = numbering().checked(bookmark);
+    List<Frame> unsaved = speculative(cut.uncut());
+    if (!unsaved.isEmpty() && t >= unsaved.getFirst().t()) {
+      throw VarveException.invalid(
+          "the bookmark of t = %d is outside this database value, whose transaction %d was not saved"
+              .formatted(t, unsaved.getFirst().t()));
+    }
+    return t;
   }
 
   private Database after(long t) {
@@ -416,7 +428,9 @@ final class PeerDatabase implements Database {
   private Speculation speculate(TxRequest request) {
     Snapshot db = whole(db());
     Rights rights = rightsToSpeculate(db);
-    TxRequest checked = numbering().withoutBookmarks(request);
+    TxRequest checked =
+        request.withEachUnchangedSince(
+            given -> given instanceof Bookmark bookmark ? (Object) numberOf(bookmark) : given);
     try (Allowance allowance = db.allowance()) {
       Frame frame =
           shared
