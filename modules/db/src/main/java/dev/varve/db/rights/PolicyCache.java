@@ -55,6 +55,16 @@ public final class PolicyCache {
     return policy == null || !policy.isInForce() ? null : new Rights(policy, viewer, newest);
   }
 
+  /** As {@link #rights}, for an admin to whom no rule shows anything that is withheld. */
+  public @Nullable Rights allButWithheld(Db newest) {
+    Policy policy = policy(newest);
+    if (policy == null || !policy.isInForce()) {
+      return null;
+    }
+    Grants all = new Grants(List.of(Rule.EVERYTHING), policy.schema, policy.schema);
+    return new Rights(policy, new Viewer("", List.of(), true), newest, all);
+  }
+
   /** Tells whether there are rules or withheld facts. May block. */
   public boolean isInForce(Db newest) {
     Policy policy = policy(newest);

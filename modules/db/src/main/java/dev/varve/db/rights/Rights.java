@@ -27,10 +27,14 @@ public final class Rights {
   private final WithheldValues withheld;
 
   Rights(Policy policy, Viewer viewer, Db newest) {
+    this(policy, viewer, newest, policy.grants(viewer, newest.schema()));
+  }
+
+  Rights(Policy policy, Viewer viewer, Db newest, Grants grants) {
     this.policy = policy;
     this.viewer = viewer;
     this.newest = newest;
-    this.grants = policy.grants(viewer, newest.schema());
+    this.grants = grants;
     this.coverage = new Coverage(newest, grants, viewer);
     this.withheld = new WithheldValues(newest, policy.withheld);
   }
