@@ -21,7 +21,14 @@ Cycles also arise with no write that makes one: when an admin turns an ownership
 So every link counts for exceptions, and the members of a cycle with nothing above it are all tops. Since that gives each cycle a meaning, admins are not refused one.
 
 `FamilyLinks`, the short cut that kept a family's owners with its cached history, could not see an owner in another family, and is gone.
-Each part now costs a read of the refs to it, and a list fetches those together.
+Each part now costs a read of the refs to it, and a list fetches those together. These are pulls of one claim over HTTP, with the whole cluster on three cores of a busy machine:
+
+| Notes | An admin | An adjuster, first | An adjuster, again |
+| --- | --- | --- | --- |
+| 20,000, three claims | 0.42, 0.23, 0.12 s | 1.95, 1.08, 0.87 s | 0.46, 0.13, 0.13 s |
+| 100,000 | 0.24 s | 3.63 s | 0.66 s |
+
+While a test of small heaps shared those cores, a first pull of 20,000 notes passed its 5 s.
 
 ## Writing
 
@@ -37,3 +44,8 @@ A card number is pasted at t = 2 and withheld at t = 9. Under the rights as of 2
 Facts cannot be erased, so nothing else could take it back. "The same answer for the same caller" and withholding therefore cannot both hold.
 The same goes for a policy, since every transaction before the first one has none, and for a claim that was filed in the wrong region.
 The facts as of t never change, and callers with equal rights get equal answers.
+
+## Why a hidden unique value can be guessed
+
+A writer asserts a unique value. If a hidden entity holds it, the write cannot commit, and if none does, it must. So the outcome tells which, whatever the refusal says.
+Only giving up uniqueness across regions, or refusing every such write, would end that. The manual says not to make a guessable secret unique.

@@ -544,6 +544,14 @@ public final class Snapshot implements Db {
     return Objects.requireNonNull(entityHistory(e, true));
   }
 
+  /**
+   * Tells whether the history that holds a scan has at most so many datoms, without decoding it.
+   */
+  public boolean isShort(Scan scan, int mostDatoms) {
+    History history = Objects.requireNonNull(historyOf(scan, true));
+    return !history.isGiant() && history.datoms() <= mostDatoms;
+  }
+
   /** Tells whether an entity's part of a history has to be read through {@link #decode}. */
   public static boolean isLarge(History history, long e) {
     return history.heapBytes() >= BuildLimiter.LEAST_BYTES

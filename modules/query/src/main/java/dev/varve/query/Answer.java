@@ -80,7 +80,9 @@ public final class Answer implements Iterable<@Nullable Object> {
   /** Returns the rows before any pull is made. Not for a streamed answer. */
   public List<List<@Nullable Object>> unpulledRows() {
     return ((Slice.Whole) slice)
-        .tuples().stream().map(tuple -> Arrays.asList(columnsOf(tuple))).toList();
+        .tuples().stream()
+            .<List<@Nullable Object>>map(tuple -> Arrays.<@Nullable Object>asList(columnsOf(tuple)))
+            .toList();
   }
 
   /** Returns a name for each column: its key, or else its variable or aggregate. */

@@ -1,6 +1,7 @@
 package dev.varve.db.rights;
 
 import dev.varve.db.Db;
+import dev.varve.db.Snapshot;
 import dev.varve.db.history.Field;
 import dev.varve.db.memory.Allowance;
 import dev.varve.model.Attribute;
@@ -18,6 +19,7 @@ import java.util.function.LongPredicate;
 /** Finds the owners of entities in one database value. Thread-safe. */
 final class Owners {
   private static final int LINK_BYTES = 160;
+  private static final int FEW_REFS = 256;
 
   private final Db db;
   private final List<Attribute> components;
@@ -27,18 +29,19 @@ final class Owners {
     this.components = components;
   }
 
-  /** Returns the reads that {@link #of} makes. Both ways of reading find the same. */
+  /** Returns what {@link #of} reads first. */
   List<Scan> scans(long e) {
-    // An entity that was not made as a component may be referred to by millions, in other ways.
-    return Ids.isOrdinary(e) && Ids.member(e) > 0
-        ? List.of(Scan.refsTo(e, Scan.ANY))
-        : components.stream().map(link -> Scan.refsTo(e, link.id())).toList();
+    return wasMadeAsPart(e) ? List.of(Scan.refsTo(e, Scan.ANY)) : byAttribute(e);
   }
 
   /** Returns the refs by which others hold an entity, or failing that the last that did. */
   List<Datom> of(long e, Allowance memory) {
     Map<Field, Datom> last = new LinkedHashMap<>();
-    for (Scan scan : scans(e)) {
+    // Both ways find the same. One read is quicker, unless many refer to the entity in other ways.
+    Scan all = Scan.refsTo(e, Scan.ANY);
+    boolean areFew =
+        wasMadeAsPart(e) && db instanceof Snapshot whole && whole.isShort(all, FEW_REFS);
+    for (Scan scan : areFew ? List.of(all) : byAttribute(e)) {
       db.history(scan, -1)
           .forEachRemaining(ref -> {
             if (ref.e() != e && db.schema().attributeOf(ref.a()).component()) {
@@ -78,6 +81,14 @@ final class Owners {
     Allowance memory = db.allowance();
     memory.markLong();
     return memory;
+  }
+
+  private List<Scan> byAttribute(long e) {
+    return components.stream().map(link -> Scan.refsTo(e, link.id())).toList();
+  }
+
+  private static boolean wasMadeAsPart(long e) {
+    return Ids.isOrdinary(e) && Ids.member(e) > 0;
   }
 
   private static long rank(Datom link) {

@@ -20,7 +20,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The assertions that are withheld. Each takes with it the retraction that ended it, and the
@@ -40,6 +39,7 @@ public final class Withheld {
 
   /** Names an assertion without its value: the nth that a transaction made of a field. */
   private record Mark(long e, int a, long t, long nth) {
+    static final Mark END = new Mark(Long.MAX_VALUE, 0, 0, 0);
     static final Comparator<Mark> ORDER =
         Comparator.comparingLong(Mark::e)
             .thenComparingInt(Mark::a)
@@ -162,26 +162,25 @@ public final class Withheld {
   }
 
   boolean touches(long e) {
-    return !isEmpty() && ceiling(new Mark(e, 0, 0, 0)) instanceof Mark next && next.e == e;
+    return !isEmpty() && ceiling(new Mark(e, 0, 0, 0)).e == e;
   }
 
   boolean touches(long e, int a) {
-    return ceiling(new Mark(e, a, 0, 0)) instanceof Mark next && next.e == e && next.a == a;
+    Mark next = ceiling(new Mark(e, a, 0, 0));
+    return next.e == e && next.a == a;
   }
 
   /** Tells whether any value that one transaction asserted of a field is withheld. */
   boolean touches(long e, int a, long t) {
-    return ceiling(new Mark(e, a, t, 0)) instanceof Mark next
-        && next.e == e
-        && next.a == a
-        && next.t == t;
+    Mark next = ceiling(new Mark(e, a, t, 0));
+    return next.e == e && next.a == a && next.t == t;
   }
 
-  private @Nullable Mark ceiling(Mark least) {
+  private Mark ceiling(Mark least) {
     List<Mark> shard = shards.get(shardOf(least.e));
     int found = Collections.binarySearch(shard, least, Mark.ORDER);
     int place = found < 0 ? -found - 1 : found;
-    return place < shard.size() ? shard.get(place) : null;
+    return place < shard.size() ? shard.get(place) : Mark.END;
   }
 
   private static int shardOf(long e) {
