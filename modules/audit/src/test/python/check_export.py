@@ -11,6 +11,7 @@ It shares no code with Varve, and needs only Python's standard library.
 
 import base64
 import codecs
+import datetime
 import hashlib
 import json
 import re
@@ -208,6 +209,19 @@ def extends(old_size, old_root, size, root, proof):
     return old_size < size and climb(index, last, proof[0], proof[1:]) == (old_root, root)
 
 
+def day(days):
+    """Python has no year 0, but the calendar repeats every 400 years."""
+    cycles, rest = divmod(days, 146_097)
+    date = datetime.date(1970, 1, 1) + datetime.timedelta(rest)
+    return f"{date.year + 400 * cycles:04}-{date:%m-%d}"
+
+
+def instant(micros):
+    days, rest = divmod(micros, 86_400_000_000)
+    time = (datetime.datetime.fromtimestamp(0, datetime.timezone.utc) + datetime.timedelta(microseconds=rest)).time()
+    return f"{day(days)}T{time.isoformat('microseconds' if rest % 1000 else 'milliseconds')}Z"
+
+
 class Reader:
     def __init__(self, data):
         self.data, self.at = data, 0
@@ -231,8 +245,12 @@ class Reader:
         tag = self.take(1)[0]
         if tag <= 2:
             return [None, False, True][tag]
-        if tag in (3, 6, 18):
+        if tag == 3:
             return self.signed()
+        if tag == 6:
+            return instant(self.signed())
+        if tag == 18:
+            return day(self.signed())
         if tag in (4, 5, 13, 14):
             return self.take(self.varint()).decode()
         if tag == 7:

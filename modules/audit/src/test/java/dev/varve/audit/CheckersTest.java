@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -88,7 +89,21 @@ class CheckersTest {
     byte[] file = history().toJson();
     assertBothAccept(file);
     assertThat(PythonChecker.run(dir, file).lines())
-        .anyMatch(line -> line.endsWith("\"claim/loss\",-2,true]"));
+        .anyMatch(line -> line.endsWith("\"claim/loss\",\"1969-12-30\",true]"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0000-02-29T00:00:00.000Z",
+        "1969-12-31T23:59:59.999999Z",
+        "9999-12-31T10:00:00.120Z"
+      })
+  void theScriptSpellsAnInstantAsVarveDoes(String instant) throws Exception {
+    peer.transact("[{:db/ident :claim/at :db/valueType :instant :db/cardinality :one}]");
+    peer.transact("[{:claim/number \"C-3\" :claim/at \"" + instant + "\"}]");
+    assertThat(PythonChecker.run(dir, history().toJson()).lines())
+        .anyMatch(line -> line.contains("\"claim/at\",\"" + instant + "\""));
   }
 
   @Test
