@@ -104,8 +104,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks a change to the tokens or revocations."
 
+      - alert: VarveBackupGone
+        expr: count(last_over_time(varve_backup_lag_seconds{job="varve"}[7d])) unless count(last_over_time(varve_backup_lag_seconds{job="varve"}[2m]))
+        labels: { severity: critical }
+        annotations:
+          summary: The continuous backup has stopped. Start it again.
+
+      # One that keeps exiting misses many scrapes.
       - alert: VarveBackupBehind
-        expr: varve_backup_lag_seconds{job="varve"} > 30
+        expr: last_over_time(varve_backup_lag_seconds{job="varve"}[2m]) > 30
         for: 2m
         labels: { severity: critical }
         annotations:

@@ -21,6 +21,18 @@ tests:
         eval_time: 40m
         exp_samples: []
 
+  - name: a backup that keeps exiting, and then stays down
+    interval: 30s
+    input_series:
+      - { series: 'varve_backup_lag_seconds{job="varve",instance="b1"}', values: 99 stale 99 stale stale 99 stale 99 stale 99 stale }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",alertname=~"VarveBackup.*"})
+        eval_time: 5m
+        exp_samples: [{ labels: '{alertname="VarveBackupBehind"}', value: 1 }]
+      - expr: count by (alertname) (ALERTS{alertstate="firing",alertname=~"VarveBackup.*"})
+        eval_time: 40m
+        exp_samples: [{ labels: '{alertname="VarveBackupGone"}', value: 1 }]
+
   - name: each fault raises its alert
     interval: 30s
     input_series:

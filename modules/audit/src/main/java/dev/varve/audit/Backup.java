@@ -9,6 +9,7 @@ import dev.varve.index.root.TreeReader;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.write.RunWriter;
 import dev.varve.model.Batch;
+import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
@@ -133,6 +134,11 @@ public final class Backup {
       throw VarveException.invalid(
           directory + " holds a backup, which must be restored into another directory");
     }
+  }
+
+  /** Tells whether a backup failed because another has taken its place. */
+  public static boolean wasTakenOver(VarveException failure) {
+    return failure.getMessage().equals(ManifestWriter.TAKEN_OVER);
   }
 
   /** Throws unless a place is empty, or holds a backup or the start of one. */
@@ -304,7 +310,19 @@ public final class Backup {
     return held()
         .map(held -> BackedUpAccess.of(held::ref).merge(now))
         .orElse(now)
-        .putInto(tail.plusRefusals(source, pieces, refused));
+        .putInto(plusInherited(tail).plusRefusals(source, pieces, refused));
+  }
+
+  /** A salvaged or recovered cluster may have forgotten refusals, so the backup keeps its own. */
+  private BackupTail plusInherited(BackupTail tail) {
+    DatabaseInfo database = tail.contents().catalog().root().database();
+    return held()
+        .map(held ->
+            source instanceof SalvagedSource || !held.catalog().root().database().equals(database)
+                ? held.refusals()
+                : held.inherited())
+        .map(tail::inheriting)
+        .orElse(tail);
   }
 
   /** Publishes a draft, with all that has been shipped meanwhile. */

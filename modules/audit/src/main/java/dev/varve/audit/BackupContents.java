@@ -4,6 +4,7 @@ import dev.varve.index.log.SealedLog;
 import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.root.Catalog;
 import dev.varve.model.Position;
+import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Host;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
@@ -21,6 +22,12 @@ import java.util.Set;
  */
 record BackupContents(
     Map<String, byte[]> refs, SealedLog log, Position end, List<KeyTable> refusals) {
+  /** Those of its tables of refused keys that the cluster may lack, as a ref of its own. */
+  record Inherited(List<KeyTable> tables) {
+    static final String REF = "inherited-refusals";
+    static final Codec<Inherited> CODEC = Codec.of(Inherited.class);
+  }
+
   /** Returns what a catalog alone holds. */
   static BackupContents of(Catalog catalog) {
     return new BackupContents(
@@ -34,6 +41,11 @@ record BackupContents(
 
   Catalog catalog() {
     return Catalog.decode(ref(Catalog.REF));
+  }
+
+  List<KeyTable> inherited() {
+    byte[] bytes = refs.get(Inherited.REF);
+    return bytes == null ? List.of() : Inherited.CODEC.decode(bytes).tables;
   }
 
   LogChain chain(Host host, BackupPieces pieces) {

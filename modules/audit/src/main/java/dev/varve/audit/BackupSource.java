@@ -1,14 +1,17 @@
 package dev.varve.audit;
 
+import dev.varve.index.log.Stretch;
 import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.index.root.Catalog;
+import dev.varve.index.run.RunRef;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.Codec;
 import dev.varve.model.merkle.Frontier;
 import dev.varve.model.merkle.Hash;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import dev.varve.segments.SegmentFolder;
 import dev.varve.storage.Block;
 import dev.varve.storage.LogTail;
@@ -16,8 +19,10 @@ import dev.varve.storage.SegmentId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -110,6 +115,38 @@ public final class BackupSource extends DatabaseSource {
   /** Returns what had been revoked by the backup's end. */
   public BackedUpAccess access() {
     return BackedUpAccess.of(contents::ref);
+  }
+
+  /**
+   * Returns this backup without its damaged indexes and log. Its catalog ends before the first of
+   * them, and its log at the first transaction that no sound piece has.
+   */
+  public BackupSource soundPart() {
+    Catalog whole = contents.catalog();
+    Set<Long> sealed =
+        whole.log().stretches().stream()
+            .takeWhile(stretch -> damageIn(stretch::segments).isEmpty())
+            .map(Stretch::lastT)
+            .collect(Collectors.toSet());
+    long indexedT =
+        whole.root().runs().stream()
+            .takeWhile(run -> damageIn(() -> segmentsOf(run)).isEmpty())
+            .map(RunRef::lastT)
+            .filter(sealed::contains)
+            .reduce(0L, Math::max);
+    // That is where a stretch ends, so nothing is written.
+    Catalog cut = CatalogPrefix.upTo(indexedT, whole, this, (_, _) -> Unit.done());
+    Map<String, byte[]> refs = new TreeMap<>(contents.refs());
+    refs.put(Catalog.REF, cut.encode());
+    Position start = cut.root().indexed().max(Position.start(acknowledged().live()));
+    BackupContents sound = new BackupContents(refs, cut.log(), start, contents.refusals());
+    UnlistedLog rest = UnlistedLog.after(sound, host, pieces);
+    String gap =
+        rest.chain().end().t() < lastT()
+            ? "its log after t = " + rest.chain().end().t() + " is damaged"
+            : later.gap();
+    return new BackupSource(
+        host, sound, pieces, manifestDamage, new UnlistedLog(rest.chain(), later.refusals(), gap));
   }
 
   /** Returns what {@link #asPinned} takes. */

@@ -84,6 +84,17 @@ record BackupTail(BackupContents contents, Set<RefusedKey> sealedKeys) {
         new HashSet<>(refused.journal()));
   }
 
+  /** Adds tables that every later manifest is to keep. */
+  BackupTail inheriting(List<KeyTable> tables) {
+    List<KeyTable> all =
+        Stream.concat(contents.refusals().stream(), tables.stream()).distinct().toList();
+    return new BackupTail(
+            new BackupContents(contents.refs(), contents.log(), contents.end(), all), sealedKeys)
+        .withRef(
+            BackupContents.Inherited.REF,
+            BackupContents.Inherited.CODEC.encode(new BackupContents.Inherited(tables)));
+  }
+
   BackupTail withRef(String name, byte[] value) {
     Map<String, byte[]> refs = new TreeMap<>(contents.refs());
     refs.put(name, value);

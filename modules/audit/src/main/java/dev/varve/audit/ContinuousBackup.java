@@ -51,7 +51,7 @@ public final class ContinuousBackup {
 
   /** Blocks until it meets what no retry can mend, such as a newer writer, and returns that. */
   public VarveException follow(ObjectStore target) {
-    Backup backup = new Backup(source, target);
+    Backup backup = begin(target);
     VarveException recovered = new VarveException(ErrorCode.FENCED, "the log has been recovered");
     host.network().era().next().thenRun(() -> ended.complete(recovered));
     repeat("Shipping the log", SHIP_EVERY, () -> ship(backup));
@@ -69,6 +69,25 @@ public final class ContinuousBackup {
           return UPDATE_EVERY;
         });
     return host.await(ended);
+  }
+
+  private Backup begin(ObjectStore target) {
+    while (true) {
+      try {
+        return new Backup(source, target);
+      } catch (VarveException e) {
+        if (!PassingFaults.isPassing(e)) {
+          throw e;
+        }
+        noteFailure("Starting", e);
+        host.await(host.delay(SHIP_EVERY));
+      }
+    }
+  }
+
+  private void noteFailure(String what, VarveException failure) {
+    failures.increment();
+    report.accept(what + " failed, and will be tried again: " + failure.getMessage());
   }
 
   /** Ships all that is waiting, and returns how long to rest. */
@@ -103,8 +122,7 @@ public final class ContinuousBackup {
                   if (e.code() == ErrorCode.FENCED) {
                     throw e;
                   }
-                  failures.increment();
-                  report.accept(what + " failed, and will be tried again: " + e.getMessage());
+                  noteFailure(what, e);
                   retry = Collections.min(List.of(retry.multipliedBy(2), most));
                 }
                 if (rest.isPositive()) {

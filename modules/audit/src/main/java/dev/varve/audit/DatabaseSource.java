@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -186,6 +187,19 @@ public abstract sealed class DatabaseSource
       byAge.computeIfAbsent(run.afterT(), _ -> new ArrayList<>()).addAll(segmentsOf(run));
     }
     return byAge.descendingMap().values().stream().flatMap(List::stream).toList();
+  }
+
+  /** Reads some segments, and says what is wrong if one has no sound copy. */
+  Optional<String> damageIn(Supplier<List<SegmentId>> ids) {
+    try {
+      forEach(ids.get(), PieceCopier.AT_ONCE, this::readAll);
+      return Optional.empty();
+    } catch (VarveException e) {
+      if (e.code() != ErrorCode.CORRUPT) {
+        throw e;
+      }
+      return Optional.of(e.getMessage());
+    }
   }
 
   static long bytes(List<Block> blocks) {

@@ -36,6 +36,9 @@ final class ManifestWriter {
   /** How long a restore may go on reading what a newer manifest has dropped. */
   static final Duration GRACE = Duration.ofHours(6);
 
+  static final String TAKEN_OVER =
+      "another backup has begun to write to the same place, so this one stops";
+
   /** A listing is no snapshot. So many of the newest stay, so that it cannot miss them all. */
   private static final int ALWAYS_KEPT = 3;
 
@@ -200,8 +203,7 @@ final class ManifestWriter {
   }
 
   private static VarveException fenced() {
-    return new VarveException(
-        ErrorCode.FENCED, "another backup has begun to write to the same place, so this one stops");
+    return new VarveException(ErrorCode.FENCED, TAKEN_OVER);
   }
 
   /** After a long pause, a generation may have been free only because it was deleted. */

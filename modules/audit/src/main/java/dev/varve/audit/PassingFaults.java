@@ -18,15 +18,17 @@ public final class PassingFaults {
       try {
         return step.get();
       } catch (VarveException e) {
-        boolean passing =
-            switch (e.code()) {
-              case UNAVAILABLE, UNKNOWN_OUTCOME, NOT_READY, OVERLOADED, TIMEOUT -> true;
-              default -> false;
-            };
-        if (!passing || host.nowNs() - startNs > PATIENCE.toNanos()) {
+        if (!isPassing(e) || host.nowNs() - startNs > PATIENCE.toNanos()) {
           throw e;
         }
       }
     }
+  }
+
+  static boolean isPassing(VarveException failure) {
+    return switch (failure.code()) {
+      case UNAVAILABLE, UNKNOWN_OUTCOME, NOT_READY, OVERLOADED, TIMEOUT -> true;
+      default -> false;
+    };
   }
 }

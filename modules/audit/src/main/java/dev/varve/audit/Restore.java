@@ -73,7 +73,7 @@ public final class Restore {
     point
         .backup
         .disagreements()
-        .forEach(damage -> progress.accept("The backup is whole, though " + damage));
+        .forEach(damage -> progress.accept("The backup has all that is needed, though " + damage));
     if (!problems.isEmpty()) {
       throw VarveException.corrupt(
           "the backup is damaged, and nothing was restored:\n  " + String.join("\n  ", problems));
@@ -94,6 +94,11 @@ public final class Restore {
   /** Returns the changes of the policy and the withholdings that it undoes, as operations. */
   public List<String> undoneRights() {
     return rights.undone();
+  }
+
+  /** Tells whether log that it could not read may have changed rights too. */
+  public boolean mayUndoMoreRights() {
+    return hadRights() && backup.gap().isPresent();
   }
 
   /** Tells whether the database comes back importing. */

@@ -6,10 +6,8 @@ import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.run.RunRef;
-import dev.varve.model.ErrorCode;
 import dev.varve.model.Instants;
 import dev.varve.model.Position;
-import dev.varve.model.VarveException;
 import dev.varve.quorum.StoppedLog;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.Block;
@@ -20,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -57,7 +56,7 @@ public final class SalvagedSource extends DatabaseSource {
             CatalogPrefix.stretchesUpTo(sealedT, whole.log(), folders),
             CatalogPrefix.positionAt(sealedT, folders));
     chain.survey(segmentsIn(folders));
-    Position certain = log.certain();
+    Position certain = folders.certain();
     for (long reached = -1; reached < chain.end().t(); ) {
       reached = chain.end().t();
       chain.follow(log, certain.t());
@@ -144,16 +143,9 @@ public final class SalvagedSource extends DatabaseSource {
 
   private static boolean isWhole(
       StoppedSource folders, Supplier<List<SegmentId>> segments, String what, List<String> risks) {
-    try {
-      folders.forEach(segments.get(), PieceCopier.AT_ONCE, folders::readAll);
-      return true;
-    } catch (VarveException e) {
-      if (e.code() != ErrorCode.CORRUPT) {
-        throw e;
-      }
-      risks.add(what + " is not whole: " + e.getMessage());
-      return false;
-    }
+    Optional<String> damage = folders.damageIn(segments);
+    damage.ifPresent(cause -> risks.add(what + " is not whole: " + cause));
+    return damage.isEmpty();
   }
 
   /** Returns sentences that say what may be lost. */

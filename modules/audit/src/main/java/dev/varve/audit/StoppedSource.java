@@ -134,7 +134,21 @@ public final class StoppedSource extends DatabaseSource {
               + log.lastT()
               + " was being saved: start it, so that it can settle that");
     }
-    return log.certain();
+    Position certain = certain();
+    return certain.settledMicros() == Position.NEVER
+        ? certain.max(CatalogPrefix.positionAt(certain.t(), this))
+        : certain;
+  }
+
+  /**
+   * Returns what is known to be committed. A recovery settles the dates that it has lost before it
+   * records their loss, so until it has finished, no watermark counts.
+   */
+  Position certain() {
+    Position certain = log.certain();
+    return catalog().root().database().era() < log.group().era()
+        ? new Position(certain.t(), Position.NEVER, certain.live())
+        : certain;
   }
 
   List<String> losses() {

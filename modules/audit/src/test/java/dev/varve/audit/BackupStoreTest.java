@@ -236,6 +236,22 @@ class BackupStoreTest {
   }
 
   @Test
+  void followingBeginsOnceTheClusterAndTheStoreAreBack() {
+    rig.stop(Role.STORAGE);
+    fail(1);
+    CompletableFuture<VarveException> ended = follow(store);
+    world.runFor(Duration.ofSeconds(30));
+    rig.start(Role.STORAGE);
+    world.runFor(Duration.ofSeconds(10));
+    fail(0);
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(open().lastT()).isEqualTo(41);
+
+    backUp(new MemoryStore(rig.admin, files));
+    assertThat(Backup.wasTakenOver(world.await(ended))).isTrue();
+  }
+
+  @Test
   void aKeyThatWasRefusedSecondsAgoStaysRefusedAfterARestore() {
     follow(store);
     world.runFor(Duration.ofSeconds(5));

@@ -13,10 +13,13 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Role;
 import dev.varve.segments.SegmentFolder;
+import dev.varve.simhost.SimDisk;
 import dev.varve.storage.SegmentId;
+import dev.varve.storage.access.AccessList;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -114,6 +117,26 @@ class LostFilesTest {
   }
 
   @Test
+  void aDamagedPieceCostsOnlyTheLogFromThereOn() {
+    long lastT = rig.write(30).t();
+    rig.settle();
+    Map<String, byte[]> sound = backUp();
+    Catalog catalog = open().catalog();
+    Map<SegmentId, Long> ends = new LinkedHashMap<>();
+    catalog.root().runs().forEach(run -> ends.put(open().segmentsOf(run).getFirst(), lastT));
+    catalog.log().stretches().forEach(one -> ends.put(one.segments().getFirst(), one.afterT()));
+    ends.forEach((id, t) -> {
+      files.putAll(sound);
+      files.put(BackupPieces.FOLDER + "/" + SegmentFolder.fileName(id), new byte[100]);
+      BackupSource part = open().soundPart();
+      assertThat(part.lastT()).isEqualTo(t);
+      Rig child = restore(RestorePoint.asOf(part, t), id + "-");
+      assertThat(child.peer().transact("[]").t()).isEqualTo(t + 1);
+      child.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    });
+  }
+
+  @Test
   void aStoreThatFailsIsWaitedForAndNeverCalledDamaged() {
     rig.settle();
     backUp();
@@ -160,6 +183,26 @@ class LostFilesTest {
         assertThat(salvageWithout(last::equals)).as("without a directory").isEqualTo(t);
       }
     }
+  }
+
+  @Test
+  void aSalvageTakesNoRefusalOrRevocationFromAnEarlierBackup() throws IOException {
+    rig.settle();
+    SimDisk.Image behind = rig.world.disk("storage-3").copy();
+    assertThat(BackupTest.sendEach(rig, 1, 0)).allMatch(told -> told.contains("made/later"));
+    AccessList revoked = new AccessList(List.of(), List.of("leaked read 1"), List.of());
+    rig.world.await(rig.quorum.refs().compareAndSet(AccessList.REF, 0, revoked.encode()));
+    backUp();
+    rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    rig.world.disk("storage-1").wipe();
+    rig.world.disk("storage-2").wipe();
+    rig.world.disk("storage-3").restore(behind);
+
+    Backup.run(rig.stopped(_ -> {}).salvage(), store, _ -> {});
+    assertThat(open().access().list()).isEqualTo(revoked);
+    Rig child = restore(RestorePoint.latest(open()), "child-");
+    child.peer().transact("[{:db/ident :made/later}]");
+    assertThat(BackupTest.sendEach(child, 1, 0)).allMatch(told -> told.contains("refused before"));
   }
 
   /** Returns where the restored database ends. */

@@ -14,6 +14,7 @@ import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Instants;
+import dev.varve.model.Position;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.SigningKey;
@@ -27,6 +28,7 @@ import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimHost;
+import dev.varve.storage.LogWriter;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentStore;
 import dev.varve.storage.segment.SegmentClient;
@@ -181,6 +183,25 @@ class RecoveryTest {
         .isInstanceOfSatisfying(
             VarveException.class,
             e -> assertThat(e.code()).isIn(ErrorCode.UNAVAILABLE, ErrorCode.TIMEOUT));
+  }
+
+  @Test
+  void foldersOfAnUnfinishedRecoverySettleNoLostDate() throws IOException {
+    Map<String, SimDisk.Image> old = copyDisks();
+    TxResult lost = rig.write(1);
+    recoverOn(old);
+    try (LogWriter writer = rig.world.await(rig.quorum.restoreLog(null))) {
+      Restore.settlePresent(rig.admin, rig.quorum, writer, writer.start());
+    }
+    rig.world.runFor(Duration.ofSeconds(2));
+    rig.stop(Role.STORAGE);
+
+    StoppedSource folders = rig.stopped(_ -> {});
+    for (DatabaseSource source : List.of(folders, folders.salvage())) {
+      Position end = Backup.run(source, new MemoryStore(rig.admin, new TreeMap<>()), _ -> {}).end();
+      assertThat(end.t()).isEqualTo(lost.t() - 1);
+      assertThat(Instants.ofMicros(end.settledMicros())).isBefore(lost.instant());
+    }
   }
 
   @Test

@@ -83,6 +83,7 @@ class RevocationsTest {
   void whoeverWasRevokedStaysOut() throws Exception {
     varve.ok("up", "--port=0", "--storage=1", "--peers=1", "--transactors=1");
     setProvider();
+    warnsOnlyOfAStranger();
     note(Holder.TOKEN, varve.ok("token add", "reports", "--role=read").out());
     noteCertificate(varve.ok("credentials app"));
     copyDirectory();
@@ -114,6 +115,14 @@ class RevocationsTest {
     Shell.Result refused = varve.run("restore", "--from=" + backup, "--as-of=2", "--port=0");
     assertThat(refused.err()).contains("db/setPolicy", "--earlier-rights");
     assertThat(current.resolve("db")).doesNotExist();
+  }
+
+  private void warnsOnlyOfAStranger() throws Exception {
+    String token = provider.signIn("bo");
+    assertThat(isAccepted(new Credential(Holder.PERSON, token))).isTrue();
+    DisasterDrillTest.get(dir().nodes(Role.PEER).getFirst().http(), "/v1/log", token);
+    assertThat(varve.ok("token revoke", "corp:Bo").err()).contains("NOT shut out");
+    assertThat(varve.ok("token revoke", "corp:bo").err()).doesNotContain("NOT shut out");
   }
 
   private void renew(Holder holder) throws Exception {

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReadLogTest {
   @TempDir private Path dir;
@@ -104,7 +105,7 @@ class ReadLogTest {
     Path file = files().getLast();
     String sound = Files.readString(file);
     serve();
-    for (String damage : List.of("\0".repeat(40), "C-2\n")) {
+    for (String damage : List.of("\0".repeat(40), "C-2\n", "C-9")) {
       Files.writeString(file, sound.replace("C-2", damage));
       Answer found = http.ok("reads", "{'client': 'tester'}", admin);
       assertThat(found.column("call")).hasSize(2);
@@ -158,10 +159,12 @@ class ReadLogTest {
     pull("C-1");
     pull("C-2");
     assertThat(http.post("reads", "{}", admin).status()).isEqualTo(500);
+    assertThat(http.get("/health").text()).contains("reads are not being logged");
     Files.move(away, dir.resolve("reads"));
     assertThat(http.ok("reads", "{'client': 'tester'}", admin).column("lost"))
         .singleElement()
         .isIn(2L, 3L);
+    assertThat(http.get("/health").status()).isEqualTo(200);
   }
 
   @Test
@@ -206,6 +209,34 @@ class ReadLogTest {
     String mentions =
         "['2024-03-01T09:00:00.000Z', '%s', '280.50']".formatted(uuid.replace('A', 'a'));
     assertThat(http.ok("reads", "{'mentions': " + mentions + "}", admin).column("call")).hasSize(3);
+  }
+
+  @Test
+  void aLiteralInAQueryIsFoundInAnySpelling() {
+    Map.of(
+            "280.500", "280.5",
+            "#inst \\\"2024-03-01T10:00:00+01:00\\\"", "2024-03-01T09:00:00Z",
+            "#uuid \\\"ABCDAF01-0000-4000-8000-00000000000A\\\"",
+                "abcdaf01-0000-4000-8000-00000000000a")
+        .forEach((literal, sought) -> {
+          http.post("query", "{'query': '[:find ?c :where [?c :claim/number " + literal + "]]'}");
+          String search = "{'client': 'tester', 'mentions': ['" + sought + "']}";
+          assertThat(http.ok("reads", search, admin).column("call")).as(literal).hasSize(1);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S72: a read is answered before its row is stored",
+      withExceptions = AssertionError.class)
+  void everyReadThatWasAnsweredHasARow() throws IOException {
+    Path away = Files.move(dir.resolve("reads"), dir.resolve("away"));
+    Answer read = http.post("pull", "{'entity': 1, 'pattern': ['*']}");
+    http.close();
+    Files.move(away, dir.resolve("reads"));
+    serve();
+    assertThat(http.ok("reads", "{}", admin).column("call").contains("/v1/pull"))
+        .isEqualTo(read.status() == 200);
   }
 
   @Test

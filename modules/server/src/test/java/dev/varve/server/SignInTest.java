@@ -9,6 +9,7 @@ import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.crypto.RSASSASigner;
 import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import dev.varve.api.Connection;
@@ -104,6 +105,19 @@ class SignInTest {
     assertThat(show(token).at("groups")).isEqualTo(List.of("auditors"));
   }
 
+  /** The two subjects have the same hash code in Java. */
+  @Test
+  void onePersonCannotCrowdAnotherOutOfTheLogOfReads() throws Exception {
+    String[] admin = {"Authorization", "Bearer " + http.addToken("chief", Access.ADMIN)};
+    http.token = provider.sign(ann().subject("Aa"));
+    http.get("/v1/log");
+    http.token = provider.sign(ann().subject("BB"));
+    for (int i = 0; i < 15; i++) {
+      http.post("pull", "{'entity': '" + "x".repeat(140_000) + "', 'pattern': ['*']}");
+      assertThat(http.ok("reads", "{'client': 'corp:Aa'}", admin).column("call")).hasSize(1);
+    }
+  }
+
   @Test
   void groupsMayLieInANestedClaim() throws Exception {
     http.revoke(line);
@@ -162,6 +176,40 @@ class SignInTest {
       await(old, "unauthorized");
     }
     assertThat(provider.calls.get() - calls).isLessThan(10);
+  }
+
+  @Test
+  void aNewKeyIsNotRefusedBeforeTheProviderHasBeenAsked() throws Exception {
+    provider.key = TestProvider.newKey("second");
+    assertWaitsForItsKey(provider.sign(ann()));
+    provider.key = new RSAKeyGenerator(2048).generate();
+    http.clockAhead = http.clockAhead.plusSeconds(10);
+    await(provider.sign(ann()), "corp:ann");
+    provider.key = new RSAKeyGenerator(2048).generate();
+    assertWaitsForItsKey(provider.sign(ann()));
+  }
+
+  private void assertWaitsForItsKey(String token) throws InterruptedException {
+    assertThat(show(token).outcome()).isEqualTo("503 unavailable");
+    http.clockAhead = http.clockAhead.plusSeconds(10);
+    await(token, "corp:ann");
+  }
+
+  @Test
+  void aNewKeyUnderTheOldNameIsFetched() throws Exception {
+    provider.key = TestProvider.newKey("first");
+    http.clockAhead = Duration.ofSeconds(10);
+    await(provider.sign(ann()), "corp:ann");
+  }
+
+  @Test
+  void aFastProviderRevivesNoTokenFromBeforeAReadmission() throws Exception {
+    Person ann = new Person("corp:ann");
+    String stolen = provider.sign(ann().claim("iat", Instant.now().getEpochSecond() + 600));
+    http.revoke(ann.revocation());
+    http.add(ann.readmission(Instant.now()));
+    assertThat(show(stolen).outcome()).isEqualTo("401 unauthorized");
+    assertThat(Discovery.clockOf(provider.issuer)).isAfter(Instant.EPOCH).isBefore(Instant.now());
   }
 
   @Test

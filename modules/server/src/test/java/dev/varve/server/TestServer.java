@@ -94,14 +94,15 @@ final class TestServer implements AutoCloseable {
 
   TestServer(Path dir, Connection connection, ServerConfig config) {
     token = addToken("tester", Access.WRITE);
-    readLog = new ReadLog(dir.resolve("reads"), "peer-1", 1 << 20, new Metrics());
+    Metrics metrics = new Metrics();
+    readLog = new ReadLog(dir.resolve("reads"), "peer-1", 1 << 20, metrics);
     server =
         Server.start(
             new Server.Node(
                 "peer-1",
                 Role.PEER,
                 UUID.randomUUID(),
-                new Metrics(),
+                metrics,
                 TestServer::survey,
                 () -> new byte[0]),
             new Address("127.0.0.1", 0),

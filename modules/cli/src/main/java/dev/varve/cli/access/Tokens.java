@@ -1,5 +1,6 @@
 package dev.varve.cli.access;
 
+import dev.varve.cli.client.Client;
 import dev.varve.cli.directory.AccessFiles;
 import dev.varve.cli.directory.DirOption;
 import dev.varve.cli.directory.UnfinishedRevocations;
@@ -8,15 +9,22 @@ import dev.varve.model.Instants;
 import dev.varve.model.VarveException;
 import dev.varve.server.auth.AcceptedTokens;
 import dev.varve.server.auth.Access;
+import dev.varve.server.auth.Discovery;
 import dev.varve.server.auth.Person;
+import dev.varve.server.auth.Provider;
 import dev.varve.server.auth.Token;
+import dev.varve.server.format.Format;
+import dev.varve.server.readlog.ReadsCall;
 import dev.varve.storage.access.AccessList;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,6 +38,9 @@ import picocli.CommandLine.Parameters;
     name = "token",
     description = "Add, list and revoke HTTP tokens. Every node follows within seconds.")
 public final class Tokens {
+  private static final Duration SEARCH = Duration.ofSeconds(5);
+  private static final String WRITTEN_BY =
+      "[:find ?author . :in $ ?end :where [_ :db/txAuthor ?author] [(ends-with? ?author ?end)]]";
   private static final Pattern SPAN = Pattern.compile("\\d{1,6}([dhms])");
 
   @Command(description = "Make a token and print its secret, which is shown only this once.")
@@ -134,17 +145,46 @@ public final class Tokens {
             throw VarveException.invalid("there is no token named " + name);
           }
         });
+    if (Person.isNamed(name) && !hasLeftATrace(new Client(dir.get()), name)) {
+      Console.note(
+          "Warning: no read or write by %s could be found. If that is not exactly their name, they are NOT shut out."
+              .formatted(name));
+    }
+  }
+
+  /** Varve has no list of people, but its logs name those who have used it. */
+  private static boolean hasLeftATrace(Client client, String person) {
+    Map<String, ?> read = Map.of("client", person, "timeoutMs", SEARCH.toMillis());
+    Map<String, ?> written =
+        Map.of("query", WRITTEN_BY, "args", List.of("/" + person), "timeoutMs", SEARCH.toMillis());
+    try {
+      return (client.call(ReadsCall.PATH, read, Format.JSON, SEARCH).field("result")
+                  instanceof List<?> rows
+              && rows.stream().anyMatch(row -> person.equals(Client.field(row, "client"))))
+          || client.call("/v1/query", written, Format.JSON, SEARCH).field("result") != null;
+    } catch (VarveException _) {
+      return false;
+    }
   }
 
   @Command(description = "Let a revoked person sign in again. Their earlier tokens stay revoked.")
-  void readmit(@Mixin DirOption dir, @Parameters(paramLabel = "PROVIDER:SUBJECT") String name) {
+  void readmit(@Mixin DirOption dir, @Parameters(paramLabel = "PROVIDER:SUBJECT") String name)
+      throws InterruptedException {
     AccessSync cluster = new AccessSync(dir.get());
-    cluster.merge();
+    List<Token> lines = Token.parseAll(cluster.merge().list().tokens());
     AccessFiles files = new AccessFiles(dir.get());
     if (!Person.isNamed(name) || !files.knowsToken(name)) {
       throw VarveException.invalid("no person named " + name + " has been revoked");
     }
-    files.replace(new Person(name).readmission(Instant.now()));
+    Person person = new Person(name);
+    // Tokens are dated by their provider's clock, in whole seconds.
+    Instant now =
+        Provider.among(lines).stream()
+            .filter(provider -> provider.name().equals(person.provider()))
+            .map(provider -> Discovery.clockOf(provider.issuer()))
+            .reduce(Instant.now(), BinaryOperator.maxBy(Comparator.naturalOrder()));
+    Thread.sleep(Duration.ofSeconds(1));
+    files.replace(person.readmission(now.plusSeconds(1)));
     cluster.enforce(null);
     Console.print("Readmitted " + name);
   }

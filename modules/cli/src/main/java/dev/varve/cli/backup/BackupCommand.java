@@ -22,9 +22,9 @@ import dev.varve.server.auth.AcceptedTokens;
 import dev.varve.server.auth.Authenticator;
 import dev.varve.server.http.ServerConfig;
 import dev.varve.storage.access.AccessWatch;
+import dev.varve.storage.access.LogClock;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -37,6 +37,9 @@ import picocli.CommandLine.Option;
     name = "backup",
     description = "Copy everything acknowledged so far, or bring such a copy up to date.")
 public final class BackupCommand implements Callable<Integer> {
+  /** The exit status of a follower that must not be started again, or it would take B back. */
+  private static final int TAKEN_OVER = 4;
+
   @Mixin private final DirOption dir = new DirOption();
 
   @Option(
@@ -88,6 +91,12 @@ public final class BackupCommand implements Callable<Integer> {
           Backup.run(source(sources), sources.target(to, encryption), Console::note);
       result.replaced().forEach(damage -> Console.note("Copied again, because " + damage));
       Console.print(to + " " + result.summary());
+    } catch (VarveException e) {
+      if (!follow || !Backup.wasTakenOver(e)) {
+        throw e;
+      }
+      Console.note("varve: " + e.code().label() + ": " + e.getMessage());
+      return TAKEN_OVER;
     }
     return 0;
   }
@@ -134,7 +143,7 @@ public final class BackupCommand implements Callable<Integer> {
         new Authenticator(
             new AcceptedTokens(
                 access, ChronoUnit.FOREVER.getDuration(), from.tokens(), from.revokedTokens()),
-            InstantSource.system()),
+            LogClock.start(admin, cluster)),
         null,
         ServerConfig.defaults());
   }

@@ -17,6 +17,7 @@ import dev.varve.cli.directory.UnfinishedRevocations;
 import dev.varve.cli.node.LocalNodes;
 import dev.varve.cli.output.Console;
 import dev.varve.model.DatabaseInfo;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Instants;
 import dev.varve.model.VarveException;
 import dev.varve.node.Embedded;
@@ -90,16 +91,14 @@ public final class RestoreCommand implements Callable<Integer> {
     try (Sources sources = new Sources()) {
       BackupSource newest = sources.backup(from, encryption);
       RestorePin pin = new RestorePin(dir);
-      BackupSource backup = pin.applyTo(newest);
-      RestorePoint point = asOf == null ? pin.endOf(backup) : point(backup, asOf);
-      checkUnused(dir, point);
-      KeptCredentials kept = kept(dir, backup);
-      Restore restore = Restore.checked(point, Console::note);
-      checkRights(restore.undoneRights());
+      KeptCredentials kept = kept(dir, newest);
+      Plan plan = plan(dir, pin.applyTo(newest));
+      Restore restore = plan.restore;
+      checkRights(restore);
       try (LocalNodes local = new LocalNodes(dir)) {
-        checkUnused(dir, point);
-        pin.set(backup);
-        dir.set(ClusterDir.RESTORING, point.fingerprint());
+        checkUnused(dir, plan.point);
+        pin.set(plan.backup);
+        dir.set(ClusterDir.RESTORING, plan.point.fingerprint());
         if (!dir.exists()) {
           Up up = new Up();
           up.port = port;
@@ -113,15 +112,49 @@ public final class RestoreCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void checkRights(List<String> undone) {
-    if (undone.isEmpty()) {
-      return;
+  /** A backup that has been checked, and where its restore ends. */
+  private record Plan(BackupSource backup, RestorePoint point, Restore restore) {}
+
+  /** An operator who has named the end gets it from whatever is sound. */
+  private Plan plan(ClusterDir dir, BackupSource backup) throws IOException {
+    try {
+      return checked(dir, backup);
+    } catch (VarveException damage) {
+      if (damage.code() != ErrorCode.CORRUPT) {
+        throw damage;
+      }
+      BackupSource sound = backup.soundPart();
+      if (asOf == null) {
+        Console.note(
+            "The log is whole up to t = %1$d, and --as-of %1$d needs no index or later log."
+                .formatted(sound.lastT()));
+        throw damage;
+      }
+      Console.note(
+          "Going on with the sound part of the backup, up to t = %d. As a whole, it failed with: %s"
+              .formatted(sound.lastT(), damage.getMessage()));
+      return checked(dir, sound);
     }
-    Console.note(
-        "These changes of rights came later, and are not restored:\n["
-            + String.join("\n ", undone)
-            + "]");
-    if (!earlierRights) {
+  }
+
+  private Plan checked(ClusterDir dir, BackupSource backup) throws IOException {
+    RestorePoint point = asOf == null ? new RestorePin(dir).endOf(backup) : point(backup, asOf);
+    checkUnused(dir, point);
+    return new Plan(backup, point, Restore.checked(point, Console::note));
+  }
+
+  private void checkRights(Restore restore) {
+    List<String> undone = restore.undoneRights();
+    if (!undone.isEmpty()) {
+      Console.note(
+          "These changes of rights came later, and are not restored:\n["
+              + String.join("\n ", undone)
+              + "]");
+    }
+    if (restore.mayUndoMoreRights()) {
+      Console.note("Rights may have changed in the later log that cannot be read.");
+    }
+    if (!earlierRights && (!undone.isEmpty() || restore.mayUndoMoreRights())) {
       throw VarveException.invalid(
           "the restored database could show what the backup's end withholds or its policy hides, so nothing was restored."
               + " Give --earlier-rights to accept that, and make those changes again before you let readers in");

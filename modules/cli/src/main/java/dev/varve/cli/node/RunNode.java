@@ -37,6 +37,7 @@ import dev.varve.server.readlog.ReadLog;
 import dev.varve.server.readlog.ReadsCall;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.AccessWatch;
+import dev.varve.storage.access.LogClock;
 import dev.varve.storage.segment.Keepers;
 import dev.varve.tx.functions.Isolation;
 import io.netty.handler.ssl.SslContext;
@@ -47,7 +48,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.Deque;
 import java.util.Objects;
@@ -334,7 +334,7 @@ public class RunNode implements Callable<Integer> {
     Authenticator authenticator =
         new Authenticator(
             new AcceptedTokens(access, tokenLease(), tokenFile, beside.revokedTokens()),
-            InstantSource.system());
+            LogClock.start(host, current));
     access.checkAdminsWith(authenticator::isAdmin);
     if (role == Role.PEER || role == Role.TRANSACTOR) {
       host.newLoop("providers")

@@ -4,6 +4,7 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.BadJWSException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
@@ -50,7 +51,7 @@ record AccessToken(
         throw refusal("no provider has the issuer " + Coercion.describe(issuer));
       }
       Provider provider = Provider.of(line);
-      JWTClaimsSet claims = processor(provider, keys.apply(issuer), now).process(jwt, null);
+      JWTClaimsSet claims = checked(jwt, provider, keys.apply(issuer), now);
       if (!(claims.getClaim("sub") instanceof String subject && subject.matches(SUBJECT))) {
         throw refusal("its subject must be 1 to 255 printable characters");
       }
@@ -68,6 +69,21 @@ record AccessToken(
       throw e;
     } catch (ParseException | BadJOSEException | JOSEException | RuntimeException e) {
       throw refusal(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static JWTClaimsSet checked(
+      SignedJWT jwt, Provider provider, ProviderKeys keys, Instant now)
+      throws BadJOSEException, JOSEException {
+    try {
+      return processor(provider, keys, now).process(jwt, null);
+    } catch (BadJWSException e) {
+      // The provider may have replaced a key that has no name, or put a new one under the old name.
+      keys.startFetch();
+      if (jwt.getHeader().getKeyID() == null && keys.haveNoNames()) {
+        keys.requireAskedAbout(jwt.getSignature().toString());
+      }
+      throw e;
     }
   }
 

@@ -125,7 +125,7 @@ public final class Authenticator {
     List<Token> tokens = source.get();
     AccessToken token = AccessToken.verify(secret, tokens, this::keys, now);
     Person person = token.person();
-    String ownHash = person.requireAdmitted(source, token.issued());
+    String ownHash = person.requireAdmitted(source, token.issued(), clock.instant());
     Access role = token.provider().roleOf(token.groups());
     if (role == null) {
       throw new VarveException(
@@ -144,7 +144,7 @@ public final class Authenticator {
             source,
             tokens,
             token.providerLine(),
-            () -> person.requireAdmitted(source, token.issued())));
+            () -> person.requireAdmitted(source, token.issued(), clock.instant())));
   }
 
   /** Returns a check that a line is still listed. It costs nothing until the list changes. */

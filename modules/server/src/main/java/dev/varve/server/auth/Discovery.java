@@ -7,7 +7,9 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLConnection;
 import java.text.ParseException;
+import java.time.Instant;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +23,8 @@ public record Discovery(
   /** Asks the provider. Blocks. */
   public static Discovery fetch(String issuer) {
     try {
-      URI home = URI.create(issuer.replaceFirst("/$", "") + "/.well-known/openid-configuration");
-      Map<String, Object> settings = get(requireSafe(home, home));
+      URI home = home(issuer);
+      Map<String, Object> settings = get(home);
       if (!issuer.equals(settings.get("issuer"))) {
         throw VarveException.invalid(
             "the provider at %s gives its issuer as %s".formatted(issuer, settings.get("issuer")));
@@ -39,6 +41,25 @@ public record Discovery(
       throw new VarveException(
           ErrorCode.UNAVAILABLE, "cannot fetch the keys of " + issuer + ": " + e, e);
     }
+  }
+
+  /** Returns the second that the provider's clock shows, or 1970 if it does not say. Blocks. */
+  public static Instant clockOf(String issuer) {
+    try {
+      URLConnection call = home(issuer).toURL().openConnection();
+      call.setConnectTimeout(TIMEOUT_MS);
+      call.setReadTimeout(TIMEOUT_MS);
+      call.getInputStream().close();
+      return Instant.ofEpochMilli(call.getDate());
+    } catch (IOException e) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, "cannot ask " + issuer + " for the time: " + e, e);
+    }
+  }
+
+  private static URI home(String issuer) {
+    URI home = URI.create(issuer.replaceFirst("/$", "") + "/.well-known/openid-configuration");
+    return requireSafe(home, home);
   }
 
   private static @Nullable URI endpoint(Map<String, Object> settings, String name, URI home)

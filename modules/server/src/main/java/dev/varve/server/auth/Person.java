@@ -2,6 +2,8 @@ package dev.varve.server.auth;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.storage.access.AccessWatch;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record Person(String name) {
   private static final String SINCE = "since";
+
+  /** No more than a revocation takes, so a token from before one never looks later. */
+  private static final Duration MOST_LEAD = AccessWatch.TAKES_HOLD;
 
   static Person of(Provider provider, String subject) {
     return new Person(provider.name() + ":" + subject);
@@ -45,10 +50,16 @@ public record Person(String name) {
   }
 
   /** Returns the hash whose revocation would shut them out, or throws if they are shut out. */
-  String requireAdmitted(TokenSource accepted, @Nullable Instant issued) {
+  String requireAdmitted(TokenSource accepted, @Nullable Instant issued, Instant now) {
     String hash = revocation().hashInHex();
     if (!accepted.isRevoked(hash)) {
       return hash;
+    }
+    if (issued != null && issued.isAfter(now.plus(MOST_LEAD))) {
+      throw new VarveException(
+          ErrorCode.UNAUTHORIZED,
+          "%s was once revoked, and this token's age cannot be told, since it is dated in the future"
+              .formatted(name));
     }
     return accepted.get().stream()
         .filter(line -> line.name().equals(name))

@@ -4,9 +4,12 @@ import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSelector;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Hash;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,12 +27,23 @@ final class ProviderKeys {
   /** However many tokens name unknown keys, the provider is asked no more often than this. */
   private static final Duration LEAST_PAUSE = Duration.ofSeconds(5);
 
+  private static final int MOST_UNKNOWN = 1024;
+
   private final String issuer;
   private final InstantSource clock;
   private @Nullable Discovery published;
   private Instant fetchedAt = Instant.EPOCH;
   private Instant triedAt = Instant.EPOCH;
   private boolean fetching;
+
+  /** How many fetches have begun, and which of them last succeeded. */
+  private long begun;
+
+  private long succeeded;
+
+  /** For the hash of each name that no key fitted, how many fetches had begun when it was met. */
+  private final LinkedHashMap<Hash, Long> unknown = new LinkedHashMap<>();
+
   private @Nullable String failure;
 
   ProviderKeys(String issuer, InstantSource clock) {
@@ -39,6 +53,11 @@ final class ProviderKeys {
 
   synchronized @Nullable Discovery published() {
     return hasPassed(LONGEST_OUTAGE, fetchedAt) ? null : published;
+  }
+
+  synchronized boolean haveNoNames() {
+    return published != null
+        && published.keys().getKeys().stream().allMatch(key -> key.getKeyID() == null);
   }
 
   synchronized void keepFresh() {
@@ -51,19 +70,42 @@ final class ProviderKeys {
   synchronized List<JWK> select(JWKSelector selector) {
     Discovery known = published();
     List<JWK> keys = known == null ? List.of() : selector.select(known.keys());
-    if (keys.isEmpty() && hasPassed(LEAST_PAUSE, fetchedAt)) {
-      startFetch();
-      throw new VarveException(
-          ErrorCode.UNAVAILABLE,
-          "this node lacks the token's key, and "
-              + (failure == null ? "is asking " + issuer + " for it: try again" : failure));
+    if (known == null) {
+      throw asking();
+    }
+    if (keys.isEmpty()) {
+      requireAskedAbout(selector.getMatcher().toString());
     }
     return keys;
   }
 
-  private void startFetch() {
+  /**
+   * Throws unless a fetch has succeeded that began after this was first called with a name. An
+   * earlier one, however recent, may have come before the provider made the key.
+   */
+  synchronized void requireAskedAbout(String name) {
+    long met = unknown.computeIfAbsent(Hash.of(name.getBytes(StandardCharsets.UTF_8)), _ -> begun);
+    if (unknown.size() > MOST_UNKNOWN) {
+      unknown.pollFirstEntry();
+    }
+    if (succeeded <= met) {
+      throw asking();
+    }
+    startFetch();
+  }
+
+  private VarveException asking() {
+    startFetch();
+    return new VarveException(
+        ErrorCode.UNAVAILABLE,
+        "this node lacks the token's key, and "
+            + (failure == null ? "is asking " + issuer + " for it: try again" : failure));
+  }
+
+  synchronized void startFetch() {
     if (!fetching && hasPassed(LEAST_PAUSE, triedAt)) {
       fetching = true;
+      begun++;
       Thread.ofVirtual().name("provider-keys").start(this::fetch);
     }
   }
@@ -89,6 +131,7 @@ final class ProviderKeys {
     triedAt = clock.instant();
     if (found != null) {
       published = found;
+      succeeded = begun;
       fetchedAt = triedAt;
     }
   }

@@ -4,6 +4,7 @@ import dev.varve.model.ConflictException;
 import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
 import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Hash;
 import dev.varve.runtime.Metrics;
 import dev.varve.server.auth.Person;
 import dev.varve.server.format.Format;
@@ -21,6 +22,7 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -41,7 +43,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReadLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReadLog.class);
-  private static final int SERIES_PER_PROVIDER = 64;
+
   private static final Duration PACE = Duration.ofMillis(100);
   private static final Duration SYNC_PACE = Duration.ofSeconds(1);
   private static final int MAX_UNWRITTEN_BYTES = 32 << 20;
@@ -83,6 +85,7 @@ public final class ReadLog implements AutoCloseable {
   private long lostBefore;
 
   private boolean crashUnreported;
+  private volatile @Nullable String trouble;
 
   private Map<String, Batch> unwritten = new HashMap<>();
   private long unwrittenBytes;
@@ -106,6 +109,7 @@ public final class ReadLog implements AutoCloseable {
       throw VarveException.invalid(
           "cannot keep the read log in " + folder + ": " + e + ". --read-log names another folder");
     }
+    metrics.watch(() -> trouble);
     writer.scheduleWithFixedDelay(this::flush, 0, PACE.toMillis(), TimeUnit.MILLISECONDS);
     writer.scheduleWithFixedDelay(this::sync, 0, SYNC_PACE.toMillis(), TimeUnit.MILLISECONDS);
   }
@@ -167,7 +171,7 @@ public final class ReadLog implements AutoCloseable {
           if (file.start().isBefore(before)) {
             file.read(line -> {
               try {
-                return offer(line, wanted, before, page);
+                return offer(LineChecksum.checked(line), wanted, before, page);
               } catch (VarveException | DateTimeException | IndexOutOfBoundsException _) {
                 page.noteDamage(file.path());
                 return true;
@@ -224,12 +228,13 @@ public final class ReadLog implements AutoCloseable {
     add(seriesOf(request.client().name()), ReadRow.encode(row, request.fields()));
   }
 
-  /** People share series, since there may be thousands, and a subject cannot name a file. */
+  /** A subject cannot name a file, so a person's series has its hash. */
   private static String seriesOf(String client) {
     return Person.isNamed(client)
         ? new Person(client).provider()
             + "+"
-            + Math.floorMod(client.hashCode(), SERIES_PER_PROVIDER)
+            + HexFormat.of()
+                .formatHex(Hash.of(client.getBytes(StandardCharsets.UTF_8)).bytes(), 0, 16)
         : client;
   }
 
@@ -243,8 +248,7 @@ public final class ReadLog implements AutoCloseable {
     lastMicros = Math.max(lastMicros + 1, Instants.toMicros(Instant.now()));
     batch = unwritten.computeIfAbsent(client, _ -> new Batch(lastMicros));
     String start = START + Instants.format(Instants.ofMicros(lastMicros)) + "\",";
-    batch.bytes.writeBytes(start.getBytes(StandardCharsets.UTF_8));
-    batch.bytes.write(row, 1, row.length - 1);
+    LineChecksum.write(start, row, batch.bytes);
     batch.lines++;
     boolean wasSmall = unwrittenBytes < EARLY_FLUSH_BYTES;
     unwrittenBytes += row.length;
@@ -285,9 +289,13 @@ public final class ReadLog implements AutoCloseable {
             LOG.error("Reads are not being logged in {}: {}", folder, e.toString());
           }
           lost.add(isGap ? 0 : batch.lines);
+          trouble = "reads are not being logged: " + e;
         }
       });
       unreported.record(lost.sum() - lostBefore);
+      if (lost.sum() == lostBefore && !crashUnreported) {
+        trouble = null;
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.varve.server.readlog;
 
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Instants;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import dev.varve.server.format.Format;
@@ -10,10 +11,12 @@ import dev.varve.server.route.Request;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +37,10 @@ final class ReadRow {
   private static final String REQUEST = ",\"request\":";
   private static final String SPELLED = ",\"spelled\":";
 
-  /** An escape, or a number with a suffix or an exponent. */
-  private static final Pattern DISGUISE = Pattern.compile("\\\\|\\d[NMeE]");
+  /** An escape, a number with a suffix or an exponent, or what may have other {@link Spellings}. */
+  private static final Pattern DISGUISE =
+      Pattern.compile(
+          "\\\\|\\d[NMeE]|\\.\\d{0,64}0\\b|#inst|\\d[Tt ]\\d\\d:|-\\p{XDigit}{4}-\\p{XDigit}{4}-");
 
   /** A short request can make a long row, so those are made one at a time. */
   private static final Object LONG_ROWS = new Object();
@@ -132,7 +137,8 @@ final class ReadRow {
         }
         plain.append(every ? text + ' ' : "");
       }
-      case String _, Number _ when every -> plain.append(data).append(' ');
+      case Instant instant when every -> plain.append(Instants.format(instant)).append(' ');
+      case String _, Number _, UUID _ when every -> plain.append(data).append(' ');
       case null, default -> {}
     }
   }
