@@ -218,7 +218,8 @@ def day(days):
 
 def instant(micros):
     days, rest = divmod(micros, 86_400_000_000)
-    time = (datetime.datetime.fromtimestamp(0, datetime.timezone.utc) + datetime.timedelta(microseconds=rest)).time()
+    seconds, fraction = divmod(rest, 1_000_000)
+    time = datetime.time(seconds // 3600, seconds // 60 % 60, seconds % 60, fraction)
     return f"{day(days)}T{time.isoformat('microseconds' if rest % 1000 else 'milliseconds')}Z"
 
 
