@@ -127,7 +127,7 @@ public abstract sealed class DatabaseSource
   }
 
   /** Returns a value of a ref that was the newest at some moment during this call. */
-  RefReader.Ref newest(String name) {
+  public RefReader.Ref newest(String name) {
     return host.await(newestRefs().peek(name));
   }
 

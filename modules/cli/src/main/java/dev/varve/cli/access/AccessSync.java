@@ -2,6 +2,7 @@ package dev.varve.cli.access;
 
 import dev.varve.cli.client.Client;
 import dev.varve.cli.directory.AccessFiles;
+import dev.varve.cli.directory.AccessSeal;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.Copies;
 import dev.varve.cli.directory.Replacements;
@@ -60,6 +61,7 @@ public final class AccessSync {
     while (true) {
       RefReader.Ref ref = admin.await(refs.read(AccessList.REF));
       AccessList shared = AccessList.of(ref);
+      new AccessSeal(dir).publish(admin, refs, shared, shared.merge(files.read()));
       AccessList own = files.extend(_ -> shared);
       AccessList merged = shared.merge(ref.version() == 0 ? own : files.vouchedFor(own));
       boolean same = ref.version() > 0 && merged.equals(shared);

@@ -1,7 +1,9 @@
 package dev.varve.cli.backup;
 
+import dev.varve.audit.DatabaseSource;
 import dev.varve.audit.Verifier;
 import dev.varve.cli.data.Evidence;
+import dev.varve.cli.directory.AccessSeal;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.output.Console;
 import dev.varve.model.ErrorCode;
@@ -58,17 +60,14 @@ public final class VerifyCommand implements Callable<Integer> {
     List<Checkpoint> kept = kept();
     Verifier.Report report;
     try (Sources sources = new Sources()) {
-      report =
-          Verifier.verify(
-              backup != null ? sources.backup(backup, encryption) : sources.database(dir(), rate),
-              kept,
-              Console::note);
-    }
-    report.problems().forEach(Console::print);
-    if (!report.problems().isEmpty()) {
-      throw new VarveException(
-          report.damaged() ? ErrorCode.CORRUPT : ErrorCode.UNAVAILABLE,
-          "database " + report.database().id() + " is not known to be sound");
+      DatabaseSource source =
+          backup != null ? sources.backup(backup, encryption) : sources.database(dir(), rate);
+      report = Verifier.verify(source, kept, Console::note);
+      requireNone(
+          report.problems(), report, report.damaged() ? ErrorCode.CORRUPT : ErrorCode.UNAVAILABLE);
+      if (backup == null && !dir().isEmbedded()) {
+        requireNone(accessProblems(source), report, ErrorCode.CORRUPT);
+      }
     }
     Console.print(
         "Sound: database %s up to t = %d, with %s in %s up to t = %d, %s and %s"
@@ -85,6 +84,24 @@ public final class VerifyCommand implements Callable<Integer> {
           "Only a --checkpoint kept outside can show that history was not rewritten whole");
     }
     return 0;
+  }
+
+  private static void requireNone(List<String> problems, Verifier.Report report, ErrorCode code) {
+    problems.forEach(Console::print);
+    if (!problems.isEmpty()) {
+      throw new VarveException(
+          code, "database " + report.database().id() + " is not known to be sound");
+    }
+  }
+
+  /** This comes last, since reading a ref would commit a value that only one member has. */
+  private List<String> accessProblems(DatabaseSource source) {
+    if (!Files.exists(dir().credentials("admin"))) {
+      Console.note(
+          "The access list is not checked, since that takes " + dir().credentials("admin"));
+      return List.of();
+    }
+    return new AccessSeal(dir()).problems(source::newest);
   }
 
   private ClusterDir dir() {

@@ -1,0 +1,95 @@
+package dev.varve.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.cli.directory.ClusterDir;
+import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.QuorumClient;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.server.auth.Access;
+import dev.varve.server.auth.Token;
+import dev.varve.storage.RefReader;
+import dev.varve.storage.Refs;
+import dev.varve.storage.access.AccessList;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An access list that was made without the operator's keys, and has been committed. */
+@Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ForgedAccessTest {
+  @Test
+  void verifyReportsIt(@TempDir Path home) throws Exception {
+    Shell varve = new Shell(home);
+    ClusterDir dir = new ClusterDir(home.resolve("db"));
+    try {
+      varve.ok("up", "--port=0", "--storage=1", "--peers=1", "--transactors=1");
+      DisasterDrillTest.copyOperatorsFiles(dir.root(), home.resolve("copy/db"));
+      new Shell(home.resolve("copy")).ok("token add", "genuine", "--role=read");
+      varve.ok("credentials admin", "--replace");
+      varve.ok("verify");
+
+      String stranger = "stranger admin " + "1".repeat(64);
+      forge(dir, stranger);
+      varve.ok("token list");
+      varve.ok("token list");
+      assertReported(varve, "no admin has signed");
+      varve.ok("token revoke", "stranger");
+      varve.ok("verify");
+
+      forge(dir, stranger);
+      varve.ok("down");
+      assertReported(varve, "this directory has revoked");
+    } finally {
+      varve.run("down");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S43: nodes do not check the signature",
+      withExceptions = AssertionError.class)
+  void itsTokenIsRefused(@TempDir Path home) throws Exception {
+    Shell varve = new Shell(home);
+    ClusterDir dir = new ClusterDir(home.resolve("db"));
+    try {
+      varve.ok("up", "--port=0", "--storage=1", "--peers=1", "--transactors=1");
+      String secret = Token.newSecret();
+      forge(dir, Token.of("stranger", Access.ADMIN, secret).line());
+      varve.ok("token sync");
+      Address peer = dir.nodes(Role.PEER).getFirst().http();
+      assertThat(DisasterDrillTest.get(peer, "/v1/token", secret).statusCode()).isEqualTo(401);
+    } finally {
+      varve.run("down");
+    }
+  }
+
+  private static void assertReported(Shell varve, String why) throws Exception {
+    Shell.Result result = varve.run("verify");
+    assertThat(result.status()).isOne();
+    assertThat(result.out().lines()).singleElement().asString().contains("access", "stranger", why);
+  }
+
+  /** Members do not store who set a ref, so this leaves what a forged disk and one read would. */
+  private static void forge(ClusterDir dir, String line) {
+    try (Host host = dir.admin()) {
+      Refs refs = new QuorumClient(host, dir.cluster(), LogConfig.defaults()).refs();
+      RefReader.Ref ref = host.await(refs.read(AccessList.REF));
+      AccessList real = AccessList.of(ref);
+      AccessList forged =
+          new AccessList(
+              Stream.concat(real.tokens().stream(), Stream.of(line)).toList(),
+              List.of(),
+              real.revokedCertificates());
+      assertThat(host.await(refs.compareAndSet(AccessList.REF, ref.version(), forged.encode())))
+          .isTrue();
+    }
+  }
+}
