@@ -493,6 +493,7 @@ components:
       properties:
         t: { $ref: "#/components/schemas/T" }
         db: { $ref: "#/components/schemas/Db" }
+        origin: { $ref: "#/components/schemas/Origin" }
         policy: { $ref: "#/components/schemas/Policy" }
         checkpoint: { type: string, description: A signed note in the format of c2sp.org/tlog-checkpoint. }
     Proof: { type: array, items: { type: string, contentEncoding: base64 } }
@@ -530,6 +531,10 @@ components:
               frame: { type: string, contentEncoding: base64 }
         attributes: { type: object, additionalProperties: { type: string } }
         signature: { type: string }
+    Origin:
+      type: string
+      format: uuid
+      description: The first identity of a database that has been restored or recovered. Absent for any other.
     Policy:
       type: boolean
       description: Present and true if a policy applies to the caller, whether or not anything was hidden.
@@ -539,6 +544,7 @@ components:
       properties:
         t: { $ref: "#/components/schemas/T" }
         db: { $ref: "#/components/schemas/Db" }
+        origin: { $ref: "#/components/schemas/Origin" }
         policy: { $ref: "#/components/schemas/Policy" }
         instant: { $ref: "#/components/schemas/Instant" }
         tempids: { type: object, additionalProperties: { type: integer, format: int64 } }
@@ -548,6 +554,7 @@ components:
       properties:
         t: { $ref: "#/components/schemas/T" }
         db: { $ref: "#/components/schemas/Db" }
+        origin: { $ref: "#/components/schemas/Origin" }
         policy: { $ref: "#/components/schemas/Policy" }
         result: { type: [object, "null"] }
     QueryReply:
@@ -556,6 +563,7 @@ components:
       properties:
         t: { $ref: "#/components/schemas/T" }
         db: { $ref: "#/components/schemas/Db" }
+        origin: { $ref: "#/components/schemas/Origin" }
         policy: { $ref: "#/components/schemas/Policy" }
         result: { description: Shaped as :find asks. }
         next: { type: string, description: The cursor of the next page. Absent on the last. }
@@ -568,6 +576,7 @@ components:
       properties:
         t: { $ref: "#/components/schemas/T" }
         db: { $ref: "#/components/schemas/Db" }
+        origin: { $ref: "#/components/schemas/Origin" }
         policy: { $ref: "#/components/schemas/Policy" }
         plan: { type: array, items: { type: string } }
         row: { description: "An item of the query's answer, or a fact." }
@@ -580,6 +589,7 @@ components:
       properties:
         t: { $ref: "#/components/schemas/T" }
         db: { $ref: "#/components/schemas/Db" }
+        origin: { $ref: "#/components/schemas/Origin" }
         policy: { $ref: "#/components/schemas/Policy" }
         result: { type: array, items: { $ref: "#/components/schemas/Change" } }
         next: { type: string, description: The cursor of the next page. Absent on the last. }
@@ -589,6 +599,7 @@ components:
       properties:
         t: { $ref: "#/components/schemas/T" }
         db: { $ref: "#/components/schemas/Db" }
+        origin: { $ref: "#/components/schemas/Origin" }
         policy: { $ref: "#/components/schemas/Policy" }
         from: { $ref: "#/components/schemas/T" }
         result: { type: array, items: { $ref: "#/components/schemas/Change" } }
@@ -598,6 +609,7 @@ components:
       properties:
         t: { $ref: "#/components/schemas/T" }
         db: { $ref: "#/components/schemas/Db" }
+        origin: { $ref: "#/components/schemas/Origin" }
         policy: { $ref: "#/components/schemas/Policy" }
         result: { type: array, items: { $ref: "#/components/schemas/Transaction" } }
         next: { type: integer, format: int64, description: Where the next page starts. Absent on the last. }
@@ -639,6 +651,7 @@ components:
       properties:
         t: { $ref: "#/components/schemas/T" }
         db: { $ref: "#/components/schemas/Db" }
+        origin: { $ref: "#/components/schemas/Origin" }
         policy: { $ref: "#/components/schemas/Policy" }
         result: { type: array, items: { $ref: "#/components/schemas/Attribute" } }
     Attribute:

@@ -3,16 +3,20 @@
 import itertools
 import os
 import signal
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
+from pathlib import Path
+from types import FrameType
+from typing import Any
 
 import pytest
 
 import varve
 from cluster import Cluster
-from proxy import Proxy
+from proxy import Deliver, Proxy
 from varve import Entity
 
 THREADS = 4
@@ -75,6 +79,48 @@ def test_a_frozen_peer_is_left(cluster: Cluster, claim: Entity) -> None:
             os.kill(peer["pid"], signal.SIGCONT)
     changes = cluster.connect().db(sync=True).history(claim, "claim/reserve")
     assert [change.v for change in changes if change.added] == [100, 0, 1]
+
+
+def test_a_call_that_outlasts_retry_for_tries_every_peer(cluster: Cluster, proxy: Proxy) -> None:
+    def die_late(_: Deliver) -> bytes:
+        time.sleep(0.3)
+        return b""
+
+    for urls, deaths in [(1, 1), (3, 2)]:
+        proxy.requests = 0
+        proxy.faults += [die_late] * deaths
+        cluster.connect([proxy.url] * urls, retry_for=0.2).db()
+        assert proxy.requests == deaths + 1
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_child_can_call_wherever_a_thread_stood_at_the_fork(connection: varve.Connection) -> None:
+    t = connection.db().bookmark.t
+    exits: dict[tuple[str, int], int] = {}
+
+    def fork() -> int:
+        pid = os.fork()
+        if pid == 0:
+            try:
+                signal.alarm(60)
+                os._exit(connection.db().bookmark.t < t)
+            finally:
+                os._exit(1)
+        return os.waitpid(pid, 0)[1]
+
+    def fork_at_each_line(frame: FrameType, event: str, argument: object) -> Any:
+        place = (Path(frame.f_code.co_filename).name, frame.f_lineno)
+        if place[0] in ("_session.py", "_database.py") and place not in exits and not any(exits.values()):
+            exits[place] = forker.submit(fork).result()
+        return fork_at_each_line
+
+    with ThreadPoolExecutor(1) as forker:
+        sys.settrace(fork_at_each_line)
+        try:
+            assert connection.as_of(t).bookmark.t <= connection.db().bookmark.t
+        finally:
+            sys.settrace(None)
+    assert set(exits.values()) == {0}, exits
 
 
 def test_a_peer_of_an_older_release_is_passed_over(cluster: Cluster, proxy: Proxy) -> None:

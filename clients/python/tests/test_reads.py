@@ -120,3 +120,13 @@ def test_forked_processes_get_their_own_replies(connection: Connection) -> None:
     for child in children:
         child.join()
     assert [child.exitcode for child in children] == [0] * 4
+
+
+def test_a_history_may_be_larger_than_a_reply(connection: Connection) -> None:
+    connection.transact([attribute("scan/pages", "string", cardinality="many")])
+    scan = connection.transact([{"db/id": "scan", "scan/pages": ["cover"]}]).tempids["scan"]
+    # JSON takes six bytes for each of these characters.
+    pages = [str(number) + "\x01" * 1_000_000 for number in range(12)]
+    for page in pages:
+        connection.transact([("db/add", scan, "scan/pages", page)], timeout=60)
+    assert [change.v for change in connection.history(scan, timeout=60)] == ["cover", *pages]

@@ -10,6 +10,9 @@ from cluster import PORT, Cluster, command
 from proxy import Proxy
 from varve import Entity
 
+RESERVES = "[:find ?reserve :where [_ :claim/reserve ?reserve]]"
+LATER_RESERVES = "[:find ?reserve :in $ $later :where [$later _ :claim/reserve ?reserve]]"
+
 
 def test_a_restored_database_is_never_adopted(cluster: Cluster, proxy: Proxy, claim: Entity, tmp_path: Path) -> None:
     running = cluster.connect(proxy.url)
@@ -37,7 +40,16 @@ def test_a_restored_database_is_never_adopted(cluster: Cluster, proxy: Proxy, cl
         moved = varve.connect(proxy.url, token=lambda: behind[0].token)
         moved.db()
         behind[0], proxy.peer = restored, restored.urls[0]
-        for unnamed in [moved, restored.connect()]:
+        for unnamed in [moved, restored.connect(), restored.connect(database=kept.bookmark.database)]:
+            past = unnamed.as_of(kept.instant)
+            own = [past.bookmark, past.page(RESERVES, limit=1).bookmark, next(past.log(kept.t)).bookmark]
+            assert {bookmark.database for bookmark in own} == {kept.bookmark.database}
+            for bookmark in [*own, named.as_of(kept.instant).bookmark]:
+                assert unnamed.as_of(bookmark).pull(["claim/reserve"], claim) == {"claim/reserve": 1}
+                with pytest.raises(varve.LostHistoryError):
+                    unnamed.as_of(bookmark).query(LATER_RESERVES, {"asOf": lost.t})
+            with pytest.raises(varve.LostHistoryError):
+                unnamed.as_of(named.db().bookmark).pull("[*]", claim)
             assert unnamed.as_of(kept.instant).pull(["claim/reserve"], claim) == {"claim/reserve": 1}
             with pytest.raises(varve.LostHistoryError):
                 unnamed.db(at_least=unnamed.as_of(kept.instant).bookmark)

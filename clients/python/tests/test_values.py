@@ -67,6 +67,13 @@ def test_a_keyword_names_an_entity(connection: Connection) -> None:
     assert connection.pull([{"value/ref": ["db/ident"]}], entity) == {"value/ref": {"db/ident": "region/ne"}}
 
 
+def test_an_enum_of_decimals_is_sent_as_its_value(connection: Connection) -> None:
+    class Excess(Decimal, Enum):
+        LOW = "250.00"
+
+    assert connection.query("[:find ?x . :in ?x]", Excess.LOW) == Decimal("250.00")
+
+
 def test_a_key_that_looks_like_a_tag_stays_a_key(connection: Connection) -> None:
     entity = connection.transact([{"db/id": "e", "value/string": "1"}]).tempids["e"]
     assert connection.pull('[(:value/string :as "#bigdec")]', entity) == {"#bigdec": "1"}

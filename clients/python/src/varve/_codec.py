@@ -1,9 +1,10 @@
 """Python's values as typed JSON, which docs/http.md defines."""
 
 import base64
+import inspect
 import json
 import operator
-from collections.abc import Callable, Iterable, Mapping, Set
+from collections.abc import Callable, Iterable, Iterator, Mapping, Set
 from datetime import UTC, date, datetime
 from decimal import Decimal
 from enum import Enum
@@ -60,6 +61,8 @@ def tag(value: object, bookmarks: list[Bookmark]) -> Any:
     if type(value) in _PLAIN:
         return value
     match value:
+        case Enum():
+            return tag(value.value, bookmarks)
         case list() | tuple():
             return [item if type(item) in _PLAIN else tag(item, bookmarks) for item in value]
         case dict() | Mapping():
@@ -85,18 +88,27 @@ def tag(value: object, bookmarks: list[Bookmark]) -> Any:
             return {"#symbol": value}
         case Uri():
             return {"#uri": value}
-        case Enum():
-            return tag(value.value, bookmarks)
         case str() | float():
             return value
         case Set():
             # A transaction that is sent again must be the same, and a set's order differs between processes.
             return sorted((tag(item, bookmarks) for item in value), key=encode)
+        case Iterator():
+            return tag(_drain(value), bookmarks)
         case Iterable():
             return [tag(item, bookmarks) for item in value]
         case SupportsIndex():
             return operator.index(value)
     raise TypeError(f"Varve has no type for a {type(value).__name__}")
+
+
+def _drain(iterator: Iterator[object]) -> list[object]:
+    """A call that is made again would find its iterators empty, and save or ask less than it did the first time."""
+    is_new = inspect.isgenerator(iterator) and inspect.getgeneratorstate(iterator) != inspect.GEN_CLOSED
+    items = list(iterator)
+    if not items and not is_new:
+        raise ValueError(f"this {type(iterator).__name__} is empty, perhaps used up by an earlier call: give a list")
+    return items
 
 
 def _tag_map(entries: Mapping[Any, object], bookmarks: list[Bookmark]) -> dict[str, Any]:

@@ -35,8 +35,7 @@ class Connection(Reads):
         used = str(uuid4()) if key is None else key
         fields = {"data": data, "key": used, "user": user, "reason": reason}
         request = self._session.prepare("/v1/transact", fields, timeout)
-        reply = Write(self._session, request, key_is_new=key is None).run()
-        return TxResult(reply["t"], Bookmark(reply["db"], reply["t"]), reply["instant"], reply["tempids"], used)
+        return Write(self._session, request, key_is_new=key is None).run()
 
     def db(self, *, at_least: Bookmark | None = None, sync: bool = False) -> Database:
         """Returns the database as it is now. With `sync` it includes every write that anyone has been told is saved."""
@@ -84,7 +83,7 @@ def connect(
         ca_file: The cluster's `authority.crt`. Without it, HTTPS trusts the system's authorities.
         crl_file: The cluster's `authority.crl`, which lists the certificates that are no longer trusted.
         timeout: The seconds that one peer has for a call.
-        retry_for: The seconds after which a call that keeps failing is tried no more.
+        retry_for: The seconds for which a call is tried again after its first failure. Each peer gets one try anyway.
     """
     tls = ssl.create_default_context(cafile=ca_file) if ca_file or crl_file else None
     if tls and crl_file:

@@ -32,22 +32,31 @@ class Failover:
 
     def __init__(self, peers: Peers, seconds: float) -> None:
         self._peers = peers
-        self._deadline = time.monotonic() + seconds
+        self._seconds = seconds
+        self._deadline = 0.0
+        self.peer = peers.current
+        self.forget_failures()
+
+    def forget_failures(self) -> None:
         self._pause = _FIRST_PAUSE_SECONDS
         self._failures: list[VarveError] = []
-        self.peer = peers.current
 
     def after(self, error: VarveError) -> None:
         """Moves on to the next peer, or raises the error if another try is of no use."""
         if not is_transient(error):
             raise error
         self.peer = self._peers.leave(self.peer)
+        now = time.monotonic()
+        # One try may take any time, so the clock starts at the first failure, and no peer goes untried.
+        if not self._failures:
+            self._deadline = now + self._seconds
         self._failures.append(error)
-        left = self._deadline - time.monotonic()
-        # A read that has twice run out of time is too long, and would only load one peer after another.
-        if left <= 0 or sum(failure.code == "timeout" for failure in self._failures) > 1:
+        left, count = self._deadline - now, len(self._peers.all)
+        if left <= 0 and len(self._failures) >= count:
             raise error
-        count = len(self._peers.all)
+        # A read that has twice run out of time is too long, and would only load one peer after another.
+        if sum(failure.code == "timeout" for failure in self._failures) > 1:
+            raise error
         if len(self._failures) % count == 0:
             if not any(map(_may_pass, self._failures[-count:])):
                 raise error

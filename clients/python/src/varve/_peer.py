@@ -1,5 +1,6 @@
 """HTTP to one peer."""
 
+import json
 import os
 import ssl
 from collections import defaultdict
@@ -9,10 +10,22 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnec
 from urllib.parse import urlsplit
 
 from varve import _codec
-from varve._errors import InvalidError, UnavailableError, VarveError, from_reply
+from varve._errors import InvalidError, UnauthorizedError, UnavailableError, VarveError, from_reply
 
 _CONNECT_SECONDS = 2.0
 _GRACE_SECONDS = 2.0  # A peer stops a read one second after its limit, and then has to say so.
+_CODES = {
+    400: ("invalid",),
+    401: ("unauthorized",),
+    403: ("forbidden",),
+    409: ("conflict",),
+    410: ("lost-history",),
+    413: ("too-large",),
+    500: ("corrupt", "gone", "fenced", "internal"),
+    503: ("not-ready", "unavailable", "overloaded"),
+    504: ("unknown-outcome", "timeout"),
+}
+"""What a peer says of a call. Its 404 and 405 are not here: they mean that the URL or a proxy's route is wrong."""
 
 
 class NoReplyError(UnavailableError):
@@ -45,7 +58,7 @@ class Peer:
     def open(self, path: str, body: bytes | None, timeout: float) -> Iterator[HTTPResponse]:
         """Makes one request, and gives its reply if that is a success. The reply must be read to its end."""
         headers = {
-            "Authorization": "Bearer " + self._token().strip(),
+            "Authorization": "Bearer " + self._current_token(),
             "Content-Type": _codec.MEDIA_TYPE,
             "Accept": _codec.MEDIA_TYPE,
         }
@@ -69,6 +82,15 @@ class Peer:
     def close(self) -> None:
         while connection := self._reuse():
             connection.close()
+
+    def _current_token(self) -> str:
+        try:
+            token = self._token()
+        except Exception as error:
+            raise UnavailableError(f"the token function failed: {error!r}") from error
+        if not (isinstance(token, str) and token.isascii() and token.strip().isprintable()):
+            raise UnauthorizedError("the token is not one line of ASCII text")
+        return token.strip()
 
     def _reuse(self) -> HTTPConnection | None:
         while True:
@@ -97,10 +119,12 @@ class Peer:
     def _refusal(self, response: HTTPResponse) -> VarveError:
         body = response.read()
         try:
-            error = from_reply(_codec.decode(body)["error"])
+            is_from_peer = json.loads(body)["error"]["code"] in _CODES[response.status]
+            error = from_reply(_codec.decode(body)["error"]) if is_from_peer else None
         except (ValueError, LookupError, TypeError):
-            kind = NoReplyError if response.status >= 500 or response.status in (408, 429) else InvalidError
-            return kind(f"something other than a peer answered at {self._url}: {response.status} {response.reason}")
+            error = None
+        if error is None:
+            return NoReplyError(f"no peer answered the call at {self._url}: {response.status} {response.reason}")
         if isinstance(error, InvalidError) and response.getheader("Content-Type") == "application/json":
             return UnavailableError(f"{self._url} does not know typed JSON, so it needs a newer release of Varve")
         return error

@@ -5,6 +5,7 @@ from contextlib import closing
 from operator import itemgetter
 from typing import Any, Literal
 
+from varve._errors import TooLargeError
 from varve._results import Attribute, Change, Fact, Page, Transaction
 from varve._session import Request, Session, parse_whole
 from varve._streams import Stream
@@ -64,8 +65,9 @@ class Reads:
     ) -> Page:
         """Returns at most `limit` rows. A cursor keeps the first page's basis, in any process."""
         fields = {"query": query, "args": args, "history": history or None, "since": since}
-        reply = self._read("/v1/query", {**fields, "limit": limit, "cursor": cursor}, timeout)
-        return Page(reply["result"], reply.get("next"), Bookmark(reply["db"], reply["t"]))
+        request = self._prepare("/v1/query", {**fields, "limit": limit, "cursor": cursor}, timeout)
+        reply = self._session.read(request)
+        return Page(reply["result"], reply.get("next"), request.bookmark(reply))
 
     def stream(
         self,
@@ -117,11 +119,13 @@ class Reads:
 
     def log(self, start: Moment | None = None, *, timeout: float | None = None) -> Iterator[Transaction]:
         """Gives the transactions from `start` to the basis, both included."""
-        for reply in self._pages(self._prepare("/v1/log", {"from": start}, timeout, "to"), "to", "from"):
+        request = self._prepare("/v1/log", {"from": start}, timeout, "to")
+        for reply in self._pages(request, "to", "from"):
+            database = request.bookmark(reply).database
             for entry in reply["result"]:
                 yield Transaction(
                     entry["t"],
-                    Bookmark(reply["db"], entry["t"]),
+                    Bookmark(database, entry["t"]),
                     entry["instant"],
                     entry["author"],
                     entry["user"],
@@ -150,13 +154,22 @@ class Reads:
         return self._session.read(self._prepare(path, fields, timeout))
 
     def _prepare(self, path: str, fields: Mapping[str, object], timeout: float | None, end: str = "asOf") -> Request:
-        database = self._moment.database if isinstance(self._moment, Bookmark) else None
-        return self._session.prepare(path, {**fields, end: self._moment}, timeout, database)
+        return self._session.prepare(path, {**fields, end: self._moment}, timeout)
 
     def _pages(self, request: Request, end: str, position: str) -> Iterator[dict[str, Any]]:
         while True:
-            reply = self._session.read(request)
+            try:
+                reply = self._session.read(request)
+            except TooLargeError:
+                # A limit counts rows, and a reply is bounded in bytes.
+                if request.fields.get("limit", 1) == 1:
+                    raise
+                request.fields["limit"] = max(1, request.fields["limit"] // 16)
+                continue
             yield reply
             if "next" not in reply:
                 return
-            request.fields.update({"db": str(reply["db"]), end: reply["t"], position: reply["next"]})
+            request.pin(end, reply)
+            request.fields[position] = reply["next"]
+            if "limit" in request.fields:
+                request.fields["limit"] = min(_HISTORY_PAGE, request.fields["limit"] * 2)

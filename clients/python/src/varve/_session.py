@@ -1,15 +1,17 @@
 """What a connection remembers between calls: which database it means, and how far it has seen."""
 
 import math
+import os
 import threading
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, TypeVar
 from urllib.parse import urlencode
 from uuid import UUID
 
 from varve import _codec
-from varve._errors import VarveError
+from varve._errors import LostHistoryError, VarveError
 from varve._failover import Failover, Peers
 from varve._peer import NoReplyError
 from varve._values import Bookmark, Keyword
@@ -30,9 +32,27 @@ class Request:
     def is_newest(self) -> bool:
         return "asOf" not in self.fields and "to" not in self.fields
 
+    def bookmark(self, reply: Mapping[str, Any]) -> Bookmark:
+        """Returns a reply's basis in the database that was named, though a restored one may have answered."""
+        named = UUID(self.fields["db"]) if "db" in self.fields else reply.get("origin", reply["db"])
+        return Bookmark(named, reply["t"])
+
+    def pin(self, end: str, reply: Mapping[str, Any]) -> None:
+        """Makes the request keep a reply's basis when it is sent again."""
+        if self.is_newest:
+            self.fields["db"] = str(reply["db"])
+        self.fields[end] = reply["t"]
+
 
 class Session:
     """Thread-safe."""
+
+    _lock = threading.Lock()
+
+    @classmethod
+    def renew_lock(cls) -> None:
+        """A forked child may inherit the lock held, with no thread to release it."""
+        cls._lock = threading.Lock()
 
     def __init__(self, peers: Peers, database: UUID | None, timeout: float, retry_for: float) -> None:
         self.peers = peers
@@ -41,20 +61,23 @@ class Session:
         self._timeout = timeout
         self._retry_for = retry_for
         self._newest_t = 0
-        self._lock = threading.Lock()
 
     def prepare(
         self, path: str, fields: Mapping[str, object], timeout: float | None, database: UUID | None = None
     ) -> Request:
-        """Takes the database that the request's numbers come from, if that may not be the session's."""
-        database = database or self.database
+        """Only the check of a bookmark gives `database`. Any other request names the session's, or none."""
         timeout = self._timeout if timeout is None else timeout
         bookmarks: list[Bookmark] = []
         tagged = {name: _codec.tag(value, bookmarks) for name, value in fields.items() if value is not None}
+        if bookmarks and not (database or self.database):
+            # A database that was never restored tells its identity, and its bookmarks then need no check.
+            with suppress(LostHistoryError):
+                self.basis({}, timeout)
+        database = database or self.database
         for bookmark in bookmarks:
             # A request names one database. Another's number means the same in it only if the peer accepts it.
             if bookmark.database != database:
-                self.basis({"asOf": bookmark}, bookmark.database)
+                self.basis({"asOf": bookmark}, timeout, bookmark.database)
         tagged["timeoutMs"] = math.ceil(timeout * 1000)
         if database:
             tagged["db"] = str(database)
@@ -80,11 +103,13 @@ class Session:
             except VarveError as error:
                 failover.after(error)
 
-    def basis(self, fields: Mapping[str, object], database: UUID | None = None) -> Bookmark:
+    def basis(
+        self, fields: Mapping[str, object], timeout: float | None = None, database: UUID | None = None
+    ) -> Bookmark:
         """Finds a basis by the cheapest read that there is."""
         probe = {"entity": Keyword("db/ident"), "pattern": ["db/id"], **fields}
-        reply = self.read(self.prepare("/v1/pull", probe, None, database))
-        return Bookmark(reply["db"], reply["t"])
+        request = self.prepare("/v1/pull", probe, timeout, database)
+        return request.bookmark(self.read(request))
 
     def accept(self, request: Request, body: bytes) -> dict[str, Any]:
         """Reads a reply, or the first line of a stream, and notes its basis."""
@@ -102,6 +127,10 @@ class Session:
 
     def failover(self) -> Failover:
         return Failover(self.peers, self._retry_for)
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=Session.renew_lock)
 
 
 def parse_whole(body: bytes) -> Any:

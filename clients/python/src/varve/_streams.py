@@ -32,7 +32,7 @@ class Stream:
                 return
             except VarveError as error:
                 if self._given > given_before:
-                    failover = self._session.failover()
+                    failover.forget_failures()
                 failover.after(error)
 
     def _rows_from(self, peer: Peer) -> Iterator[Any]:
@@ -52,8 +52,7 @@ class Stream:
                 has_begun = True
                 first, _, lines = lines.partition(b"\n")
                 head = self._session.accept(self._request, first)
-                if self._request.is_newest:
-                    self._request.fields.update(asOf=head["t"], db=str(head["db"]))
+                self._request.pin("asOf", head)
             last = lines.rfind(b"\n", 0, -1) + 1
             if lines and not lines.startswith(_ROW, last):
                 lines, ending = lines[:last], _codec.decode(lines[last:])

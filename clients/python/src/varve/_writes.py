@@ -6,6 +6,7 @@ from varve import _codec
 from varve._errors import ConflictError, UnavailableError, UnknownOutcomeError, VarveError
 from varve._failover import is_transient
 from varve._peer import NoReplyError
+from varve._results import TxResult
 from varve._session import Request, Session
 
 _INQUIRY = -1
@@ -21,16 +22,19 @@ class Write:
         self._in_doubt = False
         """Whether a copy that this call sent may have committed, or still may."""
 
-    def run(self) -> dict[str, Any]:
+    def run(self) -> TxResult:
+        key = self._request.fields["key"]
         try:
-            return self._settle()
-        except VarveError as error:
+            reply = self._settle()
+            return TxResult(reply["t"], self._request.bookmark(reply), reply["instant"], reply["tempids"], key)
+        except BaseException as error:
             if not self._in_doubt:
                 raise
-            key = self._request.fields["key"]
-            unknown = UnknownOutcomeError(
-                f"the transaction may have been saved, so send it again with key={key!r}. The last failure: {error}"
-            )
+            advice = f"the transaction may have been saved, so send it again with key={key!r}"
+            if not isinstance(error, Exception):
+                error.add_note(advice)
+                raise
+            unknown = UnknownOutcomeError(f"{advice}. The last failure: {error}")
             unknown.key = key
             raise unknown from error
 
@@ -62,14 +66,27 @@ class Write:
         request = self._request
         body = _codec.encode({**request.fields, "attempt": attempt})
         while True:
+            # The doubt starts before the copy leaves, so that no failure can come between the two.
+            doubted_before, self._in_doubt = self._in_doubt, True
             try:
-                return self._session.accept(request, self._failover.peer.call(request.path, body, request.timeout))
+                reply = self._failover.peer.call(request.path, body, request.timeout)
             except VarveError as error:
+                if attempt == _INQUIRY or _saved_nothing(error):
+                    self._in_doubt = doubted_before
                 if not is_transient(error):
                     return error
-                saved_nothing = isinstance(error, UnavailableError) and not isinstance(error, NoReplyError)
-                self._in_doubt |= attempt != _INQUIRY and not saved_nothing
                 self._failover.after(error)
+                continue
+            try:
+                return self._session.accept(request, reply)
+            except NoReplyError as error:
+                self._failover.after(error)
+
+
+def _saved_nothing(error: VarveError) -> bool:
+    if isinstance(error, UnavailableError):
+        return not isinstance(error, NoReplyError) and error.code != "timeout"
+    return not is_transient(error)
 
 
 def _has_reason(error: VarveError, reason: str) -> bool:

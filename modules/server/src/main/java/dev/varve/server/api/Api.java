@@ -356,6 +356,9 @@ final class Api {
     return new Reply()
         .with("t", t)
         .with("db", peer.info().id())
+        .withOptional(
+            "origin",
+            peer.info().forks().isEmpty() ? null : peer.info().forks().getFirst().parent())
         .withOptional("policy", peer.hasFiltered() ? true : null);
   }
 
