@@ -30,7 +30,7 @@ public final class QuorumClient {
     TailClient tail = new TailClient(host, cluster);
     this.host = host;
     GrowthGuard guard = new GrowthGuard(electorate);
-    this.log = new QuorumLog(electorate, guard, tail);
+    this.log = new QuorumLog(electorate, guard, tail, this::clockMicros);
     this.refs = new QuorumRefs(electorate, guard, tail);
     this.admin = new GroupAdmin(electorate, refs);
   }
@@ -93,6 +93,11 @@ public final class QuorumClient {
    */
   public CompletableFuture<Boolean> hasRunSince(Map<String, Long> voters) {
     return host.spawn(() -> admin.hasRunSince(voters));
+  }
+
+  /** Tells whether a member votes, by a call that it answers only once its journal is synced. */
+  public CompletableFuture<Boolean> votesDurably(Group.Member member) {
+    return admin.votesDurably(member);
   }
 
   /** Returns the latest time that the clocks of a quorum have reached. */

@@ -24,13 +24,19 @@ public final class Rights {
   final Db newest;
   final Grants grants;
   final Coverage coverage;
+  private final WithheldValues withheld;
 
   Rights(Policy policy, Viewer viewer, Db newest) {
+    this(policy, viewer, newest, policy.grants(viewer, newest.schema()));
+  }
+
+  Rights(Policy policy, Viewer viewer, Db newest, Grants grants) {
     this.policy = policy;
     this.viewer = viewer;
     this.newest = newest;
-    this.grants = policy.grants(viewer, newest.schema());
+    this.grants = grants;
     this.coverage = new Coverage(newest, grants, viewer);
+    this.withheld = new WithheldValues(newest, policy.withheld);
   }
 
   public Viewer viewer() {
@@ -153,7 +159,7 @@ public final class Rights {
   public boolean withholds(Datom datom) {
     return mayWithhold(datom.e())
         && !covers(grants.readersOfWithheld.of(datom.a()), datom.e())
-        && policy.withheld.hides(newest, datom);
+        && withheld.hides(datom);
   }
 
   /** Tells whether an attribute is the first of a condition in anybody's rule. */
