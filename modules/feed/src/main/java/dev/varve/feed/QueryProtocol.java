@@ -13,7 +13,6 @@ import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +31,7 @@ public final class QueryProtocol {
    * Rises with each release that changes what some query or history answers, even by a fix. A relay
    * declines the calls of a peer that has another.
    */
-  public static final int ENGINE = 2;
+  public static final int ENGINE = 3;
 
   /** What the functions of texts and dates rest on: Java's Unicode, and the time-zone rules. */
   public static final int LIBRARIES =
@@ -68,7 +67,6 @@ public final class QueryProtocol {
   /**
    * Those rows.
    *
-   * @param dates the columns whose texts are calendar dates
    * @param plan empty unless it was asked for
    * @param items from {@link DataCodec}
    */
@@ -78,7 +76,6 @@ public final class QueryProtocol {
       boolean hasRows,
       boolean hasMore,
       List<String> columns,
-      BitSet dates,
       List<String> plan,
       byte[] items) {}
 
@@ -146,7 +143,7 @@ public final class QueryProtocol {
     writeFlag(out, answer.hasRows);
     writeFlag(out, answer.hasMore);
     writeTexts(out, answer.columns);
-    writeTexts(out.writeBytes(answer.dates.toByteArray()), answer.plan);
+    writeTexts(out, answer.plan);
     out.writeBytes(answer.items);
   }
 
@@ -157,7 +154,6 @@ public final class QueryProtocol {
         readFlag(in),
         readFlag(in),
         readTexts(in),
-        BitSet.valueOf(in.readBytes()),
         readTexts(in),
         in.readBytes());
   }

@@ -134,7 +134,7 @@ class DateValuesTest {
           [?c :claim/seen ?at] [(date ?at "America/New_York") ?d] [?c :claim/loss ?d] | B
           [_ :claim/seen ?at] [(date ?at "America/New_York") ?d] [?c :claim/loss ?d] | B
           [?c :claim/seen ?at] [(date ?at "America/New_York") ?d] (not [?c :claim/loss ?d]) | A C
-          [?c :claim/seen ?at] [(date ?at "America/New_York") ?d] [?c :claim/text ?d] | B
+          [?c :claim/seen ?at] [(date ?at "America/New_York") ?d] [(str ?d) ?t] [?c :claim/text ?t] | B
           [?c :claim/seen ?at] [(date ?at "-04:00") ?d] [?c :claim/loss ?loss] [(= ?d ?loss)] | B
           [?c :claim/seen ?at] [(date ?at "UTC") ?d] [?c :claim/loss ?loss] [(< ?loss ?d)] | A B
           [?c :claim/seen ?at] [(date ?at "UTC") ?d] [(= ?d #date "2024-04-01")] | B
@@ -179,9 +179,9 @@ class DateValuesTest {
   }
 
   @Test
-  void anInstantsDayIsTextUnlessItMeetsADate() {
+  void anInstantsDayIsADate() {
     String day = " :where [?c :claim/number \"B\"] [?c :claim/seen ?at] [(date ?at \"-04:00\") ?d]";
-    assertThat(varve.db().query("[:find ?d ." + day + "]")).isEqualTo("2024-03-31");
+    assertThat(varve.db().query("[:find ?d ." + day + "]")).isEqualTo(MARCH_31);
     assertThat(varve.db().query("[:find ?d ." + day + " [?c :claim/loss ?d]]")).isEqualTo(MARCH_31);
     assertThat(varve.db().query("[:find (count ?c) . :in $ ?d" + day + "]", MARCH_31))
         .isEqualTo(1L);
@@ -210,7 +210,7 @@ class DateValuesTest {
             varve
                 .db()
                 .query("[:find ?t :where [(str 2024 -3 -16) ?t] [(< ?t #date \"2024-12-31\")]]"))
-        .hasMessageContaining("cannot compare");
+        .hasMessageContaining("is not of type string");
   }
 
   @Test

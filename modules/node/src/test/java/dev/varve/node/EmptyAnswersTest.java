@@ -120,7 +120,7 @@ class EmptyAnswersTest {
           [?c :claim/number] [(get-else $ ?c :claim/kind :none) ?k] [?k :kind/label ?l] | ["Hail"]
           [(keyword "kind/hail") ?k] [?k :kind/label ?l] | ["Hail"]
           (kind ?c ?k) (labelled ?k ?l) | ["Hail"]
-          (or [(ground :kind/hail) ?k] [(ground [:kind/wind]) [?k ...]]) [?k :kind/label ?l] | ["Hail"]
+          (or [(ground :kind/hail) ?k] [(ground [:claim/note]) [?k ...]]) [?k :kind/label ?l] | ["Hail"]
           (or-join [?k ?l] (and [_ :claim/kind ?k] [?k :kind/label ?l])) | ["Hail"]
           """)
   void aStoredKeywordWhereAnEntityBelongsNamesIt(String clauses, String answer) {

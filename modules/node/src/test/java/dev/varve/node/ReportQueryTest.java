@@ -36,11 +36,11 @@ class ReportQueryTest {
 
   @ParameterizedTest
   @CsvSource({
-    "2024-04-01T03:59:59.999999Z, America/New_York, [2024 1 3 31 \"2024-03-31\"]",
-    "2024-04-01T04:00:00Z, America/New_York, [2024 2 4 1 \"2024-04-01\"]",
-    "2024-01-01T04:30:00Z, America/New_York, [2023 4 12 31 \"2023-12-31\"]",
-    "2024-02-28T18:30:00Z, +05:30, [2024 1 2 29 \"2024-02-29\"]",
-    "1969-09-30T23:59:59.5Z, UTC, [1969 3 9 30 \"1969-09-30\"]"
+    "2024-04-01T03:59:59.999999Z, America/New_York, [2024 1 3 31 #date \"2024-03-31\"]",
+    "2024-04-01T04:00:00Z, America/New_York, [2024 2 4 1 #date \"2024-04-01\"]",
+    "2024-01-01T04:30:00Z, America/New_York, [2023 4 12 31 #date \"2023-12-31\"]",
+    "2024-02-28T18:30:00Z, +05:30, [2024 1 2 29 #date \"2024-02-29\"]",
+    "1969-09-30T23:59:59.5Z, UTC, [1969 3 9 30 #date \"1969-09-30\"]"
   })
   void aDateIsTheOneInTheNamedZone(String instant, String zone, String parts) {
     assertThat(claims.ask(PARTS, instant, zone)).isEqualTo(parts);

@@ -30,9 +30,6 @@ public interface QueryResult extends Iterable<@Nullable Object> {
   /** The same, for a place in a column's tuples or collections: its indexes, outermost first. */
   boolean holdsEntities(int column, List<Integer> indexes);
 
-  /** Tells whether the texts in a column are calendar dates, made by the function {@code date}. */
-  boolean holdsDates(int column);
-
   /** Returns the whole answer: a list, or if it is single its one item or null. */
   @Nullable Object value();
 

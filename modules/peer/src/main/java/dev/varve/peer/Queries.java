@@ -245,11 +245,6 @@ final class Queries {
     }
 
     @Override
-    public boolean holdsDates(int column) {
-      return answer.holdsDates(column);
-    }
-
-    @Override
     public @Nullable Object value() {
       List<@Nullable Object> items = answer.toList();
       return !isSingle()

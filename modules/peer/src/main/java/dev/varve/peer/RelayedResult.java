@@ -61,11 +61,6 @@ final class RelayedResult implements QueryResult {
   }
 
   @Override
-  public boolean holdsDates(int column) {
-    return answer.dates().get(column);
-  }
-
-  @Override
   public @Nullable Object value() {
     return !isSingle() ? items : items.isEmpty() ? null : items.getFirst();
   }

@@ -11,7 +11,6 @@ import dev.varve.query.budget.Budget;
 import dev.varve.query.builtin.Builtins;
 import dev.varve.query.rows.Rows;
 import dev.varve.query.rows.Slice;
-import dev.varve.query.typing.DayColumns;
 import dev.varve.query.typing.EntityColumns;
 import dev.varve.query.typing.Program;
 import dev.varve.query.value.Inputs;
@@ -91,11 +90,6 @@ public final class Answer implements Iterable<@Nullable Object> {
   /** Tells whether the longs in a column, at some indexes into its lists, may be entity ids. */
   public boolean holdsEntities(int column, List<Integer> indexes) {
     return entityColumns.include(column, indexes);
-  }
-
-  /** Tells whether the texts in a column were made by the function {@code date}. */
-  public boolean holdsDates(int column) {
-    return DayColumns.holdsDays(query.flat(), find.columns().get(column).variable());
   }
 
   /** Tells whether another version of Java, or other time-zone rules, might give another answer. */

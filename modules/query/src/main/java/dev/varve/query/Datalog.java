@@ -30,6 +30,7 @@ import dev.varve.query.rows.Slice;
 import dev.varve.query.rows.Sorter;
 import dev.varve.query.typing.Arguments;
 import dev.varve.query.typing.EntityColumns;
+import dev.varve.query.typing.LastPass;
 import dev.varve.query.typing.Program;
 import dev.varve.query.typing.TypeChecker;
 import dev.varve.query.typing.TypedQuery;
@@ -227,6 +228,7 @@ public final class Datalog {
         new Context(arguments.named(), budget, steering, new Bodies(typed.spellings()));
     typed.prepare(context, given);
     arguments.convert(context, typed);
+    LastPass.run(context, body, arguments);
 
     long start = Math.min(find.offset(), MOST_ROWS) + Math.min(limits.skip(), MOST_ROWS);
     long end =

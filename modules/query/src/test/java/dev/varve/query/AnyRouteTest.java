@@ -98,8 +98,8 @@ class AnyRouteTest {
   private record Part(String text, Meaning meaning) {}
 
   @ParameterizedTest
-  @CsvSource({"1, 112", "2, 108", "3, 121"})
-  void noAnswerDependsOnARouteOrAPlan(long seed, int ofTwoTypes) {
+  @CsvSource({"1, 46, 136", "2, 57, 123", "3, 49, 132"})
+  void noAnswerDependsOnARouteOrAPlan(long seed, int withRows, int ofTwoTypes) {
     Random random = new Random(seed);
     List<Map<String, String>> claims = Stream.generate(() -> claim(random)).limit(CLAIMS).toList();
     Desk desk = filled(claims);
@@ -131,8 +131,7 @@ class AnyRouteTest {
         assertThat(ask(forced, desk.live.latest(), query, writer)).as(asked).isEqualTo(answer);
       }
     }
-    assertThat(found).isGreaterThan(ROUNDS / 4);
-    assertThat(refused).isEqualTo(ofTwoTypes);
+    assertThat(List.of(found, refused)).isEqualTo(List.of(withRows, ofTwoTypes));
   }
 
   /** Writes one query. */

@@ -22,7 +22,6 @@ class ComputedValuesTest {
        [(far ?c ?p) [?c :claim/adjuster ?m] (above ?m ?p)] [(direct ?c ?p) (above ?c ?p) (not (far ?c ?p))]
        [(cited ?c ?k) (inherits ?c ?k)] [(cited ?c ?k) [?c :db/doc ?k]]
        [(inherits ?c ?k) [?c :claim/adjuster ?m] (cited ?m ?k)] [(only ?c ?k) (cited ?c ?k) (inherits ?c ?k)]
-       [(label ?k) [_ :claim/number ?t] [(str ?t) ?k]]
        [(key ?c ?k) [?c :claim/adjuster ?k]] [(key ?c ?k) [?c :db/doc ?d] [(tuple ?d 1) ?k]]
        [(chain ?c ?k) [?c :claim/adjuster ?k]] [(chain ?c ?k) (chain ?p ?k) [?p :claim/adjuster ?c]]]
       """;
@@ -110,7 +109,7 @@ class ComputedValuesTest {
           [(tuple "c1" ?n) ?x] (key ?c ?x)                                                                 | [[1]]
           (direct ?c ?x) [?x :db/doc]                                                                      | [[2]]
           [(str "c" 1) ?x] (only ?c ?x)                                                                    | [[2]]
-          (key ?c ?x) (not (label ?x)) (not [?x :db/doc])                                                  | [[1]]
+          (key ?c ?x) (not [?x :db/doc])                                                  | [[1]]
           (chain ?c ?x) [?x :db/doc]                                                                       | [[1] [2]]
           [(tuple ?c ?n) ?p] [(first ?p) ?x] [?x :db/doc]                                                  | [[1]]
           """)

@@ -84,7 +84,7 @@ class GivenValuesTest {
           (or [?c :claim/reserve ?k] [?c :claim/days ?k])      | [[500]]            | [[1 500] [2 500]]
           (or [?c :claim/status ?k] [?c :claim/label ?k])      | [["hail"]]         | [[1 "hail"] [2 "hail"]]
           [?c :claim/reserve ?r] [(+ ?r 0) ?k]                 | [[70]]             | [[2 70]]
-          [?c :claim/reserve ?r] [(+ ?r 0) ?k]                 | [[70] ["500.0"]]   | [[1 "500.0"] [2 70]]
+          [?c :claim/reserve ?r] [(+ ?r 0) ?k]                 | [[70] ["500.0"]]   | [[1 500.0M] [2 70]]
           [?c :claim/reserve ?r] [(+ ?r 0) ?k] [(long ?r) ?k]  | [[70]]             | [[2 70]]
           [?c ?a ?k]                                           | [["hail"]]         | [[1 "hail"] [2 "hail"]]
           """)
@@ -116,7 +116,7 @@ class GivenValuesTest {
           ?e :in $ % [?a ?b] :where [(= ?a ?b) ?e] | [nil "x"] | [[false]]
           ?e :in $ % [?a ?b] :where [(= ?a ?b) ?e] | [[1] nil] | [[false]]
           ?e :in $ % [?a ?b] :where [(= ?a ?b) ?e] | [#{1} 1] | [[false]]
-          ?c :in $ % ?m :where [(dec 0) ?y] [(contains? ?m ?y) ?c] | [:else] | [[false]]
+          ?c :in $ % ?m :where [(dec 0) ?y] [(contains? ?m ?y) ?c] | {1 2 :else 3} | [[false]]
           ?n :in $ % $t :where [$t ?n ?k] [?c :claim/number ?n] [?c :claim/reserve ?r] (not [(= ?r ?k)]) | [[1 500] [2 71]] | [[2]]
           ?n (sum ?k) :in $ % $t :where [$t ?n ?k] [?c :claim/number ?n] [?c :claim/reserve ?r] [(> ?r ?k)] | [[1 5] [1 6] [2 71]] | [[1 11]]
           ?x :in $ % :where (limit ?k) [?c :claim/score ?s] [(< ?s ?k)] [?c :claim/reserve ?r] [(* ?r ?k) ?x] | | [[35000.00M] [250000.00M]]

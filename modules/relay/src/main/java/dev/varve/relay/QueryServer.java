@@ -25,7 +25,6 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.storage.Backoff;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -145,18 +144,12 @@ final class QueryServer {
     if (ask.libraries() != QueryProtocol.LIBRARIES && answer.restsOnLibraries()) {
       throw VarveException.invalid("the peer has other rules for texts or time zones");
     }
-    List<String> columns = answer.columns();
-    BitSet dates = new BitSet();
-    for (int column = 0; column < columns.size(); column++) {
-      dates.set(column, answer.holdsDates(column));
-    }
     return new Answered(
         value.t(),
         answer.shape().isSingle(),
         answer.shape().hasRows(),
         answer.hasMore(),
-        columns,
-        dates,
+        answer.columns(),
         ask.explain() ? answer.plan() : List.of(),
         DataCodec.answer(answer.toList()));
   }

@@ -71,7 +71,7 @@ class CsvTest {
   }
 
   @Test
-  void aDateFromARuleIsBareIfEveryBodyMakesOne() {
+  void aDayIsBareAndItsTextIsQuoted() {
     String rules =
         "'[[(day ?z ?d) [_ :claim/lost ?at] [(date ?at ?z) ?d]] [(day ?z ?d) (day ?z ?d)]"
             + " [(either ?z ?d) (day ?z ?d)] [(either ?z ?t) (day ?z ?d) [(str ?d) ?t]]]'";
@@ -79,7 +79,7 @@ class CsvTest {
             csv(
                 "[:find ?day ?text :in $ % ?zone :where (day ?zone ?day) (either ?zone ?text)]",
                 rules + ", 'UTC'"))
-        .containsExactly("\"day\",\"text\"", "2024-04-01,\"'2024-04-01\"");
+        .containsExactly("\"day\",\"text\"", "2024-04-01,\"'2024-04-01\"", "2024-04-01,2024-04-01");
   }
 
   @Test

@@ -18,12 +18,7 @@ import dev.varve.model.PulledEntity;
 import dev.varve.model.ValueSet;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
-import dev.varve.node.NodeConfig;
-import dev.varve.node.Nodes;
-import dev.varve.peer.Peer;
-import dev.varve.peer.PeerConfig;
 import dev.varve.runtime.Address;
-import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
@@ -34,13 +29,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Date;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +43,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A peer whose queries run in a relay is told just what a peer without relays is. */
 class EitherPlaceTest {
   /** The checksum of the generated queries' answers, for each {@link QueryProtocol#ENGINE}. */
-  private static final List<Long> ANSWERS = List.of(922711633L, 922711633L);
+  private static final List<Long> ANSWERS = List.of(922711633L, 922711633L, 725086546L);
 
   private static final int CLAIMS = 40;
   private static final String SCHEMA =
@@ -114,41 +107,15 @@ class EitherPlaceTest {
           .lines()
           .toList();
 
-  private final SimWorld world = new SimWorld(1);
+  private final TwoPlaces places = new TwoPlaces();
+  private final SimWorld world = places.world;
+  private final Map<Role, Host> hosts = places.hosts;
+  private final Connection relayed = places.relayed;
+  private final Connection alone = places.alone;
   private final Random random = new Random(1);
-  private final Map<Role, Host> hosts = new EnumMap<>(Role.class);
   private final List<Instant> instants = new ArrayList<>();
-  private final Connection relayed;
-  private final Connection alone;
 
   EitherPlaceTest() {
-    List<Cluster.Node> nodes = new ArrayList<>();
-    for (Role role : List.of(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER, Role.RELAY)) {
-      boolean stores = role == Role.STORAGE;
-      nodes.add(
-          new Cluster.Node(
-              role.label(),
-              role,
-              new Address(role.label(), 1),
-              new Address(role.label(), 2),
-              stores,
-              stores));
-    }
-    UUID id = new UUID(1, 1);
-    Cluster cluster = new Cluster(id, nodes);
-    for (Cluster.Node node : nodes) {
-      hosts.put(node.role(), world.host(node));
-      Nodes.start(hosts.get(node.role()), cluster, node.role(), NodeConfig.defaults());
-    }
-    Nodes.create(world.host("admin", Role.ADMIN), cluster, false);
-    world.runFor(Duration.ofSeconds(5));
-    hosts.put(Role.PEER, world.host("relayed", Role.PEER));
-    relayed = Peer.start(hosts.get(Role.PEER), cluster, PeerConfig.defaults());
-    alone =
-        Peer.start(
-            world.host("alone", Role.ADMIN),
-            new Cluster(id, nodes.subList(0, 3)),
-            PeerConfig.defaults());
     transact(SCHEMA);
     transact("[{:c/number 0}]");
     for (int i = 1; i < 2 * CLAIMS; i++) {
@@ -401,9 +368,7 @@ class EitherPlaceTest {
                 result.value()));
     result.forEach(all::add);
     for (int i = 0; i < result.columns().size(); i++) {
-      all.add(
-          List.of(
-              result.holdsDates(i), result.holdsEntities(i), result.holdsEntities(i, List.of(0))));
+      all.add(List.of(result.holdsEntities(i), result.holdsEntities(i, List.of(0))));
     }
     assertThat(result.plan()).isNotEmpty();
     return spell(all);
@@ -437,7 +402,7 @@ class EitherPlaceTest {
   }
 
   private long count(Role role, String metric) {
-    return hosts.get(role).metrics().counts().getOrDefault(metric, 0L);
+    return places.count(role, metric);
   }
 
   private <T> T any(List<T> items) {

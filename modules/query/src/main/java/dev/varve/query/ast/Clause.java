@@ -63,6 +63,8 @@ public sealed interface Clause {
    */
   enum Reading {
     TYPED,
+    /** As it is, but that a name stands for its entity where the attribute is a ref. */
+    NAMING,
     IF_IT_FITS,
     MUST_FIT
   }
@@ -86,7 +88,7 @@ public sealed interface Clause {
     public boolean canRun(BitSet bound) {
       return reading == Reading.TYPED
           || (at(Probe.V).isBound(bound)
-              && (reading == Reading.IF_IT_FITS || at(Probe.A).isBound(bound)));
+              && (reading != Reading.MUST_FIT || at(Probe.A).isBound(bound)));
     }
   }
 

@@ -80,15 +80,22 @@ public record Probe(
     if (name != null) {
       Attribute attribute = attribute(db, name);
       Object v =
-          attribute == null || value == null ? null : read(db, pattern, attribute, value, misfits);
+          attribute == null || value == null
+              ? null
+              : read(db, pattern.reading(), attribute, value, misfits);
       if (attribute != null && (value == null || v != null)) {
         out.add(new Probe(row, e, attribute, v));
       }
     } else if (value == null) {
       out.add(new Probe(row, e, null, null));
     } else {
+      // The planner may ask before the attribute that the value has to fit is known.
+      Clause.Reading reading =
+          pattern.reading() == Clause.Reading.MUST_FIT
+              ? Clause.Reading.IF_IT_FITS
+              : pattern.reading();
       for (Attribute attribute : db.schema().attributes()) {
-        Object v = read(db, pattern, attribute, value, misfits);
+        Object v = read(db, reading, attribute, value, misfits);
         if (v != null) {
           out.add(new Probe(row, e, attribute, v));
         }
@@ -97,10 +104,14 @@ public record Probe(
   }
 
   private static @Nullable Object read(
-      Db db, Clause.Pattern pattern, Attribute attribute, Object held, Misfits misfits) {
+      Db db, Clause.Reading reading, Attribute attribute, Object held, Misfits misfits) {
     Object value =
-        switch (pattern.reading()) {
+        switch (reading) {
           case TYPED -> held;
+          case NAMING ->
+              attribute.isRef() && Inputs.isName(held)
+                  ? misfits.valueIfItFits(attribute, held)
+                  : held;
           case IF_IT_FITS -> misfits.valueIfItFits(attribute, held);
           case MUST_FIT -> Names.known(db).coerce(attribute, held);
         };

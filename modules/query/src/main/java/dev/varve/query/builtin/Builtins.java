@@ -18,7 +18,6 @@ import dev.varve.query.value.Operand;
 import dev.varve.query.value.Texts;
 import dev.varve.query.value.Type;
 import dev.varve.query.value.Type.Computed;
-import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -54,6 +53,9 @@ public final class Builtins {
                   + " clojure.string/blank? clojure.string/split")
               .split(" ", -1));
 
+  private static final Set<String> OF_DATES = Set.of("year", "quarter", "month", "day", "date");
+  private static final Set<String> TYPE_TESTS =
+      Set.of("string?", "keyword?", "number?", "int?", "integer?", "boolean?", "inst?", "uuid?");
   private static final Set<String> ARITHMETIC;
 
   static {
@@ -97,28 +99,35 @@ public final class Builtins {
     return ARITHMETIC.contains(function.name()) || function.name().equals("range");
   }
 
+  public static boolean isOfDates(Builtin function) {
+    return OF_DATES.contains(function.name());
+  }
+
+  public static boolean testsType(Builtin function) {
+    return TYPE_TESTS.contains(function.name());
+  }
+
   public static boolean isTrue(@Nullable Object result) {
     Object value = Nil.unwrap(result);
     return value != null && !value.equals(false);
   }
 
   /** Returns the type of what a function makes. {@code TypeGraphBuilder} knows the others. */
-  public static Computed resultOf(Builtin function) {
+  public static Computed resultOf(String name) {
     return Objects.requireNonNull(
-        function.name().endsWith("?")
-            ? new Computed(ValueType.BOOLEAN)
-            : RESULTS.get(function.name()),
-        function.name());
+        name.endsWith("?") ? new Computed(ValueType.BOOLEAN) : RESULTS.get(name), name);
   }
 
   private static void results() {
     gives(Computed.NUMBER, "+ * - / quot rem mod inc dec abs Math/floor Math/ceil");
     gives(new Computed(ValueType.LONG), "long Math/round Long/parseLong inst-ms count .indexOf");
-    gives(new Computed(ValueType.LONG), "year quarter month day");
+    gives(new Computed(ValueType.LONG), "year quarter month day compare");
 
     gives(new Computed(ValueType.DOUBLE), "double Math/sqrt Math/pow");
     gives(new Computed(ValueType.BIGDEC), "bigdec");
-    gives(new Computed(ValueType.BOOLEAN), "not boolean .equalsIgnoreCase .matches");
+    gives(
+        new Computed(ValueType.BOOLEAN),
+        "= != == < <= > >= not boolean .equalsIgnoreCase .matches");
     gives(new Computed(ValueType.STRING), "str subs name namespace re-pattern .trim .replace");
     gives(new Computed(ValueType.STRING), "clojure.string/lower-case clojure.string/upper-case");
     gives(new Computed(ValueType.STRING), "clojure.string/trim clojure.string/join");
@@ -157,11 +166,7 @@ public final class Builtins {
     define("keyword?", 1, 1, args -> args.value(0) instanceof Keyword);
     define("number?", 1, 1, args -> args.value(0) instanceof Number);
     define("int?", 1, 1, args -> args.value(0) instanceof Long);
-    define(
-        "integer?",
-        1,
-        1,
-        args -> args.value(0) instanceof Long || args.value(0) instanceof BigInteger);
+    define("integer?", 1, 1, args -> Numbers.isWhole(args.value(0)));
     define("boolean?", 1, 1, args -> args.value(0) instanceof Boolean);
     define("inst?", 1, 1, args -> args.value(0) instanceof Instant);
     define("uuid?", 1, 1, args -> args.value(0) instanceof UUID);
@@ -229,7 +234,7 @@ public final class Builtins {
     define("quarter", 1, 2, args -> (Dates.of(args).getMonthValue() + 2L) / 3);
     define("month", 1, 2, args -> (long) Dates.of(args).getMonthValue());
     define("day", 1, 2, args -> (long) Dates.of(args).getDayOfMonth());
-    define("date", 1, 2, args -> args.size() == 1 ? Dates.of(args) : Dates.of(args).toString());
+    define("date", 1, 2, Dates::of);
   }
 
   private static void text() {

@@ -12,7 +12,6 @@ import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Nil;
 import dev.varve.query.value.Numbers;
 import dev.varve.query.value.Type;
-import java.time.LocalDate;
 import java.util.Objects;
 
 /**
@@ -75,8 +74,15 @@ public interface Conversion {
     Conversion strict =
         (context, value) ->
             Objects.requireNonNullElse(
-                context.names(source, mustFit).coerce(attribute, value), value);
+                context.names(source, mustFit).coerce(attribute, Inputs.byValue(attribute, value)),
+                value);
     return mustFit ? strict : strict.orAsItIs(attribute.type());
+  }
+
+  /** A computed number is never rounded, as a given one is for a double. */
+  static Conversion exactly(ValueType type) {
+    return (unused, value) ->
+        value instanceof Number number ? Numbers.exactly(type, number) : value;
   }
 
   /** Throws an invalid error if the value does not fit. */
@@ -85,22 +91,20 @@ public interface Conversion {
     if (type.isTransaction() && transaction(value) instanceof Long tx && Ids.isTransaction(tx)) {
       return tx;
     }
-    if (value instanceof Number number && type instanceof Type.Computed && type.isNumber()) {
+    if (type instanceof Type.Computed && type.isNumber()) {
+      Number number =
+          value instanceof Number given ? given : (Number) Coercion.to(ValueType.BIGDEC, value);
       return type.valueType() == null ? Numbers.decimal(number) : Numbers.exactly(wanted, number);
-    }
-    if (value instanceof LocalDate && type instanceof Type.Computed && wanted == ValueType.STRING) {
-      // An instant's day is a text unless it meets a stored date.
-      return value.toString();
     }
     if (type instanceof Type.AttributeName(Symbol source) && !(value instanceof Long)) {
       Attribute attribute = context.names(source, laterNames).attribute(value);
       return attribute == null ? value : (Object) (long) attribute.id();
     }
     if (type instanceof Type.Stored stored && stored.source() != null) {
-      long e = context.names(stored.source(), laterNames).resolve(value);
+      long e = context.names(stored.source(), laterNames).resolve(Inputs.byValue(wanted, value));
       return e == Ids.NONE ? value : (Object) e;
     }
-    return Coercion.to(wanted, value);
+    return Coercion.to(wanted, Inputs.byValue(wanted, value));
   }
 
   /** Reads a transaction's number as its entity, and leaves such an entity as it is. */

@@ -15,9 +15,6 @@ import org.joda.time.DateTimeZone;
  * basis, so every peer agrees.
  */
 public final class Dates {
-  /** Stands for {@code (date instant zone)} where its result meets a date. Elsewhere it is text. */
-  public static final Builtin AS_DATE = new Builtin("date", 2, 2, false, Dates::of);
-
   private Dates() {}
 
   /** Takes a date, or else an instant and the name of a zone. */
@@ -26,7 +23,10 @@ public final class Dates {
       if (args.value(0) instanceof Instant) {
         throw VarveException.invalid("an instant needs a time zone after it, such as \"UTC\"");
       }
-      return (LocalDate) Coercion.to(ValueType.DATE, args.value(0));
+      // The day of the last instant of 9999 may be in a year that no stored date has.
+      return args.value(0) instanceof LocalDate day
+          ? day
+          : (LocalDate) Coercion.to(ValueType.DATE, args.value(0));
     }
     if (args.value(0) instanceof LocalDate) {
       throw VarveException.invalid("a date has no time zone: leave the zone out");

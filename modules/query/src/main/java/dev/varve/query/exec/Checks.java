@@ -16,6 +16,7 @@ import dev.varve.query.ast.Source;
 import dev.varve.query.ast.Syntax;
 import dev.varve.query.builtin.FullText;
 import dev.varve.query.typing.Program;
+import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Nil;
 import dev.varve.query.value.Term;
 import dev.varve.runtime.Unit;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Holds what the caller wrote against the schema before a query runs. So an unknown attribute or an
@@ -32,12 +34,18 @@ import java.util.Set;
 public final class Checks {
   private static final Set<String> COMPARISONS = Set.of("=", "!=", "==", "<", "<=", ">", ">=");
 
+  private static final int DEEPEST = 4;
+
   /** The attribute whose value a variable is. */
   private record Typed(Db db, Attribute attribute) {}
+
+  /** One column of a list of tuples, as a pattern reads it. */
+  private record Cell(Clause.Pattern list, int place) {}
 
   private final Context context;
   private final Map<Term, List<Object>> given;
   private final Map<Term, Typed> types = new HashMap<>();
+  private final Map<Term, Cell> cells = new HashMap<>();
 
   private Checks(Context context, Map<Term, List<Object>> given) {
     this.context = context;
@@ -46,7 +54,7 @@ public final class Checks {
 
   /** Checks a body, and the rules that it hands its given values to. */
   public static void run(Context context, Program query, Map<Term, List<Object>> arguments) {
-    new Checks(context, arguments).check(query.body(), 4);
+    new Checks(context, arguments).check(query.body(), DEEPEST);
 
     for (Rule rule : query.rules()) {
       rule.bodies.forEach(body -> new Checks(context, Map.of()).check(body, 0));
@@ -54,6 +62,17 @@ public final class Checks {
   }
 
   private void check(Body body, int depth) {
+    for (Clause clause : body.clauses()) {
+      if (clause instanceof Clause.Pattern list
+          && depth == DEEPEST
+          && context.named().get(list.source()) instanceof Source.Tuples) {
+        for (int i = 0; i < list.terms().size(); i++) {
+          if (list.at(i) instanceof Term.Variable) {
+            cells.put(list.at(i), new Cell(list, i));
+          }
+        }
+      }
+    }
     for (Clause clause : body.clauses()) {
       if (clause instanceof Clause.Pattern pattern) {
         Syntax.at(clause.text(), () -> checkPattern(pattern));
@@ -65,11 +84,19 @@ public final class Checks {
       } else if (clause instanceof Clause.Use use && depth > 0) {
         for (Body inner : use.rule().bodies) {
           Map<Term, List<Object>> passed = new HashMap<>();
+          Checks inside = new Checks(context, passed);
           for (int i = 0; i < use.args().size(); i++) {
             passed.put(inner.head().get(i), values(use.args().get(i)));
+            if (cells.get(use.args().get(i)) instanceof Cell cell) {
+              inside.cells.put(inner.head().get(i), cell);
+            }
+          }
+          if (inside.cells.size() > 2 && use.rule().bodies.size() > 1) {
+            // A further column may say which body a tuple is for.
+            inside.cells.clear();
           }
           context.budget().tick();
-          new Checks(context, passed).check(inner, depth - 1);
+          inside.check(inner, depth - 1);
         }
       }
     }
@@ -85,6 +112,11 @@ public final class Checks {
       resolve(db, values(pattern.at(Probe.TX)));
 
       values(pattern.at(Probe.ADDED)).forEach(added -> Coercion.to(ValueType.BOOLEAN, added));
+      if (cells.get(pattern.at(Probe.A)) instanceof Cell a
+          && cells.get(pattern.at(Probe.V)) instanceof Cell v
+          && a.list().equals(v.list())) {
+        checkPairs(db, a, v);
+      }
       List<Object> names = values(pattern.at(Probe.A));
       names.forEach(name -> db.attribute(name));
       Attribute attribute = names.size() == 1 ? db.attribute(names.getFirst()) : null;
@@ -98,6 +130,29 @@ public final class Checks {
       }
     }
     return Unit.UNIT;
+  }
+
+  /**
+   * Holds each value in a list of tuples against the attribute beside it. An unknown name is no
+   * mistake there.
+   */
+  private void checkPairs(Db db, Cell name, Cell value) {
+    List<Term> terms = name.list().terms();
+    List<Set<Object>> picks = terms.stream().map(term -> Set.copyOf(values(term))).toList();
+    for (List<?> tuple : ((Source.Tuples) context.source(name.list().source())).tuples()) {
+      context.budget().tick();
+      if (tuple.size() >= terms.size()
+          && IntStream.range(0, terms.size())
+              .allMatch(
+                  i -> picks.get(i).isEmpty() || picks.get(i).contains(Nil.wrap(tuple.get(i))))
+          && tuple.get(value.place()) instanceof Object cell
+          && Inputs.ifItFits(
+                  ValueType.REF,
+                  () -> Names.knownThen(db).attribute(Nil.wrap(tuple.get(name.place()))))
+              instanceof Attribute attribute) {
+        db.coerce(attribute, Inputs.byValue(attribute, cell));
+      }
+    }
   }
 
   private Unit checkCall(Clause.Call call) {

@@ -9,6 +9,7 @@ import dev.varve.model.Values;
 import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Probe;
 import dev.varve.query.builtin.FullText;
+import dev.varve.query.typing.TxArithmetic;
 import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Numbers;
 import dev.varve.query.value.Term;
@@ -28,7 +29,8 @@ final class Hints {
   private static final String STARTS_WITH = "clojure.string/starts-with?";
 
   /** A comparison of the pattern's value, or of its start, with something that is already bound. */
-  private record Limit(Term term, boolean lower, boolean included, boolean isPrefix) {}
+  private record Limit(
+      Term term, boolean lower, boolean included, boolean isPrefix, boolean orders) {}
 
   /** A value that a test asks of an attribute. */
   private record Held(int a, Object v) {}
@@ -91,6 +93,12 @@ final class Hints {
     Scan.Bound to = null;
     for (Limit limit : limits) {
       Object held = Objects.requireNonNull(limit.term().in(row));
+      // A transaction is ordered against a number by its t, and the index has its id.
+      boolean isTransaction = TxArithmetic.isTransaction(held);
+      if (limit.orders()
+          && (attribute.isRef() ? !limit.lower() && !isTransaction : isTransaction)) {
+        continue;
+      }
       Object value =
           Probe.value(
               attribute,
@@ -155,6 +163,7 @@ final class Hints {
     Object value =
         attribute == null
                 || held == null
+                || test.reading() == Clause.Reading.NAMING
                 || attribute.isUnique()
                 || !(attribute.indexed() || attribute.isRef())
             ? null
@@ -179,8 +188,8 @@ final class Hints {
   private void addPrefix(Term value, Clause.Call startsWith, BitSet bound) {
     Term prefix = startsWith.args().get(1);
     if (startsWith.args().get(0).equals(value) && !value.isBound(bound) && prefix.isBound(bound)) {
-      limits.add(new Limit(prefix, true, true, true));
-      limits.add(new Limit(prefix, false, false, true));
+      limits.add(new Limit(prefix, true, true, true, false));
+      limits.add(new Limit(prefix, false, false, true, false));
     }
   }
 
@@ -194,7 +203,7 @@ final class Hints {
           && other.isBound(bound)) {
         for (boolean lower : new boolean[] {true, false}) {
           if (name.equals("=") || lower == (name.startsWith(">") == (side == 0))) {
-            limits.add(new Limit(other, lower, name.endsWith("="), false));
+            limits.add(new Limit(other, lower, name.endsWith("="), false, !name.equals("=")));
           }
         }
       }

@@ -9,6 +9,7 @@ import dev.varve.query.value.Nil;
 import dev.varve.query.value.Ordering;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -36,6 +37,7 @@ final class RowCodec {
   private static final int TALLY = 10;
   private static final int STORABLE = 11;
   private static final int TEXT = 12;
+  private static final int DATE = 13;
   private static final int KEYWORD = 8;
   private static final int DIGITS_IN_A_LONG = 18;
 
@@ -102,6 +104,7 @@ final class RowCodec {
         text.chars().forEach(out::writeVarLong);
       }
 
+      case LocalDate date -> out.writeByte(DATE).writeSigned(date.toEpochDay());
       case Nil unused -> out.writeByte(NIL);
       case Collection<?> items -> writeAll(out.writeByte(items instanceof Set ? SET : LIST), items);
       case Map<?, ?> map -> {
@@ -122,6 +125,7 @@ final class RowCodec {
       case LONG -> Long.valueOf(in.readSigned());
       case DECIMAL -> BigDecimal.valueOf(in.readSigned(), (int) in.readSigned());
       case INSTANT -> Instant.ofEpochSecond(in.readSigned(), in.readVarLong());
+      case DATE -> LocalDate.ofEpochDay(in.readSigned());
       case TEXT -> in.readString();
       case KEYWORD -> new Keyword(in.readString());
       case TALLY -> Tally.read(in);

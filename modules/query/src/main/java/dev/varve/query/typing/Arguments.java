@@ -142,6 +142,20 @@ public final class Arguments {
     }
   }
 
+  Map<Term, Shape> shapes() {
+    Map<Term, Shape> shapes = new HashMap<>();
+    for (Typed each : typed) {
+      for (int i = 0; i < each.terms().size(); i++) {
+        Shape shape = Shape.NOTHING;
+        for (Object[] way : each.ways()) {
+          shape = shape.or(Shape.ofInput(way[i], budget));
+        }
+        shapes.merge(each.terms().get(i), shape, Shape::or);
+      }
+    }
+    return shapes;
+  }
+
   /** Writes a row for each combination of the arguments' typed values. */
   public void rows(int slots, Rows.Out out) {
     combine(new Object[slots], typed, out);
@@ -167,9 +181,7 @@ public final class Arguments {
   private static boolean fill(@Nullable Object[] row, List<Term> terms, Object[] values) {
     for (int i = 0; i < values.length; i++) {
       Object held = terms.get(i).in(row);
-      if (!Rows.unify(row, terms.get(i), values[i])
-          && !Operand.same(
-              new Operand(held, held, false), new Operand(values[i], values[i], false), null)) {
+      if (!Rows.unify(row, terms.get(i), values[i]) && !Operand.sameInputs(held, values[i])) {
         return false;
       }
     }

@@ -1,5 +1,6 @@
 package dev.varve.query.typing;
 
+import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.Symbol;
 import dev.varve.query.ast.Context;
@@ -8,7 +9,6 @@ import dev.varve.query.value.Term;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,16 @@ import org.jspecify.annotations.Nullable;
 final class Assumptions {
   private record Name(Symbol source, Object name) {}
 
-  private final Map<Name, Optional<Attribute>> attributes = new HashMap<>();
+  /** An attribute's type never changes, so one that was created after the basis has it already. */
+  record Found(@Nullable Attribute attribute, boolean existsYet) {
+    private static Found of(Context context, Name name) {
+      Db db = context.facts(name.source());
+      Attribute then = db.attribute(name.name());
+      return new Found(then != null ? then : db.attributeEver(name.name()), then != null);
+    }
+  }
+
+  private final Map<Name, Found> attributes = new HashMap<>();
   private final Map<Term, Optional<Object>> arguments = new HashMap<>();
   private final Map<Symbol, Optional<Boolean>> databases = new HashMap<>();
 
@@ -27,10 +36,8 @@ final class Assumptions {
     context.named().forEach((name, value) -> databases.put(name, isHistory(value)));
   }
 
-  @Nullable Attribute attribute(Context context, Symbol source, Object name) {
-    Attribute attribute = context.facts(source).attribute(name);
-    attributes.put(new Name(source, name), Optional.ofNullable(attribute));
-    return attribute;
+  Found attribute(Context context, Symbol source, Object name) {
+    return attributes.computeIfAbsent(new Name(source, name), key -> Found.of(context, key));
   }
 
   /** Returns the value of an argument that has just one. */
@@ -50,8 +57,7 @@ final class Assumptions {
       }
     }
     for (var each : attributes.entrySet()) {
-      Attribute now = context.facts(each.getKey().source()).attribute(each.getKey().name());
-      if (!Objects.equals(now, each.getValue().orElse(null))) {
+      if (!Found.of(context, each.getKey()).equals(each.getValue())) {
         return false;
       }
     }

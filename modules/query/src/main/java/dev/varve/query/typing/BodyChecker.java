@@ -19,6 +19,7 @@ import dev.varve.query.builtin.Builtins;
 import dev.varve.query.builtin.Conversion;
 import dev.varve.query.typing.TypeGraph.Node;
 import dev.varve.query.value.Inputs;
+import dev.varve.query.value.Numbers;
 import dev.varve.query.value.Term;
 import dev.varve.query.value.Type;
 import java.util.ArrayList;
@@ -76,8 +77,8 @@ final class BodyChecker {
     for (Term term : given) {
       Holding holding = holdings.ofInput(term);
       holdings.put(term, holding);
-      Conversion typing = new Typing(graph, node(term), Typing.Origin.DIRECT);
-      Conversion own = holding instanceof Holding.Written ? checking(typing) : typing;
+      Typing typing = new Typing(graph, node(term), Typing.Origin.DIRECT);
+      Conversion own = holding instanceof Holding.Written ? typing.checking() : typing;
       checker.arguments.put(
           term, new ArrayList<>(List.of(new TypedQuery.Copy((Term.Variable) held(term), own))));
     }
@@ -184,21 +185,25 @@ final class BodyChecker {
     lists.add(list);
     for (int i = 0; i < pattern.terms().size(); i++) {
       Term term = pattern.at(i);
-      Conversion any = new Typing(graph, node(term), Typing.Origin.PASSED);
-      Conversion picked = new Typing(graph, node(term), Typing.Origin.PICKED);
+      Typing any = new Typing(graph, node(term), Typing.Origin.PASSED);
+      Typing picked = new Typing(graph, node(term), Typing.Origin.PICKED);
       if (term instanceof Term.Variable && holdings.of(term) instanceof Holding.Written written) {
         if (holdings.isGivenBy(pattern, term)) {
           cells.put(term, new Cell(list, i));
-          list.columns().add(new TypedList.Column(held(term), i, checking(any), checking(picked)));
+          list.columns()
+              .add(new TypedList.Column(held(term), i, any.checking(), picked.checking()));
         } else if (written.direct()) {
           Term cell = equalTo(pattern.text(), term, new Holding.Written(node(term), false));
-          list.columns().add(new TypedList.Column(cell, i, checking(any), checking(picked)));
+          list.columns().add(new TypedList.Column(cell, i, any.checking(), picked.checking()));
         } else {
           Conversion meaning = meaning(term);
           list.columns()
               .add(
                   new TypedList.Column(
-                      meant(term), i, checking(any).then(meaning), checking(picked).then(meaning)));
+                      meant(term),
+                      i,
+                      any.checking().then(meaning),
+                      picked.checking().then(meaning)));
         }
       } else {
         if (holdings.of(term) == Holding.Plain.VALUE) {
@@ -217,15 +222,25 @@ final class BodyChecker {
       int place = terms.size();
       Type type = checker.schema.typeAt(body, pattern, place);
       Attribute attribute = checker.schema.attribute(body, pattern.source(), pattern.at(Probe.A));
-      if (place == Probe.A && term instanceof Term.Constant) {
-        terms.add(attribute == null ? term : new Term.Constant((long) attribute.id()));
+      if (place == Probe.A && term instanceof Term.Constant name) {
+        terms.add(checker.schema.idOf(pattern.source(), name));
       } else if (type.isEntity()) {
         terms.add(entity(term, type));
       } else if (place != Probe.V || !isWritten(term)) {
         terms.add(held(term));
+        if (place == Probe.V
+            && attribute == null
+            && node(term).isOfGivenAttribute
+            && pattern.at(Probe.A) instanceof Term.Variable
+            && holdings.of(term) instanceof Holding.Name) {
+          reading = Clause.Reading.NAMING;
+        }
       } else if (attribute != null) {
         boolean hasNames = attribute.tupleTypes().contains(ValueType.REF);
-        Conversion conversion = Conversion.to(pattern.source(), attribute, isDirect(term));
+        Conversion conversion =
+            checker.computed.contains(origin(term)) && type.isNumber()
+                ? Conversion.exactly(attribute.type())
+                : Conversion.to(pattern.source(), attribute, isDirect(term));
         terms.add(copy(term, List.of(attribute, pattern.source()), conversion, hasNames));
       } else {
         terms.add(held(term));
@@ -384,9 +399,50 @@ final class BodyChecker {
     return isWritten(term)
             && !checker.computed.contains(origin(term))
             && graph.meetsAny(
-                origin(term), type -> type instanceof Type.Stored || type.isEntity(), budget)
+                origin(term),
+                type -> type instanceof Type.Stored || type.isEntity() || type.readsText(),
+                budget)
         ? copy(term, "meant", meaning(term), true)
         : held(term);
+  }
+
+  /**
+   * As {@link #meant}, for a function that makes something of it. A text stays one unless it meets
+   * stored values or arithmetic. A number keeps its type beside a clause that need not match it,
+   * and keeps its fraction in arithmetic.
+   */
+  Term operand(Term term, boolean calculates) {
+    if (!isWritten(term)
+        || checker.computed.contains(origin(term))
+        || !graph.needsCopies(origin(term), budget)) {
+      return meant(term);
+    }
+    if (!meetsStored(term)) {
+      return calculates ? meant(term) : written(term);
+    }
+    boolean keepsType =
+        graph.needNotMatch(origin(term), budget)
+            && node(term).types.stream().noneMatch(Type::isNumber);
+    Conversion meaning = term instanceof Term.Constant ? typing(term) : meaning(term);
+    return copy(
+        term,
+        List.of("operand", calculates),
+        (context, value) -> {
+          Object meant = meaning.apply(context, value);
+          Object own =
+              meant instanceof Number
+                      && value instanceof String text
+                      && text.contains(".")
+                      && !Inputs.isName(text)
+                  ? Coercion.to(ValueType.BIGDEC, text)
+                  : value;
+          boolean losesFraction =
+              own instanceof Number && !Numbers.isWhole(own) && Numbers.isWhole(meant);
+          return (keepsType && value instanceof Number) || (calculates && losesFraction)
+              ? own
+              : meant;
+        },
+        meetsEntity(term));
   }
 
   /** Returns an input as it was written. A constant has to fit one of its types all the same. */
@@ -396,7 +452,7 @@ final class BodyChecker {
         ? copy(
             term,
             "written",
-            checking(typing),
+            typing.checking(),
             meetsEntity(term) || graph.needsCopies(node(term), budget))
         : held(term);
   }
@@ -543,6 +599,11 @@ final class BodyChecker {
         || (holding instanceof Holding.Written written && written.direct());
   }
 
+  boolean meetsStored(Term term) {
+    return graph.meetsAny(
+        origin(term), type -> type instanceof Type.Stored || type.isEntity(), budget);
+  }
+
   boolean meetsEntity(Term term) {
     return graph.meetsAny(origin(term), Type::isEntity, budget);
   }
@@ -592,13 +653,6 @@ final class BodyChecker {
                 + " variable for each type, and compare them with ==");
       }
       return value instanceof Number ? value : meant;
-    };
-  }
-
-  private static Conversion checking(Conversion typing) {
-    return (context, value) -> {
-      typing.apply(context, value);
-      return value;
     };
   }
 }

@@ -10,7 +10,6 @@ import dev.varve.query.ast.Clause;
 import dev.varve.query.budget.Budget;
 import dev.varve.query.builtin.Builtins;
 import dev.varve.query.builtin.Conversion;
-import dev.varve.query.builtin.Dates;
 import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Nil;
 import dev.varve.query.value.Numbers;
@@ -24,6 +23,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * so they are made in static methods, where they cannot hold on to this run.
  */
 final class CallChecker {
+  static final String OF_TRANSACTIONS = " of transactions";
+
+  private static final Set<String> ORDERING = Set.of("<", "<=", ">", ">=", "compare");
   private static final Set<String> COMPARING =
       Set.of("=", "!=", "==", "<", "<=", ">", ">=", "compare", "min", "max", "contains?", "get");
 
@@ -47,10 +50,12 @@ final class CallChecker {
    *
    * @param raw for an input, the place of the argument that has it as it was written. Else -1
    * @param byValue whether it is a computed number, which equals one of any type
+   * @param membersByValue whether it has such a number, or a given one, if it is a list
    * @param asTransaction whether a number in it is a transaction's, beside one
    */
-  private record Side(int raw, boolean lookedUp, boolean byValue, boolean asTransaction) {
-    static final Side PLAIN = new Side(-1, false, false, false);
+  private record Side(
+      int raw, boolean lookedUp, boolean byValue, boolean membersByValue, boolean asTransaction) {
+    static final Side PLAIN = new Side(-1, false, false, false, false);
   }
 
   private final BodyChecker body;
@@ -60,6 +65,10 @@ final class CallChecker {
   private final String name;
   private final boolean passesWritten;
   private final List<Term> args = new ArrayList<>();
+
+  /** The sides of a comparison that are read as a given name would be. */
+  private final BitSet names = new BitSet();
+
   private Builtin function;
 
   CallChecker(BodyChecker body, Clause.Call call) {
@@ -67,7 +76,7 @@ final class CallChecker {
     this.graph = body.checker.graph;
     this.budget = body.checker.context.budget();
     this.call = call;
-    this.function = body.checker.schema.givesDate(call) ? Dates.AS_DATE : call.function();
+    this.function = call.function();
     this.name = function.name();
     this.passesWritten = body.holdings.passesWritten(call);
   }
@@ -101,6 +110,17 @@ final class CallChecker {
     return new Clause.Call(call.text(), call.source(), function, List.copyOf(args), binding);
   }
 
+  /**
+   * Tells whether a function makes something of its arguments, and not only compares them or passes
+   * them on.
+   */
+  static boolean takesOperands(Clause.Call call) {
+    return call.picksExtreme()
+        || !(COMPARING.contains(call.function().name())
+            || call.function().readsDatabase()
+            || call.passes(0));
+  }
+
   private Term argument(int i) {
     Term term = call.args().get(i);
     if (function.readsDatabase() && i == 1) {
@@ -110,6 +130,18 @@ final class CallChecker {
       }
       refuseUnlessTheyMeet(types(term), entity);
       return body.entity(term, entity.iterator().next());
+    }
+    if (takesOperands(call)) {
+      // Beside a computed number, min and max read a text in the type that the row has.
+      boolean picks =
+          call.picksExtreme()
+              && (body.meetsStored(term)
+                  || call.args().stream().allMatch(arg -> isInput(arg, List.of())));
+      return body.operand(term, Builtins.calculates(function) || picks);
+    }
+    Term slot = name.equals("tuple") && !passesWritten ? slot(term, i) : null;
+    if (slot != null) {
+      return slot;
     }
     if (!call.passes(i) || !body.isWritten(term)) {
       return body.meant(term);
@@ -124,6 +156,27 @@ final class CallChecker {
       case "tuple" -> body.settled(term, graph.result(call), List.of(i));
       default -> body.settled(term, i == 0 ? body.node(term) : graph.result(call), List.of());
     };
+  }
+
+  /**
+   * Returns a name or a computed number in the one type that its slot of a tuple meets, or else
+   * null.
+   */
+  private @Nullable Term slot(Term term, int place) {
+    boolean isComputed = body.checker.computed.contains(body.origin(term));
+    if ((body.isWritten(term) && !isComputed)
+        || graph.isTakenOut(graph.result(call), place, budget)) {
+      return null;
+    }
+    Set<Type> met = new LinkedHashSet<>();
+    graph.reached(graph.result(call), List.of(place), budget).forEach(one -> met.add(one.type()));
+    if (!isComputed) {
+      return lookedUp(term, met);
+    }
+    Set<ValueType> numbers = storedNumbers(met);
+    return numbers.size() == 1 && met.stream().allMatch(Type.Stored.class::isInstance)
+        ? body.copy(term, numbers, Conversion.exactly(numbers.iterator().next()), true)
+        : null;
   }
 
   /** The default of {@code get-else} takes its attribute's type if it fits. */
@@ -152,7 +205,7 @@ final class CallChecker {
 
   private static Builtin withFallback(Builtin getElse, Symbol source, Conversion otherwise) {
     return getElse.with(args -> {
-      Attribute attribute = args.context().facts(source).attribute(Nil.wrap(args.value(2)));
+      Attribute attribute = args.context().facts(source).attributeEver(Nil.wrap(args.value(2)));
       List<@Nullable Object> held = new ArrayList<>(args.held());
       held.set(
           3, fallback(source, attribute, otherwise).apply(args.context(), Nil.wrap(held.get(3))));
@@ -234,21 +287,29 @@ final class CallChecker {
         refuseUnlessTheyMeet(types.get(i - 1), types.get(i));
         refuseMixedNumbers(types.get(i - 1), types.get(i));
         refuseMixedNumbers(types.get(i), types.get(i - 1));
-        lookUp(i, types.get(i), types.get(i - 1));
-        lookUp(i - 1, types.get(i - 1), types.get(i));
+        lookUp(i, types.get(i - 1));
+        lookUp(i - 1, types.get(i));
       }
+    } else if (name.equals("contains?")) {
+      lookUp(1, graph.members(body.node(compared.getFirst()), budget));
+    } else if (ORDERING.contains(name) && transactions.isEmpty()) {
+      orderEntities(compared);
     }
     List<Side> sides = new ArrayList<>(Collections.nCopies(count, Side.PLAIN));
     for (int i = 0; i < compared.size(); i++) {
       Term term = compared.get(i);
       boolean staysWritten = passesWritten && i == 0;
-      int raw = isInput(term, looksUp && i == 0 ? List.of(TypeGraph.ITEM) : List.of()) ? i : -1;
+      int raw =
+          names.get(i) || isInput(term, looksUp && i == 0 ? List.of(TypeGraph.ITEM) : List.of())
+              ? i
+              : -1;
       if (body.isWritten(term) && !staysWritten && graph.needsCopies(body.origin(term), budget)) {
         raw = args.size();
         args.add(body.held(term));
       }
       boolean lookedUp =
           raw >= 0
+              && !names.get(i)
               && !staysWritten
               && body.meetsEntity(term)
               && !graph.meetsAny(
@@ -261,6 +322,13 @@ final class CallChecker {
               raw,
               lookedUp,
               equalsByValue(types.get(i)),
+              types.get(i).stream()
+                      .anyMatch(type ->
+                          type instanceof Type.Computed made
+                              && (made.listed() || made.type() == ValueType.TUPLE))
+                  && graph.members(body.node(term), budget).stream()
+                      .anyMatch(type ->
+                          type.isInput() || (type instanceof Type.Computed && type.isNumber())),
               transactions.cardinality() > (transactions.get(i) ? 1 : 0) && mayBeT(types.get(i))));
     }
     if (!sides.stream().allMatch(Side.PLAIN::equals)) {
@@ -277,17 +345,46 @@ final class CallChecker {
     }
   }
 
-  /** A stored or computed name that is compared with an entity stands for its own. */
-  private void lookUp(int i, Set<Type> own, Set<Type> others) {
-    if (others.isEmpty() || !others.stream().allMatch(Type::isEntity)) {
-      return;
-    }
-    Type entity = others.iterator().next();
+  /** Beside an attribute that an input names, only the row tells whether a name meets an entity. */
+  private void lookUp(int i, Set<Type> others) {
     Term term = call.args().get(i);
+    Term entity = lookedUp(term, others);
+    if (entity != null) {
+      args.set(i, entity);
+    } else if (others.contains(new Type.AnyFact())
+        && types(term).equals(Set.of(new Type.Stored(ValueType.KEYWORD, null)))
+        && graph.meetsGivenAttribute(body.node(term), budget)) {
+      args.set(i, body.copy(term, "name", Conversion.NONE, true));
+      names.set(i);
+    }
+  }
+
+  /** Returns the entity of a stored or computed name that meets only entities, or else null. */
+  private @Nullable Term lookedUp(Term term, Set<Type> met) {
+    Type entity = met.stream().filter(Type::isEntity).findFirst().orElse(null);
+    if (entity == null || !met.stream().allMatch(type -> type.isEntity() || type.isInput())) {
+      return null;
+    }
     if (body.holdings.of(term) == Holding.Plain.ANY_FACT) {
-      args.set(i, body.entity(term, entity));
-    } else if (own.stream().anyMatch(Type::isName)) {
-      args.set(i, body.copy(term, entity, Conversion.to(entity, false), true));
+      return body.entity(term, entity);
+    }
+    return types(term).stream().anyMatch(Type::isName)
+        ? body.copy(term, entity, Conversion.to(entity, false), true)
+        : null;
+  }
+
+  /** Has an entity that turns out to be a transaction compare its t with a number. */
+  private void orderEntities(List<Term> sides) {
+    BitSet entities = new BitSet();
+    BitSet facts = new BitSet();
+    for (int i = 0; i < sides.size(); i++) {
+      Set<Type> types = new HashSet<>(types(sides.get(i)));
+      body.node(sides.get(i)).types.stream().filter(Type::isEntity).forEach(types::add);
+      entities.set(i, types.stream().anyMatch(Type::mayBeEntity));
+      facts.set(i, types.contains(new Type.AnyFact()));
+    }
+    if (!entities.isEmpty() && entities.cardinality() < sides.size()) {
+      function = TxArithmetic.ordering(function, entities, facts);
     }
   }
 
@@ -387,7 +484,9 @@ final class CallChecker {
               raw = transactions(Nil.wrap(raw), looksUp && i == 0);
             }
             held[i] =
-                side.raw() >= 0 || (side.byValue() && value instanceof Number)
+                side.raw() >= 0
+                        || (side.byValue() && value instanceof Number)
+                        || (side.membersByValue() && value instanceof List)
                     ? new Operand(raw, value, side.lookedUp())
                     : value;
           }
@@ -395,7 +494,7 @@ final class CallChecker {
         };
     // Under another name, the comparison gives no hint that would take a number for an id.
     return new Builtin(
-        function.name() + (ofTransactions ? " of transactions" : ""),
+        function.name() + (ofTransactions ? OF_TRANSACTIONS : ""),
         sides.size(),
         sides.size(),
         false,

@@ -134,7 +134,12 @@ final class Holdings {
     Node result = graph.result(call);
     return call.picksExtreme()
             || result.types.stream().anyMatch(t -> t instanceof Type.Computed && t.isNumber())
-        ? graph.reached(result, List.of(), budget).stream()
+        ? graph
+            .reached(
+                result,
+                call.function().name().equals("range") ? List.of(TypeGraph.ITEM) : List.of(),
+                budget)
+            .stream()
             .filter(met -> !met.compared() && met.distance() > 0)
             .map(Met::type)
             .toList()
@@ -257,7 +262,8 @@ final class Holdings {
             .filter(m -> !m.compared())
             .map(Met::type)
             .toList();
-    if (matched.stream().anyMatch(Type::isEntity)) {
+    if (matched.stream().anyMatch(Type::isEntity)
+        || (matched.contains(new Type.AnyFact()) && graph.meetsGivenAttribute(node, budget))) {
       findName(variable, giving, matched);
     }
     if (!held.containsKey(variable)

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Ties the value of a variable attribute to the entity that it is or, as a keyword, names. */
 final class StoredNames {
+  static final String ENTITY = "entity";
+  static final String NAMES = "names";
+
   private StoredNames() {}
 
   /**
@@ -25,15 +28,12 @@ final class StoredNames {
    */
   static List<Clause> link(
       String text, Type type, Term.Variable value, List<Term> attributes, Term entity) {
-    Symbol source =
-        type instanceof Type.AttributeName name
-            ? name.source()
-            : Objects.requireNonNull(((Type.Stored) type).source());
+    Symbol source = Objects.requireNonNull(type.source());
     List<Term> read = new ArrayList<>(attributes);
     read.addFirst(new Term.Variable(value.name(), value.slot(), true));
     Builtin resolve =
         new Builtin(
-            "entity",
+            ENTITY,
             read.size(),
             read.size(),
             false,
@@ -47,7 +47,7 @@ final class StoredNames {
             });
     Builtin names =
         new Builtin(
-            "names",
+            NAMES,
             1,
             1,
             false,

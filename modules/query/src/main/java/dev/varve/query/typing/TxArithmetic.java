@@ -1,13 +1,17 @@
 package dev.varve.query.typing;
 
+import dev.varve.db.Db;
 import dev.varve.model.Coercion;
 import dev.varve.model.Ids;
+import dev.varve.model.Scan;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.query.ast.Builtin;
 import dev.varve.query.builtin.Conversion;
 import dev.varve.query.value.Inputs;
+import dev.varve.query.value.Nil;
 import dev.varve.query.value.Numbers;
+import dev.varve.query.value.Operand;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -18,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Calculates with transactions. The types tell which values may be one, and only the row whether
  * one is: a transaction less a number is another, but less a transaction it is a count.
  */
-final class TxArithmetic {
+public final class TxArithmetic {
   /** More transactions than any database has. Arithmetic may also lead to one before the first. */
   private static final double REACH = 0x1p44;
 
@@ -26,7 +30,7 @@ final class TxArithmetic {
 
   private TxArithmetic() {}
 
-  static boolean isTransaction(@Nullable Object value) {
+  public static boolean isTransaction(@Nullable Object value) {
     return value instanceof Number id && Math.abs(id.doubleValue() - Ids.FIRST_TRANSACTION) < REACH;
   }
 
@@ -69,6 +73,52 @@ final class TxArithmetic {
       }
       return tests ? ofNumbers : result;
     });
+  }
+
+  /**
+   * Returns an ordering in which the numbers beside a transaction are those of transactions.
+   *
+   * @param entities the arguments that may be entities of any kind. The others are numbers
+   * @param facts those of them that may also be the value of any attribute, and so a large long
+   */
+  static Builtin ordering(Builtin comparison, BitSet entities, BitSet facts) {
+    return comparison.with(args -> {
+      Db db = args.db();
+      boolean besideOne = false;
+      for (int i = entities.nextSetBit(0); db != null && i >= 0; i = entities.nextSetBit(i + 1)) {
+        besideOne |=
+            facts.get(i)
+                ? args.value(i) instanceof Long e && Ids.isTransaction(e) && Ids.t(e) <= db.t()
+                : isTransaction(args.value(i));
+      }
+      if (db == null || !besideOne) {
+        return comparison.implementation().apply(args);
+      }
+      List<@Nullable Object> sides = new ArrayList<>(args.held());
+      for (int i = entities.nextClearBit(0); i < sides.size(); i = entities.nextClearBit(i + 1)) {
+        Object value = Nil.wrap(args.value(i));
+        if (!(sides.get(i) instanceof Operand given && Inputs.isName(given.raw()))
+            && !isId(db, value)) {
+          sides.set(i, entity(value));
+        }
+      }
+      return comparison.implementation().apply(args.with(sides));
+    });
+  }
+
+  /** Tells whether a number is the id that some record has had, as in paging by id, and not a t. */
+  private static boolean isId(Db db, Object value) {
+    if (!(value instanceof Long id)
+        || !Ids.isOrdinary(id)
+        || !db.history(Scan.entity(id, Scan.ANY), -1).hasNext()) {
+      return false;
+    }
+    if (id <= db.t()) {
+      throw VarveException.invalid(
+          id
+              + " is both a transaction's number and an entity's id: call tx->t on the other side, or entid on this one");
+    }
+    return true;
   }
 
   /** Returns a comparison of tuples that may have a transaction in one slot. */

@@ -54,11 +54,13 @@ final class TypeGraph {
    * A type that a value meets.
    *
    * @param distance the calls on the way there. Passing a value to a rule does not count
-   * @param compared whether one of those calls only compares the value, outside any tuple
+   * @param compared whether one of those calls only compares the value. {@link #met} does not count
+   *     a comparison of a tuple that has it
    * @param direct false if the value is only compared with an argument that goes on to meet the
    *     type. It then takes the type if it can, but need not
+   * @param inRule whether the value gets there by being passed to a rule
    */
-  record Met(Type type, int distance, boolean compared, boolean direct) {}
+  record Met(Type type, int distance, boolean compared, boolean direct, boolean inRule) {}
 
   static final class Node {
     final List<Type> types = new ArrayList<>(1);
@@ -72,6 +74,24 @@ final class TypeGraph {
 
     /** What it is if it is a tuple, whose types are those of its parts. */
     @Nullable Type tuple;
+
+    /** Whether a list of tuples binds it. */
+    boolean isCell;
+
+    /**
+     * Whether a function makes something of its value, and not only compares it or passes it on.
+     */
+    boolean isOperand;
+
+    /** Whether it is the value of a variable attribute that inputs name. */
+    boolean isOfGivenAttribute;
+
+    /** Holds for the inputs that a clause tells apart here, as {@code :all} from any year. */
+    @Nullable Predicate<Object> testedFor;
+
+    private boolean isNoted() {
+      return isOperand || isOfGivenAttribute || testedFor != null;
+    }
   }
 
   enum Way {
@@ -141,7 +161,7 @@ final class TypeGraph {
   private final IdentityHashMap<Clause, Node> results = new IdentityHashMap<>();
   private final Map<Origin, Found> found = new ConcurrentHashMap<>();
   private final Map<Origin, Onward> reached = new ConcurrentHashMap<>();
-  private final Map<Node, List<List<Met>>> foundInParts = new HashMap<>();
+  private final Map<Node, List<Found>> foundInParts = new HashMap<>();
   final Map<String, Integer> namedKeys = new HashMap<>();
 
   /** The conversions that may refuse an input once it has come to a node. */
@@ -153,15 +173,20 @@ final class TypeGraph {
   /** One more than the highest index that a clause names. */
   int places;
 
-  /** What a value meets, and the places in it that some clause looks into. */
-  private record Found(List<Met> met, Set<Integer> parts) {}
+  /** What a value meets, the places in it that some clause looks into, and its noted nodes. */
+  private record Found(List<Met> met, Set<Integer> parts, List<Node> noted) {}
 
-  /** What a value meets where it goes, and the nodes that then hold all of it. */
-  private record Onward(List<Met> met, List<Node> holders) {}
+  /**
+   * What a value meets where it goes, and the nodes that then hold all of it.
+   *
+   * @param outer those of them that it reaches without being passed to a rule
+   */
+  private record Onward(List<Met> met, List<Node> holders, List<Node> outer) {}
 
   /** Drops what has been found, after a node's type has changed. */
   void forget() {
     found.clear();
+    reached.clear();
   }
 
   Node result(Clause.Call call) {
@@ -218,15 +243,15 @@ final class TypeGraph {
   }
 
   /** Returns what a value meets, and then what each of its parts does. */
-  private List<List<Met>> metByParts(Node node, Budget budget) {
+  private List<Found> metByParts(Node node, Budget budget) {
     return foundInParts.computeIfAbsent(
         node,
         unused -> {
-          List<List<Met>> all = new ArrayList<>();
+          List<Found> all = new ArrayList<>();
           Deque<List<Integer>> paths = new ArrayDeque<>(List.of(List.of()));
           for (List<Integer> path = paths.poll(); path != null; path = paths.poll()) {
             Found here = found(node, path, budget);
-            all.add(here.met());
+            all.add(here);
             for (int place : path.size() < DEEPEST_PATH ? here.parts() : Set.<Integer>of()) {
               paths.add(into(path, place));
             }
@@ -237,22 +262,28 @@ final class TypeGraph {
 
   /** Tells whether a value, or any part of it, meets such a type. */
   boolean meetsAny(Node node, Predicate<Type> test, Budget budget) {
-    return metByParts(node, budget).stream().flatMap(List::stream).map(Met::type).anyMatch(test);
+    return metByParts(node, budget).stream()
+        .flatMap(part -> part.met().stream())
+        .map(Met::type)
+        .anyMatch(test);
   }
 
   /** Tells whether a value, or any part of it, is matched with stored values. */
   boolean isMatched(Node node, Budget budget) {
     return metByParts(node, budget).stream()
-        .flatMap(List::stream)
+        .flatMap(part -> part.met().stream())
         .anyMatch(met -> met.type() instanceof Stored && !met.compared());
   }
 
   /** Tells whether no one conversion of an input serves all the clauses that it reaches. */
   boolean needsCopies(Node node, Budget budget) {
-    for (List<Met> all : metByParts(node, budget)) {
+    for (Found part : metByParts(node, budget)) {
       Set<Type> types = new HashSet<>();
-      for (Met met : all) {
+      for (Met met : part.met()) {
         Type type = met.type();
+        if (type instanceof Computed made && made.role() == Type.Role.OPERAND) {
+          continue;
+        }
         if (type instanceof Stored stored && !type.isTransaction()) {
           types.add(new Stored(stored.type(), stored.source()));
         } else if (type.valueType() == ValueType.STRING) {
@@ -263,11 +294,66 @@ final class TypeGraph {
           types.add(type);
         }
       }
-      if (types.size() > 1) {
+      if (types.size() > 1 || isReadApart(part)) {
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * Tells whether a function needs an input as it was written, and not in the type that it meets: a
+   * whole number's, that of a clause which may not have to hold, or that of a computed value.
+   */
+  private static boolean isReadApart(Found part) {
+    List<Met> stored = part.met().stream().filter(met -> met.type() instanceof Stored).toList();
+    return part.noted().stream().anyMatch(node -> node.isOperand)
+        && (stored.isEmpty()
+            ? part.met().stream().anyMatch(met -> met.type().readsText())
+            : stored.stream().anyMatch(met -> met.type().isWhole() && !met.compared())
+                || stored.stream().allMatch(met -> met.type().isNumber() && met.inRule()));
+  }
+
+  /** Tells whether a number meets attributes only inside rules, and need not match any of them. */
+  boolean needNotMatch(Node node, Budget budget) {
+    return met(node, List.of(), budget).stream()
+            .allMatch(met -> met.inRule() || met.compared() || !(met.type() instanceof Stored))
+        && !mustBe(node, null, Stored.class::isInstance, new HashMap<>());
+  }
+
+  boolean isTestedFor(Node node, List<Integer> path, Object input, Budget budget) {
+    return found(node, path, budget).noted().stream()
+        .anyMatch(one -> one.testedFor != null && one.testedFor.test(input));
+  }
+
+  boolean meetsGivenAttribute(Node node, Budget budget) {
+    return found(node, List.of(), budget).noted().stream().anyMatch(one -> one.isOfGivenAttribute);
+  }
+
+  /** Tells whether some clause takes a part out of a value, into a variable. */
+  boolean isTakenOut(Node node, int place, Budget budget) {
+    return onward(node, List.of(place), budget).holders().stream().anyMatch(one -> one.isVariable);
+  }
+
+  /** Tells whether an input that a rule gives is of no use unless it fits a stored type. */
+  boolean hasToFit(Node variable, Budget budget) {
+    Onward onward = onward(variable, List.of(), budget);
+    Predicate<Type> isMatched =
+        type ->
+            type instanceof AttributeName
+                || (type instanceof Stored stored && stored.role() != Type.Role.PULLED);
+    if (onward.outer().stream()
+        .anyMatch(one -> one.isVariable && mustBe(one, null, isMatched, new HashMap<>()))) {
+      return true;
+    }
+    return onward.met().stream().anyMatch(met -> isMatched.test(met.type()))
+        && onward.met().stream().allMatch(met -> isMatched.test(met.type()) || met.type().isInput())
+        && onward.outer().stream().noneMatch(one -> one.isArgument || one.isConstant || one.isCell);
+  }
+
+  /** As {@link #sources}, for the members of a collection. */
+  Set<Type> members(Node node, Budget budget) {
+    return sources(List.of(new Visit(node, List.of(ITEM))), null, budget);
   }
 
   boolean mayBeTransaction(Node node, Budget budget) {
@@ -339,6 +425,7 @@ final class TypeGraph {
     }
     Set<Met> met = new LinkedHashSet<>();
     Set<Node> holders = new LinkedHashSet<>();
+    Set<Node> outer = new LinkedHashSet<>();
     Set<Flow> seen = new HashSet<>();
     Set<Node> passed = new HashSet<>(Set.of(node));
     Deque<Flow> waiting = new ArrayDeque<>(List.of(new Flow(new Visit(node, path), null)));
@@ -346,11 +433,20 @@ final class TypeGraph {
       Visit visit = flow.visit();
       if (visit.path().isEmpty()) {
         holders.add(visit.node());
+        if (visit.caller() == null) {
+          outer.add(visit.node());
+        }
       }
       budget.work(1L + visit.node().edges.size());
       for (Type type : visit.node().types) {
         if (appliesAt(type, visit.path())) {
-          met.add(new Met(type, visit.node().equals(node) ? 0 : 1, visit.compared(), true));
+          met.add(
+              new Met(
+                  type,
+                  visit.node().equals(node) ? 0 : 1,
+                  visit.compared(),
+                  true,
+                  visit.caller() != null));
         }
       }
       for (Edge edge : visit.node().edges) {
@@ -363,7 +459,14 @@ final class TypeGraph {
           // What it is compared with, or what another call binds the same variable to.
           if (!passed.contains(edge.to())) {
             sources(List.of(next), visit.node(), budget)
-                .forEach(type -> met.add(new Met(type, 1, next.compared(), true)));
+                .forEach(type ->
+                    met.add(
+                        new Met(
+                            type,
+                            1,
+                            next.compared() || edge.way() == Way.COMPARED,
+                            true,
+                            visit.caller() != null)));
           }
         } else if (passes(edge, flow.cameBy()) || edge.way() == Way.TO_PART) {
           Flow onward = new Flow(next, edge.caller() == null ? null : edge);
@@ -374,7 +477,7 @@ final class TypeGraph {
         }
       }
     }
-    known = new Onward(List.copyOf(met), List.copyOf(holders));
+    known = new Onward(List.copyOf(met), List.copyOf(holders), List.copyOf(outer));
     reached.put(new Origin(node, path), known);
     return known;
   }
@@ -555,7 +658,10 @@ final class TypeGraph {
 
   /** What may be anything may have any parts. */
   private static boolean appliesAt(Type type, List<Integer> path) {
-    return path.isEmpty() || !(type instanceof Stored || type instanceof AttributeName);
+    return path.isEmpty()
+        || (type instanceof Computed made
+            ? made.listed() && path.size() == 1 && path.getFirst() >= LAST
+            : !(type instanceof Stored || type instanceof AttributeName));
   }
 
   private static boolean givesValue(Edge edge) {
@@ -564,6 +670,7 @@ final class TypeGraph {
 
   private static Found search(Origin origin, Budget budget) {
     Set<Integer> parts = new HashSet<>();
+    Set<Node> noted = new HashSet<>();
     Set<Met> met = new LinkedHashSet<>();
     Set<Visit> seen = new HashSet<>();
     Deque<Reached> waiting = new ArrayDeque<>();
@@ -579,8 +686,13 @@ final class TypeGraph {
       heldBytes += bytes;
       for (Type type : visit.node().types) {
         if (appliesAt(type, visit.path())) {
-          met.add(new Met(type, at.distance(), visit.compared(), visit.direct()));
+          met.add(
+              new Met(
+                  type, at.distance(), visit.compared(), visit.direct(), visit.caller() != null));
         }
+      }
+      if (visit.path().isEmpty() && visit.node().isNoted()) {
+        noted.add(visit.node());
       }
       for (Edge edge : visit.node().edges) {
         Visit next = follow(visit, edge);
@@ -594,7 +706,7 @@ final class TypeGraph {
       }
     }
     budget.hold((long) met.size() * STEP_BYTES - heldBytes);
-    return new Found(List.copyOf(met), Set.copyOf(parts));
+    return new Found(List.copyOf(met), Set.copyOf(parts), List.copyOf(noted));
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -10,7 +10,6 @@ import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
-import dev.varve.model.VarveException;
 import dev.varve.query.ast.Binding;
 import dev.varve.query.ast.Body;
 import dev.varve.query.ast.Clause;
@@ -25,6 +24,7 @@ import dev.varve.query.typing.TypeGraph.Edge;
 import dev.varve.query.typing.TypeGraph.Node;
 import dev.varve.query.typing.TypeGraph.Way;
 import dev.varve.query.value.Inputs;
+import dev.varve.query.value.Operand;
 import dev.varve.query.value.Term;
 import dev.varve.query.value.Type;
 import dev.varve.query.value.Type.AnyFact;
@@ -34,10 +34,13 @@ import dev.varve.query.value.Type.Other;
 import dev.varve.query.value.Type.Picked;
 import dev.varve.query.value.Type.Stored;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Draws a query's {@link TypeGraph} from its clauses and the schema. For one thread. */
@@ -48,13 +51,13 @@ final class TypeGraphBuilder {
   private final Context context;
   private final Body top;
 
-  /** The results of the calls that find an instant's day. */
-  private final List<Node> days = new ArrayList<>();
-
   /** The result of each piece of arithmetic, with its operands. */
   private final Map<Node, List<Node>> sums = new LinkedHashMap<>();
 
   private final Map<Term, List<Object>> arguments;
+
+  /** What can be noted only when the whole graph is there. */
+  private final List<Runnable> onceDrawn = new ArrayList<>();
 
   TypeGraphBuilder(Context context, Program query, Map<Term, List<Object>> arguments) {
     this.context = context;
@@ -76,61 +79,53 @@ final class TypeGraphBuilder {
             .add(new Stored(ValueType.REF, pulled.source(), Type.Role.PULLED));
       }
     }
-    typeDays();
     followTransactions();
+    onceDrawn.forEach(Runnable::run);
+    graph.forget();
   }
 
   private void followTransactions() {
-    while (sums.entrySet().removeIf(sum -> shifts(sum.getKey(), sum.getValue()))) {
+    follow(Type.Role.SHIFTED, one -> graph.mayBeTransaction(one, context.budget()));
+    follow(
+        Type.Role.OF_ENTITY,
+        one ->
+            graph.sources(one, null, context.budget()).stream()
+                .anyMatch(type -> type.mayBeEntity() && !(type instanceof AnyFact)));
+  }
+
+  /** Gives a role to the result of all arithmetic on such operands. */
+  private void follow(Type.Role role, Predicate<Node> isOperand) {
+    while (sums.entrySet()
+        .removeIf(
+            sum -> sum.getValue().stream().anyMatch(isOperand) && shifts(sum.getKey(), role))) {
       graph.forget();
     }
   }
 
-  private boolean shifts(Node result, List<Node> operands) {
-    if (result.types.getFirst() instanceof Computed made
-        && made.isNumber()
-        && operands.stream().anyMatch(one -> graph.mayBeTransaction(one, context.budget()))) {
-      result.types.set(0, new Computed(made.type(), made.listed(), Type.Role.SHIFTED));
+  private static boolean shifts(Node result, Type.Role role) {
+    if (result.types.getFirst() instanceof Computed made && made.isNumber()) {
+      result.types.set(0, new Computed(made.type(), made.listed(), role));
       return true;
     }
     return false;
   }
 
-  /** Makes a date of each instant's day that meets one, which others may then meet. */
-  private void typeDays() {
-    for (boolean changed = true; changed; ) {
-      changed = false;
-      for (Node day : days) {
-        if (day.types.getFirst() instanceof Computed && meets(day, ValueType.DATE)) {
-          day.types.set(0, new Stored(ValueType.DATE, null));
-          graph.forget();
-          changed = true;
-        }
-      }
-    }
-  }
-
-  /** Tells whether a call finds an instant's day, and has to give it as a date and not as text. */
-  boolean givesDate(Clause.Call call) {
-    Node day = graph.result(call);
-    if (!days.contains(day) || day.types.getFirst() instanceof Computed) {
-      return false;
-    }
-    if (meets(day, ValueType.STRING)) {
-      throw VarveException.invalid("this day meets both a date and a text: make its text with str");
-    }
-    return true;
-  }
-
-  private boolean meets(Node node, ValueType type) {
-    return graph.met(node, List.of(), context.budget()).stream()
-        .anyMatch(met -> met.type() instanceof Stored stored && stored.type() == type);
-  }
-
-  /** Returns the attribute that a term names in every row, if there is one at the basis. */
+  /**
+   * Returns the attribute that a term names in every row, even one that was created after the
+   * basis.
+   */
   @Nullable Attribute attribute(Body body, Symbol source, Term name) {
     Object sole = soleValue(body, name);
-    return sole == null ? null : assumptions.attribute(context, source, sole);
+    return sole == null ? null : assumptions.attribute(context, source, sole).attribute();
+  }
+
+  /** Returns an attribute's id, or its name if the basis lacks it. That matches nothing. */
+  Term idOf(Symbol source, Term.Constant name) {
+    return assumptions.attribute(context, source, name.value())
+                instanceof Assumptions.Found(Attribute attribute, boolean existsYet)
+            && existsYet
+        ? new Term.Constant((long) Objects.requireNonNull(attribute).id())
+        : name;
   }
 
   /** Returns the type of one place in a data pattern. */
@@ -170,7 +165,7 @@ final class TypeGraphBuilder {
       context.budget().tick();
       switch (clause) {
         case Clause.Pattern pattern -> addPattern(within != null, body, pattern);
-        case Clause.Call call -> addCall(within != null, body, call);
+        case Clause.Call call -> addCall(within, body, call);
         case Clause.Use use -> addUse(body, new Caller(within, use));
       }
     }
@@ -190,11 +185,14 @@ final class TypeGraphBuilder {
 
   private void addPattern(boolean inRule, Body body, Clause.Pattern pattern) {
     if (context.source(pattern.source()) instanceof Source.Facts) {
-      for (int place : new int[] {Probe.E, Probe.A, Probe.TX}) {
+      for (int place : new int[] {Probe.E, Probe.A, Probe.TX, Probe.ADDED}) {
         graph.node(body, pattern.at(place)).types.add(typeAt(body, pattern, place));
       }
       addValue(graph.node(body, pattern.at(Probe.V)), body, pattern.source(), pattern.at(Probe.A));
-    } else if (inRule
+      return;
+    }
+    pattern.terms().forEach(term -> graph.node(body, term).isCell = true);
+    if (inRule
         || pattern.terms().stream()
             .anyMatch(term -> term instanceof Term.Constant || arguments.containsKey(term))) {
       // The pattern picks some of the tuples, and the others may hold anything.
@@ -208,7 +206,14 @@ final class TypeGraphBuilder {
   private void addValue(Node value, Body body, Symbol db, Term name) {
     Attribute attribute = attribute(body, db, name);
     if (attribute == null) {
-      value.types.add(soleValue(body, name) == null ? new AnyFact() : new Other(null));
+      value.types.add(new AnyFact());
+      if (name instanceof Term.Variable) {
+        onceDrawn.add(() ->
+            value.isOfGivenAttribute |=
+                graph.sources(graph.node(body, name), null, context.budget()).stream()
+                        .anyMatch(Type::isInput)
+                    || graph.node(body, name).isCell);
+      }
     } else if (attribute.type() != ValueType.TUPLE) {
       value.types.add(new Stored(attribute.type(), db));
     } else {
@@ -221,7 +226,7 @@ final class TypeGraphBuilder {
     }
   }
 
-  private void addCall(boolean inRule, Body body, Clause.Call call) {
+  private void addCall(@Nullable Rule within, Body body, Clause.Call call) {
     List<Node> args = call.args().stream().map(term -> graph.node(body, term)).toList();
     Node result = graph.result(call);
     if (call.binding() != null) {
@@ -234,9 +239,12 @@ final class TypeGraphBuilder {
     } else if (Builtins.calculates(call.function())) {
       sums.put(result, args);
     }
+    noteArguments(call, args);
     switch (call.function().name()) {
-      case "=", "!=", "==", "<", "<=", ">", ">=", "compare" ->
-          args.stream().skip(1).forEach(other -> compare(args.getFirst(), other));
+      case "=", "!=", "==", "<", "<=", ">", ">=", "compare" -> {
+        args.stream().skip(1).forEach(other -> compare(args.getFirst(), other));
+        result.types.add(Builtins.resultOf(call.function().name()));
+      }
       case "min", "max" -> args.forEach(arg -> join(Way.COMPARED, result, arg, true));
       case "contains?" -> {
         compare(part(args.getFirst(), ITEM), args.get(1));
@@ -244,8 +252,8 @@ final class TypeGraphBuilder {
       }
       case "ground" -> {
         pass(result, args.getFirst());
-        if (inRule) {
-          result.types.add(other(soleValue(body, call.args().getFirst())));
+        if (within != null) {
+          addGround(within, body, call);
         }
       }
       case "tuple" -> {
@@ -261,7 +269,7 @@ final class TypeGraphBuilder {
       case "second" -> pass(result, part(args.getFirst(), 1));
       case "last" -> pass(result, part(args.getFirst(), LAST));
       case "nth", "get" -> {
-        Term key = inRule ? call.args().get(1) : asConstant(body, call.args().get(1));
+        Term key = within != null ? call.args().get(1) : asConstant(body, call.args().get(1));
         Object index = key instanceof Term.Constant(Object value) ? value : null;
         if (index == null || index instanceof Long) {
           int place = index instanceof Long at ? Math.clamp(at, 0, Short.MAX_VALUE) : ITEM;
@@ -270,7 +278,7 @@ final class TypeGraphBuilder {
         pass(result, part(args.getFirst(), valueUnder(key)));
         compare(args.get(1), part(args.getFirst(), KEY));
         if (args.size() == 3) {
-          addDefault(result, args.getLast(), soleValue(body, call.args().getLast()));
+          addDefault(body, call);
         }
       }
       case "get-else" -> {
@@ -281,7 +289,7 @@ final class TypeGraphBuilder {
             && result.types.stream()
                 .anyMatch(
                     type -> type instanceof Stored && type.valueType() == Inputs.typeOf(value)))) {
-          addDefault(result, args.getLast(), soleValue(body, call.args().getLast()));
+          addDefault(body, call);
         }
       }
       case "get-some" -> {
@@ -294,15 +302,81 @@ final class TypeGraphBuilder {
       case "entid" -> result.types.add(new Stored(ValueType.REF, db));
       case "t->tx" -> result.types.add(new Stored(ValueType.REF, db, Type.Role.TRANSACTION));
       case "ident", "keyword" -> result.types.add(new Stored(ValueType.KEYWORD, db));
-      case "date" -> {
-        result.types.add(
-            args.size() == 1 ? new Stored(ValueType.DATE, db) : new Computed(ValueType.STRING));
-        if (args.size() == 2) {
-          days.add(result);
+      case "date" -> result.types.add(new Stored(ValueType.DATE, db));
+      default -> result.types.add(Builtins.resultOf(call.function().name()));
+    }
+  }
+
+  private void noteArguments(Clause.Call call, List<Node> args) {
+    String name = call.function().name();
+    if (Builtins.testsType(call.function())) {
+      args.getFirst().testedFor = unused -> true;
+    } else if (name.equals("=") || name.equals("!=") || name.equals("contains?")) {
+      for (int i = 0; i < 2; i++) {
+        if (call.args().get(i) instanceof Term.Constant(Object value)) {
+          noteTest(
+              args.get(1 - i),
+              name.equals("contains?") && value instanceof Collection<?> all
+                  ? all
+                  : List.of(value));
         }
       }
-      default -> result.types.add(Builtins.resultOf(call.function()));
+    } else if (CallChecker.takesOperands(call)) {
+      args.forEach(arg -> arg.isOperand = true);
     }
+    if (name.equals("inst-ms") || (Builtins.isOfDates(call.function()) && args.size() == 2)) {
+      Node instant = new Node();
+      instant.types.add(new Computed(ValueType.INSTANT, false, Type.Role.OPERAND));
+      compare(args.getFirst(), instant);
+    }
+  }
+
+  /** Notes that a clause compares a value with some constants, if that value is an input. */
+  private void noteTest(Node value, Collection<?> constants) {
+    Predicate<Object> test =
+        input -> constants.stream().anyMatch(one -> Operand.sameInputs(input, one));
+    onceDrawn.add(() -> {
+      if (graph.isInput(value, List.of(), context.budget())) {
+        value.testedFor = value.testedFor == null ? test : value.testedFor.or(test);
+      }
+    });
+  }
+
+  /**
+   * A rule grounds either a default for what its other bodies find, which may be anything, or one
+   * of a list of values. A column of a wider table may have several types, so only its names have
+   * to fit.
+   */
+  private void addGround(Rule within, Body body, Clause.Call ground) {
+    Node result = graph.result(ground);
+    Other value = other(soleValue(body, ground.args().getFirst()));
+    result.types.add(value);
+    Type.Misfit allowed =
+        ground.args().getFirst() instanceof Term.Variable
+                || (body.head().size() == 1 && ground.matched().size() == 1)
+            ? Type.Misfit.NONE
+            : Type.Misfit.ALL_BUT_NAMES;
+    for (Term term : ground.matched()) {
+      int place = body.head().indexOf(term);
+      if (place < 0
+          || body.clauses().stream().allMatch(TypeGraphBuilder::isGround)
+          || within.bodies.stream().allMatch(each -> grounds(each, each.head().get(place)))) {
+        onceDrawn.add(() -> {
+          if (graph.hasToFit(graph.node(body, term), context.budget())) {
+            result.types.set(0, new Other(value.constant(), allowed));
+          }
+        });
+      }
+    }
+  }
+
+  private static boolean grounds(Body body, Term term) {
+    return body.clauses().stream()
+        .anyMatch(clause -> isGround(clause) && clause.matched().contains(term));
+  }
+
+  private static boolean isGround(Clause clause) {
+    return clause instanceof Clause.Call call && call.function().name().equals("ground");
   }
 
   /**
@@ -322,9 +396,10 @@ final class TypeGraphBuilder {
     return sole == null ? key : new Term.Constant(sole);
   }
 
-  private static void addDefault(Node result, Node fallback, @Nullable Object value) {
-    pass(result, fallback);
-    result.types.add(other(value));
+  private void addDefault(Body body, Clause.Call call) {
+    Node result = graph.result(call);
+    pass(result, graph.node(body, call.args().getLast()));
+    result.types.add(other(soleValue(body, call.args().getLast())));
   }
 
   private void bind(Body body, Clause call, Node value, Binding binding) {
@@ -381,7 +456,7 @@ final class TypeGraphBuilder {
     return graph.placeUnder(value);
   }
 
-  private static Type other(@Nullable Object value) {
+  private static Other other(@Nullable Object value) {
     return new Other(value instanceof Iterable || value instanceof Map ? null : value);
   }
 }

@@ -1,6 +1,7 @@
 package dev.varve.query.typing;
 
 import dev.varve.model.Coercion;
+import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.query.ast.Context;
@@ -9,6 +10,7 @@ import dev.varve.query.typing.TypeGraph.Met;
 import dev.varve.query.typing.TypeGraph.Node;
 import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Nil;
+import dev.varve.query.value.Numbers;
 import dev.varve.query.value.Operand;
 import dev.varve.query.value.Ordering;
 import dev.varve.query.value.Type;
@@ -18,12 +20,13 @@ import dev.varve.query.value.Type.Computed;
 import dev.varve.query.value.Type.Other;
 import dev.varve.query.value.Type.Picked;
 import dev.varve.query.value.Type.Stored;
-import java.time.LocalDate;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -34,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * becomes its entity, and the text of a decimal that decimal. One that fits none of its types is an
  * error.
  */
-record Typing(TypeGraph graph, Node node, Origin origin, boolean mustFit) implements Conversion {
+record Typing(TypeGraph graph, Node node, Origin origin, Mode mode) implements Conversion {
   private static final List<List<Integer>> WHOLE = List.of(List.of());
 
   enum Origin {
@@ -50,6 +53,14 @@ record Typing(TypeGraph graph, Node node, Origin origin, boolean mustFit) implem
     PICKED
   }
 
+  enum Mode {
+    STRICT,
+    /** An input that fits nothing stays as it is. */
+    LENIENT,
+    /** It has to fit, but stays as it was written, with any later name as the basis has it. */
+    CHECKING
+  }
+
   /** What a name means that has no entity at the basis. */
   private enum Nothing {
     NOTHING
@@ -59,11 +70,15 @@ record Typing(TypeGraph graph, Node node, Origin origin, boolean mustFit) implem
   private record Fit(@Nullable Object value, @Nullable VarveException misfit) {}
 
   Typing(TypeGraph graph, Node node, Origin origin) {
-    this(graph, node, origin, true);
+    this(graph, node, origin, Mode.STRICT);
   }
 
   Typing lenient() {
-    return new Typing(graph, node, origin, false);
+    return new Typing(graph, node, origin, Mode.LENIENT);
+  }
+
+  Typing checking() {
+    return new Typing(graph, node, origin, Mode.CHECKING);
   }
 
   @Override
@@ -84,7 +99,9 @@ record Typing(TypeGraph graph, Node node, Origin origin, boolean mustFit) implem
       if (type.isInput()
           || (origin == Origin.COMPUTED && type instanceof Computed)
           || (met.distance() == 0 && !from.isVariable)
-          || (raw instanceof Number && met.compared() && !type.isTransaction())) {
+          || ((raw instanceof Number || (meant instanceof Number && type.readsText()))
+              && met.compared()
+              && !type.isTransaction())) {
         continue;
       }
       Object other =
@@ -126,7 +143,7 @@ record Typing(TypeGraph graph, Node node, Origin origin, boolean mustFit) implem
     if (raw == null) {
       return null;
     }
-    if (mustFit) {
+    if (mode != Mode.LENIENT) {
       // A plan may drop every row before the clause that would refuse this input.
       for (List<Integer> path : paths) {
         graph.refusing(node, path, context.budget()).forEach(later -> later.apply(context, raw));
@@ -138,7 +155,9 @@ record Typing(TypeGraph graph, Node node, Origin origin, boolean mustFit) implem
           Object value = typed(context, raw, path);
           return value == null
               ? parts(context, raw, paths)
-              : value instanceof Nothing ? raw : value;
+              : value instanceof Nothing
+                  ? raw
+                  : mode == Mode.CHECKING ? asOfBasis(context, raw, value, path) : value;
         }
       }
     }
@@ -154,26 +173,64 @@ record Typing(TypeGraph graph, Node node, Origin origin, boolean mustFit) implem
     // Numbers are compared by value, so one that is only compared keeps its type.
     boolean onlyMatched = raw instanceof Number && path.isEmpty();
     Fit fit = fit(context, raw, met, onlyMatched, false);
-    if (fit.value() == null && fit.misfit() != null && isMistake(raw, path, met)) {
+    if (fit.value() == null && fit.misfit() != null && isMistake(context, raw, path, met)) {
       // A name that was given after the basis counts only here, where it was an error till then.
       fit = fit(context, raw, met, onlyMatched, true);
-      if (mustFit && fit.value() == null && fit.misfit() != null) {
+      if (mode != Mode.LENIENT && fit.value() == null && fit.misfit() != null) {
         throw fit.misfit();
       }
     }
-    if (mustFit
-        && path.isEmpty()
-        && node.edges.size() == 1
-        && met.size() == 1
-        && met.getFirst().direct()
-        && node.edges.getFirst().caller() == null
-        && met.getFirst().type() instanceof Computed only
-        && !only.listed()
-        && !node.edges.getFirst().downstream()) {
-      // It is there only to be compared with a function's result, and keeps its own spelling.
-      reading(context, only, raw, false);
+    return fit.value() == null && raw instanceof String text
+        ? besideComputed(text, met)
+        : fit.value();
+  }
+
+  /** Reads a text as the nearest computed value that it can be, or returns null if it stays one. */
+  private static @Nullable Object besideComputed(String text, List<Met> met) {
+    for (Met one : met) {
+      if (one.type() instanceof Computed made && spelled(made, text) instanceof Object value) {
+        return made.readsText() ? value : null;
+      }
     }
-    return fit.value();
+    return null;
+  }
+
+  /** A long is no choice for a text with a point, since division would drop its fraction. */
+  private static @Nullable Object spelled(Computed made, Object raw) {
+    ValueType type = made.isNumber() ? ValueType.BIGDEC : Objects.requireNonNull(made.type());
+    Object value =
+        raw instanceof Number && made.isNumber()
+            ? raw
+            : Inputs.ifItFits(type, () -> Coercion.to(type, raw));
+    return made.isWhole() && value instanceof BigDecimal number && number.scale() == 0
+        ? Numbers.exactly(ValueType.LONG, number)
+        : value;
+  }
+
+  /**
+   * Returns an input as it was written, unless it is a name that was given after the basis. The
+   * clauses that it is passed on to may go on after a name that they do not know, and so take only
+   * those of the basis.
+   */
+  private Object asOfBasis(Context context, Object raw, Object meant, List<Integer> path) {
+    if (raw instanceof Number || !(meant instanceof Long e)) {
+      return raw;
+    }
+    List<Type> types =
+        graph.met(node, path, context.budget()).stream()
+            .map(Met::type)
+            .filter(type -> !type.isInput())
+            .toList();
+    Symbol source = types.getFirst().source();
+    if (source == null
+        || !types.stream()
+            .allMatch(type -> raw instanceof List ? source.equals(type.source()) : type.isEntity())
+        || types.stream()
+            .allMatch(type ->
+                Inputs.ifItFits(ValueType.REF, () -> reading(context, type, raw, false)) != null)) {
+      return raw;
+    }
+    return Objects.requireNonNullElse(context.facts(source).schema().ident(e), meant);
   }
 
   private static boolean onlySelectsAttribute(List<Met> met) {
@@ -185,19 +242,41 @@ record Typing(TypeGraph graph, Node node, Origin origin, boolean mustFit) implem
     return true;
   }
 
-  private boolean isMistake(Object raw, List<Integer> path, List<Met> met) {
-    return (!(raw instanceof Number) || (origin != Origin.DIRECT && path.isEmpty()))
+  /** A number that the caller wrote may meet other numbers and have no equal among them. */
+  private boolean isMistake(Context context, Object raw, List<Integer> path, List<Met> met) {
+    boolean isAmongNumbers =
+        raw instanceof Number
+            && met.stream()
+                .anyMatch(one ->
+                    holdsNumbers(one.type())
+                        && (one.compared() || origin == Origin.DIRECT || !path.isEmpty()));
+    return !isAmongNumbers
         && met.stream().noneMatch(one -> mayEqual(raw, one.type()))
-        && !graph.isNamedKey(raw, path);
+        && !graph.isNamedKey(raw, path)
+        // The last pass refuses a map of which no key fits.
+        && !(path.contains(TypeGraph.KEY)
+            && !(raw instanceof Number)
+            && met.stream().anyMatch(one -> one.type() instanceof Computed))
+        && !graph.isTestedFor(node, path, raw, context.budget());
+  }
+
+  private static boolean holdsNumbers(Type type) {
+    return type.isNumber() || type.isEntity();
   }
 
   private boolean mayEqual(Object raw, Type type) {
     return switch (type) {
       case AnyFact unused -> true;
-      case Computed unused -> true;
+      case Computed made ->
+          made.role() != Type.Role.OPERAND
+              && (spelled(made, raw) != null
+                  || (made.listed() && raw instanceof Collection)
+                  || made.role() != Type.Role.VALUE);
       case Picked unused -> origin != Origin.PICKED;
-      case Other(Object constant) ->
-          constant == null || Operand.same(new Operand(raw, raw, false), constant, null);
+      case Other(Object constant, Type.Misfit allowed) ->
+          (allowed == Type.Misfit.ANY
+                  || (allowed == Type.Misfit.ALL_BUT_NAMES && !Inputs.isName(raw)))
+              && (constant == null || Operand.same(new Operand(raw, raw, false), constant, null));
       case Stored unused -> false;
       case AttributeName unused -> false;
     };
@@ -218,10 +297,19 @@ record Typing(TypeGraph graph, Node node, Origin origin, boolean mustFit) implem
         break;
       }
       Type type = one.type();
-      boolean isDay =
-          raw instanceof LocalDate && !one.compared() && type.valueType() == ValueType.STRING;
-      if ((onlyMatched && one.compared())
-          || !(type instanceof Stored || type.isEntity() || isDay)) {
+      if (type instanceof Computed made
+          && made.role() == Type.Role.VALUE
+          && one.direct()
+          && misfit == null
+          && !mayEqual(raw, made)) {
+        misfit =
+            VarveException.invalid(
+                Coercion.describe(raw)
+                    + " is not of type "
+                    + Objects.requireNonNullElse(made.type(), ValueType.BIGDEC).label());
+      }
+      if ((onlyMatched && one.compared() && holdsNumbers(type))
+          || !(type instanceof Stored || type.isEntity())) {
         continue;
       }
       try {
@@ -238,8 +326,7 @@ record Typing(TypeGraph graph, Node node, Origin origin, boolean mustFit) implem
         if (!Inputs.isMisfit(e, type.valueType())) {
           throw e;
         }
-        boolean counts = one.direct() && !(raw instanceof Number && one.compared());
-        misfit = misfit == null && counts ? e : misfit;
+        misfit = misfit == null && one.direct() ? e : misfit;
       }
     }
     return new Fit(best, misfit);

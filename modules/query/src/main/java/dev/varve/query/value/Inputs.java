@@ -54,7 +54,33 @@ public final class Inputs {
 
   /** Returns an input as an attribute's value, or null. Only the names of the basis count. */
   public static @Nullable Object valueIfItFits(Db db, Attribute attribute, Object raw) {
-    return ifItFits(attribute.type(), () -> Names.knownThen(db).coerce(attribute, raw));
+    return ifItFits(
+        attribute.type(), () -> Names.knownThen(db).coerce(attribute, byValue(attribute, raw)));
+  }
+
+  /**
+   * As {@link #byValue(ValueType, Object)}, for a value of an attribute, and a tuple's slots too.
+   */
+  public static Object byValue(Attribute attribute, Object raw) {
+    List<ValueType> types = attribute.tupleTypes();
+    if (!(raw instanceof List<?> slots) || types.isEmpty()) {
+      return byValue(attribute.type(), raw);
+    }
+    List<@Nullable Object> exact = new ArrayList<>(slots.size());
+    for (Object slot : slots) {
+      exact.add(
+          slot == null ? null : byValue(types.get(Math.min(exact.size(), types.size() - 1)), slot));
+    }
+    return exact;
+  }
+
+  /** Returns a double as the equal number of a type, if there is one. Anything else stays. */
+  public static Object byValue(ValueType type, Object raw) {
+    return raw instanceof Number number
+            && Numbers.isFloating(number)
+            && Double.isFinite(number.doubleValue())
+        ? Numbers.exactly(type == ValueType.REF ? ValueType.LONG : type, number)
+        : raw;
   }
 
   public static @Nullable Object ifItFits(ValueType type, Supplier<@Nullable Object> reading) {

@@ -156,6 +156,10 @@ public final class Numbers {
     return a.getClass() == b.getClass() ? Values.compare(a, b) : decimal(a).compareTo(decimal(b));
   }
 
+  public static boolean isWhole(@Nullable Object value) {
+    return value instanceof Long || value instanceof BigInteger;
+  }
+
   public static boolean isFloating(Number number) {
     return number instanceof Double || number instanceof Float;
   }

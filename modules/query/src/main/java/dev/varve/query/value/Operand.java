@@ -5,7 +5,6 @@ import dev.varve.model.Coercion;
 import dev.varve.model.Ids;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +32,10 @@ public record Operand(@Nullable Object raw, @Nullable Object value, boolean look
     return (pair.a instanceof Number x && pair.b instanceof Number y)
         ? Numbers.compare(x, y) == 0 && !isNobody(left, x) && !isNobody(right, y)
         : Ordering.compare(pair.a, pair.b) == 0;
+  }
+
+  public static boolean sameInputs(@Nullable Object left, @Nullable Object right) {
+    return same(new Operand(left, left, false), new Operand(right, right, false), null);
   }
 
   /** Orders two sides, or throws an invalid error. A name with no entity is before every number. */
@@ -91,13 +94,12 @@ public record Operand(@Nullable Object raw, @Nullable Object value, boolean look
     if (raw instanceof Number number && type != ValueType.DOUBLE && type != ValueType.FLOAT) {
       return other instanceof Number same && Numbers.compare(number, same) == 0 ? same : number;
     }
-    if (value instanceof LocalDate date && type == ValueType.STRING) {
-      // The function date gives a text here. No other text compares with a date.
-      return Inputs.ifItFits(type, () -> Coercion.to(ValueType.DATE, other)) == null
-          ? date
-          : date.toString();
-    }
-    return Objects.requireNonNullElse(Inputs.ifItFits(type, () -> Coercion.to(type, raw)), value);
+    Object otherwise =
+        value instanceof Number number && other instanceof Number
+            ? Numbers.exactly(type, number)
+            : value;
+    return Objects.requireNonNullElse(
+        Inputs.ifItFits(type, () -> Coercion.to(type, raw)), otherwise);
   }
 
   /** A name with no entity is read as {@link Ids#NONE}, but is not that number. */

@@ -12,6 +12,10 @@ public sealed interface Type {
     TRANSACTION,
     /** The result of arithmetic on a transaction, which may be another. */
     SHIFTED,
+    /** The result of arithmetic on an entity of unknown kind. */
+    OF_ENTITY,
+    /** What a function reads its argument as. It refuses any other itself. */
+    OPERAND,
     /** The argument of {@code entid}, which may hold a name as well as an entity. */
     NAMED,
     /** Only the answer's pull asks for an entity, which {@code Checks} does not see. */
@@ -47,7 +51,18 @@ public sealed interface Type {
   /**
    * What a default, a list of tuples or another branch gives: a constant, or with null anything.
    */
-  record Other(@Nullable Object constant) implements Type {}
+  record Other(@Nullable Object constant, Misfit allowed) implements Type {
+    public Other(@Nullable Object constant) {
+      this(constant, Misfit.ANY);
+    }
+  }
+
+  /** Which inputs need not fit a type, as the default "n/a" need not be an amount. */
+  enum Misfit {
+    ANY,
+    ALL_BUT_NAMES,
+    NONE
+  }
 
   /** A column of a list of which the query's constants or arguments pick some tuples. */
   record Picked() implements Type {}
@@ -60,6 +75,11 @@ public sealed interface Type {
       case AttributeName unused -> ValueType.REF;
       default -> null;
     };
+  }
+
+  /** Returns the source that has the names of its entities. */
+  default @Nullable Symbol source() {
+    return null;
   }
 
   default boolean isInput() {
@@ -90,6 +110,22 @@ public sealed interface Type {
       case null -> this instanceof Computed;
       default -> false;
     };
+  }
+
+  default boolean isWhole() {
+    return valueType() == ValueType.LONG || valueType() == ValueType.BIGINT;
+  }
+
+  /** Tells whether it is a function's, and a given text that meets it is read in this type. */
+  default boolean readsText() {
+    return this instanceof Computed && (isNumber() || valueType() == ValueType.INSTANT);
+  }
+
+  /** Tells whether only the row can tell if a value is a transaction. */
+  default boolean mayBeEntity() {
+    return isEntity()
+        || this instanceof AnyFact
+        || (this instanceof Computed made && made.role() == Role.OF_ENTITY);
   }
 
   /** Tells whether its values name entities where those belong. A stored text never does. */

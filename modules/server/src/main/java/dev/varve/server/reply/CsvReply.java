@@ -14,7 +14,6 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -38,7 +37,6 @@ public final class CsvReply implements StreamedReply {
   private final Iterator<@Nullable Object> rows;
   private final Map<String, String> headers;
   private final StringBuilder text = new StringBuilder().append(BYTE_ORDER_MARK);
-  private final BitSet dates = new BitSet();
   private boolean ended;
 
   public CsvReply(QueryResult result, long t, UUID database, boolean isFiltered) {
@@ -50,9 +48,6 @@ public final class CsvReply implements StreamedReply {
       headers.put("Varve-Policy", "true");
     }
     row(result.columns());
-    for (int column = 0; column < result.columns().size(); column++) {
-      dates.set(column, result.holdsDates(column));
-    }
   }
 
   @Override
@@ -95,13 +90,8 @@ public final class CsvReply implements StreamedReply {
 
   private void row(Collection<?> cells) {
     int start = text.length();
-    int column = 0;
     for (Object cell : cells) {
-      if (dates.get(column++) && cell instanceof String date) {
-        text.append(date);
-      } else {
-        cell(cell);
-      }
+      cell(cell);
       text.append(',');
     }
     text.setLength(text.length() - 1);

@@ -1,0 +1,174 @@
+package dev.varve.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.db.Db;
+import dev.varve.db.DbConfig;
+import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
+import dev.varve.query.ast.Steering;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Queries whose meaning is clear get that answer by any plan, and mistakes are refused. */
+class MeantAnswersTest {
+  private static final String RULES =
+      """
+      [[(has ?c ?a ?v) [?c ?a ?v]] [(has ?c ?a ?v) [?c :claim/parts ?p] [?p ?a ?v]]
+       [(active ?s) [(ground :stage/intake) ?s]] [(active ?s) [?s :db/doc "active"]]
+       [(cost ?a) [(ground :claim/caseReserve) ?a]] [(cost ?a) [(ground :claim/paid) ?a]]
+       [(desk ?c ?d) [?c :claim/adjuster ?d]]
+       [(desk ?c ?d) [?c :claim/number] (not [?c :claim/adjuster]) [(ground :none) ?d]]
+       [(label ?v ?l) [?v :db/ident ?l]] [(label ?v ?l) (not [?v :db/ident]) [(str ?v) ?l]]]
+      """;
+
+  private final Desk desk = new Desk(1, DbConfig.defaults());
+
+  /**
+   * The claims are written by transactions 4 and 5. All is read before two renames and an
+   * attribute.
+   */
+  private final Db db;
+
+  MeantAnswersTest() {
+    desk.transact(
+        """
+        [{:db/ident :claim/stage :db/valueType "ref" :db/cardinality "one"}
+         {:db/ident :claim/bookedIn :db/valueType "ref" :db/cardinality "one" :db/index true}
+         {:db/ident :claim/paid :db/valueType "bigdec" :db/cardinality "one"}
+         {:db/ident :claim/zip :db/valueType "string" :db/cardinality "one"}
+         {:db/ident :claim/at :db/valueType "instant" :db/cardinality "one"}
+         {:db/ident :claim/loss :db/valueType "date" :db/cardinality "one" :db/index true}
+         {:db/ident :audit/note :db/valueType "long" :db/cardinality "one"}
+         {:db/ident :stage/new} {:db/ident :stage/old}]
+        """);
+    desk.transact(
+        """
+        [{:db/ident :claim/key :db/valueType "tuple" :db/tupleAttrs [:claim/zip :claim/stage] :db/cardinality "one"}]
+        """);
+    desk.transact(
+        """
+        [{:claim/number 1 :claim/reserve 1000.00M :claim/paid 500.00M :claim/days 100 :claim/zip "12345"
+          :claim/stage :stage/new :claim/status :stage/new :claim/at "2024-03-01T10:00:00Z" :claim/loss "2024-03-01"
+          :claim/bookedIn "db/tx"} {:db/id "db/tx" :audit/note 1}]
+        """);
+    desk.transact(
+        """
+        [{:claim/number 2 :claim/reserve 1000.00M :claim/paid 50.00M :claim/days 8 :claim/zip "0399"
+          :claim/stage :stage/old :claim/at "9999-12-31T23:59:59Z" :claim/loss "2024-10-05"
+          :claim/bookedIn "db/tx"} {:db/id "db/tx" :audit/note 2}]
+        """);
+    desk.transact(
+        """
+        [[:db/add :stage/new :db/ident :stage/intake] [:db/add :claim/reserve :db/ident :claim/caseReserve]
+         {:db/ident :claim/share :db/valueType "bigdec" :db/cardinality "one"}]
+        """);
+    desk.index();
+    db = desk.live.latest().asOf(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          # W184: a computed number matches by value wherever it meets its attribute.
+          ?n | | [?c :claim/reserve ?r] [(* ?r 0.5) ?h] (not [?c :claim/paid ?h]) | | [2]
+          ?n | | [(Math/floor 500.5M) ?h] (or [?c :claim/paid ?h] [?c :claim/days ?h]) | | [1]
+          ?n | | [(range 50 51) [?h ...]] (not [?c :claim/paid ?h]) | | [1]
+          ?n | | [(range 50 51) ?all] [?c :claim/paid ?p] [(contains? ?all ?p)] | | [2]
+          # W187: a text is read as the computed value that it meets.
+          ?x | ?a ?b | [?c :claim/reserve ?r] [(+ ?r 1) ?net] [(min ?a ?b) ?l] [(min ?net ?l) ?x] | "900.00" "1000.00" | [900.00M]
+          ?n | ?a ?b | [?c :claim/paid ?p] [(* ?p 19) ?net] [(< ?a ?b)] [(<= ?a ?net ?b)] | "900.00" "1000.00" | [2]
+          (max ?o) | [[?n ?o]] | [?c :claim/reserve ?r] [(* ?r 2) ?net] [(< ?o ?net)] | [[1 "1500.00"] [2 "800.00"]] | [1500.00M]
+          ?n | ?a ?b | [(< ?a ?b)] [(date ?a "UTC") ?d] [?c :claim/loss ?d] | "2024-03-01T12:00:00+09:00" "2024-03-01T04:00:00Z" | [1]
+          ?x | ?m | [?c :claim/loss ?d] [(month ?d) ?k] [(= ?k ?m)] [(str ?m) ?x] | "03" | ["03"]
+          ?x | ?p | [(get ?p "m") ?m] [?c :claim/loss ?d] [(month ?d) ?k] [(= ?k ?m)] [(subs ?m 0) ?x] | {"m" "03"} | ["03"]
+          # W188: a default has its attribute's type, even before that attribute.
+          ?x | | [(get-else $ ?c :claim/share 80) ?p] [(/ ?p 100) ?x] | | [0.8M]
+          ?x | [?a ...] | [(get-else $ ?c ?a 80) ?p] [(/ ?p 100) ?x] | [:claim/share "claim/share"] | [0.8M]
+          ?n | ?a ?b | [(get-else $ ?c :claim/share ?a) ?p] [(< ?p ?b)] | "500.00" "1000.00" | [1 2]
+          ?x | | [(get-else $ ?c :claim/share 0.1) ?p] [(+ ?p 0.2M) ?x] | | [0.3M]
+          # W189: a rule may list a name that was given later.
+          ?n | | [?c :claim/stage ?s] (active ?s) | | [1]
+          ?n | | [?c :claim/stage ?s] (not (active ?s)) | | [2]
+          ?n | | (active ?s) (not [?c :claim/stage ?s]) | | [2]
+          ?n | ?x | [?c :claim/stage ?s] (active ?s) [(= ?s ?x)] | :stage/intake | [1]
+          ?n | | [?c :claim/stage ?s] (not [(ground :stage/intake) ?s]) | | [2]
+          (sum ?v) | | [?c :claim/days 8] (cost ?a) [?c ?a ?v] | | [1050.00M]
+          ?n | | [?c :claim/stage ?s] (or [(ground :stage/typo) ?s] [(ground :stage/old) ?s]) | | invalid
+          ?d | | (desk ?c ?d) | | [:none]
+          ?n | | (desk ?c ?d) [?d :desk/number] | | []
+          # W190: the day of an instant is a date.
+          ?d | | [?c :claim/days 100] [?c :claim/at ?at] [(date ?at "UTC") ?d] | | [#date "2024-03-01"]
+          ?n | ?x | [?c :claim/at ?at] [(date ?at "UTC") ?d] [(<= ?d ?x)] | "2024-3-31" | invalid
+          ?n | ?x | [?c :claim/at ?at] [(date ?at "Europe/Berlin") ?d] [(>= ?d ?x)] | "2024-06-30" | [2]
+          ?n | | [_ :claim/at ?at] [(date ?at "Europe/Berlin") ?d] [?c :claim/loss ?d] | | [1]
+          ?y | | [?c :claim/at ?at] [(date ?at "Europe/Berlin") ?d] [(year ?d) ?y] | | [2024 10000]
+          ?n | ?a | [?c :claim/at ?at] [(date ?at "UTC") ?d] (not [?c ?a ?d]) | :claim/loss | [2]
+          (count ?x) | | [?c :claim/at ?at] [(date ?at "UTC") ?d] [(min #date "2024-03-01" ?d) ?x] | | [1]
+          # W192: a transaction is ordered by its t, however it was found.
+          ?n | | [?tx :audit/note ?n] [(> ?tx 4)] | | [2]
+          ?n | ?t | [?c :claim/bookedIn ?tx] [(<= ?tx ?t)] | 4 | [1]
+          ?n | | (has ?c :claim/bookedIn ?tx) (not [(> ?tx 4)]) | | [1]
+          ?n | | [?tx :audit/note ?n] [(dec ?tx) ?before] [(>= ?before 4)] | | [2]
+          ?n | | [?c :claim/bookedIn ?tx] [_ :claim/number ?t] [(< ?tx ?t)] | | []
+          ?n | | [?c :claim/bookedIn ?tx] [?c :claim/days ?t] [(< ?tx ?t)] | | [1 2]
+          ?n | | [?tx :audit/note ?n] [(< ?tx 1000000000)] | | [1 2]
+          ?n | | [?tx :audit/note ?n] [(> ?tx ?c)] | | [1 2]
+          ?n | ?last | [?tx :audit/note ?n] [(> ?tx ?last)] | 1048576 | [1 2]
+          ?n | ?last | [(> ?c ?last)] | 1048576 | [2]
+          # W193: a stored or built name leads to its entity, in a tuple too.
+          ?n | | [(keyword "stage" "new") ?s] [(tuple "12345" ?s) ?k] [?c :claim/key ?k] | | [1]
+          ?n | | [(tuple :db/ident :stage/new) ?s] [(tuple "12345" ?s) ?k] [?c :claim/key ?k] | | [1]
+          ?n | | [_ :claim/status ?s] [?c :claim/zip ?z] [(tuple ?z ?s) ?k] (not [?c :claim/key ?k]) | | [2]
+          ?n | | [_ :claim/status ?s] (has ?c :claim/stage ?s) | | [1]
+          ?n | | [_ :claim/status ?s] [?c :claim/key ?k] [(last ?k) ?e] [(vector ?e) ?all] [(contains? ?all ?s)] | | [1]
+          ?n | $t | [$t ?a ?v] [?c ?a ?v] | [["claim/zip" "0399"] ["claim/stage" "stage/new"]] | invalid
+          ?n | $t | [$t ?n ?a ?v] (not [?c ?a ?v]) | [[1 "claim/days" 100] [1 "claim/zip" 12345]] | invalid
+          # W195: a clause that matches a number does not change arithmetic on it.
+          ?x | ?k | [?c :claim/days 100] [(/ 100 ?k) ?x] (not [?c :claim/days ?k]) | 8.0M | [12.5M]
+          ?x | ?k | [?c :claim/days 100] [(/ 100 ?k) ?x] (not [?c :claim/paid ?k]) | 8 | [12]
+          ?x | ?k | [(/ 100 ?k) ?x] [?c :claim/days ?k] | "8.0" | [12.5M]
+          ?x | $t | [$t ?k] [(/ 100 ?k) ?x] (or [?c :claim/days ?k] [?c :claim/number ?k]) | [[8.0]] | [12.5]
+          ?x | ?k | [(/ ?k 4) ?x] [?c :claim/paid ?k] | 50 | [12.5M]
+          # W185, W186 and W194: what can never meet is refused.
+          ?n | ?x | [?c :claim/zip ?z] [(contains? ?x ?z)] | ["0399" 12345] | invalid
+          ?n | ?x | [?c :claim/zip ?z] [(get ?x ?z) ?y] | {12345 1} | invalid
+          ?n | ?x | [_ :claim/days ?x] [?c :claim/zip ?z] (not [(= ?z ?x)]) | 8 | invalid
+          ?n | ?x | [?c :claim/days _ _ ?added] [(= ?added ?x)] | "true" | invalid
+          ?n | | [?c :claim/zip ?z] [?c :claim/stage ?s] [(tuple ?s ?z) ?k] [?c :claim/key ?k] | | invalid
+          ?n | | [?c :claim/zip ?z] [(tuple ?z) ?k] (not [?c :claim/key ?k]) | | invalid
+          ?n | | [(clojure.string/split "1 2" " ") ?all] [(contains? ?all ?n)] | | invalid
+          ?n | | [?c :claim/zip ?z] [(subs ?z 0 4) ?x] [(contains? #{1234 "0399"} ?x)] | | invalid
+          ?n | [?a ...] | [(fulltext $ ?a "100") [[?c]]] | [:claim/days :claim/paid] | invalid
+          # An input that the query tells apart is no mistake.
+          ?n | ?x | [?c :claim/loss ?d] [(year ?d) ?y] (or-join [?x ?y] [(= ?x :all)] [(= ?y ?x)]) | "all" | [1 2]
+          ?n | ?x | [(inc ?n) ?y] (or-join [?x ?y] [(ground :all) ?x] [(= ?y ?x)]) | :all | [1 2]
+          ?n | [?x ...] | [(inc ?n) ?y] [(number? ?x)] [(= ?y ?x)] | ["a" 2] | [1]
+          ?l | | [?c :claim/zip ?z] (label ?z ?l) | | ["0399" "12345"]
+          # C217: an attribute and its value may be handed to a rule.
+          ?n | ?v | (has ?c :claim/zip ?v) | "12345" | [1]
+          """)
+  void eachHasItsAnswerByAnyPlan(String find, String in, String where, String args, String answer) {
+    String query =
+        "[:find [%s ...] :in $ %% %s :where [?c :claim/number ?n] %s]"
+            .formatted(find, in == null ? "" : in, where);
+    List<Object> arguments = new ArrayList<>(List.of(RULES));
+    arguments.addAll(Edn.parseAll(args == null ? "" : args));
+    Datalog forced = desk.datalog(Desk.atRandom(new Random(1)));
+    for (int plan = 0; plan < 8; plan++) {
+      try {
+        Answer found =
+            Desk.ask(
+                plan == 0 ? desk.datalog(Steering.NONE) : forced, db, query, arguments.toArray());
+        assertThat(Edn.print(found.toList())).as(where).isEqualTo(answer);
+      } catch (VarveException e) {
+        assertThat(e.code().label()).as("%s: %s", where, e.getMessage()).isEqualTo(answer);
+      }
+    }
+  }
+}
