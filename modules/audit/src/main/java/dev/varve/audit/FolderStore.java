@@ -4,6 +4,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Disk;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +14,11 @@ public record FolderStore(Disk disk) implements ObjectStore {
   @Override
   public byte @Nullable [] get(String name) {
     try {
-      return disk.readAll(name);
+      return disk.readAllUncached(name);
     } catch (NoSuchFileException _) {
       return null;
+    } catch (FileSystemException e) {
+      throw failure("open " + name, e);
     } catch (IOException e) {
       throw new VarveException(ErrorCode.CORRUPT, name + " cannot be read: " + e, e);
     }
@@ -32,11 +35,21 @@ public record FolderStore(Disk disk) implements ObjectStore {
 
   @Override
   public boolean putIfAbsent(String name, byte[] content) {
-    if (get(name) != null) {
+    if (exists(name)) {
       return false;
     }
     put(name, content);
     return true;
+  }
+
+  private boolean exists(String name) {
+    try (Disk.OpenFile _ = disk.open(name)) {
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (IOException e) {
+      throw failure("open " + name, e);
+    }
   }
 
   @Override

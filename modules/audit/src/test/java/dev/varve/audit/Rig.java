@@ -39,6 +39,7 @@ import dev.varve.simhost.SimWorld;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentStore;
+import dev.varve.storage.fitness.Fitness;
 import dev.varve.storage.segment.SegmentClient;
 import dev.varve.transactor.Transactor;
 import dev.varve.transactor.TransactorConfig;
@@ -117,6 +118,13 @@ final class Rig {
     return rig;
   }
 
+  static Rig restored(SimWorld world, RestorePoint point, String name) {
+    Rig child = new Rig(world, name);
+    Restore.checked(point, _ -> {}).into(child.admin, child.cluster, _ -> {});
+    child.start(Role.TRANSACTOR, Role.INDEXER);
+    return child;
+  }
+
   void start(Role... roles) {
     start(node -> List.of(roles).contains(node.role()));
   }
@@ -126,6 +134,7 @@ final class Rig {
       if (chosen.test(node)) {
         SimHost host = world.host(node);
         hosts.put(node.name(), host);
+        Fitness.serve(host, cluster, node.role());
         QuorumClient client = new QuorumClient(host, cluster, LogConfig.defaults());
         SegmentClient segments = new SegmentClient(host, cluster, client.refs());
         if (node.role() == Role.STORAGE) {

@@ -8,6 +8,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -27,31 +28,39 @@ final class LogSubscription implements Subscription {
           ErrorCode.UNAVAILABLE,
           ErrorCode.OVERLOADED,
           ErrorCode.TIMEOUT,
+          ErrorCode.NOT_READY,
           ErrorCode.UNKNOWN_OUTCOME,
           ErrorCode.GONE);
 
-  /** The log opens once the peer has its own writes. Any other refusal means that it has closed. */
-  private static final Set<ErrorCode> BEHIND = EnumSet.of(ErrorCode.NOT_READY);
-
   private static final Duration RETRY = Duration.ofMillis(200);
+
+  /** Bounded, since the listener may be waiting for a lock that the closing thread holds. */
+  private static final Duration LISTENER_PATIENCE = Duration.ofSeconds(5);
+
+  private record Delivery(Thread thread, CompletableFuture<Unit> done) {}
 
   private final Host host;
   private final Connection connection;
+  private final Runnable requireOpen;
   private final Following follower;
   private final Consumer<Transaction> listener;
   private final CompletableFuture<Long> ended;
   private volatile CompletableFuture<Position> waiting = new CompletableFuture<>();
   private volatile boolean closed;
+  private volatile @Nullable Delivery delivery;
   private long deliveredT;
 
+  /** Takes what throws once the connection has closed, which no patience will mend. */
   LogSubscription(
       Host host,
       Connection connection,
+      Runnable requireOpen,
       Following follower,
       long afterT,
       Consumer<Transaction> listener) {
     this.host = host;
     this.connection = connection;
+    this.requireOpen = requireOpen;
     this.follower = follower;
     this.listener = listener;
     this.deliveredT = afterT;
@@ -67,6 +76,14 @@ final class LogSubscription implements Subscription {
   public void close() {
     closed = true;
     waiting.complete(follower.position());
+    Delivery last = delivery;
+    if (last != null && !last.done.isDone() && !last.thread.equals(Thread.currentThread())) {
+      try {
+        host.awaitAtMost(LISTENER_PATIENCE, last.done);
+      } catch (VarveException ignored) {
+        // An interrupt or a closed connection ends the wait. It is closed all the same.
+      }
+    }
   }
 
   private long run() {
@@ -77,28 +94,41 @@ final class LogSubscription implements Subscription {
         host.await(waiting);
       }
       Iterable<Transaction> rest =
-          patiently(
-              BEHIND, () -> connection.log(connection.info().id(), afterT + 1, Long.MAX_VALUE));
+          patiently(() -> connection.log(connection.info().id(), afterT + 1, Long.MAX_VALUE));
       Iterator<Transaction> log = rest == null ? Collections.emptyIterator() : rest.iterator();
       while (!closed && log.hasNext()) {
-        Transaction next = patiently(PASSING, log::next);
+        Transaction next = patiently(log::next);
         if (next != null) {
-          listener.accept(next);
-          deliveredT = next.t();
+          deliver(next);
         }
       }
     }
     return deliveredT;
   }
 
+  /** It is announced first, so either {@link #close} sees it, or it sees that. */
+  private void deliver(Transaction next) {
+    Delivery begun = new Delivery(Thread.currentThread(), new CompletableFuture<>());
+    delivery = begun;
+    try {
+      if (!closed) {
+        listener.accept(next);
+        deliveredT = next.t();
+      }
+    } finally {
+      begun.done.complete(Unit.UNIT);
+    }
+  }
+
   /** Returns null, after a pause, if a read fails for a reason that may pass. */
-  private <T> @Nullable T patiently(Set<ErrorCode> passing, Supplier<T> read) {
+  private <T> @Nullable T patiently(Supplier<T> read) {
     try {
       return read.get();
     } catch (VarveException e) {
-      if (!passing.contains(e.code())) {
+      if (!PASSING.contains(e.code())) {
         throw e;
       }
+      requireOpen.run();
       host.await(host.delay(RETRY));
       return null;
     }

@@ -91,6 +91,13 @@ public final class LogNode implements AutoCloseable {
             OtherCopies.LEGIBLE_GROUP,
             (_, _) -> CompletableFuture.completedFuture(otherCopies.legibleGroup()));
     serveLater(Protocol.FOUND, Acceptor::found);
+    serveLater(
+        Protocol.FIRST_ACCESS,
+        (a, first) -> {
+          CompletableFuture<Registers.Value> held = a.takeFirstAccess(first);
+          refuseRevoked(a.store().refs());
+          return held;
+        });
     serveLater(Protocol.PROMISE, Acceptor::promise);
     serveLater(Protocol.APPEND, Acceptor::append);
     serveCaller(Protocol.TRIM, caller -> (a, t) -> a.trim(caller, t));
@@ -99,6 +106,7 @@ public final class LogNode implements AutoCloseable {
     serveLater(Protocol.COPY, (a, afterT) -> a.reader().copy(afterT, config.copyBytes()));
     AccessVersion access = AccessVersion.of(host);
     serveLater(TailProtocol.READ, (a, read) -> a.reader().read(read).thenCompose(access::release));
+    serveNow(Outsiders.KNOWN, (a, _) -> Outsiders.knownTo(view, a.store()));
     serveNow(Protocol.BEAT, Acceptor::beat);
     serveNow(Protocol.COPY_REF, Acceptor::copyRef);
     serveNow(Protocol.PROBE, (a, _) -> report(a));

@@ -7,6 +7,7 @@ import dev.varve.runtime.Unit;
 import dev.varve.storage.LogStore;
 import dev.varve.storage.LogWriter;
 import dev.varve.storage.Refs;
+import dev.varve.storage.access.AccessList;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailClient;
@@ -28,8 +29,9 @@ public final class QuorumClient {
     QuorumCall.Electorate electorate = new QuorumCall.Electorate(host, view, config);
     TailClient tail = new TailClient(host, cluster);
     this.host = host;
-    this.log = new QuorumLog(electorate, tail);
-    this.refs = new QuorumRefs(electorate, tail);
+    GrowthGuard guard = new GrowthGuard(electorate);
+    this.log = new QuorumLog(electorate, guard, tail, this::clockMicros);
+    this.refs = new QuorumRefs(electorate, guard, tail);
     this.admin = new GroupAdmin(electorate, refs);
   }
 
@@ -62,8 +64,13 @@ public final class QuorumClient {
 
   /** As {@link #found()}, with a last check, which may block, and throws to leave them waiting. */
   public CompletableFuture<Unit> found(Runnable check) {
+    return found(null, check);
+  }
+
+  /** As {@link #found(Runnable)}, and every founder holds this access list before it votes. */
+  public CompletableFuture<Unit> found(@Nullable AccessList access, Runnable check) {
     return host.spawn(() -> {
-      admin.found(check);
+      admin.found(access, check);
       return Unit.UNIT;
     });
   }
@@ -88,6 +95,11 @@ public final class QuorumClient {
     return host.spawn(() -> admin.hasRunSince(voters));
   }
 
+  /** Tells whether a member votes, by a call that it answers only once its journal is synced. */
+  public CompletableFuture<Boolean> votesDurably(Group.Member member) {
+    return admin.votesDurably(member);
+  }
+
   /** Returns the latest time that the clocks of a quorum have reached. */
   public CompletableFuture<Long> clockMicros() {
     return host.spawn(admin::clockMicros);
@@ -109,6 +121,14 @@ public final class QuorumClient {
    */
   public CompletableFuture<Boolean> recoverWithout(String node, Map<String, Long> seen) {
     return host.spawn(() -> admin.recoverWithout(node, seen));
+  }
+
+  /** Records a storage node that is about to be written into the cluster file. */
+  public CompletableFuture<Unit> noteListing(Group.Member node) {
+    return host.spawn(() -> {
+      admin.noteListing(node);
+      return Unit.UNIT;
+    });
   }
 
   /** Records that a storage node has left for good. */

@@ -10,6 +10,7 @@ import dev.varve.quorum.Protocol.Report;
 import dev.varve.quorum.Protocol.Vote;
 import dev.varve.quorum.QuorumCall.Electorate;
 import dev.varve.quorum.QuorumCall.Outcome;
+import dev.varve.runtime.ClockDoubt;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.LogStore;
@@ -20,6 +21,7 @@ import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,16 +32,29 @@ import org.jspecify.annotations.Nullable;
  */
 final class QuorumLog implements LogStore {
   private final Electorate electorate;
+  private final GrowthGuard guard;
   private final Host host;
   private final LogTail tail;
+  private final Supplier<CompletableFuture<Long>> clock;
 
   /** The highest epoch that has stood in the way, perhaps on a member too slow for any quorum. */
   private final AtomicLong obstacle = new AtomicLong();
 
-  QuorumLog(Electorate electorate, LogTail tail) {
+  QuorumLog(
+      Electorate electorate,
+      GrowthGuard guard,
+      LogTail tail,
+      Supplier<CompletableFuture<Long>> clock) {
+    this.guard = guard;
     this.electorate = electorate;
     this.host = electorate.host();
     this.tail = tail;
+    this.clock = clock;
+  }
+
+  @Override
+  public CompletableFuture<Long> clockMicros() {
+    return clock.get();
   }
 
   @Override
@@ -52,8 +67,20 @@ final class QuorumLog implements LogStore {
     return host.spawn(() -> elect(writer, force));
   }
 
+  /** Returns why a node may date no more transactions, if it may not. */
+  static @Nullable VarveException clockFault(Host host) {
+    ClockDoubt.Jump jump = ClockDoubt.of(host).jump();
+    return jump != null && jump.stopsWrites()
+        ? new VarveException(ErrorCode.UNAVAILABLE, jump.describe())
+        : null;
+  }
+
   @Override
   public CompletableFuture<Tenure> tenure() {
+    VarveException fault = clockFault(host);
+    if (fault != null) {
+      return CompletableFuture.failedFuture(fault);
+    }
     return probe(false)
         .thenApply(probes -> {
           long t = probes.replies().stream().mapToLong(r -> r.committed().t()).max().orElse(0);
@@ -82,6 +109,10 @@ final class QuorumLog implements LogStore {
   }
 
   private EpochWriter elect(String name, boolean force) {
+    VarveException fault = clockFault(host);
+    if (fault != null) {
+      throw fault;
+    }
     Claim claim = new Claim(nextEpoch(force), name, host.random().nextLong());
     Outcome<Vote> promises =
         host.await(electorate.ask(Protocol.PROMISE, new Promise(claim, force), Vote::granted));
@@ -116,7 +147,7 @@ final class QuorumLog implements LogStore {
 
   private long nextEpoch(boolean force) {
     long generation = electorate.view().group().generation();
-    Outcome<Report> probes = host.await(probe(force));
+    Outcome<Report> probes = guard.check(host.await(probe(force)));
     electorate.view().requireSameEra();
     if (probes.won()) {
       probes.ayes().forEach(report -> noteObstacle(report.promised()));

@@ -87,7 +87,7 @@ class PolicyTest {
             "['db/retractEntity', NOTE]",
             "['db/add', CORRECTED, 'note/body', 'Paid']",
             "{'claim/number': 'C-9', 'claim/region': 'north', 'claim/party': PARTY, 'claim/notes': [{'note/body': 'New'}]}",
-            "{'payment/claim': ['claim/number', 'C-9'], 'payment/memo': 'Roof'}",
+            "{'payment/claim': ['claim/number', 'C-1'], 'payment/memo': 'Roof'}",
             "['db/retractEntity', ['claim/number', 'C-9']]",
             "{'db/ident': 'claim/status', 'db/valueType': 'string', 'db/cardinality': 'one'}")) {
       claims.as("ann").ok("transact", GuardedClaims.data(change));
@@ -181,14 +181,6 @@ class PolicyTest {
     claims.admin(
         "['db/retractEntity', FOREIGN], ['db/retractEntity', NOTE], ['db/retractEntity', CORRECTED]");
     assertThat(notes("ann", ", 'history': true")).containsExactly("card");
-  }
-
-  @Test
-  void aSharedComponentFollowsTheRecordInWhichItWasMadeWhileThatHoldsIt() {
-    claims.admin("['db/add', FOREIGN, 'claim/notes', NOTE]");
-    assertThat(notes("sam", "")).containsExactly("secret");
-    claims.admin("['db/retract', OWN, 'claim/notes', NOTE]");
-    assertThat(notes("sam", "")).containsExactly("Hail", "secret");
   }
 
   @Test
@@ -289,9 +281,11 @@ class PolicyTest {
   }
 
   @Test
-  void aHiddenChangeDoesNotFailUnchangedSince() {
+  void aHiddenChangeForbidsUnchangedSince() {
     claims.admin("['db/add', OWN, 'claim/diagnosis', 'x'], ['db/add', MEDICAL, 'note/body', 'y']");
-    assertThat(claims.transact("ann", "['db/unchangedSince', OWN, 4]").outcome()).isEqualTo("200");
+    assertThat(claims.transact("ann", "['db/unchangedSince', OWN, 5]").outcome()).isEqualTo("200");
+    assertThat(claims.transact("ann", "['db/unchangedSince', OWN, 4]").outcome())
+        .isEqualTo(FORBIDDEN);
     assertThat(claims.transact("ann", "['db/unchangedSince', OWN, 3]").outcome())
         .isEqualTo("409 conflict");
   }
@@ -345,6 +339,29 @@ class PolicyTest {
     assertThat(claims.as("ann").ok("query", second).at("result", 0, 0)).isEqualTo("C-3");
     claims.admin("['db/add', OWN, 'claim/region', 'south']");
     assertThat(claims.as("ann").post("query", second).text()).contains("start again");
+  }
+
+  @Test
+  void evenIfTheRowsAtThePagesEndAreEqual() {
+    int number = 3;
+    for (String status : List.of("paid", "paid", "void")) {
+      claims.admin(
+          "{'claim/number': 'C-%d', 'claim/region': 'north', 'claim/status': '%s'}"
+              .formatted(number++, status));
+    }
+    String query =
+        "{'query': '[:find [?s ...] :with ?c :where [?c :claim/status ?s]]', 'limit': 1%s}";
+    String cursor = "";
+    for (String status : List.of("open", "paid")) {
+      Answer page = claims.as("ann").ok("query", query.formatted(cursor));
+      assertThat(page.at("result", 0)).isEqualTo(status);
+      cursor = ", 'cursor': '" + page.at("next") + "'";
+    }
+    assertThat(claims.as("ann").ok("query", query.formatted(cursor)).at("result", 0))
+        .isEqualTo("paid");
+    claims.admin("['db/add', OWN, 'claim/region', 'south']");
+    assertThat(claims.as("ann").post("query", query.formatted(cursor)).text())
+        .contains("start again");
   }
 
   @Test

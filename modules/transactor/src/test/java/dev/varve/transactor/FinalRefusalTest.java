@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.varve.index.refusal.RefusalJobs;
 import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.storage.SegmentId;
@@ -23,7 +24,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once a key has been told of a conflict, no call that began before commits. */
 class FinalRefusalTest {
@@ -105,9 +105,6 @@ class FinalRefusalTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C186: the reply is dated by the writer's own clock",
-      withExceptions = AssertionError.class)
   void aRefusalIsRepeatedThoughItsWritersClockWasBehind() {
     rig.a.host.kill();
     rig.b.host.jumpClock(Duration.ofDays(-365));
@@ -168,12 +165,12 @@ class FinalRefusalTest {
   }
 
   @Test
-  void aRefusalThatIsTooLongToKeepIsFinalToo() {
+  void aRefusalThatIsTooLongToKeepIsRepeatedWithoutItsValues() {
     String text = "\"" + "x".repeat(5000) + "\"";
     String swap = "[:db/cas [:claim/number \"C\"] :claim/text " + text + " \"y\"]";
     assertThat(rig.a.relay("long", swap, 0)).isEqualTo("cas");
     rig.a.commit("cause", "{:claim/number \"C\" :claim/text " + text + "}");
-    assertThat(rig.a.relay("long", swap, 0)).isEqualTo("refused-before");
+    assertThat(rig.a.relay("long", swap, 0)).isEqualTo("cas");
   }
 
   @Test
@@ -264,6 +261,24 @@ class FinalRefusalTest {
     rig.failOver();
     assertThat(rig.b.relay("index", index + UNDO, 0)).isEqualTo("forbidden");
     assertThat(rig.b.relay("index", index + UNDO, 1)).isEqualTo("t=4");
+  }
+
+  @Test
+  void aCopyOfAnAdminsForbiddenRequestSavesNothingOnceItWouldBeAllowed() {
+    String guarded =
+        Scripted.call(db -> {
+          if (Scripted.count(db) == 0) {
+            throw new VarveException(ErrorCode.FORBIDDEN, "not yet");
+          }
+          return List.of();
+        });
+    assertThat(rig.outcome(rig.a.forward(rig.admin, "g", guarded, 0))).isEqualTo("forbidden");
+    rig.a.commit("cause", UNDO);
+
+    assertThat(rig.outcome(rig.a.forward(rig.admin, "g", guarded, 0))).isEqualTo("forbidden");
+    assertThat(rig.outcome(rig.a.offer(rig.admin, "g", guarded, waited())))
+        .isEqualTo("unavailable");
+    assertThat(rig.outcome(rig.a.forward(rig.admin, "g", guarded, 1))).isEqualTo("t=4");
   }
 
   @Test

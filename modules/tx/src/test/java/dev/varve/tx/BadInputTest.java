@@ -164,4 +164,20 @@ class BadInputTest {
     assertThatThrownBy(() -> speculate.apply("[:db/add 2097152 :claim/amount 1]"))
         .hasMessageContaining("has never existed");
   }
+
+  @Test
+  void anAmountWithThousandsSeparatorsIsRefused() {
+    int id = ledger.db().attribute("claim/code").id();
+    assertThat(ledger.refusal("{:claim/amount 1," + id + ",500}"))
+        .startsWith("invalid")
+        .contains("thousands separators");
+  }
+
+  @Test
+  void anEmptyKeyIsRefused() {
+    for (String key : List.of("", " ")) {
+      assertThat(ledger.failure(Ledger.request("").withKey(key)))
+          .hasMessageContaining("key is empty");
+    }
+  }
 }
