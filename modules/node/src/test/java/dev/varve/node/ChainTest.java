@@ -29,6 +29,20 @@ class ChainTest {
     }
   }
 
+  @Test
+  void aCallbackMayReadTheDatabaseWithItsTransaction(@TempDir Path dir) {
+    try (Connection varve = Embedded.open(dir)) {
+      for (long t = 1; t <= 10; t++) {
+        assertThat(
+                varve
+                    .transactAsync(TxRequest.of(List.of()), null, LIMIT)
+                    .thenApply(_ -> varve.db().t())
+                    .join())
+            .isEqualTo(t);
+      }
+    }
+  }
+
   private static TxRequest after(String key) {
     return TxRequest.of(List.of(Map.of("db/id", List.of("db/txKey", key))));
   }

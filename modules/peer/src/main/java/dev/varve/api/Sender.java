@@ -2,7 +2,6 @@ package dev.varve.api;
 
 import dev.varve.model.Viewer;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -14,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param database the one that the request's ids and numbers come from. Without it, that in the
  *     connection's settings counts
  * @param age how long ago the client may have sent it. If its key was refused since, it fails as
- *     {@code UNAVAILABLE}. Beside an attempt it only tells whether a token had expired by then
+ *     {@code UNAVAILABLE}. Beside an attempt it only tells whether an admin's token had expired by
+ *     then
  * @param attempt the client's count, if the request came by a way that may deliver it late or
  *     twice. Once its key has been refused, only a higher attempt commits
  * @param tokenHash the SHA-256 in hex of the client's token, which saves nothing once the cluster
  *     has revoked it. It counts only beside an attempt
  * @param viewer whose rights the transaction has, if not all. See {@link Connection#as}
- * @param expires when the client's token does. The writer judges that by its own clock too
  */
 public record Sender(
     @Nullable String client,
@@ -29,8 +28,7 @@ public record Sender(
     Duration age,
     @Nullable Long attempt,
     @Nullable String tokenHash,
-    @Nullable Viewer viewer,
-    @Nullable Instant expires) {
+    @Nullable Viewer viewer) {
   /** This process itself. */
   public static final Sender SELF = new Sender(null, null, null, Duration.ZERO);
 
@@ -61,20 +59,8 @@ public record Sender(
     this(client, adminToken, database, age, attempt, tokenHash, null);
   }
 
-  /** Makes one whose client's token does not expire. */
-  public Sender(
-      @Nullable String client,
-      @Nullable String adminToken,
-      @Nullable UUID database,
-      Duration age,
-      @Nullable Long attempt,
-      @Nullable String tokenHash,
-      @Nullable Viewer viewer) {
-    this(client, adminToken, database, age, attempt, tokenHash, viewer, null);
-  }
-
   public Sender withViewer(Viewer other) {
-    return new Sender(other.name(), adminToken, database, age, attempt, tokenHash, other, expires);
+    return new Sender(other.name(), adminToken, database, age, attempt, tokenHash, other);
   }
 
   @Override

@@ -48,6 +48,11 @@ public interface SegmentStore extends SegmentReader {
   /** Returns the jobs that have a segment on any node that answers. */
   CompletableFuture<List<SegmentId.Job>> jobs();
 
+  /** As {@link #jobs}, but fails unless every node answers. */
+  default CompletableFuture<List<SegmentId.Job>> everyJob() {
+    return jobs();
+  }
+
   /**
    * Deletes these jobs' segments from every node that answers. They must have been tombstoned. If
    * none answers this is {@code UNAVAILABLE}, though some may have deleted. Repeating is harmless.

@@ -80,6 +80,7 @@ final class Applier implements AutoCloseable {
   private final Retries retries;
   private final RefusalGuard guard;
   private final RevokedTokens tokens;
+  private final Releases releases;
   private final TransactorConfig config;
   private final Consumer<Throwable> fail;
   private final Loop loop;
@@ -106,6 +107,7 @@ final class Applier implements AutoCloseable {
       Retries retries,
       RefusalGuard guard,
       RevokedTokens tokens,
+      Releases releases,
       TransactorConfig config,
       Consumer<Throwable> fail) {
     this.host = host;
@@ -117,6 +119,7 @@ final class Applier implements AutoCloseable {
     this.retries = retries;
     this.guard = guard;
     this.tokens = tokens;
+    this.releases = releases;
     this.config = config;
     this.fail = fail;
     this.position = committer.committed();
@@ -515,6 +518,7 @@ final class Applier implements AutoCloseable {
       outcome = applyRules(attempt, after);
       if (outcome.changedRules()) {
         requireNoOldPeers(outcome.frame());
+        requireNoOldNodes(attempt, outcome.frame());
       }
     } catch (VarveException e) {
       if (!Verdicts.isVerdict(e)) {
@@ -556,6 +560,24 @@ final class Applier implements AutoCloseable {
     }
   }
 
+  /** A standby that cannot read the log would take the lease, and write nothing. */
+  private void requireNoOldNodes(Attempt attempt, Frame frame) {
+    if (!Releases.bringsDates(frame)) {
+      return;
+    }
+    if (attempt.oldNodes == null) {
+      attempt.oldNodes = releases.withoutDates();
+    }
+    if (!attempt.oldNodes.isDone()) {
+      throw new NotPrepared();
+    }
+    List<String> old = attempt.oldNodes.join();
+    if (!old.isEmpty()) {
+      throw VarveException.invalid(
+          "dates need a newer release: upgrade " + String.join(", ", old) + " first");
+    }
+  }
+
   /** A peer that knows no rights would go on showing the past to every token. */
   private void requireNoOldPeers(Frame frame) {
     if (!tokens.shutsOutOldPeers() && RightsSchema.isEnabledBy(frame)) {
@@ -570,10 +592,6 @@ final class Applier implements AutoCloseable {
     if (attempt.author.isRevoked().getAsBoolean()) {
       // Not final: the same request may be on its way through another peer.
       throw new VarveException(ErrorCode.UNAVAILABLE, "its sender's credentials have been revoked");
-    }
-    if (attempt.sending.wasExpired()) {
-      throw new VarveException(
-          ErrorCode.UNAUTHORIZED, "the token has expired by the writer's clock");
     }
     String tokenHash = attempt.sending.tokenHash();
     if (tokenHash == null) {

@@ -8,6 +8,7 @@ import dev.varve.tx.Author;
 import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.rules.Draft;
 import dev.varve.tx.rules.Plan;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +73,9 @@ final class Attempt implements Applier.Work {
 
   /** Whether the serial stage has found that it needs its admin's token checked. */
   boolean wantsAdmin;
+
+  /** The nodes that could not read it, if the serial stage has had to ask. */
+  @Nullable CompletableFuture<List<String>> oldNodes;
 
   /** How often the serial stage has sent it back to be prepared on the database of its turn. */
   int turnsMissed;

@@ -74,6 +74,14 @@ final class FailureDetector {
   /** Peers that each reach another transactor must not keep both from writing. */
   private static final long REVOKE_PACE_NS = Duration.ofSeconds(3).toNanos();
 
+  /**
+   * How long peers' complaints do not count against a new writer that cannot be asked. It doubles
+   * while takeovers follow one another.
+   */
+  private static final long FIRST_RESPITE_NS = Duration.ofSeconds(5).toNanos();
+
+  private static final long LONGEST_RESPITE_NS = Duration.ofSeconds(20).toNanos();
+
   /** A standby that cannot take over must not keep this writer stepping down. */
   private static final long HAND_BACK_PACE_NS = Duration.ofSeconds(20).toNanos();
 
@@ -120,6 +128,9 @@ final class FailureDetector {
   private long lastT;
   private long idleSinceNs;
   private long lookedNs;
+  private boolean hasWritten;
+  private long replacedNs;
+  private long respiteNs;
   private boolean missed;
   private long handedBackNs;
   private long reachedNs;
@@ -260,6 +271,7 @@ final class FailureDetector {
 
   /** Forgets what it knows, since this transactor has become the writer. */
   synchronized void acquired() {
+    hasWritten = true;
     writer = null;
     free = false;
     namesake = false;
@@ -318,6 +330,11 @@ final class FailureDetector {
       free = false;
       if (named != null && named != writer) {
         forget(named);
+        if (writer != null || hasWritten) {
+          boolean wasCalm = nowNs - replacedNs > 3 * LONGEST_RESPITE_NS;
+          respiteNs = Math.clamp(wasCalm ? 0 : 2 * respiteNs, FIRST_RESPITE_NS, LONGEST_RESPITE_NS);
+          replacedNs = nowNs;
+        }
       }
       writer = named;
       return null;
@@ -465,7 +482,9 @@ final class FailureDetector {
    */
   private synchronized boolean isIdle(Other other) {
     Standing standing = other.standing;
-    return isLogIdle() && !(standing != null && standing.busy() && isFresh(other));
+    boolean isHeard = standing != null && isFresh(other);
+    boolean mayBeBeginning = !isHeard && host.nowNs() - replacedNs < respiteNs;
+    return isLogIdle() && !mayBeBeginning && !(standing != null && isHeard && standing.busy());
   }
 
   private synchronized boolean isLogIdle() {

@@ -85,8 +85,7 @@ final class Offers {
       @Nullable String tokenHash) {
     return offer(
         caller,
-        new TxProtocol.Sent(
-            offer, viewer, attempt, adminToken, tokenHash, Long.MAX_VALUE, TxProtocol.Call.UNKNOWN),
+        new TxProtocol.Sent(offer, viewer, attempt, adminToken, tokenHash, TxProtocol.Call.UNKNOWN),
         false);
   }
 
@@ -106,7 +105,6 @@ final class Offers {
             sent.call(),
             isOnlyOffer,
             sent.tokenHash(),
-            host.wallMicros() - sent.call().ageNs() / 1000 >= sent.expiresMicros(),
             secret == null ? null : () -> requireAdmin(secret, beganNs));
     return writing.offer(sent.offer(), sent.attempt(), author, sending, informed);
   }

@@ -266,6 +266,9 @@ final class Preparation {
 
   /** Rehearses one that the serial stage has sent back. Functions that refused it run again. */
   void rehearseInTurn(Attempt attempt) {
+    if (attempt.oldNodes != null) {
+      host.await(attempt.oldNodes);
+    }
     Plan plan = attempt.plan;
     if (plan != null
         && plan.refusal() != null

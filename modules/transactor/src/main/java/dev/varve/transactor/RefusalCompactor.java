@@ -69,6 +69,10 @@ final class RefusalCompactor {
   private final Map<Long, ReplyTable> growing = new HashMap<>();
 
   private Set<SegmentId.Job> unusedBefore = Set.of();
+
+  /** While the list is incomplete, only these tables of keys are known to be needless. */
+  private final Set<SegmentId.Job> mergedAway = new HashSet<>();
+
   private boolean hasFilters;
 
   RefusalCompactor(
@@ -138,11 +142,24 @@ final class RefusalCompactor {
       keys.add(new KeyTable(merge.output.job(), merge.keys));
       tables.publish(withKeys(keys));
       merges.remove(merge);
+      if (tables.isIncomplete()) {
+        merge.inputs.forEach(input -> mergedAway.add(input.job()));
+      }
     } else {
       host.await(host.spawnHeavy("merge-refusals", () -> writeNextPart(merge)));
     }
     hasFilters = !merge.isWritten();
     return true;
+  }
+
+  /** Lists any tables that a recovery has left with keepers which were silent. */
+  void takeBack() {
+    if (tables.isIncomplete()) {
+      Set<SegmentId.Job> own = new HashSet<>(mergedAway);
+      merges.forEach(merge -> own.add(merge.output.job()));
+      hasFilters = false;
+      tables.takeBack(own);
+    }
   }
 
   /**
@@ -162,7 +179,10 @@ final class RefusalCompactor {
         found.stream().filter(job -> job.holdsRefusals() && !used.contains(job)).toList();
     List<SegmentId.Job> due =
         unused.stream()
-            .filter(job -> !RefusalJobs.isKeyTable(job) || unusedBefore.contains(job))
+            .filter(job ->
+                !RefusalJobs.isKeyTable(job)
+                    || (unusedBefore.contains(job)
+                        && (!tables.isIncomplete() || mergedAway.contains(job))))
             .toList();
     unusedBefore = new HashSet<>(unused);
     if (!due.isEmpty() || replies.size() < before.replies().size()) {

@@ -16,6 +16,8 @@ import dev.varve.storage.SegmentReader.Priority;
 import dev.varve.storage.SegmentStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -38,7 +40,7 @@ final class RefusalTables {
         host.metrics()
             .counter("transactor_refusal_fetches", "Keys that were looked for in stored refusals");
     this.listed = refs.takeOver(RefusalRefs.TABLES);
-    if (listed.recoveries() != refs.recoveries()) {
+    if (isIncomplete() && listed.recoveries() != ~refs.recoveries()) {
       relist();
     }
   }
@@ -130,13 +132,56 @@ final class RefusalTables {
       }
     }
     for (SegmentId.Job job : host.await(store.jobs())) {
-      if (RefusalJobs.isKeyTable(job)
-          && keys.stream().noneMatch(table -> table.job().equals(job))
+      if (isUnlisted(job, keys)
           && host.await(store.unseen(KeyTable.found(job).segments())).isEmpty()) {
         keys.add(KeyTable.found(job));
       }
     }
-    publish(new Tables(listed.firstPage(), refs.recoveries(), keys, listed.replies()));
+    // The complement says that this much is done, and that silent keepers may have more.
+    publish(new Tables(listed.firstPage(), ~refs.recoveries(), keys, listed.replies()));
+  }
+
+  /**
+   * Tells whether a keeper that has been silent since a recovery may have a table that it lacks.
+   */
+  boolean isIncomplete() {
+    return listed.recoveries() != refs.recoveries();
+  }
+
+  /**
+   * Lists the tables of keepers that have returned since. Blocks.
+   *
+   * @param own the tables that this writer is making, or has merged away
+   */
+  void takeBack(Set<SegmentId.Job> own) {
+    List<SegmentId.Job> all =
+        host.await(store.everyJob().thenApply(Optional::of).exceptionally(_ -> Optional.empty()))
+            .orElse(null);
+    boolean isComplete = all != null;
+    List<KeyTable> keys = new ArrayList<>(listed.keys());
+    for (SegmentId.Job job : all == null ? host.await(store.jobs()) : all) {
+      if (isUnlisted(job, keys) && !own.contains(job)) {
+        KeyTable table = KeyTable.found(job);
+        // A lone copy may be left of a table that was deleted. If not, repair will make another.
+        if (host.await(store.checkCopies(table.segments()))) {
+          keys.add(table);
+        } else {
+          isComplete = isComplete && table.segments().stream().anyMatch(this::isGone);
+        }
+      }
+    }
+    if (isComplete || keys.size() > listed.keys().size()) {
+      publish(
+          new Tables(
+              listed.firstPage(),
+              isComplete ? refs.recoveries() : listed.recoveries(),
+              keys,
+              listed.replies()));
+    }
+  }
+
+  private static boolean isUnlisted(SegmentId.Job job, List<KeyTable> keys) {
+    return RefusalJobs.isKeyTable(job) && keys.stream().noneMatch(table -> table.job().equals(job));
   }
 
   /** Throws if keepers that may have it do not answer. */

@@ -275,6 +275,7 @@ final class Refusals implements AutoCloseable {
     }
     sweptNs = host.nowNs();
     compactor.sweep(this::secretsInUse);
+    compactor.takeBack();
     return true;
   }
 

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isOnlyOffer whether it has all its sender's rights, so that any verdict binds every copy
  * @param tokenHash that of the token which its client showed
- * @param wasExpired whether that had expired when the call began. Its peer's clock may be slow
  * @param adminCheck fails unless the admin's token with which it came is good. That takes a call to
  *     the log group, so it is made only for a request that needs the role
  */
@@ -18,8 +17,7 @@ record Sending(
     TxProtocol.Call call,
     boolean isOnlyOffer,
     @Nullable String tokenHash,
-    boolean wasExpired,
     @Nullable Supplier<CompletableFuture<?>> adminCheck) {
   /** That of an import's transactions. */
-  static final Sending PLAIN = new Sending(TxProtocol.Call.UNKNOWN, true, null, false, null);
+  static final Sending PLAIN = new Sending(TxProtocol.Call.UNKNOWN, true, null, null);
 }

@@ -60,6 +60,9 @@ public final class Transactor implements AutoCloseable {
   /** How long a writer that was at fault lets others go first. */
   private static final Duration STEP_ASIDE = Duration.ofSeconds(2);
 
+  /** How long a new writer counts as busy while it gets ready, so that it is not taken for idle. */
+  private static final Duration TIME_TO_BEGIN = Duration.ofSeconds(20);
+
   private static final int ROUNDS_WHILE_GROWING = 4;
 
   private static final Duration KEEP_IN_TOUCH_EVERY = Duration.ofSeconds(2);
@@ -92,7 +95,9 @@ public final class Transactor implements AutoCloseable {
   private volatile @Nullable WriterTerm term;
   private volatile @Nullable LiveDb current;
   private volatile @Nullable WarmUp warmUp;
+  private volatile boolean isFollowing;
   private volatile boolean holdsEpoch;
+  private volatile long acquiredNs;
   private volatile Supplier<Position> committed = () -> Position.start(false);
 
   /** The last thing that kept this transactor from writing, which may be trouble with storage. */
@@ -187,6 +192,9 @@ public final class Transactor implements AutoCloseable {
     network.serve(TxProtocol.STANDING, (_, _) -> CompletableFuture.completedFuture(standing()));
     network.serve(
         TxProtocol.INDEXED, (_, _) -> CompletableFuture.completedFuture(measure(LiveDb::indexedT)));
+    network.serve(
+        TxProtocol.REACHES_KEEPERS,
+        (_, _) -> KeeperWatch.reachesAny(segments).thenApply(reaches -> reaches && isFollowing));
     network.serve(TxProtocol.SYNC, (_, _) -> writing().sync());
     network.serve(TxProtocol.GO_LIVE, (_, _) -> writing().goLive());
     network.serve(TxProtocol.TAKE_OVER, (_, _) -> takeOver("an operator asked"));
@@ -233,7 +241,9 @@ public final class Transactor implements AutoCloseable {
         holdsEpoch,
         isWarm(),
         current != null && !committed.get().live(),
-        writing != null && writing.isBusy(),
+        writing == null
+            ? holdsEpoch && host.nowNs() - acquiredNs < TIME_TO_BEGIN.toNanos()
+            : writing.isBusy(),
         extensions);
   }
 
@@ -411,8 +421,10 @@ public final class Transactor implements AutoCloseable {
     current = live;
     warmUp = warming;
     warming.start();
+    isFollowing = true;
     try (warming;
         LogWriter writer = acquire(notBeforeNs, follower)) {
+      acquiredNs = host.nowNs();
       holdsEpoch = true;
       Position start = writer.start().max(opened.root().indexed());
       CompletableFuture<VarveException> ended = writer.ended().copy();
@@ -443,7 +455,17 @@ public final class Transactor implements AutoCloseable {
         try (refusals;
             Applier applier =
                 new Applier(
-                    host, database, live, rules, committer, retries, guard, tokens, config, fail);
+                    host,
+                    database,
+                    live,
+                    rules,
+                    committer,
+                    retries,
+                    guard,
+                    tokens,
+                    new Releases(host, cluster),
+                    config,
+                    fail);
             SlowAnswers slow = new SlowAnswers(host, this::background, LOG::warn)) {
           refusals.startUpkeep();
           return write(
@@ -467,6 +489,7 @@ public final class Transactor implements AutoCloseable {
       }
     } finally {
       holdsEpoch = false;
+      isFollowing = false;
       follower.stop();
     }
   }
@@ -543,13 +566,14 @@ public final class Transactor implements AutoCloseable {
     answerTakeOver(request -> request.complete(begun.epoch()));
     try {
       Adopter adopter = new Adopter(host, cluster, stored, applier, measure(LiveDb::indexedT));
+      KeeperWatch keepers = new KeeperWatch(host, cluster, segments);
       while (!ended.isDone() && !closing.isDone()) {
         if (applier.isStalled()) {
           return new VarveException(
               ErrorCode.INTERNAL, "one transaction has run for more than " + config.stallLimit());
         }
         Optional.ofNullable(begun.shortfall()).ifPresent(handover::offer);
-        Optional<String> better = adopter.step().or(detector::betterWriter);
+        Optional<String> better = adopter.step().or(keepers::step).or(detector::betterWriter);
         if (better.isPresent()) {
           host.await(atMost(DRAIN_LIMIT, CompletableFuture.anyOf(begun.drain(), ended)));
           return VarveException.invalid(better.get());

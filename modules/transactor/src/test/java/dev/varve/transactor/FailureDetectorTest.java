@@ -18,17 +18,18 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** A standby named a, while storage says that the lease is held under that name. */
+/** A standby named a, while storage says that the lease is held, by default under that name. */
 class FailureDetectorTest {
   private final SimWorld world = new SimWorld(1);
   private final SimHost host = world.host("a", Role.TRANSACTOR);
   private final List<String> suspected = new ArrayList<>();
+  private String holder = "a";
   private long t;
 
   private final class Storage implements LogStore {
     @Override
     public CompletableFuture<Tenure> tenure() {
-      return CompletableFuture.completedFuture(new Tenure("a", t));
+      return CompletableFuture.completedFuture(new Tenure(holder, t));
     }
 
     @Override
@@ -55,9 +56,24 @@ class FailureDetectorTest {
   private final FailureDetector lookout =
       new FailureDetector(
           host,
-          new Cluster(new UUID(0, 1), List.of(Rig.node("a"))),
+          new Cluster(new UUID(0, 1), List.of(Rig.node("a"), Rig.node("b"))),
           new Storage(),
           () -> new TxProtocol.Standing(0, false, true, false, false, List.of()));
+
+  FailureDetectorTest() {
+    world.host(Rig.node("b"));
+    world.network().partition(List.of("a"), List.of("b"));
+  }
+
+  @Test
+  void aSuccessorThatCannotBeAskedHasTimeToBegin() {
+    lookout.acquired();
+    holder = "b";
+    watch(true, 0);
+    assertThat(suspected).isEmpty();
+    watch(true, 0);
+    assertThat(suspected).contains("b UNREACHABLE");
+  }
 
   @Test
   void theOneThatPeersCallEndsTheLeaseOfAnIdleNamesake() {
@@ -82,7 +98,7 @@ class FailureDetectorTest {
       t += savedEachRound;
       world.await(lookout.look());
       if (hailed) {
-        lookout.hailed(new TxProtocol.Hail(List.of()));
+        lookout.hailed(new TxProtocol.Hail(List.of("b")));
       }
       world.runFor(Duration.ofMillis(100));
     }

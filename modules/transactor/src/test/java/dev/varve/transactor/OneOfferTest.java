@@ -3,17 +3,18 @@ package dev.varve.transactor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Sender;
-import dev.varve.model.Instants;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
+import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.protocol.TxProtocol;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -53,16 +54,6 @@ class OneOfferTest {
     assertThat(send(admin, "new", other)).isEqualTo("unauthorized");
     rig.a.tokens.expiredFor = Duration.ZERO;
     assertThat(send(admin, "new", other)).isEqualTo("t=4");
-  }
-
-  @Test
-  void theWriterJudgesTheExpiryOfAnOrdinaryTokenToo() {
-    Instant expires = Instants.ofMicros(rig.peer.wallMicros()).plusSeconds(1);
-    Sender sender = new Sender("client", null, null, Duration.ZERO, 0L, Rig.TOKEN, null, expires);
-    assertThat(send(sender, "saved", "")).isEqualTo("t=3");
-    rig.run(2000);
-    assertThat(send(sender, "saved", "")).isEqualTo("t=3");
-    assertThat(send(sender, "new", "")).isEqualTo("unauthorized");
   }
 
   @Test
@@ -152,6 +143,23 @@ class OneOfferTest {
     client.send(Sender.SELF, "0", after("later"), Duration.ofSeconds(1));
     rig.run(100);
     assertThat(send(Sender.SELF, "1", after("0"))).isEqualTo("unavailable");
+  }
+
+  @Test
+  void theFirstDateWaitsUntilEveryNodeCanReadIt() {
+    String date = "{:db/ident :claim/day :db/valueType :date :db/cardinality :one}";
+    rig.b
+        .host
+        .network()
+        .serve(
+            AccessVersion.TELL,
+            (_, _) -> {
+              throw new VarveException(ErrorCode.UNAVAILABLE, "b is not serving access.version");
+            });
+    assertThat(send(Sender.SELF, "k", date)).isEqualTo("invalid");
+    rig.b.host.kill();
+    rig.restart("b");
+    assertThat(send(Sender.SELF, "k", date)).isEqualTo("t=3");
   }
 
   /** Such a peer says which transactions a restore has lost: here 2 to 9. */

@@ -49,6 +49,7 @@ class RefusalsTest {
 
   private double refFailures;
   private double segmentFailures;
+  private boolean keepersAreSilent;
   private long recoveries;
   private long epoch;
 
@@ -136,6 +137,28 @@ class RefusalsTest {
     assertKnowsAll(takeOver());
   }
 
+  @Test
+  void aRecoveryTakesBackTheTablesOfKeepersThatWereSilent() {
+    Refusals writer = takeOver();
+    RefReader.Ref early = refs.read(RefusalRefs.TABLES.name()).join();
+    refuseInTurn(writer, 0, 3000);
+    world.runFor(Duration.ofSeconds(30));
+    writer.close();
+    refs.putBack(RefusalRefs.TABLES.name(), early);
+    recoveries++;
+
+    keepersAreSilent = true;
+    takeOver().close();
+    Refusals next = takeOver();
+    world.runFor(Duration.ofSeconds(30));
+    keepersAreSilent = false;
+    world.runFor(Duration.ofSeconds(30));
+
+    assertKnowsAll(next);
+    assertThat(RefusalRefs.TABLES.decode(refs.read(RefusalRefs.TABLES.name()).join()).recoveries())
+        .isOne();
+  }
+
   /** One keeper missed the deletion of a table that had been merged. */
   @Test
   void aRecoveryDropsATableOfWhichOnlyTheFirstPartIsLeft() {
@@ -202,8 +225,12 @@ class RefusalsTest {
           if (method.getName().equals("recoveries")) {
             return recoveries;
           }
+          if (keepersAreSilent && method.getName().equals("jobs")) {
+            return CompletableFuture.completedFuture(List.of());
+          }
           boolean fails =
-              random.nextDouble() < (type == Refs.class ? refFailures : segmentFailures);
+              (keepersAreSilent && method.getName().equals("everyJob"))
+                  || random.nextDouble() < (type == Refs.class ? refFailures : segmentFailures);
           boolean arrives = !fails || (segmentFailures < 1 && random.nextBoolean());
           Duration way = Duration.ofMillis(random.nextInt(fails ? 3000 : 6));
           CompletableFuture<Object> call =

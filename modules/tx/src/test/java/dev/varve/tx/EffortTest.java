@@ -131,6 +131,21 @@ class EffortTest {
     assertThat(serial.facts).isLessThan(60);
   }
 
+  @Test
+  void aRetractionThatHasNotSearchedTheTuplesIsSentBackToo() {
+    ledger.tx(
+        "{:db/ident :claim/pair :db/valueType :tuple :db/tupleTypes [:db.type/ref :db.type/long] :db/cardinality :one}");
+    ledger.tx("{:claim/code 1}");
+    ledger.tx(many(11_000, i -> "{:claim/pair [1048576 " + i + "]}"));
+    Plan plan = plan("[:db/retractEntity 2097152]");
+    plan.surveys.mustBeAhead = true;
+    assertThatThrownBy(() -> apply(plan)).isInstanceOf(NotPrepared.class);
+    ledger.rules.rehearse(ledger.db(), plan, ledger.recent);
+    plan.surveys.mustBeAhead = true;
+    assertThat(apply(plan).datomCount()).isPositive();
+    assertThat(serial.facts).isLessThan(60);
+  }
+
   private static Ledger writerWith(int values, long presentBytes) {
     Ledger writer = new Ledger(true, presentBytes);
     writer.tx(Ledger.CLAIMS);

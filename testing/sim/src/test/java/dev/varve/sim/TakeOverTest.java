@@ -37,6 +37,20 @@ class TakeOverTest {
   }
 
   @Test
+  void aWriterThatReachesNoKeeperIsReplacedThoughNothingCommits() {
+    Stage.play(stage -> {
+      stage.world.runFor(Duration.ofSeconds(30));
+      String next = stage.standby(Role.TRANSACTOR);
+      String writer = stage.active(Role.TRANSACTOR);
+      SimNetwork.Trap cut =
+          stage.network.drop(m -> m.from().equals(writer) && m.rpc().startsWith("segments."));
+      stage.world.runFor(Duration.ofSeconds(45));
+      assertThat(stage.active(Role.TRANSACTOR)).isEqualTo(next);
+      cut.close();
+    });
+  }
+
+  @Test
   void aWriterThatOnlyOnePeerAndItsStandbyCannotReachStays() {
     Stage.play(stage -> {
       String writer = stage.active(Role.TRANSACTOR);

@@ -15,13 +15,11 @@ import dev.varve.runtime.Unit;
 import dev.varve.tx.protocol.NamedKeys;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Base64;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -76,12 +74,32 @@ public final class WriterClient implements AutoCloseable {
   /** Commits a transaction, giving it a key if it has none. */
   public CompletableFuture<TxResult> transact(
       TxRequest request, @Nullable String onBehalfOf, Duration timeout) {
-    return transactFor(new Sender(onBehalfOf, null, null, Duration.ZERO), request, timeout);
+    return new Write(new Sender(onBehalfOf, null, null, Duration.ZERO), request, timeout).start();
   }
 
+  /**
+   * As {@link #transact}, for an application, whose callbacks must not run on the network's thread.
+   * Whoever fails the future ends the call.
+   */
   public CompletableFuture<TxResult> transactFor(
       Sender sender, TxRequest request, Duration timeout) {
-    return new Write(sender, request, timeout).start();
+    CompletableFuture<TxResult> answer = new Write(sender, request, timeout).start();
+    if (answer.isDone()) {
+      return answer;
+    }
+    CompletableFuture<TxResult> told = new CompletableFuture<>();
+    answer.whenComplete((result, failure) -> {
+      BooleanSupplier tell =
+          () -> failure == null ? told.complete(result) : told.completeExceptionally(failure);
+      // A host that is closing starts no task.
+      host.spawn(tell::getAsBoolean).exceptionally(unused -> tell.getAsBoolean());
+    });
+    told.whenComplete((unused, failure) -> {
+      if (failure != null) {
+        answer.completeExceptionally(failure);
+      }
+    });
+    return told;
   }
 
   /** Commits a transaction and waits for it. An interrupt ends the call, as its timeout would. */
@@ -183,7 +201,6 @@ public final class WriterClient implements AutoCloseable {
     private TxProtocol.Sent sent(
         TxProtocol.Ticket ticket, long waitedNs, List<TxProtocol.Pending> after) {
       long ageNs = sender.age().toNanos() + waitedNs;
-      Instant expires = sender.expires();
       String tokenHash =
           sender.attempt() == null && sender.viewer() == null ? null : sender.tokenHash();
       // Until rights are enabled, all tokens may hear one another's refusals.
@@ -195,9 +212,6 @@ public final class WriterClient implements AutoCloseable {
           sender.attempt(),
           sender.adminToken(),
           tokenHash,
-          expires == null
-              ? Long.MAX_VALUE
-              : TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, expires)),
           new TxProtocol.Call(exchange.startNs, ageNs, exchange.remainingNs(), after));
     }
   }

@@ -111,15 +111,7 @@ final class Api {
             ? Duration.ZERO
             : Duration.between(expires, now).plusSeconds(1);
     Sender sender =
-        new Sender(
-            client.name(),
-            client.adminSecret(),
-            database,
-            age,
-            attempt,
-            client.tokenHash(),
-            null,
-            expires);
+        new Sender(client.name(), client.adminSecret(), database, age, attempt, client.tokenHash());
     return await(connection.transactFor(sender, transaction, request.timeout()), request);
   }
 

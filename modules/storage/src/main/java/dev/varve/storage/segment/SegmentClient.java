@@ -348,9 +348,24 @@ public final class SegmentClient implements SegmentStore {
 
   @Override
   public CompletableFuture<List<SegmentId.Job>> jobs() {
-    return askAll(SegmentProtocol.JOBS, Unit.UNIT)
-        .thenApply(replies ->
-            replies.stream().flatMap(reply -> reply.jobs().stream()).distinct().toList());
+    return askAll(SegmentProtocol.JOBS, Unit.UNIT).thenApply(SegmentClient::jobsIn);
+  }
+
+  @Override
+  public CompletableFuture<List<SegmentId.Job>> everyJob() {
+    roster.refresh();
+    return collect(
+            roster.keepers().all().stream()
+                .map(keeper ->
+                    brieflyIfDown(
+                        keeper,
+                        roster.call(keeper, SegmentProtocol.JOBS, Unit.UNIT, config.callTimeout())))
+                .toList())
+        .thenApply(SegmentClient::jobsIn);
+  }
+
+  private static List<SegmentId.Job> jobsIn(List<SegmentProtocol.Jobs> replies) {
+    return replies.stream().flatMap(reply -> reply.jobs().stream()).distinct().toList();
   }
 
   @Override

@@ -85,7 +85,6 @@ public final class TxProtocol {
    * @param attempt as in {@link Relayed}, or null if the request cannot arrive late or twice
    * @param adminToken a secret, which the writer checks if the request turns out to need the role
    * @param tokenHash as in {@link Forwarded}
-   * @param expiresMicros when that token expires, or {@link Long#MAX_VALUE}
    */
   public record Sent(
       Offer offer,
@@ -93,7 +92,6 @@ public final class TxProtocol {
       @Nullable Long attempt,
       @Nullable String adminToken,
       @Nullable String tokenHash,
-      long expiresMicros,
       Call call) {
     @Override
     public String toString() {
@@ -211,7 +209,7 @@ public final class TxProtocol {
    * @param writing whether it holds an epoch, as far as it knows
    * @param warm whether it has the current values of what is being written
    * @param importing whether the database is, in which case no transactor warms up
-   * @param busy whether it has requests that it has not answered
+   * @param busy whether it has requests that it has not answered, or is about to begin writing
    * @param extensions the functions and predicates on its class path
    */
   public record Standing(
@@ -250,6 +248,10 @@ public final class TxProtocol {
   /** Returns at once where the runs that a transactor has opened end. */
   public static final Rpc<Unit, Long> INDEXED =
       Rpc.restricted("tx.indexed", Unit.class, Long.class, Role.TRANSACTOR);
+
+  /** Tells whether a transactor has the database open, and has just heard from a keeper. */
+  public static final Rpc<Unit, Boolean> REACHES_KEEPERS =
+      Rpc.restricted("tx.reachesKeepers", Unit.class, Boolean.class, Role.TRANSACTOR);
 
   /** Returns a transactor's wall clock at once, whether it writes or stands by. */
   public static final Rpc<Hail, Long> HAIL =

@@ -20,6 +20,9 @@ import java.util.function.ObjLongConsumer;
  * tuples have a slot for a ref. Composites follow their sources, and are left out.
  */
 final class TupleRefs {
+  /** So many may be read while others wait. */
+  private static final int MOST_IN_TURN = 10_000;
+
   private final Db db;
   private final Set<Long> targets;
   private final Set<Reads.Field> fields = new LinkedHashSet<>();
@@ -39,6 +42,10 @@ final class TupleRefs {
     if (earlier != null && earlier.targets().containsAll(targets)) {
       fields.addAll(earlier.fields());
       attributes.forEach(one -> search(db.history(Scan.attribute(one.id()), earlier.t())));
+    } else if (surveys.mustBeAhead
+        && attributes.stream().mapToLong(one -> db.estimate(Scan.attribute(one.id()))).sum()
+            > MOST_IN_TURN) {
+      throw new NotPrepared();
     } else {
       minder.aside(() -> attributes.forEach(one -> search(db.scan(Scan.attribute(one.id())))));
     }

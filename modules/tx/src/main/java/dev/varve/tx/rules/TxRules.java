@@ -337,6 +337,7 @@ public final class TxRules {
     if (!plan.surveys.mustBeAhead) {
       reads.rehearsing();
     }
+    plan.surveys.mustBeAhead = false;
     Resolver resolver = new Resolver(reads, plan);
     List<Change> changes;
     try {
