@@ -259,11 +259,6 @@ final class Queries {
     }
 
     @Override
-    public boolean holdsDates(int column) {
-      return answer.holdsDates(column);
-    }
-
-    @Override
     public @Nullable Object value() {
       requireRights();
       List<@Nullable Object> items = answer.toList();

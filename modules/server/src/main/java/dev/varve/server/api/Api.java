@@ -111,15 +111,7 @@ final class Api {
             ? Duration.ZERO
             : Duration.between(expires, now).plusSeconds(1);
     Sender sender =
-        new Sender(
-            client.name(),
-            client.adminSecret(),
-            database,
-            age,
-            attempt,
-            client.tokenHash(),
-            null,
-            expires);
+        new Sender(client.name(), client.adminSecret(), database, age, attempt, client.tokenHash());
     return await(connection.transactFor(sender, transaction, request.timeout()), request);
   }
 
@@ -360,6 +352,9 @@ final class Api {
     return new Reply()
         .with("t", t)
         .with("db", peer.info().id())
+        .withOptional(
+            "origin",
+            peer.info().forks().isEmpty() ? null : peer.info().forks().getFirst().parent())
         .withOptional("policy", peer.hasFiltered() ? true : null);
   }
 
