@@ -14,12 +14,12 @@ The guard compared rules, and not what they allow. Any conditional `withheld` ru
 
 ## Fix
 
-Rights are compared attribute by attribute. Whoever may write everything is refused only a gain on an entity that has a withheld fact. A limited writer refers only to new entities, and to those of which they see a fact.
+Rights are compared attribute by attribute. Whoever may write everything is refused only a gain on an entity that has a withheld fact. A limited writer refers only to new entities, to those of which they see a fact, and to those that no limited writer could delete. The first version lacked the last, and so stopped the manual's adjusters from naming a party.
 Letting the deletion retract hidden refs was rejected: the north would change southern records, and could orphan payments that it cannot see.
 
 ## Cost
 
-A group that sets refs to entities such as parties must read one of their attributes. A ref that was stored earlier, or whose target has since moved, still takes an admin to delete that target.
+A group that sets refs to entities that another group writes must read one of their attributes. A ref that was stored earlier, or whose target has since moved, still takes an admin to delete that target. That part is open, and `GuardedWritesTest.aRefFromBeforeAMoveBlocksNoDeletion` shows it.
 
 ## Tests
 

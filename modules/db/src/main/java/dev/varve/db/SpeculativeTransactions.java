@@ -13,6 +13,8 @@ import dev.varve.model.Search;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,10 @@ final class SpeculativeTransactions {
   /**
    * Reads tend to stay in a few families, and joining one again for each entity would be quadratic.
    */
-  private volatile List<Joined> lastJoined = List.of();
+  private final AtomicReference<List<Joined>> lastFamilies = new AtomicReference<>(List.of());
+
+  /** These are kept apart, or a look-up for each member would push its family out. */
+  private final AtomicReference<List<Joined>> lastLookups = new AtomicReference<>(List.of());
 
   /** The frames' datoms by entity, once a single one has been asked for. */
   private volatile @Nullable List<Datom> byEntity;
@@ -65,7 +70,8 @@ final class SpeculativeTransactions {
     if (frames.isEmpty() || real.isGiant()) {
       return real;
     }
-    List<Joined> recent = lastJoined;
+    AtomicReference<List<Joined>> last = key.isLookup() ? lastLookups : lastFamilies;
+    List<Joined> recent = Objects.requireNonNull(last.get());
     for (Joined joined : recent) {
       if (joined.key().equals(key)) {
         return joined.history();
@@ -75,10 +81,10 @@ final class SpeculativeTransactions {
     List<Datom> later = novelty.read(key, baseT, frames.getLast().t());
     Joined joined = new Joined(key, real.upTo(baseT).plus(later));
     // A family that these frames leave alone is quick to join, so it only takes the last place.
-    lastJoined =
+    last.set(
         later.isEmpty()
             ? Stream.concat(recent.stream().limit(MOST_JOINED - 1), Stream.of(joined)).toList()
-            : Stream.concat(Stream.of(joined), recent.stream().limit(MOST_JOINED - 1)).toList();
+            : Stream.concat(Stream.of(joined), recent.stream().limit(MOST_JOINED - 1)).toList());
     return joined.history();
   }
 

@@ -7,6 +7,7 @@ import static dev.varve.node.Office.RULES;
 import static dev.varve.node.Office.SAM;
 import static dev.varve.node.Office.refusal;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What docs/rights.md says of writing, under its own policy. */
 class GuardedWritesTest {
@@ -154,6 +156,23 @@ class GuardedWritesTest {
     office.write(ANN, "{:db/id $north :claim/related :status/open :claim/role [1 $hail]}");
     office.write(ANN, "[:db/add $north :claim/related \"datomic.tx\"]");
     office.write(SAM, "[:db/retractEntity $south]");
+  }
+
+  @Test
+  void aHiddenEntityThatOnlyAnAdminCanDeleteMayBeReferredTo() {
+    office.write(ADMIN, "{:db/id \"paid\" :payment/amount 5}");
+    office.write(ANN, "[:db/add $north :claim/related $paid]");
+  }
+
+  @Test
+  @ExpectedToFail("C215: a ref whose target has since moved to another region blocks its deletion")
+  void aRefFromBeforeAMoveBlocksNoDeletion() {
+    office.write(
+        ANN,
+        "{:db/id $north :claim/related {:db/id \"moved\" :claim/number \"C-3\" :claim/region \"north\"}}");
+    office.write(ADMIN, "[:db/add $moved :claim/region \"south\"]");
+    assertThatCode(() -> office.write(SAM, "[:db/retractEntity $moved]"))
+        .doesNotThrowAnyException();
   }
 
   @Test

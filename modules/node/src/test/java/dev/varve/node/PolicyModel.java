@@ -1,7 +1,6 @@
 package dev.varve.node;
 
 import dev.varve.api.Fact;
-import dev.varve.model.Ids;
 import dev.varve.model.Viewer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -182,10 +181,6 @@ final class PolicyModel {
         .filter(fact -> fact.e() == e && fact.a().text().equals(a))
         .map(Fact::v)
         .toList();
-  }
-
-  private static boolean isNear(Fact ref) {
-    return ref.added() && Ids.family(ref.e()) == Ids.family((Long) ref.v());
   }
 
   private static boolean isSame(Fact one, Fact other) {

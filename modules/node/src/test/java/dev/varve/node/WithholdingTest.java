@@ -49,6 +49,15 @@ class WithholdingTest {
     office.forbids(ANN, "[:db/retract $north :claim/notes]");
   }
 
+  @Test
+  void aLookupRefConfirmsNoGuessAtAWithheldValue() {
+    office.write(ADMIN, "[:db/withhold $north :claim/number 2]");
+    for (String guess : List.of("C-1", "C-9")) {
+      String change = "[:db/add [:claim/number \"" + guess + "\"] :claim/reserve 5]";
+      refusal(ErrorCode.CONFLICT, () -> office.write(ANN, change));
+    }
+  }
+
   private Object tags() {
     return office.varve.as(ABE).db().entity(office.id("north")).get("claim/tags");
   }

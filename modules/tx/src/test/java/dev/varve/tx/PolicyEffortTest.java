@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
+import dev.varve.db.Snapshot;
 import dev.varve.db.TieredDb;
 import dev.varve.db.rights.PolicyCache;
 import dev.varve.db.rights.Rights;
 import dev.varve.model.Ids;
+import dev.varve.model.Scan;
 import dev.varve.model.TxRequest;
 import dev.varve.model.Viewer;
 import dev.varve.runtime.Host;
@@ -73,6 +75,30 @@ class PolicyEffortTest {
         .hasMessageContaining("withheld facts");
     commit(List.of(List.of("db/release", Ids.of(1, 0), "x/codes", MADE)));
     withhold(LongStream.of(200_001));
+  }
+
+  @Test
+  void lookingForOwnersDoesNotMakeAnUnsavedFamilyBeJoinedAgain() {
+    commit(
+        List.of(
+            Map.of(
+                "db/ident",
+                "x/parts",
+                "db/valueType",
+                "ref",
+                "db/cardinality",
+                "many",
+                "db/isComponent",
+                true)));
+    List<?> parts = LongStream.range(0, 20).mapToObj(code -> Map.of("x/codes", code)).toList();
+    TxRequest request = TxRequest.of(List.of(Map.of("x/parts", parts)));
+    Snapshot after =
+        (Snapshot) live.latest().with(rules.speculate(live.latest(), request, "test", 1, true));
+    Object family = after.historyOf(Ids.of(1, 0));
+    for (int member = 1; member <= parts.size(); member++) {
+      assertThat(after.history(Scan.refsTo(Ids.of(1, member), Scan.ANY), -1)).hasNext();
+      assertThat(after.historyOf(Ids.of(1, member))).isSameAs(family);
+    }
   }
 
   private long datomsThatACrowdReads(Db db) {

@@ -1,6 +1,7 @@
 package dev.varve.db.rights;
 
 import dev.varve.db.Db;
+import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Schema;
 import dev.varve.model.Viewer;
@@ -76,6 +77,12 @@ final class Policy {
       grants.clear();
     }
     return grants.computeIfAbsent(role, unused -> new Grants(rulesOf(viewer), schema, schema));
+  }
+
+  /** Tells whether a rule that stops short of everything lets anybody write an attribute. */
+  boolean hasLimitedWriter(Attribute attribute) {
+    return rules != null
+        && rules.stream().anyMatch(rule -> !rule.writesAll() && rule.writes(attribute, schema));
   }
 
   boolean startsCondition(int a) {

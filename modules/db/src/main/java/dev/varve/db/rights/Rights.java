@@ -9,6 +9,7 @@ import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.Viewer;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -160,6 +161,17 @@ public final class Rights {
     return mayWithhold(datom.e())
         && !covers(grants.readersOfWithheld.of(datom.a()), datom.e())
         && withheld.hides(datom);
+  }
+
+  /** Tells whether the rules of all groups together may let a limited writer delete an entity. */
+  public boolean isDeletable(long e) {
+    for (Iterator<Integer> held = newest.attributesOf(e); held.hasNext(); ) {
+      Attribute attribute = schema().attributeOf(held.next());
+      if (attribute.tupleAttributes().isEmpty() && !policy.hasLimitedWriter(attribute)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Tells whether an attribute is the first of a condition in anybody's rule. */

@@ -111,6 +111,10 @@ public record Rule(
             .allMatch(source -> reads(schema.attributeOf(source), schema));
   }
 
+  boolean writesAll() {
+    return write.contains(ALL) && except.isEmpty() && condition == null;
+  }
+
   boolean writes(Attribute attribute, Schema schema) {
     return matches(write, attribute.ident()) && reads(attribute, schema);
   }

@@ -96,7 +96,7 @@ final class GuardedChanges {
     Set<Long> allowed = new HashSet<>(created);
     for (Change change : added) {
       for (long target : TupleRefs.targets(change.attribute(), change.v())) {
-        if (allowed.add(target) && !seen.exists(target)) {
+        if (allowed.add(target) && !seen.exists(target) && before.isDeletable(target)) {
           throw forbidden(
               change,
               "point " + change.attribute().ident() + " at an entity of which they see no fact");

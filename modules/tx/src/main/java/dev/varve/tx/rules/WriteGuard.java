@@ -76,7 +76,7 @@ final class WriteGuard {
         && holder != Ids.NONE
         && a != BuiltIns.TX_KEY
         && (!rights.reads(holder, a)
-            || (rights.mayWithhold(holder) && seen.lookup(a, v) != holder));
+            || (rights.mayWithhold(holder) && filtered.lookup(a, v) != holder));
   }
 
   void requireVisibleHolder(Attribute attribute, Object v, long holder, Place place) {
