@@ -160,8 +160,10 @@ final class LogChain implements LogTail {
                 .filter(frame -> frame.t() <= committedT)
                 .toList();
     try {
-      for (List<Frame> next; !(next = link.after(end.t(), READ_BYTES)).isEmpty(); ) {
+      List<Frame> next = link.after(end.t(), READ_BYTES);
+      while (!next.isEmpty()) {
         add(link, next);
+        next = link.after(end.t(), READ_BYTES);
       }
     } catch (VarveException e) {
       if (e.code() != ErrorCode.GONE) {

@@ -215,7 +215,8 @@ class LostFilesTest {
                   FolderStore folder =
                       new FolderStore(Objects.requireNonNull(disks.get("storage-3")));
                   for (String file : folder.list(SegmentFolder.OF_NODE)) {
-                    if (SegmentFolder.parse(file) instanceof SegmentId id && lost.test(id)) {
+                    SegmentId id = SegmentFolder.parse(file);
+                    if (id != null && lost.test(id)) {
                       folder.delete(SegmentFolder.OF_NODE + "/" + file);
                     }
                   }

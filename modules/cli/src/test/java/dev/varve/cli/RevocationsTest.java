@@ -223,13 +223,14 @@ class RevocationsTest {
   private boolean isAccepted(Credential credential) throws Exception {
     if (credential.holder != Holder.CERTIFICATE) {
       Address peer = dir().nodes(Role.PEER).getFirst().http();
-      int status;
-      // A peer is unavailable to a person until it has fetched the provider's keys.
-      while ((status = DisasterDrillTest.get(peer, "/v1/token", credential.secret).statusCode())
-          == 503) {
+      while (true) {
+        int status = DisasterDrillTest.get(peer, "/v1/token", credential.secret).statusCode();
+        // A peer is unavailable to a person until it has fetched the provider's keys.
+        if (status != 503) {
+          return status == 200;
+        }
         Thread.sleep(100);
       }
-      return status == 200;
     }
     Credentials held = Credentials.load(Path.of(credential.secret));
     Cluster cluster = dir().cluster();
