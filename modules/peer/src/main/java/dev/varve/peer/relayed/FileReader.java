@@ -61,7 +61,7 @@ public final class FileReader implements AutoCloseable {
   public @Nullable Found read(Key key, long heldT, long t) {
     FileHeader known = header(t);
     Found found = known == null || known.t() < t ? null : find(key, heldT, known);
-    if (found != null && !stillReaches(known.t())) {
+    if (known != null && found != null && !stillReaches(known.t())) {
       doubts.increment();
       found = null;
     }
