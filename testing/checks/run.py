@@ -2,7 +2,8 @@
 """Runs one script of this folder, which must pass unless the README's known issues name it.
 
 Such a script exits with 1 when it shows its bug. It may also pass, since some bugs are races. Any other status
-fails the run. With no script, this checks that each known issue has a test. Run it from a checkout's root.
+fails the run. With no script, this checks that the known issues and the marked tests agree.
+Run it from a checkout's root.
 """
 
 import argparse
@@ -15,13 +16,17 @@ from pathlib import Path
 CHECKS = Path(__file__).resolve().parent
 TIME_LIMIT = ("timeout", "--verbose", "--foreground", "--kill-after=30", "480")
 ISSUE = re.compile(r"^\| ([LWCS]\d+) \|.*\| `([\w.]*)` \|$", re.MULTILINE)
+MARK = re.compile(r'@ExpectedToFail\(\s*(?:value =\s*)?"([LWCS]\d+)')
 
 
-def has_test(bug: str, test: str) -> bool:
-    if (CHECKS / test).is_file():
-        return test.removesuffix(".py") in Path("testing/lanes.txt").read_text()
-    mark = re.compile(rf'@ExpectedToFail\(\s*(value = )?"[^":]*\b{bug}\b')
-    return any(mark.search(file.read_text()) for file in Path().glob(f"*/*/src/test/**/{test}.java"))
+def marked_bugs() -> set[tuple[str, str]]:
+    """Returns each bug that a test class is marked as failing for, with that class."""
+    files = Path().glob("*/*/src/test/**/*.java")
+    return {(bug, file.stem) for file in files for bug in MARK.findall(file.read_text("utf-8"))}
+
+
+def has_lane(script: str) -> bool:
+    return (CHECKS / script).is_file() and script.removesuffix(".py") in Path("testing/lanes.txt").read_text()
 
 
 def main() -> None:
@@ -30,7 +35,10 @@ def main() -> None:
     name = parser.parse_args().script
     issues = ISSUE.findall(Path("README.md").read_text())
     if name is None:
-        if untested := [bug for bug, test in issues if not has_test(bug, test)]:
+        marked = marked_bugs()
+        if unlisted := marked - set(issues):
+            sys.exit(f"README.md's known issues lack {sorted(unlisted)}")
+        if untested := [bug for bug, test in issues if (bug, test) not in marked and not has_lane(test)]:
             sys.exit(f"README.md names no test that runs and is expected to fail for {', '.join(untested)}")
         return
 
