@@ -11,6 +11,7 @@ import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -20,7 +21,8 @@ import java.util.Map;
 /** An OpenID Connect provider on loopback, whose people are all readers. */
 final class SignInServer implements AutoCloseable {
   private final RSAKey key = new RSAKeyGenerator(2048).generate();
-  private final HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private final String issuer = "http://127.0.0.1:" + server.getAddress().getPort();
 
   SignInServer() throws IOException, JOSEException {
