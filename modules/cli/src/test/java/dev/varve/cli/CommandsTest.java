@@ -121,7 +121,24 @@ class CommandsTest {
     assertThat(varve.ok("history", CLAIM, "--from", "6").at("result", 1, "author"))
         .isEqualTo("peer-1/admin");
     assertThat(varve.ok("diff", CLAIM, "--from", "5").at("result", 1, "v")).isEqualTo("1.10");
+    assertThat(varve.ok("log", "--limit", "1", "--to", "3").err()).contains("--from 2 --to 3, or");
     assertThat(varve.ok("log", "--limit", "4", "--all").at("result", 1, "t")).isEqualTo(6L);
+  }
+
+  @Test
+  @Order(2)
+  void aStreamedQueryPrintsEveryRowOrSaysThatItMayNot() throws Exception {
+    String numbers = "[:find ?n :where [(range 5) [?i ...]] [(str \"PAY\" ?i) ?n]]";
+    String cursor = (String) varve.ok("query", numbers, "--limit", "2").at("next");
+    for (String form : List.of("--csv", "--stream")) {
+      assertThat(
+              varve.ok("query", numbers, form, "--limit", "2", "--all", "--cursor", cursor).out())
+          .contains("PAY2", "PAY3", "PAY4")
+          .doesNotContain("PAY1");
+      Result part = varve.ok("query", numbers, form, "--limit", "2");
+      assertThat(part.out()).contains("PAY1").doesNotContain("PAY2");
+      assertThat(part.err()).contains("at most 2 rows", "--all");
+    }
   }
 
   @Test

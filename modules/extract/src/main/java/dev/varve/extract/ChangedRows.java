@@ -49,14 +49,17 @@ final class ChangedRows {
 
   private void note(Datom datom) {
     Tables.Slot slot = tables.slot(datom.a());
-    Table movedFrom = slot.movedFrom();
-    if (datom.t() <= since && movedFrom == null) {
-      return;
+    if (datom.t() > since || slot.movedFrom() != null) {
+      restateUpTo(datom.e());
+      note(datom.e(), slot);
     }
-    restateUpTo(datom.e());
-    note(datom.e(), slot.table());
+  }
+
+  private void note(long e, Tables.Slot slot) {
+    note(e, slot.table());
+    Table movedFrom = slot.movedFrom();
     if (movedFrom != null) {
-      note(datom.e(), movedFrom);
+      note(e, movedFrom);
     }
   }
 
@@ -76,7 +79,7 @@ final class ChangedRows {
       for (Attribute attribute : db.schema().attributes()) {
         if (next.getValue().contains(attribute.id())
             || !Collections.disjoint(next.getValue(), attribute.tupleAttributes())) {
-          note(next.getKey(), tables.slot(attribute.id()).table());
+          note(next.getKey(), tables.slot(attribute.id()));
         }
       }
     }

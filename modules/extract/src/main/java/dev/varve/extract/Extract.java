@@ -4,18 +4,23 @@ import dev.varve.audit.StoredSnapshot;
 import dev.varve.db.Db;
 import dev.varve.db.rights.PolicyCache;
 import dev.varve.db.rights.Rights;
+import dev.varve.db.rights.RightsSchema;
 import dev.varve.db.rights.Withheld;
 import dev.varve.index.run.ParallelTasks;
+import dev.varve.model.Attribute;
 import dev.varve.model.DatabaseInfo;
+import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
+import dev.varve.peer.Numbering;
 import dev.varve.runtime.Unit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -42,7 +47,7 @@ public final class Extract {
    *
    * @param asOf a moment, or null for all that has been acknowledged
    * @param since a moment or {@link #LAST}, or null for a whole extract
-   * @param database the identity that the moments come from
+   * @param database the identity that the caller names
    * @param decimals for an attribute's name, its column's decimal places, or "text"
    * @param groups those whose rights to use, or null for an admin's
    */
@@ -76,20 +81,19 @@ public final class Extract {
   /** Blocks. {@code notes} hears of its progress every few seconds. */
   public static Result run(StoredSnapshot source, Request request, Consumer<String> notes)
       throws IOException {
-    long t =
-        request.asOf() == null ? source.db().t() : source.tAt(request.asOf(), request.database());
     try (ExtractFolder folder = new ExtractFolder(request.folder())) {
       Manifest last = folder.newest();
       if (last != null) {
         checkSameHistory(last, source.info(), request.folder());
       }
       checkGroups(request, last);
+      long t = end(source, request);
       long since = since(source, request, last);
       if (since > t) {
         throw VarveException.invalid(
             "the extract would end at t = %d, before it starts at t = %d".formatted(t, since));
       }
-      Decimals decimals = Decimals.of(request.decimals(), source.db().schema(), last);
+      Decimals decimals = Decimals.of(request.decimals(), source.db().schema(), since, last);
       if (last != null && last.t() == t && (since == t || since == last.start())) {
         return new Result(folder.pathOf(last), last, false);
       }
@@ -119,6 +123,14 @@ public final class Extract {
     }
   }
 
+  private static long end(StoredSnapshot source, Request request) {
+    if (request.asOf() != null) {
+      return source.tAt(request.asOf(), request.database());
+    }
+    new Numbering(source.info(), null).requireOwn(request.database());
+    return source.db().t();
+  }
+
   private static long since(StoredSnapshot source, Request request, @Nullable Manifest last) {
     if (LAST.equals(request.since())) {
       return last == null ? BEGINNING : last.t();
@@ -133,11 +145,11 @@ public final class Extract {
           "%s has extracts of database %s, and this is %s"
               .formatted(folder, last.db(), database.id()));
     }
-    if (fork != null && last.t() > fork.t()) {
+    if (fork != null && last.withheldT() > fork.t()) {
       throw new VarveException(
           ErrorCode.LOST_HISTORY,
-          "%s has extracts up to t = %d, and a restore or a recovery has lost what came after t = %d. Extract to a new folder, and load the warehouse afresh"
-              .formatted(folder, last.t(), fork.t()));
+          "%s has extracts that rest on t = %d, and a restore or a recovery has lost what came after t = %d. Extract to a new folder, and load the warehouse afresh"
+              .formatted(folder, last.withheldT(), fork.t()));
     }
   }
 
@@ -150,8 +162,10 @@ public final class Extract {
       ExtractFolder folder,
       Consumer<String> notes) {
     Db whole = source.db().asOf(t);
-    Viewer viewer = new Viewer("", groups == null ? List.of() : groups, groups == null);
-    Rights rights = new PolicyCache().rights(source.db(), viewer);
+    Rights rights =
+        groups == null
+            ? new PolicyCache().allButWithheld(source.db())
+            : new PolicyCache().rights(source.db(), new Viewer("", groups, false));
     if (groups != null && (rights == null || !rights.hasRules())) {
       throw VarveException.invalid(
           "the database has no policy, so --group would leave nothing out");
@@ -188,6 +202,19 @@ public final class Extract {
       });
     }
     ParallelTasks.run(source.host(), threads, tasks);
-    return files.finish(tables, decimals, progress.facts(), groups);
+    return files.finish(tables, decimals, progress.facts(), groups, withheldT(source.db(), t));
+  }
+
+  /** Returns the last transaction after t that withheld or released a fact, or else t. */
+  private static long withheldT(Db newest, long t) {
+    Attribute marks = newest.schema().attribute(RightsSchema.WITHHELD);
+    long last = t;
+    if (marks != null) {
+      Scan scan = Scan.entity(newest.schema().entity(RightsSchema.RULES), marks.id());
+      for (Iterator<Datom> later = newest.history(scan, t); later.hasNext(); ) {
+        last = Math.max(last, later.next().t());
+      }
+    }
+    return last;
   }
 }

@@ -22,6 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param since the transaction after which its changes start, or null if it is whole
  * @param decimals the choices that hold for every extract of its folder, by attribute id
  * @param groups those with whose rights it was made, or null for an admin's
+ * @param withheldT the last transaction after t whose withholding or release it applies, or else t
  */
 public record Manifest(
     int format,
@@ -31,7 +32,8 @@ public record Manifest(
     long facts,
     Map<Integer, String> decimals,
     List<TableEntry> tables,
-    @Nullable List<String> groups) {
+    @Nullable List<String> groups,
+    long withheldT) {
   static final int FORMAT = 1;
 
   private static final JsonMapper JSON =
@@ -49,8 +51,9 @@ public record Manifest(
   static Manifest read(Path file) throws IOException {
     try {
       JsonNode tree = JSON.readTree(Files.readAllBytes(file));
-      if (tree instanceof ObjectNode fields && !fields.has("groups")) {
-        fields.putNull("groups");
+      if (tree instanceof ObjectNode fields) {
+        fields.putIfAbsent("groups", fields.nullNode());
+        fields.putIfAbsent("withheldT", fields.get("t"));
       }
       Manifest manifest = JSON.treeToValue(tree, Manifest.class);
       if (manifest == null || manifest.format != FORMAT) {

@@ -57,7 +57,8 @@ final class TableFiles {
   }
 
   /** Gives a table with no rows an empty file, from which a reader learns its columns. */
-  Manifest finish(Tables tables, Decimals decimals, long facts, @Nullable List<String> groups) {
+  Manifest finish(
+      Tables tables, Decimals decimals, long facts, @Nullable List<String> groups, long withheldT) {
     List<Manifest.TableEntry> entries = new ArrayList<>();
     for (Table table : tables.all()) {
       if (!counts.containsKey(table.name())) {
@@ -68,7 +69,7 @@ final class TableFiles {
       entries.add(new Manifest.TableEntry(table.name(), count.rows(), count.files(), columns));
     }
     return new Manifest(
-        Manifest.FORMAT, database, t, since, facts, decimals.chosen(), entries, groups);
+        Manifest.FORMAT, database, t, since, facts, decimals.chosen(), entries, groups, withheldT);
   }
 
   private static Manifest.ColumnEntry entry(Column column) {

@@ -107,6 +107,31 @@ class ColumnTypesTest {
   }
 
   @Test
+  void aFolderThatWasLostDoesNotGuessTheWarehousesPlaces() throws Exception {
+    long t =
+        warehouse.transact(
+            "[" + attribute("fx/rate", "bigdec", "") + attribute("fx/lots", "bigint", "") + "]");
+    warehouse.transact("[" + attribute("fx/new", "bigdec", "") + "]", "[{:fx/rate 10.005M}]");
+    assertThatThrownBy(() -> extractSince(t, Map.of()))
+        .hasMessageContainingAll("fx/rate, fx/lots", "*=default")
+        .hasMessageNotContaining("fx/new");
+    assertThatThrownBy(() -> extractSince(t, Map.of("fx/rate", "3")))
+        .hasMessageContaining("fx/lots");
+    assertThatThrownBy(() -> extractSince(t, Map.of("fx/rate", "2", "fx/lots", "0")))
+        .hasMessageContaining("does not fit");
+    extractSince(t, Map.of("fx/rate", "3", "*", "default"));
+    assertThat(extractSince(t, Map.of("fx/rate", "3", "*", "default")).isNew()).isFalse();
+    warehouse.transact("[{:fx/rate 1M}]");
+    warehouse.extract(null, Extract.LAST);
+    assertThat(warehouse.sql("SELECT rate FROM books('fx') ORDER BY 1"))
+        .containsExactly("1.000", "10.005");
+  }
+
+  private Extract.Result extractSince(long t, Map<String, String> decimals) throws IOException {
+    return warehouse.extract(new Extract.Request(warehouse.books, null, t, null, decimals));
+  }
+
+  @Test
   void namesThatSqlWouldConfuseStayApart() throws Exception {
     List<String> names = List.of("x/a-b", "x/a_b", "x/A_B", "x/-id", "X/a", "x.y/z", "plain");
     warehouse.transact(

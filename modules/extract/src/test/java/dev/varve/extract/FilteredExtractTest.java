@@ -44,6 +44,14 @@ class FilteredExtractTest {
   }
 
   @Test
+  void aRuleForEverybodyBringsNoWithheldFactIntoTheWarehouse() throws Exception {
+    warehouse.transact(
+        "[[:db/withhold %d :claim/text 2]]".formatted(FIRST),
+        "[[:db/setPolicy [{:group \"*\" :read [\"claim/*\"] :withheld true}]]]");
+    assertThat(refreshed()).containsExactly("n|null", "s|hail");
+  }
+
+  @Test
   void aGroupGetsItsOwnRecordsInAFolderOfItsOwn() throws Exception {
     Extract.Request south =
         new Extract.Request(warehouse.books, null, null, null, Map.of(), List.of("s"));

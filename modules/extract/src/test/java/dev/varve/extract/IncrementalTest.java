@@ -13,7 +13,10 @@ import dev.varve.linux.DirectoryDisk;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Instants;
+import dev.varve.model.Viewer;
 import dev.varve.node.Embedded;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -79,6 +82,58 @@ class IncrementalTest {
                   "SELECT count(*) FROM '%s/*/db_tx/*.parquet' WHERE txAuthor NOTNULL"
                       .formatted(warehouse.books)))
           .containsExactly(moment.getKey().toString());
+    }
+  }
+
+  /** The extracts that the folder loses stay with the warehouse, as its own tables would. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void itAlsoDoesWithWithholdingsAndLostExtracts(long seed) throws Exception {
+    Random random = new Random(seed);
+    warehouse.transact("[[:db/enableRights]]");
+    Files.createDirectories(warehouse.books);
+    List<String> withheld = new ArrayList<>();
+    Set<String> tables = new TreeSet<>();
+    Path folder = dir.resolve("nightly");
+    Object since = Extract.LAST;
+    for (int night = 0; night < 7; night++) {
+      int first = night * 20;
+      List<String> expected =
+          warehouse.open(connection -> {
+            for (int step = first; step < first + 20; step++) {
+              connection.transact(change(random, step, connection.db()));
+            }
+            Connection admin = connection.as(new Viewer("admin", List.of(), true));
+            withholdAndRelease(random, connection, userFacts(admin.db()), withheld);
+            return facts(admin.db());
+          });
+      Extract.Result made =
+          warehouse.extract(new Extract.Request(folder, null, since, null, Map.of()));
+      Files.createSymbolicLink(warehouse.books.resolve(made.path().getFileName()), made.path());
+      made.manifest().tables().forEach(table -> tables.add(table.name()));
+      tables.removeIf(name -> name.startsWith("db"));
+      assertThat(loaded(made.manifest(), tables)).containsExactlyInAnyOrderElementsOf(expected);
+
+      boolean isLost = random.nextBoolean();
+      folder = isLost ? dir.resolve("nightly-" + night) : folder;
+      since = isLost ? (Object) made.manifest().t() : Extract.LAST;
+    }
+  }
+
+  private static void withholdAndRelease(
+      Random random, Connection connection, List<Fact> shown, List<String> withheld) {
+    for (String mark : List.copyOf(withheld)) {
+      if (random.nextInt(3) == 0) {
+        connection.transact("[[:db/release %s]]".formatted(mark));
+        withheld.remove(mark);
+      }
+    }
+    for (Fact fact : shown) {
+      if (random.nextInt(4) == 0) {
+        Object v = fact.v() instanceof String text ? '"' + text + '"' : fact.v();
+        withheld.add("%d %s %d %s".formatted(fact.e(), fact.a(), fact.t(), v));
+        connection.transact("[[:db/withhold %s]]".formatted(withheld.getLast()));
+      }
     }
   }
 
@@ -237,10 +292,8 @@ class IncrementalTest {
   @Test
   void afterARestoreItGoesOnOnlyFromWhatWasKept() throws Exception {
     warehouse.transact("[{:claim/number 1}]");
-    warehouse.extract(null, null);
-    try (DirectoryDisk backup = DirectoryDisk.forWriting(dir.resolve("backup"))) {
-      warehouse.read(source -> Backup.run(source, new FolderStore(backup), _ -> {}));
-    }
+    UUID parent = warehouse.extract(null, null).manifest().db();
+    backUp();
     warehouse.transact("[{:claim/number 2}]");
     Extract.Request ahead =
         new Extract.Request(dir.resolve("ahead"), null, Extract.LAST, null, Map.of());
@@ -256,8 +309,44 @@ class IncrementalTest {
     assertThatThrownBy(() ->
             warehouse.extract(new Extract.Request(dir.resolve("new"), null, 3L, null, Map.of())))
         .hasMessageContaining("must name it");
-    warehouse.extract(null, Extract.LAST);
+    for (UUID named : Arrays.asList(null, parent, UUID.randomUUID())) {
+      for (Path folder : List.of(warehouse.books, dir.resolve("new"))) {
+        Extract.Request nightly = new Extract.Request(folder, null, Extract.LAST, named, Map.of());
+        assertThatThrownBy(() -> warehouse.extract(nightly)).hasMessageContaining("" + restored);
+      }
+    }
+    warehouse.extract(new Extract.Request(warehouse.books, null, Extract.LAST, restored, Map.of()));
     assertThat(warehouse.sql("SELECT number FROM books('claim') ORDER BY 1"))
         .containsExactly("1", "3");
+
+    warehouse.database = dir.resolve("db");
+    Extract.Request whole = new Extract.Request(dir.resolve("new"), null, null, restored, Map.of());
+    assertThatThrownBy(() -> warehouse.extract(whole)).hasMessageContaining("this is " + parent);
+  }
+
+  @Test
+  void aRestoreMustKeepTheWithholdingsThatAnExtractOfThePastApplied() throws Exception {
+    String fact = "[:claim/number 1] :claim/status 2";
+    long t =
+        warehouse.transact(
+            "[{:claim/number 1 :claim/status \"card\"}]",
+            "[[:db/enableRights]]",
+            "[[:db/withhold %s]]".formatted(fact));
+    backUp();
+    warehouse.transact("[[:db/release %s]]".formatted(fact));
+    warehouse.extract(t, null);
+
+    warehouse.database = dir.resolve("restored");
+    UUID restored = Embedded.restore(dir.resolve("backup"), warehouse.database).id();
+    Extract.Request nightly =
+        new Extract.Request(warehouse.books, null, Extract.LAST, restored, Map.of());
+    assertThatThrownBy(() -> warehouse.extract(nightly))
+        .hasMessageContaining("has lost what came after t = " + t);
+  }
+
+  private void backUp() throws IOException {
+    try (DirectoryDisk disk = DirectoryDisk.forWriting(dir.resolve("backup"))) {
+      warehouse.read(source -> Backup.run(source, new FolderStore(disk), _ -> {}));
+    }
   }
 }

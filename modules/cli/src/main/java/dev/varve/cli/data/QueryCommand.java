@@ -76,10 +76,12 @@ public final class QueryCommand extends Reads.Read {
     put("stream", stream);
     put("csv", csv);
     if (Objects.equals(fields.get("csv"), true)) {
+      liftOrAnnounceLimit();
       client.stream("/v1/query", fields, options.format(), finish(), in -> copy(in, System.out));
       return null;
     }
     if (Objects.equals(fields.get("stream"), true)) {
+      liftOrAnnounceLimit();
       return stream(client, "/v1/query");
     }
     while (true) {
@@ -90,6 +92,17 @@ public final class QueryCommand extends Reads.Read {
       }
       Console.print(options.format(), page.body());
       put("cursor", next);
+    }
+  }
+
+  /** A stream has no cursor to follow, or to show that its limit left rows out. */
+  private void liftOrAnnounceLimit() {
+    if (all) {
+      fields.remove("limit");
+    } else if (fields.get("limit") != null) {
+      Console.note(
+          "This prints at most %s rows, and the answer may have more: use --all for every row"
+              .formatted(fields.get("limit")));
     }
   }
 

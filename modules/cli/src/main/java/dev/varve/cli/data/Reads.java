@@ -243,16 +243,23 @@ public final class Reads {
         if (next == null) {
           return page;
         }
+        // A restored database answers for its parent's past too, under its own identity.
+        boolean hasEnd = fields.get("to") != null;
+        if (!hasEnd) {
+          put("db", Client.field(reply, "db"));
+        }
         if (!all) {
           Console.note(
-              "There is more: go on with --from %s --db %s, or use --all"
-                  .formatted(next, Client.field(reply, "db")));
+              "There is more: go on with --from %s%s%s, or use --all"
+                  .formatted(
+                      next,
+                      hasEnd ? " --to " + Client.field(reply, "t") : "",
+                      fields.get("db") == null ? "" : " --db " + fields.get("db")));
           return page;
         }
         Console.print(options.format(), page.body());
         put("from", next);
         put("to", Client.field(reply, "t"));
-        put("db", Client.field(reply, "db"));
       }
     }
   }
