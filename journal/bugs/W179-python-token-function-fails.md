@@ -14,7 +14,7 @@ The function was called outside all handling, and `Write` caught only `VarveErro
 
 ## Fix
 
-A failure of the function is a passing `UnavailableError`. The doubt now starts before a copy is sent, and only a failure known to save nothing takes it back. Any exception during doubt becomes `UnknownOutcomeError`. An interrupt stays what it is, with the key in a note.
+A failure of the function is a passing `UnavailableError`. The doubt now starts before a copy is sent, and only a failure known to save nothing takes it back. Any exception during doubt becomes `UnknownOutcomeError`. An interrupt stays what it is, with the key in a note. The new test also showed that an old refusal was reported as the verdict if the token was refused at the inquiry. That is now `UnauthorizedError`.
 
 The resend had a trap of its own: a used-up generator was saved as an empty transaction under the key. An empty iterator is now refused, unless it is a generator that has not finished.
 

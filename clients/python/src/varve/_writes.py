@@ -3,7 +3,7 @@
 from typing import Any
 
 from varve import _codec
-from varve._errors import ConflictError, UnavailableError, UnknownOutcomeError, VarveError
+from varve._errors import ConflictError, UnauthorizedError, UnavailableError, UnknownOutcomeError, VarveError
 from varve._failover import is_transient
 from varve._peer import NoReplyError
 from varve._results import TxResult
@@ -51,6 +51,8 @@ class Write:
             inquiry = self._send(_INQUIRY)
             if isinstance(inquiry, dict):
                 return inquiry
+            if isinstance(inquiry, UnauthorizedError):
+                raise inquiry
             highest = _highest_refused(inquiry)
             if highest is None or highest < attempt:
                 raise outcome

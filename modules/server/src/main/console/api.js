@@ -96,10 +96,11 @@ export async function send(path, body, { edn = false, patienceMs = PATIENCE_MS }
       out.enqueue(chunk);
     },
   });
+  const caller = token();
   const request = new Request(path, {
     method: body ? "POST" : "GET",
     headers: {
-      Authorization: `Bearer ${token()}`,
+      Authorization: `Bearer ${caller}`,
       Accept: edn ? EDN : "application/json",
     },
     body: body && JSON.stringify({ timeoutMs: TIMEOUT_MS, ...body }),
@@ -112,6 +113,10 @@ export async function send(path, body, { edn = false, patienceMs = PATIENCE_MS }
   const reply = await fetch(request).catch(silence);
   const content = await new Response(reply.body?.pipeThrough(heard)).blob().catch(silence);
   clearTimeout(timer);
+  if (token() !== caller) {
+    // An Error and no Refusal, which could sign the new caller out.
+    throw new Error("This was asked for under an earlier sign-in.");
+  }
   if (!reply.ok) {
     throw new Refusal((edn ? parseEdn : JSON.parse)(await content.text()).error);
   }
@@ -125,7 +130,13 @@ export async function send(path, body, { edn = false, patienceMs = PATIENCE_MS }
  */
 export async function call(path, body, options = {}) {
   const text = await (await send(path, body, options)).text();
-  return options.edn ? parseEdn(text, options.instant) : parseExactly(text, String);
+  const reply = options.edn ? parseEdn(text, options.instant) : parseExactly(text, String);
+  // A cursor overrules a later asOf.
+  const asOf = body && "cursor" in body && "asOf" in body ? body.asOf : undefined;
+  if (asOf !== undefined && JSON.stringify(reply.t) !== String(asOf)) {
+    throw new Refusal({ code: "invalid", message: "The cursor belongs to another moment." });
+  }
+  return reply;
 }
 
 /**

@@ -24,7 +24,7 @@ import {
 import { parseMoment } from "./moments.js";
 import { parentNotice } from "./parents.js";
 import { go, link, zone } from "./place.js";
-import { resolve, Story } from "./record.js";
+import { changesOf, resolve, Story } from "./record.js";
 import { namedChangesCsv, names, text } from "./values.js";
 
 /**
@@ -109,8 +109,8 @@ export async function entityPage(view, params, left) {
         h("p", { class: "quiet" }, summary.filter(Boolean).join(" · ")),
         await parentNotice(e, shown),
       ),
-      saveButton("History as CSV", `${file}.csv`, () =>
-        namedChangesCsv(story.changes, story.basis),
+      saveButton("History as CSV", `${file}.csv`, async () =>
+        namedChangesCsv(await changesOf(e, newest), newest),
       ),
       saveButton("History with proofs", `${file}.export.json`, () =>
         send("v1/export", { entity: e, asOf: newest.t, db: newest.db }),

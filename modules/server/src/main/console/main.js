@@ -14,7 +14,7 @@ import { queryPage } from "./query.js";
 import { readsPage } from "./reads.js";
 import { referrers } from "./referrers.js";
 import { timeline } from "./timeline.js";
-import { hasToken, setToken, shareToken, signOut } from "./token.js";
+import { hasToken, setToken, shareToken, signOut, token } from "./token.js";
 
 /** @typedef {(params: Record<string, string>, left: AbortSignal) => Promise<Child[]>} Page */
 
@@ -34,6 +34,7 @@ const MENU = { find: "Find", list: "List", query: "Query", reads: "Reads", clust
 
 const [header, main] = document.body.children;
 let visit = new AbortController();
+let shownTo = token();
 
 /** What had been typed and not sent when the zone changed, by field. @type {[string, string][]} */
 let drafts = [];
@@ -42,10 +43,13 @@ let drafts = [];
 const arrows = [];
 
 async function show() {
-  const token = /^#token=([\w.~+/=-]+)$/.exec(location.hash);
-  if (token) {
-    setToken(token[1]);
+  const linked = /^#token=([\w.~+/=-]+)$/.exec(location.hash);
+  if (linked) {
+    setToken(linked[1]);
     history.replaceState(null, "", link("find"));
+  }
+  if (token() !== shownTo) {
+    forgetCaller();
   }
   visit.abort();
   visit = new AbortController();
@@ -90,6 +94,14 @@ async function show() {
     document.getElementById(focused)?.focus({ preventScroll: true });
   }
   followArrows();
+}
+
+/** The next page may be long in coming, and the last person's must not stay until then. */
+function forgetCaller() {
+  shownTo = token();
+  drafts = [];
+  main.replaceChildren();
+  document.title = "Varve";
 }
 
 /** Takes the next step that an arrow key asked for, once the page of the last one is drawn. */
@@ -190,6 +202,12 @@ function changeZone(name) {
 }
 
 addEventListener("hashchange", show);
+addEventListener("pageshow", ({ persisted }) => {
+  if (persisted) {
+    forgetCaller();
+    refresh();
+  }
+});
 addEventListener("beforeprint", () => {
   for (const more of main.querySelectorAll("button.more")) {
     while (more instanceof HTMLButtonElement && !more.hidden) {

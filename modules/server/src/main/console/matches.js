@@ -1,11 +1,11 @@
 // Lists the records whose facts meet a condition, a page at a time or all as CSV.
 
 /** @import { Attribute, Basis, Value } from "./api.js" */
-import { allRows, attributeById, call } from "./api.js";
+import { allRows, attributeById, call, Refusal } from "./api.js";
 import { csv, typedCell } from "./csv.js";
-import { count, h, saveButton, table } from "./dom.js";
+import { count, h, problem, saveButton, table } from "./dom.js";
 import { ancestors, ancestry } from "./parents.js";
-import { here, link, zone } from "./place.js";
+import { FIRST_PAGE, here, link, zone } from "./place.js";
 import { pin } from "./record.js";
 import { entityLink, idOf, names, text, valueNode } from "./values.js";
 
@@ -111,7 +111,24 @@ async function describe(matches, basis) {
  */
 export async function matchesSection(search, moment, file) {
   const { page, params } = here();
-  const { matches, next } = await someMatches(search, moment, PAGE_ROWS, params.cursor);
+  const fixed = { ...params, at: moment.moving ? moment.t : params.at, db: moment.db };
+  const first = h(
+    "a",
+    { class: "button", href: link(page, { ...fixed, ...FIRST_PAGE }) },
+    "First page",
+  );
+  const found = await someMatches(search, moment, PAGE_ROWS, params.cursor).catch((error) => {
+    if (params.cursor && error instanceof Refusal && error.code === "invalid") {
+      return undefined;
+    }
+    throw error;
+  });
+  if (!found) {
+    const cause =
+      "This list cannot go on, since its moment, its search or your rights have changed.";
+    return h("section", {}, problem(cause), first);
+  }
+  const { matches, next } = found;
   const { above, known } = await describe(matches, moment);
   const before = (params.cursor && Number(params.rows)) || 0;
   const upTo = before + matches.length;
@@ -119,8 +136,6 @@ export async function matchesSection(search, moment, file) {
     next || before > 0
       ? `Rows ${(before + 1).toLocaleString("en")} to ${upTo.toLocaleString("en")}`
       : count(matches.length, "row");
-  const fixed = { ...params, at: moment.moving ? moment.t : params.at, db: moment.db };
-  const first = link(page, { ...fixed, cursor: undefined, rows: undefined });
   return h(
     "section",
     {},
@@ -129,7 +144,7 @@ export async function matchesSection(search, moment, file) {
       { class: "stepper" },
       h("h2", {}, `${size} · ${moment.note}`),
       pin({ at: moment }),
-      before > 0 && h("a", { class: "button", href: first }, "First page"),
+      before > 0 && first,
       next &&
         h(
           "a",

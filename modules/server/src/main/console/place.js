@@ -7,6 +7,9 @@ import { identity } from "./api.js";
 const ZONE = "varve.zone";
 const NUMBERED = ["e", "at", "from", "to"];
 
+/** A cursor belongs to one search at one moment, and both may depend on the zone. */
+export const FIRST_PAGE = { cursor: undefined, rows: undefined };
+
 /** @returns {{page: string, params: Record<string, string>}} */
 export function here() {
   const [page, query] = location.hash.replace(/^#\/?/, "").split(/\?(.*)/s);
@@ -25,7 +28,7 @@ export function preferredZone() {
 /** @param {string} name */
 export function chooseZone(name) {
   localStorage.setItem(ZONE, name);
-  go(here().page, { db: "", ...here().params, zone: name });
+  go(here().page, { db: "", ...here().params, ...FIRST_PAGE, zone: name });
 }
 
 /**

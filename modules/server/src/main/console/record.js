@@ -11,31 +11,20 @@ import { batches, FIRST_TRANSACTION, names, text, valueNode, when, who } from ".
 
 /** The whole history of an entity and its parts, up to a basis. */
 export class Story {
-  /** @type {Story | undefined} */
-  static #last;
-
   /** @type {Map<string, Change[]>} */
   #byFact = new Map();
 
   /** One for each transaction, oldest first. @type {{first: Change, facts: number}[]} */
   steps = [];
 
-  /** Reads it again only if the entity or the schema has changed. @param {number} e @param {Basis} newest */
+  /**
+   * Never keep one for a later page: rights change without a trace in the history.
+   * @param {number} e @param {Basis} newest
+   */
   static async of(e, newest) {
-    const request = { entity: e, components: true, asOf: newest.t, db: newest.db };
-    const last = Story.#last;
-    const schema = (/** @type {Basis} */ { db, attributes }) => JSON.stringify([db, ...attributes]);
-    if (last?.e === e && last.basis.t <= newest.t && schema(last.basis) === schema(newest)) {
-      const since = await call("v1/history", { ...request, from: last.basis.t + 1, limit: 1 });
-      if (since.result.length === 0) {
-        return last;
-      }
-    }
-    /** @type {Change[]} */
-    const changes = await allPages("v1/history", request);
+    const changes = await changesOf(e, newest);
     const parts = changes.map((change) => change.e).filter((one) => one !== e);
-    Story.#last = new Story(e, newest, changes, await writes(parts, newest));
-    return Story.#last;
+    return new Story(e, newest, changes, await writes(parts, newest));
   }
 
   /**
@@ -73,6 +62,11 @@ export class Story {
     const last = this.#byFact.get(key)?.findLast((change) => change.t <= t);
     return last?.added === (after !== undefined) ? last : undefined;
   }
+}
+
+/** @param {number} entity @param {Basis} basis @returns {Promise<Change[]>} */
+export function changesOf(entity, { t, db }) {
+  return allPages("v1/history", { entity, components: true, asOf: t, db });
 }
 
 /**

@@ -2,119 +2,34 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
-import { after, afterEach, before, test } from "node:test";
-import { chromium } from "playwright-core";
+import { test } from "node:test";
+import {
+  dir,
+  find,
+  follow,
+  home,
+  list,
+  page,
+  press,
+  restore,
+  saved,
+  see,
+  shoot,
+  start,
+  texts,
+  transact,
+  turn,
+  VARVE,
+  varve,
+  WINDOW,
+} from "./driver.js";
 
-const VARVE = "../../bin/varve";
-const WINDOW = { width: 1360, height: 800 };
 const MARKUP = '<img src=x onerror="document.title=1"><b>bold</b>';
 const FORMULA = '=HYPERLINK("x")';
 const LONG = "9223372036854775807";
 const DECIMAL = "-12345678901234567890.10";
-
-const home = mkdtempSync(join(tmpdir(), "varve-console-"));
-let dir = join(home, "demo");
-/** @type {string[]} */
-const complaints = [];
-/** @type {import("playwright-core").Browser} */
-let browser;
-/** @type {import("playwright-core").Page} */
-let page;
-/** @type {URL} */
-let start;
-
-/** @param {string[]} args */
-function varve(...args) {
-  return execFileSync(VARVE, [...args, "--dir", dir], { encoding: "utf8" });
-}
-
-/** @param {object} body */
-async function transact(body) {
-  const reply = await fetch(new URL("/v1/transact", start), {
-    method: "POST",
-    headers: { Authorization: `Bearer ${readFileSync(join(dir, "token"), "utf8").trim()}` },
-    body: JSON.stringify({ timeoutMs: 60_000, ...body }),
-  });
-  const text = await reply.text();
-  assert.equal(reply.status, 200, text);
-  return JSON.parse(text);
-}
-
-/** @param {string} text */
-const see = (text) => page.getByText(text).first().waitFor();
-/** @param {string} name */
-const press = (name) => page.getByRole("button", { name, exact: true }).click();
-/** @param {string} name */
-const follow = (name) => page.getByRole("link", { name, exact: true }).click();
-/** @param {string} selector */
-const texts = (selector) => page.locator(selector).allTextContents();
-/** @param {string} name */
-const shoot = (name) =>
-  page.screenshot({ path: `target/screenshots/${name}.png`, fullPage: true, caret: "initial" });
-
-/** @param {string} value */
-async function find(value) {
-  await follow("Find");
-  await page.getByRole("heading", { name: "Latest transactions" }).waitFor();
-  await page.getByRole("searchbox").fill(value);
-  await press("Find");
-}
-
-/** Does something that leads to another page, and waits until that is drawn. @param {() => Promise<unknown>} act */
-async function turn(act) {
-  const old = await page.locator("main > div").elementHandle();
-  await act();
-  await old?.waitForElementState("hidden");
-}
-
-/** @param {string} attribute @param {string} condition @param {string} value */
-async function list(attribute, condition, value, at = "") {
-  await turn(() => follow("List"));
-  await page.locator("#attribute").selectOption({ label: attribute });
-  await page.locator("#condition").selectOption({ label: condition });
-  await page.locator("#v").fill(value);
-  await page.getByLabel("As it stood on").fill(at);
-  await turn(() => press("List"));
-  return texts("tbody td:first-child");
-}
-
-/** @param {string} button */
-async function saved(button) {
-  const [download] = await Promise.all([page.waitForEvent("download"), press(button)]);
-  return download.path();
-}
-
-before(async () => {
-  start = new URL(/http:\S+#token=\S+/.exec(varve("demo", "--port", "0"))?.[0] ?? "");
-  browser = await chromium.launch({
-    executablePath: process.env.CHROMIUM,
-    args: ["--disable-gpu", "--disable-quic"],
-  });
-  const context = await browser.newContext({ timezoneId: "Europe/London", viewport: WINDOW });
-  page = await context.newPage();
-  page.on("pageerror", (error) => complaints.push(error.message));
-  page.on("console", (line) => {
-    // A search expects some refusals. Any other error, such as a breach of the policy, counts.
-    if (line.type() === "error" && !line.text().includes("status of 4")) {
-      complaints.push(line.text());
-    }
-  });
-  page.on(
-    "request",
-    (request) => new URL(request.url()).origin === start.origin || complaints.push(request.url()),
-  );
-});
-
-afterEach(() => assert.deepEqual(complaints.splice(0), []));
-
-after(async () => {
-  await browser?.close();
-  varve("down");
-  rmSync(home, { recursive: true });
-});
 
 test("a wrong token is refused, and the demo's link signs in", async () => {
   await page.goto(start.origin);
@@ -1023,14 +938,7 @@ test("after a restore the console works, and refuses links to what was lost", {
   const backup = join(home, "backup");
   varve("backup", "--to", backup);
   const { db, t, tempids } = await transact({ data: [{ "db/id": "c", "claim/number": "C-1001" }] });
-  await page.goto("about:blank");
-  varve("down");
-  dir = join(home, "restored");
-  varve("restore", "--from", backup);
-  varve("up", "--port", "0");
-  const { nodes } = JSON.parse(varve("status", "--json"));
-  start = new URL(nodes.find((/** @type {{role: string}} */ node) => node.role === "peer").url);
-  await page.goto(`${start.origin}/#token=${readFileSync(join(dir, "token"), "utf8").trim()}`);
+  await restore(backup);
   await find("C-1001");
   await see("Repairs paid in full");
   await follow("Compare two dates");
