@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Start it again."
 
+      - alert: VarveNodeFailing
+        expr: varve_failing{job="varve"} == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot do its job. Its /health says why."
+
       - alert: VarveNoWriter
         expr: absent(varve_active{job="varve"} == 1)
         for: 30s

@@ -25,6 +25,8 @@ tests:
     interval: 30s
     input_series:
       - { series: 'up{job="varve",instance="t1"}', values: 0x80 }
+      - { series: 'varve_failing{job="varve",instance="s1"}', values: 1x80 }
+      - { series: 'varve_failing{job="varve",instance="s2"}', values: 0x80 }
       - { series: 'varve_active{job="varve",instance="t2"}', values: 0x80 }
       - { series: 'varve_indexer_failures_total{job="varve",instance="i1"}', values: 0+1x80 }
       - { series: 'varve_unindexed_facts{job="varve",instance="t2"}', values: 2000000x80 }
@@ -54,6 +56,7 @@ tests:
         eval_time: 40m
         exp_samples:
           - { labels: '{alertname="VarveNodeDown",instance="t1"}', value: 1 }
+          - { labels: '{alertname="VarveNodeFailing",instance="s1"}', value: 1 }
           - { labels: '{alertname="VarveDataInOneZone",instance="s2"}', value: 1 }
           - { labels: '{alertname="VarveDataInOneZone",instance="s3"}', value: 1 }
           - { labels: '{alertname="VarveZoneLossStopsWrites",instance="s1"}', value: 1 }

@@ -114,7 +114,7 @@ public final class RedundancyCheck {
     if (!objections.isEmpty()) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE,
-          ("%1$s does not answer, and may hold the last copy of some history: %2$s. Start the keepers that are"
+          ("%1$s or its disk does not answer, and may hold the last copy of some history: %2$s. Start the keepers that are"
                   + " down, and run this again. Only if its disk is lost for good, start %1$s on an empty one")
               .formatted(node, objections.getFirst()));
     }

@@ -1,6 +1,7 @@
 package dev.varve.audit;
 
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Role;
 import dev.varve.storage.segment.Keepers;
 import dev.varve.storage.tail.Group;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** Finds what in a cluster's layout would let the loss of one zone lose data or stop writes. */
 public final class ZoneCheck {
@@ -28,7 +30,29 @@ public final class ZoneCheck {
       problems.add(
           "the keepers are in fewer than three zones, so the loss of one would stop writes: add one in another zone with \"varve member add\"");
     }
+    rolesInOneZone(cluster.nodes())
+        .forEach((role, zone) ->
+            problems.add(
+                "every %s is in the zone %s, so its loss would stop writes: run one in another zone"
+                    .formatted(role.label(), zone)));
     return problems;
+  }
+
+  /** Returns each role that writes need and only one zone has, with that zone. */
+  public static Map<Role, String> rolesInOneZone(List<Cluster.Node> nodes) {
+    Map<Role, String> confined = new TreeMap<>();
+    for (Role role : List.of(Role.TRANSACTOR, Role.INDEXER)) {
+      List<String> zones =
+          nodes.stream()
+              .filter(node -> node.role() == role && node.hasZone())
+              .map(Cluster.Node::zone)
+              .distinct()
+              .toList();
+      if (zones.size() == 1) {
+        confined.put(role, zones.getFirst());
+      }
+    }
+    return confined;
   }
 
   /** Describes a log group that is an even number of members, with half of them in one zone. */

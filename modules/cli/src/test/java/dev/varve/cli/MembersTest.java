@@ -2,6 +2,7 @@ package dev.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.cli.cluster.Members;
 import dev.varve.cli.directory.ClusterDir;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +25,22 @@ class MembersTest {
       assertThat(varve.ok("member add").out()).contains("storage-2 has joined");
       assertThat(varve.ok("member add").out()).contains("storage-3 has joined");
       assertARemovalThatWasLostCanBeRepeated(varve, new ClusterDir(home.resolve("db")));
+    } finally {
+      varve.run("down");
+    }
+  }
+
+  @Test
+  void anHeirKeepsSegmentsThoughItsForerunnerHasDrained(@TempDir Path home) throws Exception {
+    Shell varve = new Shell(home);
+    try {
+      varve.ok("up", "--port", "0", "--storage", "2", "--transactors", "1", "--peers", "1");
+      try (Members.Admin admin = Members.Admin.of(new ClusterDir(home.resolve("db")))) {
+        admin.keepers().drain("storage-2");
+        admin.keepers().awaitDrain("storage-2", () -> {});
+      }
+      varve.ok("member replace", "storage-2");
+      assertThat(varve.ok("member list").out()).containsSubsequence("SEGMENTS", "storage-3");
     } finally {
       varve.run("down");
     }

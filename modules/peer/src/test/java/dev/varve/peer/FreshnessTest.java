@@ -79,7 +79,7 @@ class FreshnessTest {
 
   @Test
   void itAsksForItselfWhileTheAccessListCannotBeVouchedFor() {
-    watchBeside(glance -> !glance.wantsRef());
+    watchBeside(glance -> glance.knownVersion() == Long.MAX_VALUE);
     world.runFor(Duration.ofMinutes(1));
     assertThat(freshness.age()).isLessThan(Duration.ofSeconds(2));
   }

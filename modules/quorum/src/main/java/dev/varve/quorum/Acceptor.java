@@ -117,6 +117,9 @@ final class Acceptor {
     if (!store.hasFailed()) {
       store.tick();
       reader.scrub();
+      if (standing.isVoting()) {
+        store.finishPurge(gossip::isCurrent);
+      }
     }
     retryEarly();
   }
@@ -313,9 +316,7 @@ final class Acceptor {
         store.group(),
         gossip.furthest().t(),
         chosen.version() > asked.knownVersion() ? chosen.toRef() : null,
-        standing.isVoting()
-            && gossip.isCurrent(asked.name())
-            && (!asked.wantsRef() || gossip.hearsVoters()));
+        standing.isVoting() && gossip.isCurrent(asked.name()) && gossip.hearsVoters());
   }
 
   RefCopy copyRef(String name) {

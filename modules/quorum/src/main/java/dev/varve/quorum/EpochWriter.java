@@ -300,6 +300,8 @@ final class EpochWriter implements LogWriter {
   }
 
   private void count(Link link, Vote vote, long number) {
+    // This vote may be the first news of a later group, and counts only in that one.
+    links();
     link.refusesClock = vote.verdict() == Verdict.CLOCK;
     if (link.refusesClock
         && !group.isQuorum(node -> links.containsKey(node) && !links.get(node).refusesClock)) {

@@ -16,12 +16,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Polls every member, this one included, and acts on what the reports show together. */
 final class Gossip {
   private static final int TICKS_BETWEEN_POLLS = 4;
   private static final int TICKS_UNTIL_SILENT = 8;
   private static final int TICKS_BETWEEN_LOOKS = 100;
+  private static final int TICKS_UNTIL_CUT_OFF = 200;
 
   private record Heard(Address from, Report report, long atNs) {}
 
@@ -37,6 +39,7 @@ final class Gossip {
   private final Map<String, Heard> heard = new TreeMap<>();
   private final Map<String, Long> askedNs = new HashMap<>();
   private long ticks;
+  private volatile long lonelyTicks;
   private long trimmedElsewhereT;
 
   Gossip(Acceptor.Parts parts, Function<Stamp, CompletableFuture<Report>> self, Runnable onCopy) {
@@ -56,6 +59,9 @@ final class Gossip {
     ticks++;
     long nowNs = host.nowNs();
     forgetSilent();
+    boolean lonely = standing.isVoting() && !store.group().isQuorum(heard::containsKey);
+    long before = lonelyTicks;
+    lonelyTicks = lonely ? before + 1 : 0;
     if (!store.group().includes(host.name())) {
       watchFromOutside();
       return;
@@ -74,6 +80,11 @@ final class Gossip {
     if (standing.mayHaveGrown()) {
       standing.mayHaveJoined().stream().filter(due).forEach(node -> askOutsider(node, nowNs));
     }
+  }
+
+  /** Says so if this member votes and has long heard no quorum. Any thread may ask. */
+  @Nullable String trouble() {
+    return lonelyTicks > TICKS_UNTIL_CUT_OFF ? "it hears from no quorum of the log group" : null;
   }
 
   private long silentNs() {

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -352,11 +353,21 @@ final class GroupAdmin {
     }
     checkNoneHasLeft(from, next);
     checkCanTakeOver(from, next);
-    next.stream().filter(m -> !from.includes(m.name())).forEach(m -> welcome(m, from));
+    Map<Member, Stamp> newcomers = new LinkedHashMap<>();
+    next.stream()
+        .filter(m -> !from.includes(m.name()))
+        .forEach(m -> newcomers.put(m, welcome(m, from)));
     Group joint = new Group(from.generation() + 1, from.members(), next);
     RefReader.Ref last = host.await(refs.read(Protocol.GROUP_REF));
-    if ((last.version() == 0
-            || Protocol.GROUP.decode(last.bytes()).generation() <= from.generation())
+    boolean first =
+        last.version() == 0
+            || Protocol.GROUP.decode(last.bytes()).generation() <= from.generation();
+    if (first) {
+      // One that misses this, as 0.5.0 does, only waits for more members.
+      newcomers.forEach((node, seen) ->
+          host.await(electorate.call(node, Protocol.WELCOME, seen).exceptionally(_ -> Unit.UNIT)));
+    }
+    if (first
         && host.await(
             refs.compareAndSet(Protocol.GROUP_REF, last.version(), Protocol.GROUP.encode(joint)))) {
       Group reached = awaitSteady(joint.generation());
@@ -368,10 +379,10 @@ final class GroupAdmin {
   }
 
   /** Otherwise a newcomer's empty disk would pass for one that was lost. */
-  private void welcome(Member joining, Group from) {
+  private Stamp welcome(Member joining, Group from) {
     Stamp news = new Stamp(host.name(), false, from, Map.of(joining.name(), Standing.NEWCOMER));
     try {
-      host.await(electorate.call(joining, Protocol.POLL, news));
+      return host.await(electorate.call(joining, Protocol.POLL, news)).stamp();
     } catch (VarveException e) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE, joining.name() + " cannot join yet: " + e.getMessage(), e);

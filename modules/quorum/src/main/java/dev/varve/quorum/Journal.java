@@ -47,6 +47,7 @@ final class Journal {
     final ByteWriter bytes = new ByteWriter(4096);
     final CompletableFuture<Unit> synced = new CompletableFuture<>();
     @Nullable Reach reach;
+    @Nullable Boolean alone;
 
     Write(long file, int offset, long sinceNs) {
       this.sinceNs = sinceNs;
@@ -79,6 +80,8 @@ final class Journal {
   /** The size of each file. It belongs to the loop that writes. */
   private final Map<Long, Long> sizes = new HashMap<>();
 
+  private @Nullable Boolean markedAlone;
+
   Journal(Host host, Executor loop, Loop diskLoop, long lastFile, long states) {
     this.host = host;
     this.loop = loop;
@@ -109,6 +112,9 @@ final class Journal {
     lastMark = entry instanceof Entry.Logged logged ? logged.record().mark() : lastMark;
     Place place = JournalFormat.write(write.bytes, file, write.offset, states, entry);
     write.reach = new Reach(states, lastMark);
+    if (entry instanceof Entry.State state && state.group().generation() > 0) {
+      write.alone = state.group().isLone() && state.group().includes(host.name());
+    }
     size = place.end();
     unsyncedBytes += place.length();
     return place;
@@ -299,6 +305,10 @@ final class Journal {
     requireSize(target, write.file, (long) write.offset + write.bytes.size());
     if (write.offset == 0) {
       host.disk().syncDirectory(JournalFormat.DIRECTORY);
+    }
+    if (write.alone != null && !write.alone.equals(markedAlone)) {
+      LoneMarker.set(host.disk(), write.alone);
+      markedAlone = write.alone;
     }
     long tookNs = host.nowNs() - startNs;
     long queuedNs = startNs - write.sinceNs;

@@ -112,6 +112,7 @@ public final class LogNode implements AutoCloseable {
     serveNow(Protocol.PROBE, (a, _) -> report(a));
     serveNow(TailProtocol.PEEK, (a, peek) -> a.peek(peek.name()));
     serveNow(TailProtocol.GLANCE, Acceptor::glance);
+    serveAction(Protocol.WELCOME, (a, seen) -> a.standing().welcome(seen));
     serveAction(Protocol.RELEASE, Acceptor::release);
     serveAction(Protocol.SUSPECT, Acceptor::suspect);
     serveAction(Protocol.WAIVE, (a, node) -> a.standing().waive(node));
@@ -190,6 +191,7 @@ public final class LogNode implements AutoCloseable {
       GivenUp.finish(host.disk());
       // A lone member has the only copy, so it gives up nothing.
       if (failedLoads >= TRIES_BEFORE_SALVAGE
+          && !LoneMarker.isSet(host.disk())
           && otherCopies.exist(Replay.membership(host.disk(), cluster))) {
         GivenUp.unreadable(host.disk());
       }
@@ -260,6 +262,11 @@ public final class LogNode implements AutoCloseable {
 
   private void exportGauges() {
     host.metrics().watch(() -> diskTrouble);
+    host.metrics()
+        .watch(() -> {
+          Acceptor current = acceptor;
+          return current == null ? null : current.gossip().trouble();
+        });
     gauge(
         "log_member",
         "1 if this node is in the group",

@@ -48,6 +48,9 @@ final class Protocol {
   static final Rpc<Value, Value> FIRST_ACCESS =
       Rpc.restricted("log.first-access", Value.class, Value.class);
 
+  /** Tells one incarnation of a newcomer that it began before any change could give it a vote. */
+  static final Rpc<Stamp, Unit> WELCOME = Rpc.restricted("log.welcome", Stamp.class, Unit.class);
+
   /** The ref through which changes of the group are agreed. */
   static final String GROUP_REF = "varve/log-group";
 

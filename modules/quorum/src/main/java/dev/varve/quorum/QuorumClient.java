@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The log and refs as those who write them see them, and an operator's calls. Thread-safe. */
@@ -155,6 +156,17 @@ public final class QuorumClient {
   /** As {@link #changeGroup}, for one node that leaves, one that joins, or both. The rest stay. */
   public CompletableFuture<Group> exchangeMembers(
       @Nullable String leaving, Group.@Nullable Member joining) {
+    return exchangeMembers(leaving, joining, _ -> {});
+  }
+
+  /**
+   * As that, with a check of the very list that would take over. It may block, and throws to
+   * refuse.
+   */
+  public CompletableFuture<Group> exchangeMembers(
+      @Nullable String leaving,
+      Group.@Nullable Member joining,
+      Consumer<List<Group.Member>> check) {
     return host.spawn(() ->
         admin.change(members -> {
           List<Group.Member> next = new ArrayList<>(members);
@@ -162,6 +174,9 @@ public final class QuorumClient {
           if (joining != null
               && next.stream().noneMatch(member -> member.name().equals(joining.name()))) {
             next.add(joining);
+          }
+          if (!next.equals(members)) {
+            check.accept(next);
           }
           return next;
         }));

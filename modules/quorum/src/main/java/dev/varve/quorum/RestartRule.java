@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a member holds everything that a quorum may ever have voted for. It does no I/O.
@@ -37,8 +38,12 @@ final class RestartRule {
     return members.stream().map(Member::name).filter(name -> !latest.containsKey(name)).toList();
   }
 
-  /** Takes the members whose losses to damage are not to be waited for. */
-  boolean isMet(Store store, Set<String> waived) {
+  /**
+   * Takes the members whose losses to damage are not to be waited for.
+   *
+   * @param newcomer this member, if it is joining and has had no vote that it could have forgotten
+   */
+  boolean isMet(Store store, Set<String> waived, @Nullable String newcomer) {
     // Under load the latest report is always ahead, so an earlier one is kept as the goal.
     latest.forEach((node, report) -> {
       Report goal = covers(store, report) ? report : owed.getOrDefault(node, report);
@@ -50,8 +55,11 @@ final class RestartRule {
     Group group = store.group();
     Map<String, Report> heard = Stamp.current(group, covered.values());
     Mark mark = store.chain().mark();
-    return suffice(group.members(), heard, mark, waived)
-        && (!group.isChanging() || suffice(group.next(), heard, mark, waived));
+    Predicate<String> vouches =
+        node ->
+            node.equals(newcomer) || (heard.containsKey(node) && heard.get(node).stamp().voting());
+    return suffice(group.members(), heard, vouches, mark, waived)
+        && (!group.isChanging() || suffice(group.next(), heard, vouches, mark, waived));
   }
 
   private static boolean covers(Store store, Report report) {
@@ -62,8 +70,11 @@ final class RestartRule {
   }
 
   private boolean suffice(
-      List<Member> members, Map<String, Report> heard, Mark mark, Set<String> waived) {
-    Predicate<String> vouches = node -> heard.containsKey(node) && heard.get(node).stamp().voting();
+      List<Member> members,
+      Map<String, Report> heard,
+      Predicate<String> vouches,
+      Mark mark,
+      Set<String> waived) {
     if (!Group.isMajority(members, vouches.negate())) {
       return true;
     }

@@ -76,6 +76,9 @@ final class Standing {
 
   private @Nullable Seat resumed;
 
+  /** The generation with which this incarnation joins, if no earlier one can have voted in it. */
+  private long joinsAt = -1;
+
   /** The sync of all that this incarnation caught up with. */
   private CompletableFuture<Unit> seated = new CompletableFuture<>();
 
@@ -219,6 +222,12 @@ final class Standing {
     }
   }
 
+  void welcome(Stamp seen) {
+    if (seen.incarnationOf(host.name()) == incarnation) {
+      joinsAt = seen.group().generation() + 1;
+    }
+  }
+
   void waive(String node) {
     if (!store.group().includes(node)) {
       store.learnIncarnations(Map.of(node, LEFT));
@@ -231,7 +240,7 @@ final class Standing {
     if (!isCatchingUp() || !store.group().includes(host.name())) {
       return;
     }
-    if (mayHaveGrown() || !rule.isMet(store, waived)) {
+    if (mayHaveGrown() || !rule.isMet(store, waived, joinsAt == generation ? host.name() : null)) {
       explainWait();
       return;
     }
@@ -291,5 +300,6 @@ final class Standing {
     explainAtNs = host.nowNs() + EXPLAIN_AFTER.toNanos();
     recovered = false;
     ruleMet = false;
+    joinsAt = -1;
   }
 }

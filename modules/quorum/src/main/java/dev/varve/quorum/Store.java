@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** An acceptor's lasting state. Each change shows at once, and is durable a sync later. */
 final class Store {
@@ -41,6 +42,11 @@ final class Store {
   /** Whether the last entry is one that could not be told from a torn write if it were damaged. */
   private boolean exposed;
 
+  /**
+   * Whether the newest file may have been begun with values that were already replaced elsewhere.
+   */
+  private boolean purgeIsDue;
+
   /** The last write that needs a voucher, and the sync of that voucher. */
   private long lastWrite;
 
@@ -57,6 +63,7 @@ final class Store {
     this.incarnations = disk.state().incarnations();
     this.damage = disk.damage();
     this.promised = Math.max(disk.state().promised(), chain.mark().max(damage.reached()).epoch());
+    this.purgeIsDue = refs.get(Refs.PURGE).acceptedId() != 0;
     this.trimmedT = Math.max(disk.state().trimmedT(), chain.base().t());
     checkpoint();
   }
@@ -178,9 +185,21 @@ final class Store {
     }
     saveState();
     if (name.equals(Refs.PURGE)) {
+      purgeIsDue = true;
       checkpoint();
     }
     rollIfFull();
+  }
+
+  /** Begins another file once the refs that a purge was meant for have all caught up. */
+  void finishPurge(Predicate<String> isCurrent) {
+    if (purgeIsDue
+        && refs.snapshot().keySet().stream()
+            .filter(name -> name.startsWith(Refs.WRITERS))
+            .allMatch(isCurrent)) {
+      purgeIsDue = false;
+      checkpoint();
+    }
   }
 
   /** Records that the disk has lost what this process knows it to have held. */

@@ -365,6 +365,10 @@ class DiskTest {
     rig.write(rig.writer("a"), 1, 20);
     List.of("a", "s1", "s2", "s3").forEach(node -> rig.host(node).kill());
     SimDisk disk = rig.world.disk("s2");
+    // A member that 0.5.0 last ran has no marker.
+    SimDisk.Image unmarked = disk.copy();
+    unmarked.files().remove("alone");
+    disk.restore(unmarked);
     setAllReadable(disk, false);
     old.forEach(rig::startFrom);
     rig.start("s2");
@@ -382,6 +386,25 @@ class DiskTest {
     assertThat(putBack).isNotEmpty();
     rig.startFrom("s2", new SimDisk.Image(putBack));
     rig.run(3000);
+    assertThat(rig.writer("b").start().t()).isEqualTo(20);
+  }
+
+  @Test
+  void formerMembersOnOldDisksDoNotMisleadALoneMember() {
+    Rig rig = Rig.of(3);
+    Map<String, SimDisk.Image> old = new TreeMap<>();
+    List.of("s1", "s3").forEach(node -> old.put(node, rig.world.disk(node).copy()));
+    rig.await(rig.admin().changeGroup(rig.members("s2")));
+    rig.write(rig.writer("a"), 1, 20);
+    List.of("a", "s2").forEach(node -> rig.host(node).kill());
+    setAllReadable(rig.world.disk("s2"), false);
+    old.forEach(rig::startFrom);
+    rig.start("s2");
+    rig.run(20_000);
+
+    setAllReadable(rig.world.disk("s2"), true);
+    rig.run(3000);
+    old.keySet().forEach(node -> rig.host(node).kill());
     assertThat(rig.writer("b").start().t()).isEqualTo(20);
   }
 

@@ -3,6 +3,7 @@ package dev.varve.quorum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.runtime.Role;
+import dev.varve.storage.LogWriter;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.storage.tail.TailProtocol.Glanced;
@@ -28,5 +29,22 @@ class GlanceTest {
         .filteredOn(Glanced::suffices)
         .extracting(Glanced::reachedT)
         .containsOnly(3L);
+  }
+
+  @Test
+  void aLaggingVoterAndAnEmptyMemberDoNotPassForAQuorum() {
+    Rig rig = Rig.of(3);
+    LogWriter writer = rig.writer("t1");
+    rig.world.network().isolate("s3");
+    rig.write(writer, 1, 3);
+    List.of("t1", "s1", "s2").forEach(name -> rig.host(name).kill());
+    rig.run(5000);
+    rig.startEmpty("s2");
+    rig.world.network().heal();
+    rig.run(2000);
+    TailClient tail = new TailClient(rig.world.host("peer", Role.PEER), rig.cluster);
+    assertThat(rig.await(tail.glance(AccessList.REF, Long.MAX_VALUE)))
+        .isNotEmpty()
+        .noneMatch(Glanced::suffices);
   }
 }

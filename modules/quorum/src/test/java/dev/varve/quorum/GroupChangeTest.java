@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -36,6 +37,7 @@ class GroupChangeTest {
     CompletableFuture<Group> change = rig.admin().changeGroup(rig.members("s4", "s5", "s6"));
     rig.write(writer, 101, 300);
     assertThat(rig.await(change)).isEqualTo(new Group(2, rig.members("s4", "s5", "s6"), List.of()));
+
     Stream.of("s1", "s2", "s3").forEach(node -> rig.host(node).kill());
     rig.write(writer, 301, 310);
     assertThat(rig.read(0)).hasSize(310);
@@ -190,5 +192,43 @@ class GroupChangeTest {
     moved.run(500);
     List.of("s1", "s2", "s3").forEach(name -> moved.host(name).pause());
     assertThat(Rig.text(moved.await(moved.admin().refs().read("r")))).isEqualTo("1:kept");
+  }
+
+  @Test
+  void writesOutlastAMemberThatIsLostJustAsAnotherIsReplaced() {
+    Rig group = new Rig(1, 3, 1);
+    group.run(500);
+    LogWriter writer = group.writer("a");
+    group.write(writer, 1, 3);
+    CompletableFuture<Group> change;
+    try (var _ = group.world.network().drop(m -> m.from().equals("s4") && m.to().equals("s3"))) {
+      change = group.admin().changeGroup(group.members("s2", "s3", "s4"));
+      while (group.figure("s4", "log_member") == 0 && !change.isDone()) {
+        group.run(1);
+      }
+      group.host("s3").kill();
+    }
+    group.write(writer, 4, 5);
+    assertThat(group.await(change).members()).isEqualTo(group.members("s2", "s3", "s4"));
+  }
+
+  @Test
+  void aCheckSeesTheListThatAnotherChangeHasLeft() {
+    Rig group = new Rig(1, 3, 2);
+    group.run(500);
+    QuorumClient late = group.client("late", Role.ADMIN);
+    group.await(late.steadyGroup());
+    group.await(group.admin().exchangeMembers(null, group.members("s4").getFirst()));
+    CompletableFuture<Group> fifth =
+        late.exchangeMembers(
+            null,
+            group.members("s5").getFirst(),
+            next -> {
+              if (next.size() > 4) {
+                throw VarveException.invalid("too many");
+              }
+            });
+    assertThat(group.failure(fifth)).isEqualTo(ErrorCode.INVALID);
+    assertThat(group.await(late.steadyGroup()).members()).hasSize(4);
   }
 }

@@ -10,7 +10,9 @@ import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.storage.LogWriter;
+import dev.varve.storage.Refs;
 import dev.varve.storage.access.AccessList;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -224,5 +226,54 @@ class RestartTest {
         .isEqualTo(first);
     assertThat(blank.await(blank.admin().refs().compareAndSet(AccessList.REF, 1, first.encode())))
         .isTrue();
+  }
+
+  @Test
+  void aMemberThatIsCutOffFailsItsHealth() {
+    Rig group = Rig.of(3);
+    group.world.network().isolate("s3");
+    group.run(12_000);
+    assertThat(group.host("s3").metrics().troubles())
+        .singleElement()
+        .asString()
+        .contains("no quorum");
+    assertThat(group.host("s1").metrics().troubles()).isEmpty();
+    group.world.network().heal();
+    group.run(2000);
+    assertThat(group.host("s3").metrics().troubles()).isEmpty();
+  }
+
+  @Test
+  void fiveMembersResumeOnceEveryLostOneRunsOnAnEmptyDisk() {
+    Rig group = Rig.of(5);
+    group.write(group.writer("a"), 1, 2);
+    List.of("s1", "s2").forEach(name -> group.host(name).kill());
+    group.start("s3");
+    group.startEmpty("s1");
+    group.run(2000);
+    assertThat(group.votes("s3")).isFalse();
+    group.startEmpty("s2");
+    group.run(2000);
+    assertThat(group.writer("b").start().t()).isEqualTo(2);
+  }
+
+  @Test
+  void aMemberThatMissedAPurgeKeepsNoValueThatWasReplacedBeforeIt() {
+    Rig group = Rig.of(3);
+    Refs refs = group.client("a", Role.TRANSACTOR).refs();
+    String name = Refs.WRITERS + "verdicts";
+    group.await(refs.compareAndSet(name, 0, Rig.bytes("a secret")));
+    group.run(500);
+    group.host("s3").kill();
+    group.await(refs.compareAndSet(name, 1, Rig.bytes("erased")));
+    group.await(refs.compareAndSet(Refs.PURGE, 0, Rig.bytes("erased")));
+    SimDisk.Image stale = group.world.disk("s3").copy();
+    // The copies of the refs arrive in any order.
+    for (int start = 0; start < 10; start++) {
+      group.startFrom("s3", stale);
+      group.run(3000);
+      assertThat(group.world.disk("s3").copy().files().values())
+          .noneMatch(bytes -> new String(bytes, StandardCharsets.ISO_8859_1).contains("a secret"));
+    }
   }
 }

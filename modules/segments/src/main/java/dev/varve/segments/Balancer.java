@@ -83,6 +83,7 @@ final class Balancer implements AutoCloseable {
     this.loop = host.newLoop("segment-balance");
     this.neighbours = new Neighbours(host, config, localStore, this::doubt);
     localStore.listen(this::arrived, this::doubt);
+    LatestCluster file = LatestCluster.of(host, cluster);
     Metrics metrics = host.metrics();
     droppedCount =
         metrics.counter("segments_handed_over", "Copies dropped once their owners had them");
@@ -93,7 +94,7 @@ final class Balancer implements AutoCloseable {
     metrics.gauge(
         "segments_in_one_zone",
         "Segments held here of which no other zone is known to have a copy; 0 without zones",
-        () -> inOneZone(cluster));
+        () -> inOneZone(file.get()));
   }
 
   /** Zones that were only written into the cluster file protect nothing. */

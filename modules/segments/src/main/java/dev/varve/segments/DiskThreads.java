@@ -11,17 +11,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Threads that may wait for the disk, fed from two queues. A background task starts only when no
- * urgent one waits, and only on a quarter of the threads. Callers bound what they queue.
+ * Threads that may wait for the disk, fed from two queues. Background tasks run on at most a
+ * quarter of the threads. While urgent ones wait, they get every fourth turn, so that repairs and
+ * merges go on under any load. Callers bound what they queue.
  */
 final class DiskThreads implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DiskThreads.class);
+
+  private static final int URGENT_TURNS = 3;
 
   private final List<Loop> loops = new ArrayList<>();
   private final Deque<Loop> idle = new ArrayDeque<>();
   private final Deque<Runnable> urgent = new ArrayDeque<>();
   private final Deque<Runnable> background = new ArrayDeque<>();
   private int backgroundSlots;
+  private int turnsOwedToUrgent;
 
   DiskThreads(Host host, String name, int threads) {
     for (int i = 0; i < threads; i++) {
@@ -57,10 +61,13 @@ final class DiskThreads implements AutoCloseable {
   }
 
   private synchronized @Nullable Runnable take(Loop loop) {
-    if (!urgent.isEmpty()) {
+    boolean backgroundMayStart = !background.isEmpty() && backgroundSlots > 0;
+    if (!urgent.isEmpty() && (!backgroundMayStart || turnsOwedToUrgent > 0)) {
+      turnsOwedToUrgent = backgroundMayStart ? turnsOwedToUrgent - 1 : URGENT_TURNS;
       return urgent.remove();
     }
-    if (background.isEmpty() || backgroundSlots == 0) {
+    turnsOwedToUrgent = URGENT_TURNS;
+    if (!backgroundMayStart) {
       idle.push(loop); // The thread that ran last runs next, while its caches are warm.
       return null;
     }

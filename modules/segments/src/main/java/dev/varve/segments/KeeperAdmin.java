@@ -5,6 +5,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.Refs;
 import dev.varve.storage.SegmentReader;
 import dev.varve.storage.segment.Keepers;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -22,15 +24,30 @@ import java.util.function.Consumer;
  */
 public final class KeeperAdmin {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration DRAIN_POLL = Duration.ofMillis(500);
+
+  /** A draining keeper may restart in this time. */
+  private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(30);
 
   private final Host host;
   private final Cluster cluster;
   private final Refs refs;
+  private final Consumer<Keepers> departureCheck;
 
   public KeeperAdmin(Host host, Cluster cluster, Refs refs) {
+    this(host, cluster, refs, _ -> {});
+  }
+
+  private KeeperAdmin(Host host, Cluster cluster, Refs refs, Consumer<Keepers> departureCheck) {
+    this.departureCheck = departureCheck;
     this.host = host;
     this.cluster = cluster;
     this.refs = refs;
+  }
+
+  /** Returns one that checks the very list that a keeper's departure would leave. */
+  public KeeperAdmin checkingDepartures(Consumer<Keepers> check) {
+    return new KeeperAdmin(host, cluster, refs, check);
   }
 
   public Keepers list() {
@@ -91,16 +108,46 @@ public final class KeeperAdmin {
   }
 
   /**
-   * Drains a keeper if it answers, and otherwise strikes it off.
+   * Drains a keeper if it and its disk answer, and otherwise strikes it off.
    *
    * @param beforeStrikingOff throws if the keeper may hold the last copy of anything
    */
   public Keepers release(String name, Runnable beforeStrikingOff) {
-    if (answers(listed(name).address())) {
+    if (canDrain(listed(name))) {
       return drain(name);
     }
-    beforeStrikingOff.run();
-    return remove(name);
+    return strikeOff(name, beforeStrikingOff);
+  }
+
+  /** Waits until a keeper has left, and strikes it off if it or its disk is lost meanwhile. */
+  public Keepers awaitDrain(String name, Runnable beforeStrikingOff) {
+    long workedNs = host.nowNs();
+    while (true) {
+      Keepers list = list();
+      Optional<Keeper> keeper = list.named(name).filter(Keeper::draining);
+      if (keeper.isEmpty()) {
+        return list;
+      }
+      if (canDrain(keeper.get())) {
+        workedNs = host.nowNs();
+      } else if (host.nowNs() - workedNs > DRAIN_PATIENCE.toNanos()) {
+        return strikeOff(name, beforeStrikingOff);
+      }
+      host.await(host.delay(DRAIN_POLL));
+    }
+  }
+
+  private Keepers strikeOff(String name, Runnable check) {
+    check.run();
+    return change(members -> members.remove(name));
+  }
+
+  /** A full disk can still be emptied. */
+  private boolean canDrain(Keeper keeper) {
+    return host.await(
+        host.network()
+            .call(keeper.address(), SegmentProtocol.ROOM, Unit.UNIT, PROBE_TIMEOUT)
+            .handle((_, failure) -> failure == null));
   }
 
   /** Adds one node, then {@link #release releases} another. */
@@ -149,6 +196,10 @@ public final class KeeperAdmin {
     }
   }
 
+  private static long owners(Keepers list) {
+    return list.all().stream().filter(keeper -> !keeper.draining()).count();
+  }
+
   private Keepers change(Consumer<Map<String, Keeper>> edit) {
     while (true) {
       Keepers current = list();
@@ -160,6 +211,9 @@ public final class KeeperAdmin {
         return current;
       }
       checkZones(next);
+      if (owners(next) < owners(current)) {
+        departureCheck.accept(next);
+      }
       if (host.await(refs.compareAndSet(Keepers.REF, current.version(), next.toRef().bytes()))) {
         return next;
       }

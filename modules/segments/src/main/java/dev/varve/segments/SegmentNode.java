@@ -114,8 +114,14 @@ public final class SegmentNode implements AutoCloseable {
     node.serve(SegmentProtocol.ROOM, _ -> host.spawn(node.localStore::room));
     node.serveCaller(SegmentProtocol.DELETE, node::delete);
     node.serve(Neighbours.HEARTBEAT, beat -> host.spawn(() -> node.balancer.answer(beat)));
+    host.metrics().watch(node::trouble);
     node.loop.execute(node::load);
     return node;
+  }
+
+  private @Nullable String trouble() {
+    String why = firstLoad.isDone() ? refusal.get() : null;
+    return why == null ? null : "it cannot open its segments: " + why;
   }
 
   private <Q, R> void serve(Rpc<Q, R> rpc, Function<Q, CompletableFuture<R>> handler) {

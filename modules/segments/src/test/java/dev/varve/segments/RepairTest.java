@@ -267,4 +267,26 @@ class RepairTest {
     w.world.runFor(Duration.ofMinutes(1));
     w.checkPlacement();
   }
+
+  @Test
+  void aKeeperIsRefilledWhileShortReadsSaturateTheOthers() {
+    SegmentWorld w =
+        new SegmentWorld(1, 3, SegmentConfig.defaults().withReads(2000, 1, 2048, 1 << 20));
+    w.hosts.get("s0").kill();
+    List<SegmentId> ids = w.fill(20);
+    List.of("s1", "s2").forEach(name -> w.world.disk(name).slow(500));
+    for (SegmentId id : ids) {
+      readForEver(w.staleReader("reader-" + id.shard()), id);
+    }
+    w.world.runFor(Duration.ofSeconds(1));
+    w.start("s0");
+    w.world.runFor(Duration.ofSeconds(20));
+    w.checkPlacement();
+  }
+
+  private static void readForEver(SegmentClient reader, SegmentId id) {
+    reader
+        .read(List.of(SegmentWorld.whole(id)), SegmentReader.Priority.SHORT)
+        .whenComplete((_, _) -> readForEver(reader, id));
+  }
 }

@@ -6,6 +6,7 @@ import dev.varve.simhost.SimDisk;
 import dev.varve.storage.SegmentId;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -60,5 +61,32 @@ class SickKeeperTest {
     w.start("s3");
     w.world.runFor(Duration.ofMinutes(13));
     assertThat(ids).allSatisfy(id -> assertThat(w.holders(id)).containsExactly("s1", "s2", "s3"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void itLeavesTheListThoughItFallsSickAsItDrains(Sickness sickness) {
+    SegmentWorld w = new SegmentWorld(1, 4);
+    w.fill(6);
+    sickness.strike(w.world.disk("s0"));
+    w.admin.release("s0", () -> {});
+    assertThat(w.admin.awaitDrain("s0", () -> {}).named("s0")).isEmpty();
+    assertThat(w.world.elapsed()).isLessThan(Duration.ofMinutes(1));
+  }
+
+  @Test
+  void oneThatCannotOpenItsSegmentsFailsItsHealthUntilItCan() {
+    SegmentWorld w = new SegmentWorld(1, 3);
+    w.fill(1);
+    w.world.disk("s0").setReadable(DeletedJobs.PATH, 0, false);
+    w.start("s0");
+    w.world.runFor(Duration.ofSeconds(3));
+    assertThat(w.hosts.get("s0").metrics().troubles())
+        .singleElement()
+        .asString()
+        .contains("cannot open");
+    w.world.disk("s0").setReadable(DeletedJobs.PATH, 0, true);
+    w.world.runFor(Duration.ofSeconds(3));
+    assertThat(w.hosts.get("s0").metrics().troubles()).isEmpty();
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.ErrorCode;
+import dev.varve.runtime.Cluster;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.segment.Keepers;
@@ -217,5 +218,19 @@ class ZoneTest {
     w.admin.drain("s0");
     assertThatThrownBy(() -> w.admin.drain("s1"))
         .hasMessageContaining("every keeper would be in the zone z2");
+  }
+
+  @Test
+  void theGaugeFollowsTheClusterFile() {
+    SegmentWorld w = new SegmentWorld(1, 3);
+    w.fill(2);
+    LatestCluster file = LatestCluster.of(w.hosts.get("s0"), w.cluster);
+    file.set(
+        new Cluster(
+            w.cluster.database(),
+            w.cluster.nodes().stream().map(node -> node.in(node.name())).toList()));
+    assertThat(w.total(IN_ONE_ZONE)).isEqualTo(2);
+    file.set(w.cluster);
+    assertThat(w.total(IN_ONE_ZONE)).isZero();
   }
 }

@@ -11,7 +11,6 @@ import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The short set of seeds, and that a seed replays. */
 class SeedsTest {
@@ -56,15 +55,8 @@ class SeedsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C184: repairs time out behind clients' reads",
-      withExceptions = AssertionError.class)
   void aKeeperRecoversWhileReadsSaturateTheOthers() {
-    Invariant broken = LAB.run(402_340).broken();
-    if (broken != null && broken != Invariant.PROGRESS) {
-      throw new IllegalStateException("C184 is only a stall, but this broke " + broken);
-    }
-    assertThat(broken).isNull();
+    assertThat(LAB.run(402_340).broken()).isNull();
   }
 
   @Test

@@ -27,7 +27,6 @@ import dev.varve.storage.segment.Keepers;
 import dev.varve.storage.tail.Group;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -50,7 +49,7 @@ import picocli.CommandLine.Parameters;
  */
 @Command(name = "member", description = "List, add, remove and replace storage nodes, online.")
 public final class Members {
-  private static final Duration DRAIN_POLL = Duration.ofMillis(500);
+
   private static final int MAX_PROBES = 8;
 
   /** The start of the setting that names the node whose place a newcomer is taking. */
@@ -109,13 +108,14 @@ public final class Members {
       }
     }
 
-    void changeLog(@Nullable String leaving, Cluster.@Nullable Node joining) {
+    void changeLog(Cluster cluster, @Nullable String leaving, Cluster.@Nullable Node joining) {
       // Connects to the members, whose probes have little patience.
       log();
       host.await(
           quorum.exchangeMembers(
               leaving,
-              joining == null ? null : new Group.Member(joining.name(), joining.address())));
+              joining == null ? null : new Group.Member(joining.name(), joining.address()),
+              next -> Zones.checkLog(next, ZoneCheck.zones(cluster, keepers.list()))));
     }
 
     /** Returns the log's members and the keepers, as a quorum has them. */
@@ -173,7 +173,7 @@ public final class Members {
     try (Admin admin = Admin.of(dir)) {
       admin.keepers().add(node.name(), node.address());
       if (log) {
-        admin.changeLog(null, node);
+        admin.changeLog(dir.cluster(), null, node);
         Zones.noteHalf(dir.cluster(), admin);
       }
     }
@@ -268,7 +268,12 @@ public final class Members {
           .await(admin.quorum().steadyGroup())
           .members()
           .forEach(member -> members.put(member.name(), dir.cluster().zoneOf(member.name())));
-      if ((old != null && members.remove(old.name()) != null) || joinsLog) {
+      // The heir of a member that a recovery gave up gets its seat too.
+      boolean inherits =
+          old != null
+              && newcomer != null
+              && admin.host().await(admin.quorum().hasBeenMember(old.name()));
+      if ((old != null && members.remove(old.name()) != null) || inherits || joinsLog) {
         if (zone != null) {
           members.put(name, zone);
         }
@@ -344,24 +349,9 @@ public final class Members {
     boolean lost = !new Client(dir).health(old).answered();
     try (Admin admin = Admin.of(dir)) {
       if (admin.host().await(admin.quorum().hasBeenMember(old.name()))) {
-        admin.changeLog(old.name(), heir);
+        admin.changeLog(dir.cluster(), old.name(), heir);
       }
-      KeeperAdmin keepers = admin.keepers();
-      if (keepers.list().named(old.name()).isPresent()) {
-        Runnable check =
-            () -> new RedundancyCheck(admin.host(), dir.cluster()).checkHoldsNoLastCopy(old.name());
-        if (heir != null) {
-          keepers.replace(old.name(), heir.name(), heir.address(), check);
-        } else {
-          keepers.release(old.name(), check);
-        }
-      }
-      if (keepers.list().named(old.name()).isPresent()) {
-        Console.note("Waiting for " + old.name() + " to hand over its segments");
-      }
-      while (keepers.list().named(old.name()).isPresent()) {
-        Thread.sleep(DRAIN_POLL);
-      }
+      new KeeperExit(dir, admin, old).run(heir);
       if (admin.onDuty().contains(old.name())) {
         throw new VarveException(
             ErrorCode.UNAVAILABLE, "another command has made " + old.name() + " a member again");

@@ -4,8 +4,8 @@ import dev.varve.audit.ZoneCheck;
 import dev.varve.cli.output.Console;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
-import dev.varve.runtime.Role;
 import dev.varve.server.Server;
+import dev.varve.storage.tail.Group;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,14 +55,11 @@ final class Zones {
             .filter(member)
             .collect(Collectors.toMap(Cluster.Node::name, Cluster.Node::zone)));
     checkSpread("segments", zonesOf(nodes, keeper));
-    for (Role role : List.of(Role.TRANSACTOR, Role.INDEXER)) {
-      List<String> zones = zonesOf(nodes, node -> node.role() == role);
-      if (zones.size() == 1) {
-        Console.note(
-            "Every %s is in the zone %s, so writes will stop while it is down."
-                .formatted(role.label(), zones.getFirst()));
-      }
-    }
+    ZoneCheck.rolesInOneZone(nodes)
+        .forEach((role, zone) ->
+            Console.note(
+                "Every %s is in the zone %s, so writes will stop while it is down."
+                    .formatted(role.label(), zone)));
   }
 
   /**
@@ -85,6 +82,23 @@ final class Zones {
                 .formatted(zone, inside.size(), members.size(), String.join(", ", inside)));
       }
     }
+  }
+
+  /** As that, for a list of members, given the zone of every node that has one. */
+  static void checkLog(List<Group.Member> members, Map<String, String> zones) {
+    if (zones.isEmpty()) {
+      return;
+    }
+    Map<String, String> seats = new HashMap<>();
+    for (Group.Member member : members) {
+      String zone = zones.get(member.name());
+      if (zone == null) {
+        throw VarveException.invalid(
+            member.name() + " has joined the log since the cluster file was read: run this again");
+      }
+      seats.put(member.name(), zone);
+    }
+    checkLog(seats);
   }
 
   /** Says so if a command has left half of the log group in one zone. */

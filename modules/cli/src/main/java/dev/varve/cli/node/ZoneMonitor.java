@@ -8,6 +8,7 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
+import dev.varve.segments.LatestCluster;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
 import dev.varve.storage.segment.Keepers;
@@ -29,14 +30,14 @@ final class ZoneMonitor {
   private final Host host;
   private final Refs refs;
   private final GroupView view;
-  private volatile Cluster cluster;
+  private final LatestCluster cluster;
   private volatile Keepers keepers;
 
   private ZoneMonitor(Host host, Cluster cluster) {
     this.host = host;
     this.refs = new QuorumClient(host, cluster, LogConfig.defaults()).refs();
     this.view = GroupView.of(host, cluster);
-    this.cluster = cluster;
+    this.cluster = LatestCluster.of(host, cluster);
     this.keepers = Keepers.of(cluster, RefReader.Ref.ABSENT);
   }
 
@@ -50,22 +51,24 @@ final class ZoneMonitor {
     host.metrics()
         .gauge(
             "zone_loss_stops_writes",
-            "1 while the log group or the keepers cannot do without some zone; 0 without zones",
+            "1 while storage, the transactors or the indexers cannot do without some zone; 0 without zones",
             () -> monitor.zoneLossStopsWrites() ? 1 : 0);
     host.spawn(() -> monitor.repeat(monitor::readKeepers));
-    host.spawn(() -> monitor.repeat(() -> monitor.cluster = ClusterFile.read(file)));
+    host.spawn(() -> monitor.repeat(() -> monitor.cluster.set(ClusterFile.read(file))));
   }
 
   private boolean zoneLossStopsWrites() {
-    return keepers.needsEveryZone() || view.group().zoneNeededForQuorum(zones()).isPresent();
+    return keepers.needsEveryZone()
+        || !ZoneCheck.rolesInOneZone(cluster.get().nodes()).isEmpty()
+        || view.group().zoneNeededForQuorum(zones()).isPresent();
   }
 
   private Map<String, String> zones() {
-    return ZoneCheck.zones(cluster, keepers);
+    return ZoneCheck.zones(cluster.get(), keepers);
   }
 
   private void readKeepers() {
-    Keepers seen = Keepers.of(cluster, host.await(refs.peek(Keepers.REF)));
+    Keepers seen = Keepers.of(cluster.get(), host.await(refs.peek(Keepers.REF)));
     if (seen.version() >= keepers.version()) {
       keepers = seen;
     }

@@ -48,6 +48,11 @@ public record Fitness(@Nullable String diskTrouble, List<String> reached) {
   /** Answers {@link #TRY}. A transactor or indexer also keeps trying its links, for its health. */
   public static void serve(Host host, Cluster cluster, Role role) {
     GroupView view = GroupView.of(host, cluster);
+    host.metrics()
+        .gauge(
+            "failing",
+            "1 while this node's health is failing",
+            () -> host.metrics().troubles().isEmpty() ? 0 : 1);
     DiskProbe disk = role == Role.STORAGE ? DiskProbe.of(host) : null;
     host.network()
         .serve(

@@ -46,19 +46,15 @@ public final class TailProtocol {
   }
 
   /** Asks how far the log has got, and for a ref if it has passed the version that is known. */
-  public record Glance(String name, long knownVersion) {
-    public boolean wantsRef() {
-      return knownVersion != Long.MAX_VALUE;
-    }
-  }
+  public record Glance(String name, long knownVersion) {}
 
   /**
    * What a member knows of the log and of a ref.
    *
    * @param reachedT covers all that is acknowledged. A later writer may still replace the last few
    * @param newer null if the member has no later version of the ref
-   * @param suffices whether the member votes, is in touch with a quorum and knows of nothing newer.
-   *     If the ref is wanted, that quorum must vote too
+   * @param suffices whether the member votes, is in touch with a quorum of voters and knows of
+   *     nothing newer
    */
   public record Glanced(Group group, long reachedT, RefReader.@Nullable Ref newer, boolean suffices)
       implements Answer {}
