@@ -9,6 +9,7 @@ import dev.varve.index.root.TreeReader;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.write.RunWriter;
 import dev.varve.model.Batch;
+import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
@@ -17,7 +18,6 @@ import dev.varve.model.merkle.Frontier;
 import dev.varve.model.merkle.Hash;
 import dev.varve.runtime.Host;
 import dev.varve.storage.SegmentId;
-import dev.varve.storage.access.AccessList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -134,6 +134,11 @@ public final class Backup {
       throw VarveException.invalid(
           directory + " holds a backup, which must be restored into another directory");
     }
+  }
+
+  /** Tells whether a backup failed because another has taken its place. */
+  public static boolean wasTakenOver(VarveException failure) {
+    return failure.getMessage().equals(ManifestWriter.TAKEN_OVER);
   }
 
   /** Throws unless a place is empty, or holds a backup or the start of one. */
@@ -301,10 +306,23 @@ public final class Backup {
               .copy(segmentsOf(tables), Set.of(), Set.of(), PieceCopier.AT_ONCE);
           return found;
         });
-    AccessList access = AccessList.of(urgent.newest(AccessList.REF));
-    AccessList revoked =
-        new AccessList(List.of(), access.revokedTokens(), access.revokedCertificates());
-    return tail.plusRefusals(source, pieces, refused).withRef(AccessList.REF, revoked.encode());
+    BackedUpAccess now = BackedUpAccess.of(urgent::newest);
+    return held()
+        .map(held -> BackedUpAccess.of(held::ref).merge(now))
+        .orElse(now)
+        .putInto(plusInherited(tail).plusRefusals(source, pieces, refused));
+  }
+
+  /** A salvaged or recovered cluster may have forgotten refusals, so the backup keeps its own. */
+  private BackupTail plusInherited(BackupTail tail) {
+    DatabaseInfo database = tail.contents().catalog().root().database();
+    return held()
+        .map(held ->
+            source instanceof SalvagedSource || !held.catalog().root().database().equals(database)
+                ? held.refusals()
+                : held.inherited())
+        .map(tail::inheriting)
+        .orElse(tail);
   }
 
   /** Publishes a draft, with all that has been shipped meanwhile. */

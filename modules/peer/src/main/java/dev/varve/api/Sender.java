@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param database the one that the request's ids and numbers come from. Without it, that in the
  *     connection's settings counts
  * @param age how long ago the client may have sent it. If its key was refused since, it fails as
- *     {@code UNAVAILABLE}. It counts only without an attempt
+ *     {@code UNAVAILABLE}. Beside an attempt it only tells whether an admin's token had expired by
+ *     then
  * @param attempt the client's count, if the request came by a way that may deliver it late or
  *     twice. Once its key has been refused, only a higher attempt commits
  * @param tokenHash the SHA-256 in hex of the client's token, which saves nothing once the cluster

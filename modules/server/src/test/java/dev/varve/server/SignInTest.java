@@ -9,6 +9,7 @@ import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.crypto.RSASSASigner;
 import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import dev.varve.api.Connection;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,6 +77,45 @@ class SignInTest {
     http.token = provider.sign(provider.claims("di", "operators"));
     assertThat(http.ok("reads", "{'client': 'corp:" + ODD_SUBJECT + "'}").column("call"))
         .containsExactly("/v1/log");
+  }
+
+  @Test
+  void aProviderGivesOnlyItsOwnGroups() throws Exception {
+    List<String> claimed = List.of("auditors", "desk-7", "north", "privacy");
+    String token = provider.sign(ann().claim("groups", claimed));
+    assertThat(show(token).at("groups")).isEqualTo(claimed.subList(0, 3));
+
+    http.revoke(line);
+    Provider ofLastRelease = settings("groups", "RS256", null);
+    http.add(ofLastRelease.toLine());
+    assertThat(show(token).at("groups")).isEqualTo(claimed);
+
+    http.add(
+        new Provider(
+                "shop",
+                provider.issuer + "/shop",
+                "varve",
+                List.of("RS256"),
+                "groups",
+                ofLastRelease.groups(),
+                null,
+                null,
+                "openid")
+            .toLine());
+    assertThat(show(token).at("groups")).isEqualTo(List.of("auditors"));
+  }
+
+  /** The two subjects have the same hash code in Java. */
+  @Test
+  void onePersonCannotCrowdAnotherOutOfTheLogOfReads() throws Exception {
+    String[] admin = {"Authorization", "Bearer " + http.addToken("chief", Access.ADMIN)};
+    http.token = provider.sign(ann().subject("Aa"));
+    http.get("/v1/log");
+    http.token = provider.sign(ann().subject("BB"));
+    for (int i = 0; i < 15; i++) {
+      http.post("pull", "{'entity': '" + "x".repeat(140_000) + "', 'pattern': ['*']}");
+      assertThat(http.ok("reads", "{'client': 'corp:Aa'}", admin).column("call")).hasSize(1);
+    }
   }
 
   @Test
@@ -138,6 +179,40 @@ class SignInTest {
   }
 
   @Test
+  void aNewKeyIsNotRefusedBeforeTheProviderHasBeenAsked() throws Exception {
+    provider.key = TestProvider.newKey("second");
+    assertWaitsForItsKey(provider.sign(ann()));
+    provider.key = new RSAKeyGenerator(2048).generate();
+    http.clockAhead = http.clockAhead.plusSeconds(10);
+    await(provider.sign(ann()), "corp:ann");
+    provider.key = new RSAKeyGenerator(2048).generate();
+    assertWaitsForItsKey(provider.sign(ann()));
+  }
+
+  private void assertWaitsForItsKey(String token) throws InterruptedException {
+    assertThat(show(token).outcome()).isEqualTo("503 unavailable");
+    http.clockAhead = http.clockAhead.plusSeconds(10);
+    await(token, "corp:ann");
+  }
+
+  @Test
+  void aNewKeyUnderTheOldNameIsFetched() throws Exception {
+    provider.key = TestProvider.newKey("first");
+    http.clockAhead = Duration.ofSeconds(10);
+    await(provider.sign(ann()), "corp:ann");
+  }
+
+  @Test
+  void aFastProviderRevivesNoTokenFromBeforeAReadmission() throws Exception {
+    Person ann = new Person("corp:ann");
+    String stolen = provider.sign(ann().claim("iat", Instant.now().getEpochSecond() + 600));
+    http.revoke(ann.revocation());
+    http.add(ann.readmission(Instant.now()));
+    assertThat(show(stolen).outcome()).isEqualTo("401 unauthorized");
+    assertThat(Discovery.clockOf(provider.issuer)).isAfter(Instant.EPOCH).isBefore(Instant.now());
+  }
+
+  @Test
   void keysLastThroughADaysOutage() throws Exception {
     provider.down = true;
     http.clockAhead = Duration.ofHours(23);
@@ -196,11 +271,12 @@ class SignInTest {
         Token.of(
             "temp", Access.ADMIN, secret, Instant.now().plusSeconds(600), List.of("north east")));
     assertThat(show(secret).at("groups")).isEqualTo(List.of("north east"));
-    assertThat(http.authenticator.isAdmin(http.access, secret)).isTrue();
+    assertThat(http.authenticator.isAdmin(http.access, secret, Duration.ZERO)).isTrue();
     assertThat(http.access.isAdminToken(secret)).as("to code that knows no expiry").isFalse();
     http.clockAhead = Duration.ofMinutes(10);
     assertThat(show(secret).text()).contains("unauthorized", "expired");
-    assertThat(http.authenticator.isAdmin(http.access, secret)).isFalse();
+    assertThat(http.authenticator.isAdmin(http.access, secret, Duration.ZERO)).isFalse();
+    assertThat(http.authenticator.isAdmin(http.access, secret, Duration.ofDays(1))).isTrue();
   }
 
   @Test
@@ -222,6 +298,12 @@ class SignInTest {
   }
 
   private Provider settings(String groupsClaim, String algorithm) {
+    return settings(
+        groupsClaim, algorithm, new Provider.Further(List.of("north"), List.of("desk-")));
+  }
+
+  private Provider settings(
+      String groupsClaim, String algorithm, Provider.@Nullable Further further) {
     Map<Access, List<String>> groups =
         Map.of(
             Access.READ,
@@ -231,7 +313,15 @@ class SignInTest {
             Access.ADMIN,
             List.of("operators"));
     return new Provider(
-        "corp", provider.issuer, "varve", List.of(algorithm), groupsClaim, groups, null, "openid");
+        "corp",
+        provider.issuer,
+        "varve",
+        List.of(algorithm),
+        groupsClaim,
+        groups,
+        further,
+        null,
+        "openid");
   }
 
   private JWTClaimsSet.Builder ann() {

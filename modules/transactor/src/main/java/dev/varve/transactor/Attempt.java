@@ -8,6 +8,7 @@ import dev.varve.tx.Author;
 import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.rules.Draft;
 import dev.varve.tx.rules.Plan;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,7 @@ final class Attempt implements Applier.Work {
   enum Fate {
     /** Its error says it all. */
     PLAIN,
-    /** Its ticket, that of an attempt which it names, or the list of tokens was too old. */
+    /** Its ticket or the list of tokens was too old, or one that it names is still to come. */
     HANDED_BACK,
     /** An attempt that it names met a passing failure. */
     FOLLOWING,
@@ -32,7 +33,10 @@ final class Attempt implements Applier.Work {
   final long number;
 
   final EncodedRequest request;
-  final Author author;
+
+  /** Becomes an admin once an admin's token that came with it has been checked. */
+  Author author;
+
   final Origin origin;
   final CompletableFuture<TxResult> reply = new CompletableFuture<>();
 
@@ -65,8 +69,22 @@ final class Attempt implements Applier.Work {
   /** The answer, unless the key turns out to be saved. */
   @Nullable VarveException refusal;
 
-  /** That of the token with which it came, if any. */
-  @Nullable String tokenHash;
+  Sending sending = Sending.PLAIN;
+
+  /** Whether the serial stage has found that it needs its admin's token checked. */
+  boolean wantsAdmin;
+
+  /** The nodes that could not read it, if the serial stage has had to ask. */
+  @Nullable CompletableFuture<List<String>> oldNodes;
+
+  /** How often the serial stage has sent it back to be prepared on the database of its turn. */
+  int turnsMissed;
+
+  /** Does that, and offers it again. An import's attempts stay in their slice instead. */
+  Runnable prepareAgain = () -> {};
+
+  /** The rules' verdict, if that took so long that a resend must not start the work again. */
+  @Nullable VarveException slowVerdict;
 
   Fate fate = Fate.PLAIN;
 
@@ -114,6 +132,10 @@ final class Attempt implements Applier.Work {
 
   @Nullable Draft lastDraft() {
     return plan == null ? draft : plan.draft();
+  }
+
+  boolean hasUncheckedToken() {
+    return !author.admin() && sending.adminCheck() != null;
   }
 
   long digest() {

@@ -1,6 +1,8 @@
 package dev.varve.cli.backup;
 
+import dev.varve.audit.BackedUpAccess;
 import dev.varve.audit.BackupSource;
+import dev.varve.audit.PassingFaults;
 import dev.varve.audit.Restore;
 import dev.varve.audit.RestorePoint;
 import dev.varve.cli.access.AccessSync;
@@ -11,9 +13,11 @@ import dev.varve.cli.directory.AccessFiles;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.Copies;
 import dev.varve.cli.directory.KeptCredentials;
+import dev.varve.cli.directory.UnfinishedRevocations;
 import dev.varve.cli.node.LocalNodes;
 import dev.varve.cli.output.Console;
 import dev.varve.model.DatabaseInfo;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Instants;
 import dev.varve.model.VarveException;
 import dev.varve.node.Embedded;
@@ -21,6 +25,7 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.server.Server;
+import dev.varve.server.auth.Person;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,6 +64,12 @@ public final class RestoreCommand implements Callable<Integer> {
       description = KeptCredentials.DESCRIPTION)
   private @Nullable Path credentialsFrom;
 
+  @Option(
+      names = "--earlier-rights",
+      description =
+          "With --as-of: accept the policy and withholdings of that moment, though later ones hid more.")
+  private boolean earlierRights;
+
   @Mixin private final EncryptionOption encryption = new EncryptionOption();
 
   @Option(
@@ -78,36 +89,98 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ClusterDir dir = new ClusterDir(root);
     try (Sources sources = new Sources()) {
-      BackupSource backup = sources.backup(from, encryption);
-      RestorePoint point = point(backup);
-      checkUnused(dir, point);
-      KeptCredentials kept = kept(dir, backup);
-      Restore restore = Restore.checked(point, Console::note);
+      BackupSource newest = sources.backup(from, encryption);
+      RestorePin pin = new RestorePin(dir);
+      KeptCredentials kept = kept(dir, newest);
+      Plan plan = plan(dir, pin.applyTo(newest));
+      Restore restore = plan.restore;
+      checkRights(restore);
       try (LocalNodes local = new LocalNodes(dir)) {
-        checkUnused(dir, point);
-        dir.set(ClusterDir.RESTORING, point.fingerprint());
+        checkUnused(dir, plan.point);
+        pin.set(plan.backup);
+        dir.set(ClusterDir.RESTORING, plan.point.fingerprint());
         if (!dir.exists()) {
           Up up = new Up();
           up.port = port;
           up.storage = storage;
           up.initialise(dir, kept);
         }
-        if (dir.setting(KeptCredentials.SETTING) != null) {
-          AccessFiles access = new AccessFiles(dir);
-          access.extend(_ -> backup.revocations());
-          access.ensureAdminToken();
-          dir.ensureAdminCredentials();
-        }
-        report(dir, fill(dir, local, restore), restore.isImporting());
+        inheritAccess(dir, newest.access(), restore);
+        fill(dir, local, restore, newest.access());
       }
     }
     return 0;
   }
 
-  private RestorePoint point(BackupSource backup) {
-    if (asOf == null) {
-      return RestorePoint.latest(backup);
+  /** A backup that has been checked, and where its restore ends. */
+  private record Plan(BackupSource backup, RestorePoint point, Restore restore) {}
+
+  /** An operator who has named the end gets it from whatever is sound. */
+  private Plan plan(ClusterDir dir, BackupSource backup) throws IOException {
+    try {
+      return checked(dir, backup);
+    } catch (VarveException damage) {
+      if (damage.code() != ErrorCode.CORRUPT) {
+        throw damage;
+      }
+      BackupSource sound = backup.soundPart();
+      if (asOf == null) {
+        Console.note(
+            "The log is whole up to t = %1$d, and --as-of %1$d needs no index or later log."
+                .formatted(sound.lastT()));
+        throw damage;
+      }
+      Console.note(
+          "Going on with the sound part of the backup, up to t = %d. As a whole, it failed with: %s"
+              .formatted(sound.lastT(), damage.getMessage()));
+      return checked(dir, sound);
     }
+  }
+
+  private Plan checked(ClusterDir dir, BackupSource backup) throws IOException {
+    RestorePoint point = asOf == null ? new RestorePin(dir).endOf(backup) : point(backup, asOf);
+    checkUnused(dir, point);
+    return new Plan(backup, point, Restore.checked(point, Console::note));
+  }
+
+  private void checkRights(Restore restore) {
+    List<String> undone = restore.undoneRights();
+    if (!undone.isEmpty()) {
+      Console.note(
+          "These changes of rights came later, and are not restored:\n["
+              + String.join("\n ", undone)
+              + "]");
+    }
+    if (restore.mayUndoMoreRights()) {
+      Console.note("Rights may have changed in the later log that cannot be read.");
+    }
+    if (!earlierRights && (!undone.isEmpty() || restore.mayUndoMoreRights())) {
+      throw VarveException.invalid(
+          "the restored database could show what the backup's end withholds or its policy hides, so nothing was restored."
+              + " Give --earlier-rights to accept that, and make those changes again before you let readers in");
+    }
+  }
+
+  /** People's tokens come from their provider, so their revocations matter under any authority. */
+  private static void inheritAccess(ClusterDir dir, BackedUpAccess backedUp, Restore restore)
+      throws IOException {
+    AccessFiles access = new AccessFiles(dir);
+    access.adopt(backedUp.list());
+    // Those are people whose readmission the lost cluster's directory had not heard of.
+    new UnfinishedRevocations(dir)
+        .read().stream()
+            .map(UnfinishedRevocations.Holder::name)
+            .filter(Person::isNamed)
+            .forEach(access::revokeToken);
+    KeptCredentials.revokeFormerNodes(dir, backedUp.replacements());
+    if (restore.hadRights()) {
+      access.requireRights();
+    }
+    access.ensureAdminToken();
+    dir.ensureAdminCredentials();
+  }
+
+  private static RestorePoint point(BackupSource backup, String asOf) {
     return asOf.matches("\\d{1,18}")
         ? RestorePoint.asOf(backup, Long.parseLong(asOf))
         : RestorePoint.asOf(backup, Instants.parse(asOf));
@@ -148,7 +221,7 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /** Storage nodes on this machine run only for as long as it takes. */
-  private static DatabaseInfo fill(ClusterDir dir, LocalNodes local, Restore restore)
+  private static void fill(ClusterDir dir, LocalNodes local, Restore restore, BackedUpAccess access)
       throws IOException, InterruptedException {
     List<Cluster.Node> stores = dir.nodes(Role.STORAGE);
     Client client = new Client(dir);
@@ -163,12 +236,13 @@ public final class RestoreCommand implements Callable<Integer> {
     dir.set(STARTED, own.stream().map(Cluster.Node::name).collect(Collectors.joining(",")));
     try (Host admin = dir.admin()) {
       Up.check(dir, local.start(own, Up.PATIENCE, () -> client.firstUnhealthy(own)));
-      DatabaseInfo database = restore.into(admin, dir.cluster(), Console::note);
-      AccessSync.merge(dir, admin);
+      PassingFaults.patiently(
+          admin, () -> AccessSync.foundForRestore(dir, admin, access.replacements()));
+      report(dir, restore.into(admin, dir.cluster(), Console::note), restore.isImporting());
       dir.set(ClusterDir.CREATE_IMPORTING, null);
       dir.set(ClusterDir.RESTORING, null);
       new Copies(dir).markUsed();
-      return database;
+      new RestorePin(dir).clear();
     } finally {
       local.stop(own);
       dir.set(STARTED, null);
@@ -194,6 +268,7 @@ public final class RestoreCommand implements Callable<Integer> {
         dir.setting(KeptCredentials.SETTING) == null
             ? "Its credentials, tokens and signing key are new."
             : "Applications keep their credentials and tokens, and need the new cluster.json. The signing key is new.");
+    new UnfinishedRevocations(dir).advice().ifPresent(advice -> Console.note("Warning: " + advice));
     if (dir.nodes().stream().allMatch(node -> Server.isLoopback(node.address()))) {
       Console.note("Start it with: varve up --dir " + dir.root());
     }
