@@ -18,7 +18,7 @@ It holds a checksum of every row so far, which each page extends. A history's ro
 
 ## Cost
 
-The check of a later page now returns all earlier rows to the peer, which had to sort them anyway. A cursor that 0.5.0 gave under a policy is `invalid`.
+The check of a later page now hashes all earlier rows, which had to be sorted anyway. A cursor that 0.5.0 gave under a policy is `invalid`.
 
 ## Tests
 

@@ -6,8 +6,11 @@ import static dev.varve.node.Office.NOTES;
 import static dev.varve.node.Office.RULES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.api.Query;
+import dev.varve.api.QueryResult;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -62,6 +65,26 @@ class LargeRecordsTest {
     assertThat(office.varve.as(ANN).db().query(NOTES.within(PATIENCE)))
         .hasSize(3003)
         .contains("Notice");
+  }
+
+  @Test
+  void pagesGoOnPastWhatAQueryCanHold() {
+    office.write(
+        ADMIN,
+        "{:note/author \""
+            + "x".repeat(100_000)
+            + "\"}"
+            + repeated(598, "{:claim/number \"N-%d\"}"::formatted));
+    Query wide =
+        Query.of("[:find ?n ?text :where [_ :claim/number ?n] [_ :note/author ?text]]")
+            .within(PATIENCE);
+    String cursor = null;
+    for (int pages = 0; pages < 6; pages++) {
+      QueryResult page = office.varve.as(ADMIN).db().query(wide.page(100, cursor));
+      assertThat(((List<?>) page.value()).size()).isEqualTo(100);
+      cursor = page.next();
+    }
+    assertThat(cursor).isNull();
   }
 
   private static String repeated(int count, IntFunction<String> operation) {

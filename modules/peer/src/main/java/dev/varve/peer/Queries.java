@@ -137,18 +137,24 @@ final class Queries {
   private void requireSamePlace(
       Query query, long skip, String hash, List<@Nullable Object> arguments) {
     Datalog.Limits given = new Datalog.Limits(0, skip, query.timeout(), query.maxBytes());
-    if (!hashOf("", datalog().run(query.query(), arguments, given)).equals(hash)) {
-      throw Cursor.rowsMoved();
+    Answer earlier = datalog().stream(query.query(), arguments, given);
+    try {
+      if (!hashOf("", earlier).equals(hash)) {
+        throw Cursor.rowsMoved();
+      }
+    } finally {
+      earlier.close();
     }
   }
 
-  /** Adds a page to the hash of those before it. Its last row alone may equal its neighbours. */
-  private static String hashOf(String before, Answer page) {
-    String hash = before;
-    for (List<@Nullable Object> row : page.unpulledRows()) {
-      hash = Cursor.hashOf(List.of(hash, row));
-    }
-    return hash;
+  /** Adds rows to the hash of those before them. The last alone may equal its neighbours. */
+  private String hashOf(String before, Answer rows) {
+    String[] hash = {before};
+    rows.forEachUnpulled(row -> {
+      host.checkDeadline();
+      hash[0] = Cursor.hashOf(List.of(hash[0], row));
+    });
+    return hash[0];
   }
 
   private static String cursor(PeerDatabase main, long rows, String hash) {

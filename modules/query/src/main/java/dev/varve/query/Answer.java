@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,12 +77,11 @@ public final class Answer implements Iterable<@Nullable Object> {
     return ((Slice.Whole) slice).tuples().size();
   }
 
-  /** Returns the rows before any pull is made. Not for a streamed answer. */
-  public List<List<@Nullable Object>> unpulledRows() {
-    return ((Slice.Whole) slice)
-        .tuples().stream()
-            .<List<@Nullable Object>>map(tuple -> Arrays.<@Nullable Object>asList(columnsOf(tuple)))
-            .toList();
+  /** Shows a visitor each row before any pull is made. That uses up a streamed answer. */
+  public void forEachUnpulled(Consumer<List<@Nullable Object>> visitor) {
+    for (@Nullable Object[] tuple : slice) {
+      visitor.accept(Arrays.<@Nullable Object>asList(columnsOf(tuple)));
+    }
   }
 
   /** Returns a name for each column: its key, or else its variable or aggregate. */
