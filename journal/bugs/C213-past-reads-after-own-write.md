@@ -14,7 +14,7 @@ Rights waited for every write of the peer's own, since any of them might have ch
 
 ## Fix
 
-The peer notes which of its writes can have: those of an admin with a policy's operation or a function, and imports. Only those are waited for in full. A viewer whose rights follow records waits up to two seconds for the others, so that a move takes effect at once on a sound peer. The rest is left to the lease, as it is on every other peer.
+Only writes that name an operation on the policy are waited for in full. A view waits up to two seconds for the others, so that a move takes effect at once on a sound peer. The first version also waited in full for imports and admins' functions, and a tester pointed out that this kept the bug for them. The rest is left to the lease, as it is on every other peer.
 
 ## Cost
 

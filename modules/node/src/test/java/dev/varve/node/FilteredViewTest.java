@@ -16,6 +16,7 @@ import dev.varve.api.Entity;
 import dev.varve.api.ExportRequest;
 import dev.varve.api.Fact;
 import dev.varve.api.HistoryRequest;
+import dev.varve.api.ImportWriter;
 import dev.varve.api.Query;
 import dev.varve.api.QueryResult;
 import dev.varve.api.Subscription;
@@ -167,6 +168,9 @@ class FilteredViewTest {
     Basis past = Basis.NEWEST.asOf(office.guarded().varve.as(ANN).db().t());
     try (var _ = withoutNews()) {
       office.write(ADMIN, "[:db/add $north :claim/reserve 5]");
+      try (ImportWriter more = varve.openImport("more")) {
+        more.add(() -> NOTHING.withKey("more"));
+      }
       assertThat(varve.as(ADMIN).db(past).query(NOTES)).hasSize(3);
       assertThat(varve.as(ANN).db(past).query(NOTES)).containsExactly("Hail");
     }

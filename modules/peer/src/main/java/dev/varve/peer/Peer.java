@@ -269,8 +269,8 @@ public final class Peer implements Connection {
   }
 
   private void imported(Import.Progress progress) {
+    viewers.acknowledged();
     bases.acknowledged(progress.t());
-    viewers.imported(progress.t());
   }
 
   @Override

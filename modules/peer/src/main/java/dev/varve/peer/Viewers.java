@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * The one place where a peer takes a viewer's rights. Thread-safe.
  *
  * <p>They are judged by the newest facts that it holds, within its {@link PolicyLease}. It must
- * hold those of its own writes that may have changed the policy. For its others, which may have
- * moved a record, it waits only a moment, so that it still reads the past when it is cut off.
+ * hold those of its own writes that name an operation on the policy. Its others may change rights
+ * too, but it waits only a moment for them, so that it still reads the past when it is cut off.
  */
 final class Viewers {
   private static final Duration OWN_WRITE_PATIENCE = Duration.ofSeconds(2);
@@ -71,19 +71,15 @@ final class Viewers {
     Follower.View view =
         bases.reach(
             Basis.NEWEST.asOf(neededT()).within(Duration.ofNanos(Math.max(0, host.timeLeftNs()))));
-    Rights rights = policies.rights(view.db(), viewer);
     long ownT = bases.ownT();
-    if (rights != null && rights.followsRecords() && rights.t() < ownT) {
-      long patienceNs =
-          Math.min(
-              acknowledgedNs + OWN_WRITE_PATIENCE.toNanos() - host.nowNs(), host.timeLeftNs() / 2);
-      if (patienceNs > 0) {
-        follower.await(new Position(ownT, Position.NEVER, false), Duration.ofNanos(patienceNs));
-        view = follower.view();
-        rights = policies.rights(view.db(), viewer);
-      }
+    long patienceNs =
+        Math.min(
+            acknowledgedNs + OWN_WRITE_PATIENCE.toNanos() - host.nowNs(), host.timeLeftNs() / 2);
+    if (view.db().t() < ownT && patienceNs > 0 && policies.isEnabled(view.db().schema())) {
+      follower.await(new Position(ownT, Position.NEVER, false), Duration.ofNanos(patienceNs));
+      view = follower.view();
     }
-    return new Taken(rights, view, leaseStart);
+    return new Taken(policies.rights(view.db(), viewer), view, leaseStart);
   }
 
   boolean holds(PolicyLease.Moment leaseStart) {
@@ -95,17 +91,10 @@ final class Viewers {
     acknowledgedNs = host.nowNs();
   }
 
-  /** Notes that an import has saved up to t. Nothing tells what its transactions did. */
-  void imported(long t) {
-    if (policies.isEnabled(follower.view().db().schema())) {
-      ownPolicyT.accumulateAndGet(t, Math::max);
-    }
-  }
-
   /** Notes a write that is about to be sent, and returns what to run once it has ended. */
   Runnable sending(TxRequest request, @Nullable Viewer sender) {
     if ((sender != null && !sender.admin())
-        || request.data().stream().noneMatch(this::mayChangePolicy)) {
+        || request.data().stream().noneMatch(Viewers::changesPolicy)) {
       return () -> {};
     }
     policyWritesUnderWay.incrementAndGet();
@@ -119,14 +108,9 @@ final class Viewers {
     return policyWritesUnderWay.get() > 0 ? bases.ownT() : ownPolicyT.get();
   }
 
-  /** A function may return any operation. */
-  private boolean mayChangePolicy(@Nullable Object operation) {
-    if (!(operation instanceof List<?> parts) || parts.isEmpty()) {
-      return false;
-    }
-    String name = GivenName.of(parts.getFirst());
-    return name.startsWith("db/")
-        ? POLICY_OPERATIONS.contains(name)
-        : policies.isEnabled(follower.view().db().schema());
+  private static boolean changesPolicy(@Nullable Object operation) {
+    return operation instanceof List<?> parts
+        && !parts.isEmpty()
+        && POLICY_OPERATIONS.contains(GivenName.of(parts.getFirst()));
   }
 }
