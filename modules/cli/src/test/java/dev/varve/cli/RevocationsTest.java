@@ -123,6 +123,16 @@ class RevocationsTest {
     DisasterDrillTest.get(dir().nodes(Role.PEER).getFirst().http(), "/v1/log", token);
     assertThat(varve.ok("token revoke", "corp:Bo").err()).contains("NOT shut out");
     assertThat(varve.ok("token revoke", "corp:bo").err()).doesNotContain("NOT shut out");
+    Shell writer = new Shell(current);
+    writer.export(Map.of("VARVE_TOKEN", provider.signIn("cy")));
+    writeANote(writer);
+    assertThat(varve.ok("token revoke", "corp:cy").err()).doesNotContain("NOT shut out");
+  }
+
+  private void writeANote(Shell shell) throws Exception {
+    shell.ok(
+        "transact",
+        Files.writeString(newFolder().resolve("note.edn"), "[{:db/doc \"a note\"}]").toString());
   }
 
   private void renew(Holder holder) throws Exception {
@@ -188,8 +198,7 @@ class RevocationsTest {
         assertThat(isAccepted(one.getKey())).as("%s during a restore", one).isFalse();
       }
     }
-    Path data = Files.writeString(newFolder().resolve("note.edn"), "[{:db/doc \"later\"}]");
-    parent.ok("transact", data.toString());
+    writeANote(parent);
     parent.ok("backup", "--to=" + backup);
     parent.ok("down");
     if (dir().setting(ClusterDir.RESTORING) != null) {

@@ -18,7 +18,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 
-/** An OpenID Connect provider on loopback, whose people are all readers. */
+/** An OpenID Connect provider on loopback, whose people are all writers. */
 final class SignInServer implements AutoCloseable {
   private final RSAKey key = new RSAKeyGenerator(2048).generate();
   private final HttpServer server =
@@ -50,7 +50,7 @@ final class SignInServer implements AutoCloseable {
 
   /** Returns those of {@code varve provider set}. */
   String[] options() {
-    return new String[] {"--issuer=" + issuer, "--audience=varve", "--read=staff"};
+    return new String[] {"--issuer=" + issuer, "--audience=varve", "--write=staff"};
   }
 
   String signIn(String subject) throws JOSEException {

@@ -9,6 +9,7 @@ import dev.varve.cli.directory.Replacements;
 import dev.varve.cli.directory.RevocationList;
 import dev.varve.cli.directory.UnfinishedRevocations;
 import dev.varve.cli.output.Console;
+import dev.varve.index.root.Catalog;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.node.Nodes;
@@ -83,6 +84,9 @@ public final class AccessSync {
     QuorumClient quorum = new QuorumClient(admin, dir.cluster(), LogConfig.defaults());
     AccessFiles files = new AccessFiles(dir);
     admin.await(quorum.found(files.read(), () -> {}));
+    if (admin.await(quorum.refs().read(Catalog.REF)).version() > 0) {
+      return merge(dir, admin);
+    }
     List<String> foreign =
         files.foreignLines(AccessList.of(admin.await(quorum.refs().read(AccessList.REF))));
     files.revokeLines(foreign);

@@ -40,7 +40,7 @@ import picocli.CommandLine.Parameters;
 public final class Tokens {
   private static final Duration SEARCH = Duration.ofSeconds(5);
   private static final String WRITTEN_BY =
-      "[:find ?author . :in $ ?end :where [_ :db/txAuthor ?author] [(ends-with? ?author ?end)]]";
+      "[:find ?author . :in $ ?end :where [_ :db/txAuthor ?author] [(clojure.string/ends-with? ?author ?end)]]";
   private static final Pattern SPAN = Pattern.compile("\\d{1,6}([dhms])");
 
   @Command(description = "Make a token and print its secret, which is shown only this once.")
@@ -162,7 +162,8 @@ public final class Tokens {
                   instanceof List<?> rows
               && rows.stream().anyMatch(row -> person.equals(Client.field(row, "client"))))
           || client.call("/v1/query", written, Format.JSON, SEARCH).field("result") != null;
-    } catch (VarveException _) {
+    } catch (VarveException e) {
+      Console.note("The logs could not be searched for that name: " + e.getMessage());
       return false;
     }
   }
