@@ -664,6 +664,7 @@ components:
         many: { type: boolean }
         unique: { type: boolean }
         component: { type: boolean }
+        slots: { type: array, items: { type: string }, description: "For a tuple, the type of each place, or one for all." }
     ClusterReply:
       type: object
       required: [db, nodes]

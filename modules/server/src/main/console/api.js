@@ -7,7 +7,7 @@
  * @typedef {{e: number, a: string, v: Value, t: number, added: boolean}} Fact
  * @typedef {Fact & Stamp} Change
  * @typedef {{id: number, ident: string, type: string, many: boolean, unique: boolean,
- *   component: boolean}} Attribute
+ *   component: boolean, slots?: string[]}} Attribute
  * @typedef {{t: number, db: string, attributes: Map<string, Attribute>}} Basis
  */
 
@@ -44,11 +44,21 @@ export function policyApplies() {
   return filtered;
 }
 
+/** A peer's advice is for programs, so this replaces it. @param {string} code @param {string} message */
+function explain(code, message) {
+  const [, kept] = / is lost: .* ends at transaction (\d+)$/.exec(message) ?? [];
+  if (code === "lost-history" && kept) {
+    return `${message}. Every date between that transaction and the restore is lost. Type t${kept}, or a date after the restore.`;
+  }
+  const [cause] = message.split(". Discard the ids");
+  return Object.hasOwn(ADVICE, code) ? `${cause}. ${ADVICE[code]}` : message;
+}
+
 /** An error that the peer sent. */
 export class Refusal extends Error {
   /** @param {{code: string, message: string}} error */
   constructor({ code, message }) {
-    super(Object.hasOwn(ADVICE, code) ? `${message}. ${ADVICE[code]}` : message);
+    super(explain(code, message));
     this.code = code;
   }
 }
@@ -170,8 +180,16 @@ export async function newestBasis() {
  * @param {object} query @param {(text: string, tag: string) => unknown} instant makes the value of an instant or a date
  * @returns {Promise<Value[]>}
  */
-export async function allRows(query, instant) {
-  const reply = await send("v1/query", { ...query, stream: true }, { edn: true });
+export function allRows(query, instant) {
+  return streamed("v1/query", { ...query, stream: true }, instant);
+}
+
+/**
+ * @param {string} path @param {object} body @param {(text: string, tag: string) => unknown} instant
+ * @returns {Promise<Value[]>}
+ */
+export async function streamed(path, body, instant = String) {
+  const reply = await send(path, body, { edn: true });
   const lines = parseEdn(`[${await reply.text()}]`, instant);
   if (!lines.at(-1).end) {
     throw new Error("The answer was cut short. Try again.");

@@ -57,7 +57,10 @@ async function body({ story, newest, shared, known, name }, params) {
       .map(({ first }) => first.t)
       .filter((t) => t > earlier.t && t <= later.t),
   ).size;
-  const changed = rows.filter((row) => row.changed && (!row.part || row.moved)).length;
+  // A part that came or went counts by its facts, if it shows any.
+  const changed = rows.filter(
+    (row, i) => row.changed && (!row.part || row.moved || !(rows[i + 1]?.depth > row.depth)),
+  ).length;
   const entity = byNumber ? [ident.ident, known.sent] : e;
   return h(
     "section",

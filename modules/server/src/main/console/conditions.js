@@ -19,6 +19,33 @@ export const CONDITIONS = {
 
 const NOT_TEXT = ["ref", "tuple", "boolean", "double", "float"];
 
+/** @type {Record<string, string>} */
+const EXAMPLES = {
+  bigdec: "1200.50",
+  bigint: "1200",
+  long: "1200",
+  double: "51.5",
+  float: "51.5",
+  boolean: "true",
+  date: "2024-05-20",
+  keyword: "status/open",
+  tuple: '["C-1", 2]',
+};
+
+/** What was typed is no value of an attribute's type. */
+export class Misfit extends Error {
+  /** @param {Attribute} attribute @param {string} typed @param {unknown} cause */
+  constructor({ ident, type }, typed, cause) {
+    const advice = type in EXAMPLES ? ` Type one such as ${EXAMPLES[type]}.` : "";
+    super(
+      type === "instant" && cause instanceof Error
+        ? cause.message
+        : `"${typed}" is no ${type}, as ${ident} needs.${advice}`,
+      { cause },
+    );
+  }
+}
+
 /** Makes what the peer reads as a value of some type. @param {string} type @param {string} typed */
 export function typedAs(type, typed) {
   return NOT_TEXT.includes(type) ? parseToSend(typed) : typed;
@@ -45,8 +72,7 @@ export function searchFor(attribute, condition, typed) {
         { "?part": typed },
       );
   }
-  const value = typedAs(type, type === "string" ? typed : typed.trim());
-  const [first, last] = type === "instant" ? parseSpan(typed, zone()) : [value, value];
+  const [first, last] = span(attribute, typed);
   switch (condition) {
     case "least":
       return byValue(attribute, "[(>= ?v ?first)]", { "?first": first });
@@ -56,7 +82,18 @@ export function searchFor(attribute, condition, typed) {
       // A range gives a decimal back as it was stored, and not as it was typed.
       return ["instant", "bigdec"].includes(type)
         ? byValue(attribute, "[(>= ?v ?first)] [(<= ?v ?last)]", { "?first": first, "?last": last })
-        : byValue(attribute, "", { "?v": value });
+        : byValue(attribute, "", { "?v": first });
+  }
+}
+
+/** Returns the first and the last value that a text stands for. @param {Attribute} attribute @param {string} typed */
+function span(attribute, typed) {
+  const { type } = attribute;
+  try {
+    const value = typedAs(type, type === "string" ? typed : typed.trim());
+    return type === "instant" ? parseSpan(typed, zone()) : [value, value];
+  } catch (cause) {
+    throw new Misfit(attribute, typed, cause);
   }
 }
 

@@ -2,7 +2,7 @@
 
 /** @import { Attribute, Change, Value } from "./api.js" */
 import { Numeral } from "./edn.js";
-import { formatWithOffset } from "./moments.js";
+import { formatWithOffset, mapInstants } from "./moments.js";
 
 /** @typedef {Value | Numeral | Time | Day} Cell a string is text, whatever it looks like */
 
@@ -90,8 +90,11 @@ export function csv(rows) {
   return new Blob(["\uFEFF", ...lines], { type: "text/csv" });
 }
 
-/** Makes the cell of a stored value. @param {Value | Numeral} v @param {string} type @param {string} zone */
-export function typedCell(v, type, zone) {
+/** Makes the cell of a stored value. @param {Value | Numeral} v @param {string} type @param {string} zone @param {string[]} [slots] */
+export function typedCell(v, type, zone, slots) {
+  if (Array.isArray(v)) {
+    return mapInstants(v, slots, (instant) => formatWithOffset(instant, zone));
+  }
   if (type === "instant") {
     return new Time(String(v), zone);
   }
@@ -113,7 +116,9 @@ export function changesCsv(changes, attributes, name, zone) {
   function typed(change) {
     const { a, v } = change;
     const type = attributes.get(a)?.type ?? "";
-    return type === "ref" ? (name(Number(v), change) ?? v) : typedCell(v, type, zone);
+    return type === "ref"
+      ? (name(Number(v), change) ?? v)
+      : typedCell(v, type, zone, attributes.get(a)?.slots);
   }
   return csv([
     [

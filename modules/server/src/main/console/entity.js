@@ -25,6 +25,8 @@ import { parseMoment } from "./moments.js";
 import { parentNotice } from "./parents.js";
 import { go, link, zone } from "./place.js";
 import { changesOf, resolve, Story } from "./record.js";
+import { referrers } from "./referrers.js";
+import { othersNotice } from "./suggestions.js";
 import { namedChangesCsv, names, text } from "./values.js";
 
 /**
@@ -59,8 +61,7 @@ export async function entityPage(view, params, left) {
   }
   const story = await Story.of(e, newest);
   if (story.steps.length === 0) {
-    const lack = policyApplies() ? "has no facts that you may see" : "has never had any facts";
-    throw new Error(`Entity ${e} ${lack}. Choose Find, and type the claim number there.`);
+    return factlessPage(story, params);
   }
   // The page itself reports a moment that cannot be read.
   const shown = await resolve(params[view.moment], newest, params.db).catch(() => newest);
@@ -108,6 +109,7 @@ export async function entityPage(view, params, left) {
         h("h1", {}, text(title)),
         h("p", { class: "quiet" }, summary.filter(Boolean).join(" · ")),
         await parentNotice(e, shown),
+        params.q && othersNotice(params.q, e, shown),
       ),
       saveButton("History as CSV", `${file}.csv`, async () =>
         namedChangesCsv(await changesOf(e, newest), newest),
@@ -135,6 +137,19 @@ export async function entityPage(view, params, left) {
     known && formerNotice(known, e, shown.t),
     view.controls(story, params, submit),
     await view.body(subject, params).catch(problem),
+  ];
+}
+
+/** Facts may refer to an entity that has none to show. @param {Story} story @param {Record<string, string>} params */
+async function factlessPage(story, params) {
+  const { e, basis: newest } = story;
+  const name = `Entity ${e}`;
+  const lack = policyApplies() ? "has no facts that you may see" : "has never had any facts";
+  return [
+    problem(`${name} ${lack}. For a claim number, choose Find and type it there.`),
+    h("h1", {}, "What refers to it"),
+    referrers.controls(story, params, (fields) => go(referrers.page, { e, ...fields })),
+    await referrers.body({ story, newest, shared: [], name }, params).catch(problem),
   ];
 }
 
@@ -166,5 +181,7 @@ async function recordAt({ story, newest, known }, typed) {
  */
 async function nearestName({ e, steps, basis: { db } }, moment) {
   const last = steps.findLast(({ first }) => first.t <= moment.t);
-  return (await names([e], await basis(last ? last.first.t - 1 : steps[0].first.t, db))).get(e);
+  return (
+    await names([e], await basis(last ? Math.max(0, last.first.t - 1) : steps[0].first.t, db))
+  ).get(e);
 }

@@ -1,10 +1,11 @@
 // Finds an entity by a unique value, past or present, and lists the latest transactions.
 
 /** @import { Attribute, Basis, Change, Fact, Stamp } from "./api.js" */
-import { attributeById, call, newestBasis, policyApplies, Refusal } from "./api.js";
+import { attributeById, call, newestBasis, Refusal } from "./api.js";
 import { typedAs } from "./conditions.js";
 import { count, form, h, labelled, problem, table } from "./dom.js";
 import { tenureBy, tenures } from "./holders.js";
+import { noRecord } from "./matches.js";
 import { go, link } from "./place.js";
 import { resolve } from "./record.js";
 import { suggestions } from "./suggestions.js";
@@ -12,11 +13,15 @@ import { entityLink, names, text, when, who } from "./values.js";
 
 const LATEST = 15;
 const ENTITIES_SHOWN = 4;
+const SEARCHED =
+  "Attributes with an index were searched as they stood at this moment, and not for former values. " +
+  "A text may start with what you typed, in any capitals. " +
+  "Any other value must be typed whole, such as the keyword status/open. ";
 const ID = "db/id";
 const BY_ID = { id: undefined, ident: ID, type: "ref" };
 
 /** @param {Record<string, string>} params @param {AbortSignal} left */
-export async function findPage({ q = "", a = "", at, db }, left) {
+export async function findPage({ q = "", a = "", at, db, all }, left) {
   const newest = await newestBasis();
   const unique = [...newest.attributes.values()].filter((attribute) => attribute.unique);
   const choices = [...unique.map(({ ident }) => ident).sort(), ID];
@@ -47,7 +52,9 @@ export async function findPage({ q = "", a = "", at, db }, left) {
       ),
       h("button", { class: "primary" }, "Find"),
     ),
-    await (q === "" ? latest(newest) : search({ q, only: a, at, db }, newest, left)).catch(problem),
+    await (q === "" ? latest(newest) : search({ q, only: a, at, db, all }, newest, left)).catch(
+      problem,
+    ),
   ];
 }
 
@@ -57,10 +64,11 @@ export async function findPage({ q = "", a = "", at, db }, left) {
  * @param {string} sought.only the attribute to look in, by its name at that moment, or nothing for all
  * @param {string | undefined} sought.at the moment at which to open what is found
  * @param {string | undefined} sought.db the database that a number in that moment comes from
+ * @param {string | undefined} sought.all whether to list what is found, even if it is one record
  * @param {Basis} newest
  * @param {AbortSignal} left
  */
-async function search({ q, only, at, db }, newest, left) {
+async function search({ q, only, at, db, all }, newest, left) {
   const moment = await resolve(at, newest, db);
   const { t, attributes } = moment;
   const named =
@@ -71,38 +79,42 @@ async function search({ q, only, at, db }, newest, left) {
     throw new Error(`There is no attribute ${only}. Choose another.`);
   }
   const found = await recordsCalled(q, newest, t, named);
-  if (new Set(found.map(({ e }) => e)).size === 1) {
+  const isWide = !only && q.trim() !== "";
+  const isSole = !all && new Set(found.map(({ e }) => e)).size === 1;
+  // Any small number is some entity's id, so an id alone does not settle what was meant.
+  const isSettled = isSole && found[0].ident !== ID;
+  const { others, refusal } = isWide && !isSettled ? await suggestions(q.trim(), moment) : {};
+  if (isSole && !others) {
     const [{ e, by, is }] = found;
     left.throwIfAborted();
-    location.replace(link("timeline", { e, by, is, at }));
+    location.replace(link("timeline", { e, by, is, at, q: isWide && isSettled ? q : undefined }));
     return null;
-  }
-  if (found.length === 0) {
-    const { others, refusal } = !only && q.trim() !== "" ? await suggestions(q.trim(), moment) : {};
-    const missed = only
-      ? ` as its ${only}. The whole value must match, capitals included. `
-      : ` as a unique value or an id${refusal ? "" : ", and no indexed text starts with it"}. `;
-    const none = policyApplies() ? "No record that you may see" : "No record";
-    const notice = h(
-      "p",
-      { class: "notice" },
-      !others && [`${none} has had `, h("q", {}, text(q)), missed],
-      "For other attributes, dates or a word within a text, use ",
-      h("a", { href: link("list", { v: q, at }) }, "a list"),
-      ".",
-    );
-    const problem =
-      refusal &&
-      h("p", { class: "problem" }, text(`Texts were not searched for these words. ${refusal}`));
-    return h("section", {}, !only && h("h2", {}, moment.note), others, problem, notice);
   }
   const known = await names(
     found.map(({ e }) => e),
     newest,
   );
-  return table("list", ["Found in", "Record"], found, ({ ident, e }) =>
-    h("tr", {}, h("td", {}, text(ident)), h("td", {}, entityLink(e, known, at ? t : undefined))),
+  const exact =
+    found.length > 0 &&
+    table("list", ["Found in", "Record"], found, ({ ident, e }) =>
+      h("tr", {}, h("td", {}, text(ident)), h("td", {}, entityLink(e, known, at ? t : undefined))),
+    );
+  const missed = only
+    ? ` as its ${only}. The whole value must match, capitals included. `
+    : " as an id, or in an attribute that is now unique. ";
+  const notice = h(
+    "p",
+    { class: "notice" },
+    !others && !exact && [`${noRecord()} has had `, h("q", {}, text(q)), missed],
+    isWide && SEARCHED,
+    "For other attributes, dates or a word within a text, use ",
+    h("a", { href: link("list", { v: q, at }) }, "a list"),
+    ".",
   );
+  const problem =
+    refusal &&
+    h("p", { class: "problem" }, text(`Texts were not searched for these words. ${refusal}`));
+  return h("section", {}, !only && h("h2", {}, moment.note), exact, others, problem, notice);
 }
 
 /**

@@ -2,10 +2,10 @@
 
 /** @import { Basis } from "./api.js" */
 import { attributeById, newestBasis, Refusal } from "./api.js";
-import { CONDITIONS, searchFor } from "./conditions.js";
+import { CONDITIONS, Misfit, searchFor } from "./conditions.js";
 import { form, h, labelled, problem } from "./dom.js";
 import { recordsCalled } from "./find.js";
-import { matchesSection } from "./matches.js";
+import { matchesSection, noRecord } from "./matches.js";
 import { go } from "./place.js";
 import { momentInput, resolve } from "./record.js";
 import { isDeclared } from "./values.js";
@@ -62,10 +62,11 @@ async function list({ attribute: id, condition = "is", v = "", at, db }, newest)
   }
   const typed = type === "ref" && condition === "is" ? await soleRecord(v, newest, moment.t) : v;
   try {
-    return await matchesSection(searchFor(attribute, condition, typed), moment, ident);
+    const hint = type === "keyword" ? " A keyword must be typed whole, as in status/open." : "";
+    return await matchesSection(searchFor(attribute, condition, typed), moment, ident, hint);
   } catch (cause) {
-    if (cause instanceof SyntaxError) {
-      throw new Error(`"${v}" is no ${type}, as ${ident} needs.`, { cause });
+    if (cause instanceof Refusal && cause.code === "invalid" && type !== "string") {
+      throw new Misfit(attribute, v, cause);
     }
     if (cause instanceof Refusal && cause.code === "timeout") {
       const advice = `Narrow the condition, or ask an admin to give ${ident} an index.`;
@@ -78,10 +79,14 @@ async function list({ attribute: id, condition = "is", v = "", at, db }, newest)
 /** Returns the id of the record that a text names. @param {string} typed @param {Basis} newest @param {number} t */
 async function soleRecord(typed, newest, t) {
   const records = new Set((await recordsCalled(typed, newest, t)).map(({ e }) => e));
+  // A fact may refer to a record that has no facts to show.
+  if (records.size === 0 && /^#?\d+$/.test(typed.trim())) {
+    return typed.replace("#", "");
+  }
   if (records.size !== 1) {
-    const cause = records.size === 0 ? "No record has" : "Several records have";
+    const cause = records.size === 0 ? `${noRecord()} has` : "Several records have";
     throw new Error(
-      `${cause} had "${typed}" as a unique value or an id. Find the record, and choose "What refers to it".`,
+      `${cause} had "${typed}" as an id, or in an attribute that is now unique. Find the record, and choose "What refers to it".`,
     );
   }
   return String([...records][0]);

@@ -1,7 +1,7 @@
 // Lists the records whose facts meet a condition, a page at a time or all as CSV.
 
 /** @import { Attribute, Basis, Value } from "./api.js" */
-import { allRows, attributeById, call, Refusal } from "./api.js";
+import { allRows, attributeById, call, policyApplies, Refusal } from "./api.js";
 import { csv, typedCell } from "./csv.js";
 import { count, h, problem, saveButton, table } from "./dom.js";
 import { ancestors, ancestry } from "./parents.js";
@@ -99,7 +99,7 @@ async function describe(matches, basis) {
   const targets = matches
     .filter(({ attribute }) => attribute.type === "ref")
     .map(({ v }) => idOf(v));
-  const known = await names([...records, ...targets, ...[...above.values()].flat()], basis);
+  const known = await names([...records, ...targets, ...[...above.values()].flat(2)], basis);
   return { above, known };
 }
 
@@ -108,8 +108,9 @@ async function describe(matches, basis) {
  * @param {Search} search
  * @param {Basis & {note: string, moving: boolean}} moment
  * @param {string} file the start of the CSV's name
+ * @param {string} hint follows the notice that nothing matched
  */
-export async function matchesSection(search, moment, file) {
+export async function matchesSection(search, moment, file, hint = "") {
   const { page, params } = here();
   const fixed = { ...params, at: moment.moving ? moment.t : params.at, db: moment.db };
   const first = h(
@@ -134,7 +135,7 @@ export async function matchesSection(search, moment, file) {
   const upTo = before + matches.length;
   const size =
     next || before > 0
-      ? `Rows ${(before + 1).toLocaleString("en")} to ${upTo.toLocaleString("en")}`
+      ? `Rows ${(before + 1).toLocaleString("en")} to ${upTo.toLocaleString("en")}${next ? ", and more follow" : ""}`
       : count(matches.length, "row");
   return h(
     "section",
@@ -154,7 +155,7 @@ export async function matchesSection(search, moment, file) {
       saveButton("All rows as CSV", `${file}-t${moment.t}.csv`, () => matchesCsv(search, moment)),
     ),
     matches.length === 0
-      ? h("p", { class: "notice" }, "No record matched at that moment.")
+      ? h("p", { class: "notice" }, `${noRecord()} matched at that moment.${hint}`)
       : table(
           "list",
           ["Record", ...(above.size > 0 ? ["Part of"] : []), "Attribute", "Value"],
@@ -164,7 +165,12 @@ export async function matchesSection(search, moment, file) {
               "tr",
               {},
               h("td", {}, entityLink(e, known, moment.t)),
-              above.size > 0 && h("td", {}, ancestry(above.get(e) ?? [], known, moment.t)),
+              above.size > 0 &&
+                h(
+                  "td",
+                  {},
+                  above.get(e)?.map((chain) => h("div", {}, ancestry(chain, known, moment.t))),
+                ),
               h("td", {}, text(attribute.ident)),
               h("td", {}, valueNode(v, attribute, known, moment.t)),
             ),
@@ -181,10 +187,28 @@ async function matchesCsv({ query, args, match }, basis) {
   const shownZone = zone();
   return csv([
     ["record", "part of", "attribute", "value", "record id", "part of id", "value id"],
-    ...matches.map(({ e, attribute: { ident, type }, v }) => {
-      const top = above.get(e)?.at(0) ?? null;
-      const value = type === "ref" ? name(idOf(v)) : typedCell(v, type, shownZone);
-      return [name(e), top && name(top), ident, value, e, top, type === "ref" ? v : null];
+    ...matches.map(({ e, attribute: { ident, type, slots }, v }) => {
+      const tops = [...new Set(above.get(e)?.map(([top]) => top))];
+      const value = type === "ref" ? name(idOf(v)) : typedCell(v, type, shownZone, slots);
+      return [
+        name(e),
+        oneCell(tops.map(name)),
+        ident,
+        value,
+        e,
+        oneCell(tops),
+        type === "ref" ? v : null,
+      ];
     }),
   ]);
+}
+
+/** @param {(string | number)[]} values */
+function oneCell(values) {
+  return values.length > 1 ? values.join("; ") : (values[0] ?? null);
+}
+
+/** Starts a sentence which says that nothing was found. */
+export function noRecord() {
+  return policyApplies() ? "No record that you may see" : "No record";
 }

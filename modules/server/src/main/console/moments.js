@@ -2,6 +2,8 @@
 
 const SECOND_MS = 1000;
 const DAY_MS = 86_400_000;
+const FIRST_INSTANT = "0000-01-01T00:00:00Z";
+const LAST_INSTANT = "9999-12-31T23:59:59.999999Z";
 const TYPED =
   /^(\d{4}-\d\d-\d\d)(?:[T ]+(\d\d:\d\d)(:\d\d)?(\.\d{1,9})? *(Z|[+-][01]\d(?::?[0-5]\d)?)?)?$/i;
 
@@ -70,7 +72,7 @@ export function parseMoment(typed, zone, nowMs = Date.now()) {
         reading + offset.toUpperCase().replace(/(\d\d):?(\d\d)?/, (_, h, m) => `${h}:${m ?? "00"}`),
       )
     : lastSecondAt(readingMs, zone);
-  const asOf = `${new Date(ms).toISOString().slice(0, 19)}${exact ? (fraction ?? "") : ".999999"}Z`;
+  const asOf = `${new Date(ms).toISOString().slice(0, -5)}${exact ? (fraction ?? "") : ".999999"}Z`;
   const meaning = exact
     ? `${formatExactly(asOf, zone)} in ${zone}`
     : `End of ${date}${time ? ` ${time}${seconds ?? ""}` : ""} in ${zone}`;
@@ -88,10 +90,20 @@ export function parseSpan(typed, zone) {
   if (!date) {
     throw new Error(`"${typed}" is not a date. Type one as 2024-05-20, or 2024-05-20 14:30.`);
   }
-  const last = parseMoment(typed, zone, Number.POSITIVE_INFINITY).asOf;
+  const last = String(parseMoment(typed, zone, Number.POSITIVE_INFINITY).asOf);
   const startMs = Date.parse(`${date}T${time ?? "00:00"}${seconds ?? ":00"}Z`);
   const firstMs = lastSecondAt(startMs - SECOND_MS, zone) + SECOND_MS;
-  return [fraction || offset ? last : new Date(firstMs).toISOString(), last];
+  const first = fraction || offset ? last : new Date(firstMs).toISOString();
+  // A year outside 0000 to 9999 is written with a sign, and no stored instant has one.
+  if (first.startsWith("+") || last.startsWith("-")) {
+    throw new Error(
+      `"${typed}" is outside the years 0000 to 9999 in UTC, where every instant lies.`,
+    );
+  }
+  return [
+    first.startsWith("-") ? FIRST_INSTANT : first,
+    last.startsWith("+") ? LAST_INSTANT : last,
+  ];
 }
 
 /** Offers the readings of a date whose year comes last. @param {string} text */
@@ -126,4 +138,17 @@ export function formatWithOffset(instant, zone) {
   const fraction = /\.\d+/.exec(instant)?.[0] ?? "";
   const reading = formatInstant(instant, zone).replace(" ", "T");
   return `${reading}${fraction}${offset < 0 ? "-" : "+"}${size}`;
+}
+
+/**
+ * Rewrites the instants of a tuple.
+ * @template T
+ * @param {T[]} tuple
+ * @param {string[] | undefined} slots the type of each place, or one for all
+ * @param {(instant: string) => string} write
+ */
+export function mapInstants(tuple, slots, write) {
+  return tuple.map((item, i) =>
+    item !== null && (slots?.[i] ?? slots?.[0]) === "instant" ? write(String(item)) : item,
+  );
 }

@@ -7,29 +7,40 @@ import { h } from "./dom.js";
 import { batches, entityLink, names } from "./values.js";
 
 /**
- * Lists, for each of some entities that is a part, the records above it, outermost first.
+ * Gives, for each of some entities that is a part, the chains of records above it, outermost first.
  * @param {number[]} entities @param {Basis} basis
  */
 export async function ancestors(entities, basis) {
-  /** @type {Map<number, number>} */
-  const parentOf = new Map();
+  /** @type {Map<number, number[]>} */
+  const parentsOf = new Map();
   for (let level = entities; level.length > 0; ) {
     const links = await parents(level, basis);
     for (const [part, parent] of links) {
-      parentOf.set(part, parent);
+      parentsOf.set(part, [...(parentsOf.get(part) ?? []), parent]);
     }
-    level = links.map(([, parent]) => parent).filter((parent) => !parentOf.has(parent));
+    level = links.map(([, parent]) => parent).filter((parent) => !parentsOf.has(parent));
   }
-  /** @param {number} e */
-  function above(e) {
-    // Parts can form a ring, which the set ends.
-    const chain = new Set([e]);
-    for (const part of chain) {
-      chain.add(parentOf.get(part) ?? part);
+  /** Gives one chain from each outermost record down to a part's parent. @param {number} e @param {number} parent */
+  function chainsTo(e, parent) {
+    const reached = new Map([[parent, [parent]]]);
+    for (const [part, chain] of reached) {
+      for (const next of parentsOf.get(part) ?? []) {
+        if (next !== e && !reached.has(next)) {
+          reached.set(next, [next, ...chain]);
+        }
+      }
     }
-    return [...chain].slice(1).reverse();
+    const all = [...reached.values()];
+    const whole = all.filter(([top]) => !parentsOf.has(top));
+    // Parts can form a ring, which has no outermost record.
+    return whole.length > 0 ? whole : all.slice(-1);
   }
-  return new Map(entities.filter((e) => parentOf.has(e)).map((e) => [e, above(e)]));
+  return new Map(
+    entities.flatMap((e) => {
+      const own = parentsOf.get(e);
+      return own ? [[e, own.flatMap((parent) => chainsTo(e, parent))]] : [];
+    }),
+  );
 }
 
 /** Lists each part with its parent. @param {number[]} entities @param {Basis} basis */
@@ -57,9 +68,7 @@ export function ancestry(chain, known, t) {
 
 /** Says what a record was a part of at a moment, if anything. @param {number} e @param {Basis} basis */
 export async function parentNotice(e, basis) {
-  const own = (await parents([e], basis)).map(([, parent]) => parent);
-  const above = await ancestors(own, basis);
-  const chains = own.map((parent) => [...(above.get(parent) ?? []), parent]);
+  const chains = (await ancestors([e], basis)).get(e) ?? [];
   const known = await names(chains.flat(), basis);
   return chains.map((chain) =>
     h("p", { class: "parent" }, "Part of ", ancestry(chain, known, basis.t)),

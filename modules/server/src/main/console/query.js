@@ -8,7 +8,7 @@ import { count, form, h, labelled, problem, saveButton, table } from "./dom.js";
 import { formatExactly } from "./moments.js";
 import { go, link, zone } from "./place.js";
 import { momentInput, pin, resolve } from "./record.js";
-import { findShape, holdsDays, kindOf, tabulate } from "./shape.js";
+import { findShape, kindOf, tabulate } from "./shape.js";
 import { asText, entityLink, idOf, isDeclared, names, text } from "./values.js";
 
 const SHOWN_ROWS = 5000;
@@ -122,16 +122,13 @@ async function run({ q, args = "", at, db }, newest) {
           : await allRows(request, options.instant);
         const all = tabulate(shape, answer).rows.map(withRefs);
         const named = await namesIn(all);
-        const days = shape.columns.map((column) => holdsDays(q, column, request.args));
         return csv([
           [...columns, ...entities.map((i) => `${columns[i]} id`)],
           ...all.map((row) => [
             ...row.map((value, i) =>
               targets[i] === ENTITY
                 ? (named.get(idOf(value))?.text ?? value)
-                : days[i] && typeof value === "string"
-                  ? new Day(value)
-                  : withNames(value, named),
+                : withNames(value, named),
             ),
             ...entities.map((i) => (Number.isSafeInteger(idOf(row[i])) ? row[i] : null)),
           ]),

@@ -170,19 +170,26 @@ export function onlyChanges(label, params) {
 
 /**
  * Reads a record at two bases, and returns its rows with the means to draw their values.
- * @param {Basis & {e: number}} earlier
+ * @param {Basis & {e: number}} earlier whose t is -1 before the built-in facts
  * @param {Basis & {e: number}} later of another entity, if the record's number was given again
  */
 export async function readRows(earlier, later) {
   const [before, after] = await Promise.all(
     [earlier, later].map(async ({ e, t, db, attributes }) => {
-      const { result } = await call("v1/pull", { entity: e, pattern: ["*"], asOf: t, db });
-      return { tree: result, attributes };
+      const request = { entity: e, pattern: ["*"], asOf: t, db };
+      return { tree: t < 0 ? null : (await call("v1/pull", request)).result, attributes };
     }),
   );
   const [gone, own] =
     earlier.e === later.e ? [[], align(before, after)] : replacement(before, after);
   const rows = [...gone, ...own];
+  const idents = new Map([...later.attributes.values()].map(({ id, ident }) => [id, ident]));
+  for (const row of rows) {
+    row.attribute = {
+      ...row.attribute,
+      ident: idents.get(row.attribute.id) ?? row.attribute.ident,
+    };
+  }
   const refs = rows.filter((row) => row.attribute.type === "ref");
   const [oldNames, newNames] = await Promise.all([
     names(refs.map((row) => row.before).filter(isId), earlier),

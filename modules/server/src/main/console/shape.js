@@ -99,41 +99,6 @@ export function kindOf(query, variable, kind) {
   });
 }
 
-/**
- * Tells whether a column's texts were made by the function `date`.
- * @param {string} query @param {string} column @param {unknown[]} args the query's arguments
- */
-export function holdsDays(query, column, args) {
-  const inputs = part(query, ":in").filter(({ text }) => text !== "$");
-  const rules = args[inputs.findIndex(({ text }) => text === "%")];
-  const parameters = (typeof rules === "string" ? forms(rules)[0].items : []).flatMap((rule) => {
-    const [head, ...body] = rule.items;
-    const [name, ...variables] = head.items.flatMap((item) => (item.items[0] ? item.items : item));
-    return variables.map(({ text }, i) => ({ key: `${name.text} ${i}`, variable: text, body }));
-  });
-  const days = new Set(parameters.map(({ key }) => key));
-  /** @param {Form[]} clauses @param {string} variable */
-  const makesDays = (clauses, variable) =>
-    kindIn(clauses, variable, (items) => {
-      const [head, ...rest] = items[0].text.startsWith("$") ? items.slice(1) : items;
-      const made = head.text.startsWith("(")
-        ? head.items[0].text === "date" && rest[0]?.text === variable
-        : rest.some(({ text }, i) => text === variable && days.has(`${head.text} ${i}`));
-      return made || undefined;
-    }) ?? false;
-  // Rules may be recursive, so a parameter counts until one of its bodies makes no day for it.
-  for (let before = -1; days.size !== before; ) {
-    before = days.size;
-    for (const { key, variable, body } of parameters) {
-      if (!makesDays(body, variable)) {
-        days.delete(key);
-      }
-    }
-  }
-  const [, variable = column] = /^\( ?(?:min|max) (\S+) ?\)$/.exec(column) ?? [];
-  return makesDays(part(query, ":where"), variable);
-}
-
 /** @param {string} query one that the peer has accepted @returns {Shape} */
 export function findShape(query) {
   const find = part(query, ":find");

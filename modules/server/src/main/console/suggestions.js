@@ -1,30 +1,36 @@
 // Looks for a text that is no record's unique value in the attributes that have an index.
 
-/** @import { Basis } from "./api.js" */
+/** @import { Attribute, Basis } from "./api.js" */
 import { call, Refusal } from "./api.js";
-import { CONDITIONS, searchFor } from "./conditions.js";
+import { CONDITIONS, Misfit, searchFor } from "./conditions.js";
 import { h, table } from "./dom.js";
 import { someMatches } from "./matches.js";
 import { link } from "./place.js";
+import { spellings } from "./spellings.js";
 import { entityLink, isDeclared, names, text } from "./values.js";
 
 const RECORDS_SHOWN = 5;
 
-/** @type {Record<string, string>} */
-const CONDITION_OF_TYPE = { string: "starts", keyword: "is" };
-
-/** An index knows capitals from small letters, so it is asked for each usual way to write a text. @param {string} typed */
-function spellings(typed) {
-  const small = typed.toLowerCase();
-  const capitals = (/** @type {RegExp} */ where) =>
-    small.replace(where, (letter) => letter.toUpperCase());
-  return [
-    ...new Set([typed, small, typed.toUpperCase(), capitals(/^./u), capitals(/(?<!\p{L})\p{L}/gu)]),
-  ];
+/**
+ * Lists the conditions under which to look for a text in an index.
+ * @param {Attribute} attribute @param {string} typed @param {Basis} basis
+ */
+async function indexedTries(attribute, typed, basis) {
+  switch (attribute.type) {
+    case "string":
+      return (await spellings(attribute, typed, basis)).map((v) => ["starts", v]);
+    case "keyword": {
+      const small = typed.toLowerCase();
+      const initial = small.replace(/^./u, (letter) => letter.toUpperCase());
+      return [...new Set([typed, small, initial, typed.toUpperCase()])].map((v) => ["is", v]);
+    }
+    default:
+      return attribute.type === "ref" ? [] : [["is", typed]];
+  }
 }
 
 /**
- * Returns a table of where a text was found, if anywhere, and any refusal of it as a search for words.
+ * Returns a table of where a text was found, if anywhere, its records with their names, and any refusal of it as a search for words.
  * @param {string} typed @param {Basis} basis
  */
 export async function suggestions(typed, basis) {
@@ -39,16 +45,15 @@ export async function suggestions(typed, basis) {
   let refusal = "";
   for (const attribute of [...attributes.values()].filter(isDeclared)) {
     const { id, type, unique } = attribute;
-    const byStart = (unique || indexed.includes(id)) && CONDITION_OF_TYPE[type];
-    const tries = byStart ? spellings(typed).map((v) => [byStart, v]) : [];
+    const tries = unique || indexed.includes(id) ? await indexedTries(attribute, typed, basis) : [];
     if (type === "string" && worded.includes(id)) {
       tries.push(["words", typed]);
     }
     const searches = tries.map(async ([condition, v]) => {
-      const search = searchFor(attribute, condition, v);
-      const { matches } = await someMatches(search, basis, RECORDS_SHOWN).catch((error) => {
-        // Not every text can be a keyword, or a search for words.
-        if (!(error instanceof Refusal && error.code === "invalid")) {
+      const run = async () => someMatches(searchFor(attribute, condition, v), basis, RECORDS_SHOWN);
+      const { matches } = await run().catch((error) => {
+        // Not every text can be a value of this type, or a search for words.
+        if (!(error instanceof Misfit || (error instanceof Refusal && error.code === "invalid"))) {
           throw error;
         }
         if (condition === "words") {
@@ -60,10 +65,8 @@ export async function suggestions(typed, basis) {
     });
     found.push(...(await Promise.all(searches)).filter(({ records }) => records.length > 0));
   }
-  const known = await names(
-    found.flatMap(({ records }) => records),
-    basis,
-  );
+  const records = [...new Set(found.flatMap((row) => row.records))];
+  const known = await names(records, basis);
   const others =
     found.length > 0 &&
     table("list", ["Found where", "Records", ""], found, ({ attribute, condition, v, records }) =>
@@ -87,5 +90,24 @@ export async function suggestions(typed, basis) {
         ),
       ),
     );
-  return { others, refusal };
+  return { others, records, known, refusal };
+}
+
+/**
+ * Says what else Find has for the text that led to a record. The record's page does not wait for that.
+ * @param {string} q @param {number} e @param {Basis} basis
+ */
+export function othersNotice(q, e, basis) {
+  const href = link("find", { q, at: basis.t, all: "yes" });
+  const all = h("a", { href }, "See other matches");
+  const notice = h("p", { class: "others quiet" }, all);
+  suggestions(q.trim(), basis).then(
+    ({ records, known }) => {
+      const others = records.filter((one) => one !== e).slice(0, RECORDS_SHOWN);
+      notice.prepend(...others.flatMap((one) => [entityLink(one, known, basis.t), " · "]));
+      notice.classList.toggle("empty", others.length === 0);
+    },
+    () => notice.prepend("The search for other records failed. "),
+  );
+  return notice;
 }

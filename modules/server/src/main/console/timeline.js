@@ -61,7 +61,7 @@ export const timeline = {
       );
     }
     const { rows, before, after } = await readRows(
-      { ...(await basis(last.t - 1, newest.db)), e: story.e },
+      { ...(last.t > 0 ? await basis(last.t - 1, newest.db) : { ...moment, t: -1 }), e: story.e },
       { ...moment, e: story.e },
     );
     const record = table(
@@ -107,7 +107,7 @@ export const timeline = {
 
 /** @param {number} t */
 function linkAt(t) {
-  return link("timeline", { ...here().params, at: t, db: undefined });
+  return link("timeline", { ...here().params, at: t, db: undefined, q: undefined });
 }
 
 /** @param {Story} story @param {number} index @param {string} label @param {string} [key] */

@@ -5,7 +5,7 @@ import { allPages, call } from "./api.js";
 import { changesCsv } from "./csv.js";
 import { h } from "./dom.js";
 import { Numeral } from "./edn.js";
-import { formatExactly, formatInstant, formatWithOffset } from "./moments.js";
+import { formatExactly, formatInstant, formatWithOffset, mapInstants } from "./moments.js";
 import { link, zone } from "./place.js";
 
 /**
@@ -172,7 +172,13 @@ export function valueNode(value, attribute, known, t) {
         formatExactly(String(value), zone()),
       );
     default:
-      return text(asText(value));
+      return text(
+        asText(
+          Array.isArray(value)
+            ? mapInstants(value, attribute.slots, (instant) => formatExactly(instant, zone()))
+            : value,
+        ),
+      );
   }
 }
 

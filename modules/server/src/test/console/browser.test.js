@@ -937,7 +937,9 @@ test("after a restore the console works, and refuses links to what was lost", {
 }, async () => {
   const backup = join(home, "backup");
   varve("backup", "--to", backup);
-  const { db, t, tempids } = await transact({ data: [{ "db/id": "c", "claim/number": "C-1001" }] });
+  const { db, t, instant, tempids } = await transact({
+    data: [{ "db/id": "c", "claim/number": "C-1001" }],
+  });
   await restore(backup);
   await find("C-1001");
   await see("Repairs paid in full");
@@ -947,8 +949,10 @@ test("after a restore the console works, and refuses links to what was lost", {
     [`at=${t}&db=${db}`, "This link is from before a restore"],
     [`at=4&db=${db}`, "After transaction 4"],
     ["at=now", "This link is from before a restore"],
+    [`at=${instant}&db=${JSON.parse(varve("status", "--json")).db}`, "or a date after the restore"],
   ]) {
     await page.goto(`${start.origin}/#/timeline?e=${tempids.c}&${link}`);
     await see(shown);
+    assert.doesNotMatch((await texts(".problem")).join(), /VARVE_DB/);
   }
 });

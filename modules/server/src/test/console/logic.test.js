@@ -7,7 +7,7 @@ import { Numeral, parseEdn } from "../../main/console/edn.js";
 import { tenureBy } from "../../main/console/holders.js";
 import { formatInstant, parseMoment, parseSpan } from "../../main/console/moments.js";
 import { align, differences } from "../../main/console/rows.js";
-import { findShape, holdsDays, kindOf, tabulate } from "../../main/console/shape.js";
+import { findShape, kindOf, tabulate } from "../../main/console/shape.js";
 
 test("a day to search in runs from its first instant to its last, however long it was", () => {
   assert.deepEqual(parseSpan("2024-03-10", "America/New_York"), [
@@ -305,21 +305,5 @@ test("only the patterns that bind a column say what it is", () => {
         query,
       );
     }
-  }
-});
-
-test("a rule gives days if each of its bodies does", () => {
-  const rules = `[[(day [?at] ?d) [(date ?at "UTC") ?d]] [(day [?at] ?d) (day ?at ?d)]
-    [(outer ?d) (either ?at ?d)] [(either ?at ?d) (day ?at ?d)] [(either ?at ?d) [?at :a/b ?d]]]`;
-  for (const [where, expected] of [
-    ["(day ?at ?x)", true],
-    ["($then day ?at ?x)", true],
-    ['(or (day ?at ?x) [(date ?at "UTC") ?x])', true],
-    ["(day ?x ?d)", false],
-    ["(outer ?x)", false],
-    ["[?e :a/b ?x] (not (day ?at ?x))", false],
-  ]) {
-    const query = `[:find ?x :in $ $then % :where ${where}]`;
-    assert.equal(holdsDays(query, "?x", [{}, rules]), expected, query);
   }
 });

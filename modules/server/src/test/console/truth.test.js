@@ -2,8 +2,10 @@
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 import {
+  dir,
   follow,
   list,
   page,
@@ -96,7 +98,7 @@ test("the next person on a tab gets nothing of the last one's", async () => {
   const whileLoading = await page.evaluate((token) => {
     location.hash = `token=${token}`;
     return new Promise((resolve) => {
-      addEventListener("hashchange", () => resolve(document.title + document.body.innerText));
+      addEventListener("hashchange", () => resolve(document.title + document.body.textContent));
     });
   }, adjuster);
   await see("Latest transactions");
@@ -104,4 +106,143 @@ test("the next person on a tab gets nothing of the last one's", async () => {
   assert.doesNotMatch(await file("History as CSV"), /card/);
   assert.match(await shown(), /1 change in/);
   assert.doesNotMatch(whileLoading, /card|W-2/);
+});
+
+/** @param {string} q */
+const search = (q) => open(`/find?${new URLSearchParams({ q })}`);
+
+test("Find gives a name whatever its capitals", async () => {
+  await open(`token=${readFileSync(join(dir, "token"), "utf8").trim()}`);
+  await chooseZone("UTC");
+  const names = {
+    mcdonald: ["MCDONALD LTD", "McDonald Farms"],
+    "axa motor": ["AXA Motor"],
+    "bank of ireland": ["Bank of Ireland"],
+    "DE VRIES": ["de Vries BV"],
+    "macy's stores": ["Macy's Stores"],
+    izmir: ["İzmir Sigorta"],
+    STRASSE: ["Straßeneck"],
+  };
+  await save(...Object.values(names).flatMap((all) => all.map((name) => ({ "party/name": name }))));
+  for (const [typed, expected] of Object.entries(names)) {
+    await search(typed);
+    assert.deepEqual(await texts(".links a"), expected);
+  }
+});
+
+test("an exact match hides no record that starts with the text", async () => {
+  const { tempids } = await save({ "db/id": "a", "claim/number": "ACME" });
+  await save({ "party/name": "Acme Haulage" }, { "claim/number": `${tempids.a}01` });
+  await search(String(tempids.a));
+  assert.deepEqual(await texts("tbody td:nth-child(2)"), ["ACME", `${tempids.a}01`]);
+  await search("ACME");
+  await page.getByRole("heading", { name: "ACME" }).waitFor();
+  await see("Acme Haulage");
+  await turn(() => follow("See other matches"));
+  assert.deepEqual((await texts(".links a")).sort(), ["ACME", "Acme Haulage"]);
+});
+
+test("a built-in attribute has a timeline", async () => {
+  await open("/timeline?e=10");
+  assert.deepEqual(await texts(".problem"), []);
+  assert.ok((await texts("ins")).includes("db/doc"));
+});
+
+test("Find looks in indexes of any type, and says what it left out", async () => {
+  const values = { bigdec: "1200.50", date: "2024-01-02", boolean: true };
+  for (const [type, value] of Object.entries(values)) {
+    await save(attribute(`cover/${type}`, type, { "db/index": true }));
+    await save({ "claim/number": `I-${type}`, [`cover/${type}`]: value });
+    await search(String(value));
+    assert.deepEqual(await texts(".links a"), [`I-${type}`]);
+  }
+  await search("open");
+  assert.match(await shown(), /now unique.*not for former values.*status\/open/);
+  await list("claim/status", "is", "open");
+  assert.match(await shown(), /typed whole, as in status\/open/);
+});
+
+test("an adjuster lists the claims of a party that is hidden from them", async () => {
+  const party = { "db/id": "p", "party/name": "Hidden desk" };
+  const { tempids } = await save(party, { "claim/number": "H-1", "claim/adjuster": "p" });
+  await open(`token=${addToken("al", "adjusters")}`);
+  assert.deepEqual(await list("claim/adjuster", "is", String(tempids.p)), ["H-1"]);
+  await turn(() => follow(`#${tempids.p}`));
+  assert.deepEqual(await texts("tbody td:first-child"), ["H-1"]);
+  await list("claim/adjuster", "is", "Hidden desk");
+  assert.match(await shown(), /No record that you may see has had/);
+});
+
+test("a part whose facts are all withheld counts as a difference", async () => {
+  await open(`token=${addToken("amy", "auditors")}`);
+  const { c } = (await save({ "db/id": "c", "claim/number": "D-1" })).tempids;
+  const notes = [{ "db/id": "note", "note/body": CARD }];
+  const { t, tempids } = await save({ "db/id": c, "claim/notes": notes });
+  await save(["db/withhold", tempids.note, "note/body", t]);
+  await open(`/compare?e=${c}`);
+  assert.match(await shown(), /1 difference,/);
+});
+
+test("a printed list says that it is a part", async () => {
+  await save(...Array.from({ length: 101 }, (_, i) => ({ "claim/number": `P-${i}` })));
+  await list("claim/number", "starts with", "P-");
+  await page.emulateMedia({ media: "print" });
+  const printed = await shown();
+  const brand = await page.locator(".brand").evaluate((name) => getComputedStyle(name).color);
+  await page.emulateMedia({ media: null });
+  assert.match(printed, /Rows 1 to 100, and more follow/);
+  assert.notEqual(brand, "rgb(255, 255, 255)");
+});
+
+test("a list and its CSV name every owner of a shared part", async () => {
+  await save(
+    { "claim/number": "S-1", "claim/notes": [{ "db/id": "note", "note/body": "Shared" }] },
+    { "claim/number": "S-2", "claim/notes": ["note"] },
+  );
+  await list("note/body", "is", "Shared");
+  assert.deepEqual((await texts("tbody td:nth-child(2) a")).sort(), ["S-1", "S-2"]);
+  assert.deepEqual((await file("All rows as CSV")).match(/S-\d/g)?.sort(), ["S-1", "S-2"]);
+});
+
+test("a comparison has one name for a renamed attribute", async () => {
+  await save(attribute("fee/amount", "long"));
+  const payments = ["left", "kept"].map((id) => ({ "db/id": id, "fee/amount": 1 }));
+  const { tempids } = await save({ "db/id": "c", "claim/payments": payments });
+  await save(["db/add", ":fee/amount", "db/ident", "fee/sum"]);
+  await save(
+    ["db/retract", tempids.c, "claim/payments", tempids.left],
+    ["db/add", tempids.kept, "fee/sum", 2],
+  );
+  await open(`/compare?e=${tempids.c}`);
+  assert.deepEqual(await texts("tbody th.depth-1"), ["fee/sum", "fee/sum"]);
+});
+
+test("the instants in a tuple are in the zone, and a text like one stays text", async () => {
+  const instant = "2024-03-31T23:30:00.000Z";
+  await save(attribute("cover/start", "tuple", { "db/tupleTypes": ["instant", "string"] }));
+  await save({ "claim/number": "U-1", "cover/start": [instant, instant] });
+  await chooseZone("Pacific/Kiritimati");
+  await list("cover/start", "has any value", "");
+  assert.ok((await file("All rows as CSV")).includes(`T13:30:00.000+14:00"",""${instant}`));
+  await turn(() => follow("U-1"));
+  assert.deepEqual(await texts("ins"), ["U-1", `["2024-04-01 13:30:00","${instant}"]`]);
+  assert.ok((await file("History as CSV")).includes(`T13:30:00.000+14:00"",""${instant}`));
+});
+
+test("the first and the last day can be listed in any zone", async () => {
+  for (const [zone, day] of [
+    ["America/New_York", "9999-12-31"],
+    ["Asia/Tokyo", "0000-01-01"],
+  ]) {
+    await save({ "claim/number": day, "claim/lossDate": `${day}T12:00:00Z` });
+    await chooseZone(zone);
+    assert.deepEqual(await list("claim/lossDate", "is", day), [day]);
+  }
+});
+
+test("a value that does not fit gets an example, and no Datalog", async () => {
+  await list("claim/reserve", "is", "1,200.50");
+  assert.deepEqual(await texts(".problem"), [
+    '"1,200.50" is no bigdec, as claim/reserve needs. Type one such as 1200.50.',
+  ]);
 });

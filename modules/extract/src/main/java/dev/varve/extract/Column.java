@@ -26,13 +26,11 @@ final class Column {
   private final Shape shape;
   private final List<ParquetType> leaves;
 
-  Column(String name, Attribute attribute, Decimals decimals) {
+  Column(String name, Attribute attribute, Typing typing) {
     this.name = name;
     this.attribute = attribute;
     leaves =
-        slotTypes(attribute).stream()
-            .map(type -> ParquetType.of(attribute, type, decimals))
-            .toList();
+        slotTypes(attribute).stream().map(type -> ParquetType.of(attribute, type, typing)).toList();
     Shape ofTuple = leaves.size() == 1 ? Shape.LIST : Shape.STRUCT;
     shape = attribute.type() == ValueType.TUPLE ? ofTuple : Shape.SCALAR;
   }

@@ -102,7 +102,8 @@ public final class Extract {
             "%s has extracts up to t = %d, and the next must start there: give --since last, or a new folder"
                 .formatted(request.folder(), last.t()));
       }
-      Manifest manifest = write(source, request.groups(), t, since, decimals, folder, notes);
+      Typing typing = new Typing(last == null ? Manifest.FORMAT : last.format(), decimals);
+      Manifest manifest = write(source, request.groups(), t, since, typing, folder, notes);
       folder.publish(manifest);
       return new Result(folder.pathOf(manifest), manifest, true);
     }
@@ -158,7 +159,7 @@ public final class Extract {
       @Nullable List<String> groups,
       long t,
       long since,
-      Decimals decimals,
+      Typing typing,
       ExtractFolder folder,
       Consumer<String> notes) {
     Db whole = source.db().asOf(t);
@@ -176,7 +177,7 @@ public final class Extract {
     Db db = rights == null ? whole : rights.filter(whole);
     NavigableMap<Long, Set<Integer>> restated = Withheld.changedAfter(source.db(), since);
     Tables tables =
-        new Tables(db.schema(), db.schema().asOf(since == BEGINNING ? t : since), decimals);
+        new Tables(db.schema(), db.schema().asOf(since == BEGINNING ? t : since), typing);
     TableFiles files = new TableFiles(folder, source.info().id(), t, since);
     long spareBytes = Runtime.getRuntime().maxMemory() - SHARED_HEAP_BYTES;
     int threads =
@@ -202,7 +203,7 @@ public final class Extract {
       });
     }
     ParallelTasks.run(source.host(), threads, tasks);
-    return files.finish(tables, decimals, progress.facts(), groups, withheldT(source.db(), t));
+    return files.finish(tables, typing, progress.facts(), groups, withheldT(source.db(), t));
   }
 
   /** Returns the last transaction after t that withheld or released a fact, or else t. */

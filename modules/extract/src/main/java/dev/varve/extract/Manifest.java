@@ -34,7 +34,8 @@ public record Manifest(
     List<TableEntry> tables,
     @Nullable List<String> groups,
     long withheldT) {
-  static final int FORMAT = 1;
+  static final int FIRST_FORMAT = 1;
+  static final int FORMAT = 2;
 
   private static final JsonMapper JSON =
       JsonMapper.builder()
@@ -56,7 +57,7 @@ public record Manifest(
         fields.putIfAbsent("withheldT", fields.get("t"));
       }
       Manifest manifest = JSON.treeToValue(tree, Manifest.class);
-      if (manifest == null || manifest.format != FORMAT) {
+      if (manifest == null || manifest.format < FIRST_FORMAT || manifest.format > FORMAT) {
         throw VarveException.invalid(file + " is not in a format that this version writes");
       }
       return manifest;

@@ -43,7 +43,7 @@ record ParquetType(
     int write(ColumnWriter out, Object value, int repetition, int definition);
   }
 
-  static ParquetType of(Attribute attribute, ValueType type, Decimals decimals) {
+  static ParquetType of(Attribute attribute, ValueType type, Typing typing) {
     return switch (type) {
       case REF, LONG -> int64(null, value -> (Long) value);
       case INSTANT ->
@@ -53,10 +53,12 @@ record ParquetType(
       case STRING, URI -> text(Object::toString);
       case KEYWORD -> text(value -> ((Keyword) value).text());
       case SYMBOL -> text(value -> ((Symbol) value).text());
-      case BIGDEC, BIGINT -> decimals.typeOf(attribute, type);
+      case BIGDEC, BIGINT -> typing.decimals().typeOf(attribute, type);
       case BYTES -> binary(0, null, value -> ((Bytes) value).toArray());
       case UUID ->
-          binary(WIDE_BYTES, LogicalTypeAnnotation.uuidType(), value -> uuid((UUID) value));
+          typing.hasBinaryUuids()
+              ? binary(WIDE_BYTES, LogicalTypeAnnotation.uuidType(), value -> uuid((UUID) value))
+              : text(Object::toString);
       case DATE ->
           new ParquetType(
               PrimitiveTypeName.INT32,
@@ -142,7 +144,7 @@ record ParquetType(
         (out, value, repetition, definition) -> {
           byte[] bytes = encode.apply(value);
           out.write(Binary.fromConstantByteArray(bytes), repetition, definition);
-          return bytes.length;
+          return Integer.BYTES + bytes.length;
         });
   }
 

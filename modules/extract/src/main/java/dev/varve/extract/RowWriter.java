@@ -32,8 +32,7 @@ final class RowWriter {
 
   /** Estimates the most heap that one takes, with the scan that feeds it. */
   static long heapBytes(Tables tables) {
-    long columns = tables.all().stream().mapToLong(table -> table.columns().size() + 1).sum();
-    return 2 * MAX_BUFFERED_BYTES + columns * COLUMN_HEAP_BYTES;
+    return 2 * MAX_BUFFERED_BYTES + tables.columnCount() * COLUMN_HEAP_BYTES;
   }
 
   void write(Datom fact) {
@@ -81,7 +80,7 @@ final class RowWriter {
   private TableBuffer buffer(Table table) {
     TableBuffer buffer = buffers[table.number()];
     if (buffer == null) {
-      buffer = files.newBuffer(table);
+      buffer = files.newBuffer(table, tables);
       buffers[table.number()] = buffer;
     }
     return buffer;

@@ -28,14 +28,11 @@ import org.apache.parquet.schema.MessageType;
  */
 final class TableBuffer {
   private static final int STATISTICS_BYTES = 64;
-  private static final ParquetProperties PROPERTIES =
-      ParquetProperties.builder()
-          .withDictionaryEncoding(Table.ID, false)
-          .withStatisticsTruncateLength(STATISTICS_BYTES)
-          // One value can take megabytes, so a page may be full after a single row.
-          .withMinRowCountForPageSizeCheck(1)
-          .build();
 
+  /** For all the columns of a thread. In the heap, short values take ten times as much or more. */
+  private static final int DICTIONARIES_BYTES = 4 << 20;
+
+  private final ParquetProperties properties;
   private final List<Column> columns;
   private final long t;
   private final MessageType schema;
@@ -53,14 +50,22 @@ final class TableBuffer {
   private long rows;
   private long bytes;
 
-  TableBuffer(Table table, long t) {
+  TableBuffer(Table table, long t, int columnsInAll) {
+    properties =
+        ParquetProperties.builder()
+            .withDictionaryEncoding(Table.ID, false)
+            .withDictionaryPageSize(Math.ceilDiv(DICTIONARIES_BYTES, columnsInAll))
+            .withStatisticsTruncateLength(STATISTICS_BYTES)
+            // One value can take megabytes, so a page may be full after a single row.
+            .withMinRowCountForPageSizeCheck(1)
+            .build();
     this.t = t;
     columns = table.columns();
     schema = table.schema();
     pages =
         new ColumnChunkPageWriteStore(
-            new ZstdPages(), schema, PROPERTIES.getAllocator(), STATISTICS_BYTES);
-    store = PROPERTIES.newColumnWriteStore(schema, pages);
+            new ZstdPages(), schema, properties.getAllocator(), STATISTICS_BYTES);
+    store = properties.newColumnWriteStore(schema, pages);
     Iterator<ColumnWriter> leaves =
         schema.getColumns().stream().map(store::getColumnWriter).iterator();
     idWriter = leaves.next();
@@ -109,7 +114,7 @@ final class TableBuffer {
                 0,
                 0,
                 null,
-                PROPERTIES)) {
+                properties)) {
       file.start();
       if (rows > 0) {
         file.startBlock(rows);

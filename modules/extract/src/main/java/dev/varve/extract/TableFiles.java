@@ -40,8 +40,8 @@ final class TableFiles {
     }
   }
 
-  TableBuffer newBuffer(Table table) {
-    return new TableBuffer(table, t);
+  TableBuffer newBuffer(Table table, Tables tables) {
+    return new TableBuffer(table, t, tables.columnCount());
   }
 
   void write(Table table, TableBuffer buffer) {
@@ -58,18 +58,26 @@ final class TableFiles {
 
   /** Gives a table with no rows an empty file, from which a reader learns its columns. */
   Manifest finish(
-      Tables tables, Decimals decimals, long facts, @Nullable List<String> groups, long withheldT) {
+      Tables tables, Typing typing, long facts, @Nullable List<String> groups, long withheldT) {
     List<Manifest.TableEntry> entries = new ArrayList<>();
     for (Table table : tables.all()) {
       if (!counts.containsKey(table.name())) {
-        write(table, newBuffer(table));
+        write(table, newBuffer(table, tables));
       }
       Count count = Objects.requireNonNull(counts.get(table.name()));
       List<Manifest.ColumnEntry> columns = table.columns().stream().map(TableFiles::entry).toList();
       entries.add(new Manifest.TableEntry(table.name(), count.rows(), count.files(), columns));
     }
     return new Manifest(
-        Manifest.FORMAT, database, t, since, facts, decimals.chosen(), entries, groups, withheldT);
+        typing.format(),
+        database,
+        t,
+        since,
+        facts,
+        typing.decimals().chosen(),
+        entries,
+        groups,
+        withheldT);
   }
 
   private static Manifest.ColumnEntry entry(Column column) {

@@ -25,7 +25,7 @@ final class Tables {
   private final IntObjectHashMap<Slot> slots = new IntObjectHashMap<>();
 
   /** Takes the schemas at the extract's end and at its start. */
-  Tables(Schema schema, Schema earlier, Decimals decimals) {
+  Tables(Schema schema, Schema earlier, Typing typing) {
     Map<Integer, SqlNames.Place> now = SqlNames.of(schema);
     Map<Integer, SqlNames.Place> before = SqlNames.of(earlier);
     Map<String, Table> byName = new LinkedHashMap<>();
@@ -39,7 +39,7 @@ final class Tables {
       SqlNames.Place was = before.getOrDefault(id, place);
       Table movedFrom = was.equals(place) ? null : tableAt.apply(was);
       slots.put(id, new Slot(table, table.columns().size(), attribute.many(), movedFrom));
-      table.columns().add(new Column(place.column(), attribute, decimals));
+      table.columns().add(new Column(place.column(), attribute, typing));
     });
     all = List.copyOf(byName.values());
     hasMoves = !now.entrySet().containsAll(before.entrySet());
@@ -47,6 +47,10 @@ final class Tables {
 
   List<Table> all() {
     return all;
+  }
+
+  int columnCount() {
+    return slots.size() + all.size();
   }
 
   Slot slot(int attribute) {

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,7 +48,7 @@ class ColumnTypesTest {
         boolean||false|BOOLEAN|false
         instant||"1969-12-31T23:59:59.999999Z"|TIMESTAMP WITH TIME ZONE|1969-12-31 23:59:59.999999+00
         date||"1500-03-01"|DATE|1500-03-01
-        uuid||"f0e1d2c3-0000-4000-8000-0123456789ab"|UUID|f0e1d2c3-0000-4000-8000-0123456789ab
+        uuid||"f0e1d2c3-0000-4000-8000-0123456789ab"|VARCHAR|f0e1d2c3-0000-4000-8000-0123456789ab
         bytes||#bytes "AP8="|BLOB|\\x00\\xFF
         tuple|:db/tupleType :db.type/long|[nil 2 nil 4]|BIGINT[]|[NULL, 2, NULL, 4]
         tuple|:db/tupleTypes [:db.type/long :db.type/bigdec]|[nil 1.5M]|STRUCT(v1 BIGINT, v2 DECIMAL(38,9))|{'v1': NULL, 'v2': 1.500000000}
@@ -91,6 +93,49 @@ class ColumnTypesTest {
     extractWith("fx/rate", "text");
     assertThat(new BigDecimal(warehouse.sql("SELECT rate FROM books('fx')").getFirst()))
         .isEqualByComparingTo(number.replace("M", ""));
+  }
+
+  @Test
+  void aFolderOfTheFirstFormatKeepsItsUuidColumns() throws Exception {
+    warehouse.transact("[]");
+    Extract.Result first = warehouse.extract(null, null);
+    Files.writeString(
+        first.path().resolve("manifest.json"),
+        """
+        {"format": 1, "db": "%s", "t": 1, "since": null, "facts": 0, "decimals": {}, "tables": [], "groups": null}
+        """
+            .formatted(first.manifest().db()));
+    warehouse.transact("[" + attribute("x/id", "uuid", "") + "]");
+    String id = "f0e1d2c3-0000-4000-8000-0123456789ab";
+    for (int night = 0; night < 2; night++) {
+      warehouse.transact("[{:x/id \"%s\"}]".formatted(id));
+      warehouse.extract(null, Extract.LAST);
+    }
+    assertThat(warehouse.sql("SELECT typeof(id), id FROM books('x')"))
+        .containsExactly("UUID|" + id, "UUID|" + id);
+  }
+
+  /** Parquet keeps some objects for each entry of a dictionary, and the file shows their number. */
+  @Test
+  void theDictionariesOfAWideTableShareOneBound() throws Exception {
+    List<String> transactions = new ArrayList<>();
+    transactions.add(
+        IntStream.range(0, 400)
+            .mapToObj(i -> attribute("form/f" + i, "string", ""))
+            .toList()
+            .toString());
+    transactions.add(
+        IntStream.range(0, 12_000)
+            .mapToObj(i -> "{:form/f0 \"%06d\" :form/f1 \"open\"}".formatted(i / 4))
+            .toList()
+            .toString());
+    warehouse.transact(transactions.toArray(String[]::new));
+    Path extract = warehouse.extract(null, null).path();
+    assertThat(
+            warehouse.sql(
+                "SELECT path_in_schema FROM parquet_metadata('%s/form/*.parquet') WHERE path_in_schema IN ('f0', 'f1') AND contains(encodings, 'DICTIONARY')"
+                    .formatted(extract)))
+        .containsExactly("f1");
   }
 
   @Test

@@ -38,6 +38,7 @@ import picocli.CommandLine.Option;
 public final class Up implements Callable<Integer> {
   public static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final int INDEXERS = 2;
+  private static final int PLACEMENTS = 3;
 
   @Mixin private final DirOption dirOption = new DirOption();
 
@@ -106,29 +107,41 @@ public final class Up implements Callable<Integer> {
       if (!dir.exists()) {
         initialise(dir, null);
       }
-      checkNoStrangers(dir, local);
-      boolean cold = dir.cluster().nodes().stream().noneMatch(local::isRunning);
-      Cluster before = dir.cluster();
-      List<Cluster.Node> nodes = reopened(dir, cold);
-      new Copies(dir).claimNodes();
-      Cluster cluster = dir.update(nodes);
-      if (System.getenv("VARVE_TOKEN") == null) {
-        new AccessFiles(dir).ensureAdminToken();
-      }
-      if (indexAfter != null) {
-        dir.set(ClusterDir.INDEX_AFTER, indexAfter);
-      }
-      try {
-        start(dir, local);
-      } catch (VarveException e) {
-        if (cold && e.code() != ErrorCode.NOT_READY) {
-          local.undo();
-          dir.update(before.nodes());
-        }
-        throw e;
-      }
-      return cluster;
+      return placeAndStart(dir, local, PLACEMENTS);
     }
+  }
+
+  /** Another program may take a port between the choice of it and its node's start. */
+  private Cluster placeAndStart(ClusterDir dir, LocalNodes local, int placementsLeft)
+      throws IOException, InterruptedException {
+    checkNoStrangers(dir, local);
+    boolean cold = dir.cluster().nodes().stream().noneMatch(local::isRunning);
+    Cluster before = dir.cluster();
+    List<Cluster.Node> nodes = reopened(dir, cold);
+    new Copies(dir).claimNodes();
+    Cluster cluster = dir.update(nodes);
+    if (System.getenv("VARVE_TOKEN") == null) {
+      new AccessFiles(dir).ensureAdminToken();
+    }
+    if (indexAfter != null) {
+      dir.set(ClusterDir.INDEX_AFTER, indexAfter);
+    }
+    try {
+      start(dir, local);
+    } catch (VarveException e) {
+      if (cold && e.code() != ErrorCode.NOT_READY) {
+        local.undo();
+        dir.update(before.nodes());
+        if (placementsLeft > 1
+            && !nodes.stream()
+                .allMatch(node -> Ports.isFree(node.http()) && Ports.isFree(node.address()))) {
+          Console.note("Another program has taken a node's port, so that node gets another");
+          return placeAndStart(dir, local, placementsLeft - 1);
+        }
+      }
+      throw e;
+    }
+    return cluster;
   }
 
   /**

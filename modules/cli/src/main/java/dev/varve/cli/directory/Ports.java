@@ -46,7 +46,7 @@ public final class Ports {
     return isFree(address) ? address : take();
   }
 
-  private static boolean isFree(Address address) {
+  public static boolean isFree(Address address) {
     try (ServerSocket socket = new ServerSocket()) {
       socket.bind(new InetSocketAddress(address.host(), address.port()));
       return true;

@@ -104,6 +104,7 @@ public final class LocalNodes implements AutoCloseable {
     for (Child child : children.values()) {
       child.process().waitFor(STOP_PATIENCE);
     }
+    children.clear();
   }
 
   /**

@@ -19,6 +19,7 @@ import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
+import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.peer.FilteredConnection;
@@ -257,6 +258,11 @@ final class Api {
         .with("many", attribute.many())
         .with("unique", attribute.isUnique())
         .with("component", attribute.component())
+        .withOptional(
+            "slots",
+            attribute.type() == ValueType.TUPLE
+                ? attribute.tupleTypes().stream().map(ValueType::label).toList()
+                : null)
         .build();
   }
 

@@ -58,6 +58,7 @@ public final class WebConsole {
           "rows.js",
           "shape.js",
           "sign-in.js",
+          "spellings.js",
           "suggestions.js",
           "timeline.js",
           "token.js",
