@@ -534,7 +534,7 @@ components:
     Origin:
       type: string
       format: uuid
-      description: The first identity of a database that has been restored or recovered. Absent for any other.
+      description: The first identity of a database that has been restored or recovered, if the request named none.
     Policy:
       type: boolean
       description: Present and true if a policy applies to the caller, whether or not anything was hidden.

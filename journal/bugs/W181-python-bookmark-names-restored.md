@@ -22,7 +22,7 @@ Giving the ancestor's identity as the reply's `db` would change a documented fie
 
 ## Cost
 
-A restored database's replies have one more field. A read as of an ancestor's bookmark takes one more call, or two if the connection names none. A new connection whose first read has a bookmark makes one more call.
+A restored database's replies to requests that name none have one more field. At first all its replies did, which the released fixtures' tests refused. A read as of an ancestor's bookmark takes one more call, or two if the connection names none. A new connection whose first read has a bookmark makes one more call.
 
 ## Tests
 

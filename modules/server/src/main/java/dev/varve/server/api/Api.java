@@ -92,7 +92,7 @@ final class Api {
           ? Longs.inConflict(conflict)
           : e;
     }
-    return reply(saved.t())
+    return reply(request, saved.t())
         .withOptional("policy", hasPolicy ? true : null)
         .with("instant", saved.instant())
         .with("tempids", saved.tempids())
@@ -142,21 +142,21 @@ final class Api {
     Database saved = db(request, request.moment("asOf"));
     Database db = request.speculate(saved);
     Object result = db.pull(pattern, entity);
-    return reply(saved.t())
+    return reply(request, saved.t())
         .with("result", request.flag("longsAsStrings") ? Longs.inTree(db.schema(), result) : result)
         .build();
   }
 
   Object query(Request request) {
     leaveIfSlow(request);
-    return new QueryCall(peer, request).answer(this::reply);
+    return new QueryCall(peer, request).answer(t -> reply(request, t));
   }
 
   Object datoms(Request request) {
     Database db = new QueryCall(peer, request).view();
     Stream<Fact> facts = StreamSupport.stream(scan(db, request).spliterator(), false);
     return new Lines(
-        reply(db.t()),
+        reply(request, db.t()),
         facts
             .limit(request.number("limit", 1, Long.MAX_VALUE, Long.MAX_VALUE))
             .map(fact -> row(request, db, fact).build())
@@ -219,7 +219,7 @@ final class Api {
                 from instanceof Long t ? t : 0,
                 limit,
                 cursor));
-    return reply(page.t())
+    return reply(request, page.t())
         .with("result", changes(request, db, page.changes()))
         .withOptional("next", page.next())
         .build();
@@ -239,7 +239,7 @@ final class Api {
           "from (t = " + fromT + ") is later than to (t = " + later.t() + ")");
     }
     List<Change> changes = later.diff(entity, earlier);
-    return reply(later.t())
+    return reply(request, later.t())
         .with("from", fromT)
         .with("result", changes(request, later, changes))
         .build();
@@ -247,7 +247,9 @@ final class Api {
 
   Object schema(Request request) {
     Database db = db(request, request.moment("asOf"));
-    return reply(db.t()).with("result", lazily(db.schema().attributes(), Api::describe)).build();
+    return reply(request, db.t())
+        .with("result", lazily(db.schema().attributes(), Api::describe))
+        .build();
   }
 
   private static Object describe(Attribute attribute) {
@@ -294,7 +296,7 @@ final class Api {
                         lazily(transaction.facts(), fact -> row(request, db, fact).build()))
                     .build());
     Object reply =
-        reply(db.t())
+        reply(request, db.t())
             .with("result", result)
             .withOptional("next", next <= db.t() ? next : null)
             .build();
@@ -319,7 +321,7 @@ final class Api {
 
   Object checkpoint(Request request) {
     Checkpoint signed = peer.checkpoint(toSign(request));
-    return reply(signed.size()).with("checkpoint", signed.toString()).build();
+    return reply(request, signed.size()).with("checkpoint", signed.toString()).build();
   }
 
   Object export(Request request) {
@@ -354,13 +356,12 @@ final class Api {
     return new Moments(peer, request).at(moment);
   }
 
-  private Reply reply(long t) {
+  private Reply reply(Request request, long t) {
+    boolean meansOrigin = !peer.info().forks().isEmpty() && request.database() == null;
     return new Reply()
         .with("t", t)
         .with("db", peer.info().id())
-        .withOptional(
-            "origin",
-            peer.info().forks().isEmpty() ? null : peer.info().forks().getFirst().parent())
+        .withOptional("origin", meansOrigin ? peer.info().forks().getFirst().parent() : null)
         .withOptional("policy", peer.hasFiltered() ? true : null);
   }
 
