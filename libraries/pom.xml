@@ -53,7 +53,7 @@
                   <exclude>META-INF/services/**</exclude>
                 </excludes>
               </filter>
-              <!-- The tokenizer needs the properties of characters, and no locale's data. -->
+              <!-- Search and queries need the properties of characters, and no locale's data. -->
               <filter>
                 <artifact>com.ibm.icu:icu4j</artifact>
                 <includes>
@@ -62,6 +62,10 @@
                   <include>**/ICUConfig.properties</include>
                   <include>**/nfc.nrm</include>
                   <include>**/nfkc_cf.nrm</include>
+                  <include>**/pnames.icu</include>
+                  <include>**/ubidi.icu</include>
+                  <include>**/ucase.icu</include>
+                  <include>**/uemoji.icu</include>
                   <include>**/uprops.icu</include>
                 </includes>
               </filter>

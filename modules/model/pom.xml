@@ -21,5 +21,9 @@
       <groupId>us.bpsm</groupId>
       <artifactId>edn-java</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.ibm.icu</groupId>
+      <artifactId>icu4j</artifactId>
+    </dependency>
   </dependencies>
 </project>

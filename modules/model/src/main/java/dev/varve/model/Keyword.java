@@ -1,5 +1,7 @@
 package dev.varve.model;
 
+import com.ibm.icu.lang.UCharacter;
+
 /**
  * A name such as {@code :claim/number}.
  *
@@ -15,11 +17,18 @@ public record Keyword(String text) implements Comparable<Keyword> {
     }
     for (int i = 0; i < text.length(); i++) {
       char c = text.charAt(i);
-      if (!Character.isLetterOrDigit(c) && "/.*+!-_?$%&=<>:#".indexOf(c) < 0) {
+      if (!isLetterOrDigit(c) && "/.*+!-_?$%&=<>:#".indexOf(c) < 0) {
         throw VarveException.invalid("\"" + name + "\" is not a keyword: it contains '" + c + "'");
       }
     }
     return new Keyword(text);
+  }
+
+  /** Those of Unicode 16, on every JDK. */
+  private static boolean isLetterOrDigit(char c) {
+    return c < 128
+        ? Character.isLetterOrDigit(c)
+        : UCharacter.isLetterOrDigit(c) && UCharacter.getAge(c).getMajor() <= 16;
   }
 
   /** Returns the part before the slash, or the empty string. */

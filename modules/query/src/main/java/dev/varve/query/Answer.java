@@ -3,8 +3,10 @@ package dev.varve.query;
 import dev.varve.db.Db;
 import dev.varve.db.pull.Pull;
 import dev.varve.db.pull.PullPattern;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.KeyedRow;
 import dev.varve.model.Keyword;
+import dev.varve.model.VarveException;
 import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Find;
 import dev.varve.query.budget.Budget;
@@ -20,6 +22,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -152,7 +155,10 @@ public final class Answer implements Iterable<@Nullable Object> {
         if (pullers.isEmpty()) {
           return shaped(columnsOf(tuples.next()));
         }
-        if (!batch.hasNext()) {
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
+        while (!batch.hasNext()) {
           while (unpulled.size() < together && tuples.hasNext()) {
             unpulled.add(tuples.next());
           }
@@ -168,6 +174,12 @@ public final class Answer implements Iterable<@Nullable Object> {
                         PULL_TOGETHER, rest.usedBytes() > HELD_BYTES / 2 ? together : 2 * together);
             batch = new ArrayList<@Nullable Object>(items.subList(0, kept)).iterator();
             unpulled.subList(0, kept).clear();
+          } catch (VarveException e) {
+            int tried = Math.min(together, unpulled.size());
+            if (e.code() != ErrorCode.TOO_LARGE || tried == 1) {
+              throw e;
+            }
+            together = tried / 2;
           }
         }
         return batch.next();

@@ -226,8 +226,14 @@ public final class Datalog {
     Body body = typed.body();
     Context context =
         new Context(arguments.named(), budget, steering, new Bodies(typed.spellings()));
-    typed.prepare(context, given);
-    arguments.convert(context, typed);
+    try {
+      typed.prepare(context, given);
+      arguments.convert(context, typed);
+    } finally {
+      if (!typed.isSmall()) {
+        query.typed().compareAndSet(typed, null);
+      }
+    }
     LastPass.run(context, body, arguments);
 
     long start = Math.min(find.offset(), MOST_ROWS) + Math.min(limits.skip(), MOST_ROWS);

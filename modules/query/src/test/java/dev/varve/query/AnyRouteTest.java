@@ -34,6 +34,7 @@ class AnyRouteTest {
   private static final int CLAIMS = 12;
   private static final int FIRST_NUMBER = 1000;
   private static final int ROUNDS = Integer.getInteger("rounds", 200);
+  private static final int MORE_ROUNDS = 60;
 
   /** What each written value means in each attribute that it fits. A ref is given as its ident. */
   private static final Map<String, Map<String, String>> READINGS =
@@ -107,7 +108,10 @@ class AnyRouteTest {
     Datalog forced = desk.datalog(Desk.atRandom(random));
     int found = 0;
     int refused = 0;
-    for (int round = 0; round < ROUNDS; round++) {
+    for (int round = 0; round < ROUNDS + MORE_ROUNDS; round++) {
+      if (round == ROUNDS) {
+        assertThat(List.of(found, refused)).isEqualTo(List.of(withRows, ofTwoTypes));
+      }
       Writer writer = new Writer(random);
       Part body = writer.body();
       String query =
@@ -131,7 +135,7 @@ class AnyRouteTest {
         assertThat(ask(forced, desk.live.latest(), query, writer)).as(asked).isEqualTo(answer);
       }
     }
-    assertThat(List.of(found, refused)).isEqualTo(List.of(withRows, ofTwoTypes));
+    assertThat(found).isGreaterThan(ROUNDS / 4);
   }
 
   /** Writes one query. */

@@ -38,7 +38,6 @@ final class QueryBackend implements Backend {
   private final LongObjectHashMap<History> families = new LongObjectHashMap<>();
   private final LongObjectHashMap<History> firstMembers = new LongObjectHashMap<>();
   private long copiedBytes;
-  private int valuesAsked;
 
   /** Takes whether the reader bounds its own work. If not, it is refused all that is giant. */
   QueryBackend(RelayDb db, boolean countsSteps) {

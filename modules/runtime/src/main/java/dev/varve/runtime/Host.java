@@ -110,7 +110,17 @@ public interface Host extends AutoCloseable {
   default <T extends @Nullable Object> T limited(
       Duration limit, Supplier<VarveException> late, Supplier<T> work) {
     long limitNs = Math.min(TimeUnit.NANOSECONDS.convert(limit), timeLeftNs());
-    return until(new Deadline(nowNs(), limitNs, late), work);
+    Deadline outer = deadline();
+    return until(
+        new Deadline(nowNs(), limitNs, late, outer == null ? unused -> {} : outer.work()), work);
+  }
+
+  /** Tells the {@link #deadline} of some steps of work. */
+  default void countWork(long steps) {
+    Deadline deadline = deadline();
+    if (deadline != null) {
+      deadline.work().accept(steps);
+    }
   }
 
   /** Returns the time until the {@link #deadline}, or the largest long if there is none. */

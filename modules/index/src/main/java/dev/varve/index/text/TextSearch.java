@@ -1,9 +1,13 @@
 package dev.varve.index.text;
 
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.lang.UScript;
 import dev.varve.model.Coercion;
 import dev.varve.model.VarveException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
@@ -14,6 +18,12 @@ import java.util.regex.Pattern;
 public record TextSearch(List<List<Word>> phrases) {
   private static final int MOST_CHARACTERS = 1024;
   private static final int MOST_WORDS = 64;
+  private static final int MOST_SPELLINGS = 3;
+  private static final char DOTLESS_I = 'ı';
+  private static final String NIKHAHIT = "\u0E4D";
+  private static final String SARA_AA = "า";
+  private static final Pattern TONE_AFTER_NIKHAHIT =
+      Pattern.compile("(\\x{E4D})([\\x{E48}-\\x{E4B}])");
   private static final Pattern QUOTE = Pattern.compile("[\"“”„]");
   private static final Pattern SPACES =
       Pattern.compile(
@@ -34,10 +44,29 @@ public record TextSearch(List<List<Word>> phrases) {
               "[\\w\\P{ASCII})](\\?+|&&)[\\w\\P{ASCII}(]",
               "\\|"));
 
-  /** A word as the {@link Tokenizer} gives it, or the start of one. */
+  /** A word as {@link #forEachWord} gives it, or the start of one. */
   public record Word(String text, boolean isPrefix) {
     boolean matches(String word) {
       return isPrefix ? word.startsWith(text) : word.equals(text);
+    }
+
+    /** Returns the words under which an index may have a match, or none if that may be any word. */
+    public List<Word> indexed() {
+      if (text.startsWith(SARA_AA) || (text.contains(NIKHAHIT) && !isThai(text))) {
+        return List.of();
+      }
+      if (isThai(text) && (isPrefix || text.contains(NIKHAHIT))) {
+        return List.of(new Word(text.substring(0, 1), true));
+      }
+      List<Word> words = new ArrayList<>(List.of(this));
+      for (int i = text.indexOf('i'); i >= 0; i = text.indexOf('i', i + 1)) {
+        if (words.size() > MOST_SPELLINGS) {
+          words.set(0, new Word(text.substring(0, i), true));
+          break;
+        }
+        words.add(new Word(text.substring(0, i) + DOTLESS_I, true));
+      }
+      return words;
     }
   }
 
@@ -92,13 +121,16 @@ public record TextSearch(List<List<Word>> phrases) {
   private static List<Word> phrase(String text, String typed) {
     List<Word> phrase = new ArrayList<>();
     for (String term : SPACES.split(text, -1)) {
-      List<String> words = Tokenizer.words(term);
+      List<String> words = new ArrayList<>();
+      forEachWord(term, words::add);
       int star = term.indexOf('*');
       if (star >= 0 && (star < term.length() - 1 || words.isEmpty())) {
         throw bad(typed, "has a * that does not end a word, as it does in hail*");
       }
       for (int i = 0; i < words.size(); i++) {
-        phrase.add(new Word(words.get(i), star >= 0 && i == words.size() - 1));
+        // A run of Thai characters may end before the marks of its last letter.
+        phrase.add(
+            new Word(words.get(i), (star >= 0 || isThai(words.get(i))) && i == words.size() - 1));
       }
     }
     return List.copyOf(phrase);
@@ -108,25 +140,51 @@ public record TextSearch(List<List<Word>> phrases) {
     return VarveException.invalid("the search " + Coercion.describe(typed) + " " + cause);
   }
 
+  /** Keeps none of the text's words, of which there may be millions. */
   public boolean matches(String text) {
-    List<String> words = Tokenizer.words(text);
-    for (List<Word> phrase : phrases) {
-      if (!occurs(phrase, words)) {
-        return false;
-      }
-    }
-    return true;
+    // For each phrase, bit i tells whether the latest words are its first i + 1.
+    long[] begun = new long[phrases.size()];
+    BitSet found = new BitSet();
+    forEachWord(
+        text,
+        word -> {
+          for (int p = found.nextClearBit(0); p < begun.length; p = found.nextClearBit(p + 1)) {
+            List<Word> phrase = phrases.get(p);
+            long next = 0;
+            for (long open = begun[p] << 1 | 1; open != 0; open &= open - 1) {
+              next |=
+                  phrase.get(Long.numberOfTrailingZeros(open)).matches(word)
+                      ? Long.lowestOneBit(open)
+                      : 0;
+            }
+            begun[p] = next;
+            found.set(p, (next >>> (phrase.size() - 1)) != 0);
+          }
+        });
+    return found.cardinality() == phrases.size();
   }
 
-  private static boolean occurs(List<Word> phrase, List<String> words) {
-    for (int start = 0; start + phrase.size() <= words.size(); start++) {
-      int matched = 0;
-      while (phrase.get(matched).matches(words.get(start + matched))) {
-        if (++matched == phrase.size()) {
-          return true;
-        }
-      }
-    }
-    return false;
+  /**
+   * Gives the words of the {@link Tokenizer}, which stored indexes freeze, without two of its
+   * distinctions: Turkish ı is i, and the Thai vowel am is its two parts, however it was typed.
+   */
+  private static void forEachWord(String text, Consumer<String> taker) {
+    Tokenizer.forEachWord(
+        text,
+        word -> {
+          if (!word.contains(NIKHAHIT)) {
+            taker.accept(word.replace(DOTLESS_I, 'i'));
+            return;
+          }
+          taker.accept(TONE_AFTER_NIKHAHIT.matcher(word.replace(SARA_AA, "")).replaceAll("$2$1"));
+          if (word.contains(SARA_AA)) {
+            taker.accept(SARA_AA);
+          }
+        });
+  }
+
+  private static boolean isThai(String word) {
+    return UScript.getScript(word.codePointAt(0)) == UScript.THAI
+        && UCharacter.isLetter(word.codePointAt(0));
   }
 }

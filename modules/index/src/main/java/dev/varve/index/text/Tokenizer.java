@@ -31,6 +31,9 @@ public final class Tokenizer {
 
   private record Folded(Kind kind, String text) {}
 
+  /** Longer than any word of a search or of an index, so cutting one here changes no answer. */
+  private static final int LONGEST_WORD = 1 << 15;
+
   private static final int ZERO_WIDTH_SPACE = 0x200B;
   private static final int APOSTROPHE_LETTER = 0x2BC;
   private static final Folded SEPARATOR = new Folded(Kind.SEPARATOR, "");
@@ -62,6 +65,9 @@ public final class Tokenizer {
         }
         takesLetters = next.kind == Kind.LETTER;
       } else if (word.isEmpty()) {
+        continue;
+      }
+      if (word.length() >= LONGEST_WORD) {
         continue;
       }
       if (next.text.length() == 1) {

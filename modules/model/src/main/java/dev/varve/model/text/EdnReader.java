@@ -24,6 +24,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import us.bpsm.edn.EdnException;
 import us.bpsm.edn.Tag;
@@ -37,6 +38,10 @@ import us.bpsm.edn.parser.Token;
  * without bound, through tags and discards as well as brackets.
  */
 final class EdnReader {
+  private static final Pattern LEADING_ZERO = Pattern.compile("[-+]?0\\d");
+  private static final String COMMAS =
+      ". EDN takes a comma for a blank, so write numbers without thousands separators";
+
   /** RFC 3339, of which EDN lets everything after the year be left out. */
   private static final DateTimeFormatter INST =
       new DateTimeFormatterBuilder()
@@ -126,7 +131,7 @@ final class EdnReader {
     while (true) {
       skipBlank();
       tokenStart = position;
-      checkNumberLength();
+      checkNumber();
       if (text.startsWith("#\"", position)) {
         return regex();
       }
@@ -202,7 +207,7 @@ final class EdnReader {
   }
 
   /** Reading a number takes time quadratic in its length. */
-  private void checkNumberLength() {
+  private void checkNumber() {
     int end = position;
     while (end < text.length() && "0123456789+-.eE".indexOf(text.charAt(end)) >= 0) {
       end++;
@@ -212,6 +217,9 @@ final class EdnReader {
           ErrorCode.TOO_LARGE,
           position,
           "a number has more than " + Coercion.MAX_DIGITS + " digits");
+    }
+    if (end > position + 1 && LEADING_ZERO.matcher(text).region(position, end).lookingAt()) {
+      throw invalid(position, "a number has no zeros in front" + COMMAS);
     }
   }
 
@@ -270,7 +278,7 @@ final class EdnReader {
     int start = tokenStart;
     List<@Nullable Object> items = items(Token.END_MAP_OR_SET, depth);
     if (items.size() % 2 != 0) {
-      throw invalid(start, "the map has a key with no value");
+      throw invalid(start, "the map has a key with no value" + COMMAS);
     }
     Map<Object, @Nullable Object> map = LinkedHashMap.newLinkedHashMap(items.size() / 2);
     for (int i = 0; i < items.size(); i += 2) {

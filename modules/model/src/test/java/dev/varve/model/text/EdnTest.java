@@ -27,6 +27,13 @@ class EdnTest {
   }
 
   @Test
+  void aThousandsSeparatorIsNamed() {
+    for (String text : List.of("[1,000.00M]", "{:amount 1,250}")) {
+      assertThatThrownBy(() -> Edn.parse(text)).hasMessageContaining("thousands separators");
+    }
+  }
+
+  @Test
   void hintsArePassedOver() {
     assertThat(Edn.parseAll("[^String ?a ^:b ^{:c 1} [2]]")).isEqualTo(Edn.parseAll("[?a [2]]"));
   }

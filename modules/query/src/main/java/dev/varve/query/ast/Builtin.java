@@ -38,11 +38,16 @@ public record Builtin(
    * @param held as they are in the row, or for a comparison an {@link Operand}
    * @param db the source named in the call, or else the clause's own if it is a database
    * @param work hears of a long call's steps, as {@code Budget.work} does
+   * @param room reserves more bytes for the length of the call, before they are allocated
    */
   public record Arguments(
-      List<@Nullable Object> held, @Nullable Db db, LongConsumer work, Context context) {
+      List<@Nullable Object> held,
+      @Nullable Db db,
+      LongConsumer work,
+      LongConsumer room,
+      Context context) {
     public Arguments with(List<@Nullable Object> others) {
-      return new Arguments(others, db, work, context);
+      return new Arguments(others, db, work, room, context);
     }
 
     public int size() {

@@ -5,6 +5,7 @@ import dev.varve.db.memory.Allowance;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Deadline;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.runtime.Outlined;
@@ -13,6 +14,7 @@ import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
@@ -240,9 +242,19 @@ public final class Budget implements AutoCloseable {
     return pinned;
   }
 
-  /** Does the query's work, so that every wait beneath it ends with the query's time. */
+  /**
+   * Does the query's work, so that every wait beneath it ends with the query's time, and every scan
+   * counts.
+   */
   public <T> T limited(Supplier<T> work) {
-    return host.limited(Duration.ofNanos(timeoutNs - elapsedNs()), this::late, work);
+    return host.limited(
+        Duration.ofNanos(timeoutNs - elapsedNs()),
+        this::late,
+        () -> {
+          Deadline time = Objects.requireNonNull(host.deadline());
+          return host.until(
+              new Deadline(time.startNs(), time.limitNs(), time.late(), this::work), work);
+        });
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.varve.query.builtin;
 
+import com.ibm.icu.lang.UCharacter;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -41,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Builtins {
   private static final int ANY = Integer.MAX_VALUE;
+  private static final long BOXED_BYTES = 24;
   private static final int MAX_RANGE = 100_000;
   private static final Map<String, Builtin> ALL = new HashMap<>();
 
@@ -264,15 +267,15 @@ public final class Builtins {
         "clojure.string/lower-case .toLowerCase",
         1,
         1,
-        args -> Texts.changeCase(args.text(0), String::toLowerCase));
+        args -> UCharacter.toLowerCase(Locale.ROOT, copied(args)));
     define(
         "clojure.string/upper-case .toUpperCase",
         1,
         1,
-        args -> Texts.changeCase(args.text(0), String::toUpperCase));
+        args -> UCharacter.toUpperCase(Locale.ROOT, copied(args)));
     define("clojure.string/trim", 1, 1, args -> args.text(0).strip());
     define(".trim", 1, 1, args -> args.text(0).trim());
-    define(".equalsIgnoreCase", 2, 2, args -> args.text(0).equalsIgnoreCase(args.text(1)));
+    define(".equalsIgnoreCase", 2, 2, args -> Texts.equalIgnoringCase(args.text(0), args.text(1)));
     define(".indexOf", 2, 2, args -> Texts.indexOf(args.text(0), args.text(1), args.work()));
     define(
         "clojure.string/join",
@@ -280,7 +283,10 @@ public final class Builtins {
         2,
         args -> Texts.join(args.size() == 1 ? "" : args.text(0), args.items(args.size() - 1)));
     define(
-        "clojure.string/split", 2, 2, args -> Texts.split(args.text(0), args.text(1), args.work()));
+        "clojure.string/split",
+        2,
+        2,
+        args -> Texts.split(args.text(0), args.text(1), args.work(), args.room()));
     define(
         ".replace",
         3,
@@ -292,17 +298,20 @@ public final class Builtins {
         "re-find",
         2,
         2,
-        args -> Texts.match(args.text(0), args.text(1), Matcher::find, args.work()));
+        args -> Texts.match(args.text(0), args.text(1), Matcher::find, args.work(), args.room()));
     define(
         "re-matches",
         2,
         2,
-        args -> Texts.match(args.text(0), args.text(1), Matcher::matches, args.work()));
+        args ->
+            Texts.match(args.text(0), args.text(1), Matcher::matches, args.work(), args.room()));
     define(
         ".matches",
         2,
         2,
-        args -> Texts.match(args.text(1), args.text(0), Matcher::matches, args.work()) != null);
+        args ->
+            Texts.match(args.text(1), args.text(0), Matcher::matches, args.work(), args.room())
+                != null);
     define("clojure.string/blank?", 1, 1, args -> args.value(0) == null || args.text(0).isBlank());
     define(
         "name", 1, 1, args -> args.value(0) instanceof String text ? text : args.keyword(0).name());
@@ -316,6 +325,12 @@ public final class Builtins {
         1,
         2,
         args -> args.size() == 1 ? args.keyword(0) : Keyword.of(args.text(0) + "/" + args.text(1)));
+  }
+
+  /** Returns a text, with room for a changed copy and for the buffer in which that is made. */
+  private static String copied(Builtin.Arguments args) {
+    args.room().accept(2L * Character.BYTES * args.text(0).length());
+    return args.text(0);
   }
 
   private static void collections() {
@@ -362,6 +377,7 @@ public final class Builtins {
           if (Math.subtractExact(to, from) > MAX_RANGE) {
             throw VarveException.invalid("a range has at most " + MAX_RANGE + " numbers");
           }
+          args.room().accept(BOXED_BYTES * Math.max(0, to - from));
           return LongStream.range(from, to).boxed().toList();
         });
   }
@@ -482,7 +498,7 @@ public final class Builtins {
   }
 
   private static @Nullable Object item(Builtin.Arguments args, long index) {
-    List<?> items = new ArrayList<>(args.items(0));
+    List<?> items = args.items(0) instanceof List<?> list ? list : new ArrayList<>(args.items(0));
     return index >= 0 && index < items.size() ? items.get((int) index) : null;
   }
 

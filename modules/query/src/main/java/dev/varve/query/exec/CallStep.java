@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Calls a function on each row, to keep or drop the row or to bind the result. */
 final class CallStep implements Step {
   private static final long MAX_ARGUMENT_BYTES = 8 << 20;
+  private static final long LEAST_RESERVED_BYTES = 64 << 10;
   private static final Set<String> READ_ONE_ATTRIBUTE = Set.of("get-else", "missing?");
 
   private final Stage.Plan plan;
@@ -37,7 +38,10 @@ final class CallStep implements Step {
   private final Term[] args;
   private final Failures failures;
   private final LongConsumer work;
+  private final LongConsumer room = this::reserve;
   private final boolean converts;
+  private long askedBytes;
+  private long reservedBytes;
 
   private long rowsSeen;
   private @Nullable SingleValues bulk;
@@ -151,8 +155,22 @@ final class CallStep implements Step {
               e instanceof ArithmeticException ? "division by zero, or overflow" : "out of range");
       failures.accept(row, new VarveException(ErrorCode.INVALID, call.text() + ": " + cause, e));
       return;
+    } finally {
+      if (reservedBytes > 0) {
+        context.budget().hold(-reservedBytes);
+      }
+      askedBytes = 0;
+      reservedBytes = 0;
     }
     pass(row, result, out);
+  }
+
+  private void reserve(long bytes) {
+    askedBytes += bytes;
+    if (askedBytes - reservedBytes >= LEAST_RESERVED_BYTES) {
+      context.budget().hold(askedBytes - reservedBytes);
+      reservedBytes = askedBytes;
+    }
   }
 
   private void pass(@Nullable Object[] row, @Nullable Object result, Rows.Out out) {
@@ -180,7 +198,7 @@ final class CallStep implements Step {
     Object result =
         call.function()
             .implementation()
-            .apply(new Builtin.Arguments(arguments(row), db, work, context));
+            .apply(new Builtin.Arguments(arguments(row), db, work, room, context));
     if (converts) {
       lastInput = args[0].in(row);
       lastResult = result;

@@ -87,7 +87,8 @@ public final class Checks {
           Checks inside = new Checks(context, passed);
           for (int i = 0; i < use.args().size(); i++) {
             passed.put(inner.head().get(i), values(use.args().get(i)));
-            if (cells.get(use.args().get(i)) instanceof Cell cell) {
+            Cell cell = cells.get(use.args().get(i));
+            if (cell != null) {
               inside.cells.put(inner.head().get(i), cell);
             }
           }
@@ -112,9 +113,9 @@ public final class Checks {
       resolve(db, values(pattern.at(Probe.TX)));
 
       values(pattern.at(Probe.ADDED)).forEach(added -> Coercion.to(ValueType.BOOLEAN, added));
-      if (cells.get(pattern.at(Probe.A)) instanceof Cell a
-          && cells.get(pattern.at(Probe.V)) instanceof Cell v
-          && a.list().equals(v.list())) {
+      Cell a = cells.get(pattern.at(Probe.A));
+      Cell v = cells.get(pattern.at(Probe.V));
+      if (a != null && v != null && a.list().equals(v.list())) {
         checkPairs(db, a, v);
       }
       List<Object> names = values(pattern.at(Probe.A));
@@ -145,12 +146,12 @@ public final class Checks {
           && IntStream.range(0, terms.size())
               .allMatch(
                   i -> picks.get(i).isEmpty() || picks.get(i).contains(Nil.wrap(tuple.get(i))))
-          && tuple.get(value.place()) instanceof Object cell
+          && tuple.get(value.place()) != null
           && Inputs.ifItFits(
                   ValueType.REF,
                   () -> Names.knownThen(db).attribute(Nil.wrap(tuple.get(name.place()))))
               instanceof Attribute attribute) {
-        db.coerce(attribute, Inputs.byValue(attribute, cell));
+        db.coerce(attribute, Inputs.byValue(attribute, tuple.get(value.place())));
       }
     }
   }

@@ -5,6 +5,7 @@ import dev.varve.model.Attribute;
 import dev.varve.model.Symbol;
 import dev.varve.query.ast.Context;
 import dev.varve.query.ast.Source;
+import dev.varve.query.rows.Rows;
 import dev.varve.query.value.Term;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * run that agrees on these. One thread fills it, and any may test it then.
  */
 final class Assumptions {
+  private static final int MOST_KEPT_BYTES = 2048;
+
   private record Name(Symbol source, Object name) {}
 
   /** An attribute's type never changes, so one that was created after the basis has it already. */
@@ -43,6 +46,11 @@ final class Assumptions {
   /** Returns the value of an argument that has just one. */
   @Nullable Object soleValue(Map<Term, List<Object>> given, Term variable) {
     return arguments.computeIfAbsent(variable, unused -> sole(given, variable)).orElse(null);
+  }
+
+  boolean areSmall() {
+    return arguments.values().stream().flatMap(Optional::stream).mapToLong(Rows::bytes).sum()
+        <= MOST_KEPT_BYTES;
   }
 
   boolean holdFor(Context context, Map<Term, List<Object>> given) {

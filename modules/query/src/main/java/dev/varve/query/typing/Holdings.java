@@ -234,6 +234,9 @@ final class Holdings {
 
   private void type(Term variable, List<Clause> users) {
     Node node = graph.node(body, variable);
+    if (graph.isUniform(node, budget)) {
+      return;
+    }
     Map<Set<Type>, Clause> seen = new LinkedHashMap<>();
     Map<Set<Type>, Clause> giving = new LinkedHashMap<>();
     for (Clause clause : users) {

@@ -67,7 +67,7 @@ public final class TypeChecker {
     if (typed == null || !typed.assumptions().holdFor(context, given)) {
       TypeChecker checker = new TypeChecker(context, new TypeGraphBuilder(context, query, given));
       typed = checker.check(query, given.keySet());
-      if (checker.clauses + typed.body().clauses().size() <= MOST_KEPT_CLAUSES) {
+      if (checker.clauses + typed.body().clauses().size() <= MOST_KEPT_CLAUSES && typed.isSmall()) {
         query.typed().set(typed);
       }
     }

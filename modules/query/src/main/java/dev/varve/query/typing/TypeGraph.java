@@ -24,6 +24,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -48,6 +49,7 @@ final class TypeGraph {
   static final int VALUE = -4;
 
   static final int DEEPEST_PATH = 3;
+  private static final int MOST_PATHS = 16;
   static final int STEP_BYTES = 128;
 
   /**
@@ -88,6 +90,8 @@ final class TypeGraph {
 
     /** Holds for the inputs that a clause tells apart here, as {@code :all} from any year. */
     @Nullable Predicate<Object> testedFor;
+
+    private @Nullable Boolean isUniform;
 
     private boolean isNoted() {
       return isOperand || isOfGivenAttribute || testedFor != null;
@@ -187,6 +191,40 @@ final class TypeGraph {
   void forget() {
     found.clear();
     reached.clear();
+  }
+
+  boolean isSmall() {
+    return found.size() + reached.size()
+        <= MOST_PATHS
+            * (constants.size()
+                + results.size()
+                + variables.values().stream().mapToInt(Map::size).sum());
+  }
+
+  /**
+   * Tells whether all that a node is connected with has at most one type, a stored one, and no
+   * parts. No search from it can then find anything, and in a rule of many bodies each would go
+   * through them all.
+   */
+  boolean isUniform(Node node, Budget budget) {
+    if (node.isUniform == null) {
+      List<Node> all = new ArrayList<>(List.of(node));
+      Set<Node> seen = new HashSet<>(all);
+      Set<Type> types = new HashSet<>();
+      boolean hasParts = false;
+      for (int i = 0; i < all.size(); i++) {
+        Node at = all.get(i);
+        budget.work(1L + at.edges.size());
+        types.addAll(at.types);
+        hasParts |=
+            at.tuple != null || at.edges.stream().anyMatch(edge -> edge.way() == Way.TO_PART);
+        at.edges.stream().map(Edge::to).filter(seen::add).forEach(all::add);
+      }
+      boolean isUniform =
+          !hasParts && types.size() <= 1 && types.stream().allMatch(Stored.class::isInstance);
+      all.forEach(one -> one.isUniform = isUniform);
+    }
+    return Objects.requireNonNull(node.isUniform);
   }
 
   Node result(Clause.Call call) {

@@ -38,6 +38,14 @@ public record TypedQuery(
   /** A variable that holds an input in one type. */
   record Copy(Term.Variable variable, Conversion conversion) {}
 
+  /**
+   * Tells whether it is worth keeping. It holds some arguments, and its graph grows with their
+   * parts.
+   */
+  public boolean isSmall() {
+    return assumptions.areSmall() && graph.isSmall();
+  }
+
   /** Looks up the names, and converts the lists of tuples, for one run. */
   public void prepare(Context context, Map<Term, List<Object>> given) {
     for (Body each : varying) {

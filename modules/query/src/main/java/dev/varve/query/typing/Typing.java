@@ -188,8 +188,8 @@ record Typing(TypeGraph graph, Node node, Origin origin, Mode mode) implements C
   /** Reads a text as the nearest computed value that it can be, or returns null if it stays one. */
   private static @Nullable Object besideComputed(String text, List<Met> met) {
     for (Met one : met) {
-      if (one.type() instanceof Computed made && spelled(made, text) instanceof Object value) {
-        return made.readsText() ? value : null;
+      if (one.type() instanceof Computed made && spelled(made, text) != null) {
+        return made.readsText() ? spelled(made, text) : null;
       }
     }
     return null;

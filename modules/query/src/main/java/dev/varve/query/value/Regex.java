@@ -1,9 +1,12 @@
 package dev.varve.query.value;
 
+import com.ibm.icu.text.UnicodeSet;
+import dev.varve.model.VarveException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,7 +27,8 @@ final class Regex {
               "|",
               "\\\\Q.*?(?:\\\\E|\\z)",
               "\\\\[pPxN]\\{[^}]*}",
-              "\\\\c.",
+              "\\\\[cpP].",
+              "\\\\u[dD][89abAB]..\\\\u....|\\\\u....",
               ANCHOR,
               "\\\\.",
               "\\[\\^?]?",
@@ -35,14 +39,25 @@ final class Regex {
   private static final Pattern IS_REPEAT = Pattern.compile(REPEAT);
   private static final Pattern IS_ANCHOR = Pattern.compile(ANCHOR);
   private static final Pattern FLAGS = Pattern.compile("\\(\\?([a-zA-Z]*)-?([a-zA-Z]*)[:)]");
+  private static final Pattern MAY_HAVE_CASE =
+      Pattern.compile("(?s)\\[.*|\\\\(u|x\\{|N).+|\\P{ASCII}");
   private static final Pattern BLANK = Pattern.compile("\\s|#.*");
+
+  private static final int MOST_SPELLED_OUT = 1 << 20;
+
+  /**
+   * An expression that answers alike on every JDK, for a text that has none of the disputed
+   * characters.
+   */
+  record Compiled(Pattern pattern, UnicodeSet disputed) {}
 
   private Regex() {}
 
-  static Pattern compile(String regex) {
+  static Compiled compile(String regex) {
     // A mistake is reported in the caller's own text.
     int groups = Pattern.compile(regex).matcher("").groupCount();
-    List<String> tokens = tokens(String.join("", tokens(regex)));
+    List<String> tokens = tokens(String.join("", tokens(regex, true)), false);
+    UnicodeSet disputed = new UnicodeSet();
     StringBuilder probed = new StringBuilder();
     for (int i = 0; i < tokens.size(); i++) {
       String token = tokens.get(i);
@@ -53,6 +68,7 @@ final class Regex {
           && Integer.parseInt(token.substring(1) + tokens.get(i + 1)) <= groups) {
         token += tokens.get(++i);
       }
+      disputed.addAll(PinnedClasses.disputed(token));
       boolean repeats = IS_REPEAT.matcher(token).matches();
       boolean startsEmpty = before.equals("|") || before.startsWith("(");
       if (startsEmpty && (repeats || token.equals("|") || token.equals(")"))) {
@@ -64,42 +80,58 @@ final class Regex {
         probed.append(token).append(repeats || token.matches("\\(\\?<?[=!]") ? PROBE : "");
       }
     }
-    return Pattern.compile(probed.toString());
+    return new Compiled(Pattern.compile(probed.toString()), disputed.freeze());
   }
 
   /** Splits a valid expression, with each class as one token, and without blanks and comments. */
-  private static List<String> tokens(String regex) {
+  private static List<String> tokens(String regex, boolean pins) {
     List<String> tokens = new ArrayList<>();
-    Deque<Boolean> outerComments = new ArrayDeque<>();
-    boolean comments = false;
+    Deque<String> outerFlags = new ArrayDeque<>();
+    StringBuilder whole = new StringBuilder();
+    String flags = "";
     int classes = 0;
+    int length = 0;
     Matcher next = TOKEN.matcher(regex);
     for (int at = 0; at < regex.length(); ) {
-      Matcher blank = BLANK.matcher(regex).region(at, regex.length());
-      if (comments && blank.lookingAt()) {
+      Matcher blank = flags.contains("x") ? BLANK.matcher(regex).region(at, regex.length()) : null;
+      if (blank != null && blank.lookingAt()) {
         at = blank.end();
         continue;
       }
       next.find(at);
       String token = next.group();
       at = next.end();
-      if (classes > 0) {
-        tokens.add(tokens.removeLast() + token);
-      } else if (!token.equals("\\Q\\E")) {
-        tokens.add(token);
+      whole.append(pins ? PinnedClasses.pinned(token, flags) : token);
+      if (length + whole.length() > MOST_SPELLED_OUT) {
+        throw VarveException.invalid("the pattern has too many classes of Unicode characters");
       }
       if (token.startsWith("[") || (classes > 0 && token.equals("]"))) {
         classes += token.equals("]") ? -1 : 1;
       } else if (classes == 0 && token.equals(")")) {
-        comments = Boolean.TRUE.equals(outerComments.poll());
+        flags = Objects.requireNonNullElse(outerFlags.poll(), "");
       } else if (classes == 0 && token.startsWith("(")) {
         if (!token.endsWith(")")) {
-          outerComments.push(comments);
+          outerFlags.push(flags);
         }
-        Matcher flags = FLAGS.matcher(token);
-        if (flags.matches()) {
-          comments = (comments || flags.group(1).contains("x")) && !flags.group(2).contains("x");
+        Matcher change = FLAGS.matcher(token);
+        if (change.matches()) {
+          flags =
+              (flags + change.group(1).replace("U", "Uu"))
+                  .replaceAll("[ " + change.group(2).replace("U", "Uu") + "]", "");
         }
+      }
+      if (classes == 0) {
+        String text = whole.toString();
+        if (!text.equals("\\Q\\E")) {
+          boolean ignoresCase =
+              pins
+                  && flags.contains("i")
+                  && flags.contains("u")
+                  && MAY_HAVE_CASE.matcher(text).matches();
+          tokens.add(ignoresCase ? PinnedClasses.withNewerCases(text) : text);
+          length += tokens.getLast().length();
+        }
+        whole.setLength(0);
       }
     }
     return tokens;

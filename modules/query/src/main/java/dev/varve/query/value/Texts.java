@@ -2,6 +2,8 @@ package dev.varve.query.value;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.ibm.icu.lang.UCharacter;
+import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Instants;
 import dev.varve.model.VarveException;
@@ -10,10 +12,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -30,16 +30,21 @@ public final class Texts {
   private static final int MAX_LENGTH = 1 << 20;
   private static final int MAX_PATTERN_LENGTH = 4096;
   private static final int MAX_STEPS = 1 << 24;
-  private static final int CASE_CHUNK = 1024;
+  private static final int PART_BYTES = 64;
   private static final int MAX_PROBES = 4 * MAX_STEPS;
-  private static final int MOST_COMPILED = 128;
+  private static final int MOST_COMPILED_CHARACTERS = 1 << 21;
   private static final int STEPS_PER_REPORT = 1024;
 
   /** So many characters or probes take about as long as a row does. */
   private static final int STEPS_PER_ROW = 64;
 
-  private static final Cache<String, Pattern> COMPILED =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MOST_COMPILED).build();
+  private static final Cache<String, Regex.Compiled> COMPILED =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MOST_COMPILED_CHARACTERS)
+          .<String, Regex.Compiled>weigher(
+              (unused, compiled) -> 4 * MAX_PATTERN_LENGTH + compiled.pattern().pattern().length())
+          .build();
 
   /**
    * A text that fails once a search has read too many of its characters, or made too many of the
@@ -105,11 +110,15 @@ public final class Texts {
             case Map<?, ?> unused -> Edn.print(value);
             default -> value.toString();
           });
-      if (text.length() > MAX_LENGTH) {
-        throw VarveException.invalid("the text would be longer than " + MAX_LENGTH + " characters");
-      }
+      requireShort(text.length());
     }
     return text.toString();
+  }
+
+  private static void requireShort(long length) {
+    if (length > MAX_LENGTH) {
+      throw VarveException.invalid("the text would be longer than " + MAX_LENGTH + " characters");
+    }
   }
 
   /** Returns -1 if the part is not there. */
@@ -130,23 +139,20 @@ public final class Texts {
     return -1;
   }
 
-  /** Goes a few words at a time: for some letters the JDK's time is quadratic in the length. */
-  public static String changeCase(String text, BiFunction<String, Locale, String> change) {
-    StringBuilder changed = new StringBuilder(text.length());
-    for (int start = 0, end; start < text.length(); start = end) {
-      end = Math.min(text.length(), start + CASE_CHUNK);
-      if (end < text.length()) {
-        int word = text.substring(start, end).lastIndexOf(' ');
-        end = word > 0 ? start + word : Character.isLowSurrogate(text.charAt(end)) ? end + 1 : end;
-      }
-      changed.append(change.apply(text.substring(start, end), Locale.ROOT));
+  /** As {@link String#equalsIgnoreCase}, by the tables of the pinned ICU. */
+  public static boolean equalIgnoringCase(String one, String other) {
+    boolean equal = one.length() == other.length();
+    for (int i = 0; equal && i < one.length(); i = one.offsetByCodePoints(i, 1)) {
+      equal =
+          UCharacter.toLowerCase(UCharacter.toUpperCase(one.codePointAt(i)))
+              == UCharacter.toLowerCase(UCharacter.toUpperCase(other.codePointAt(i)));
     }
-    return changed.toString();
+    return equal;
   }
 
   /** Returns null, the match, or the match and its groups if the pattern has any. */
   public static @Nullable Object match(
-      String regex, String text, Predicate<Matcher> attempt, LongConsumer work) {
+      String regex, String text, Predicate<Matcher> attempt, LongConsumer work, LongConsumer room) {
     return Texts.<@Nullable Object>search(
         regex,
         text,
@@ -162,6 +168,7 @@ public final class Texts {
           if (copied > MAX_STEPS) {
             throw VarveException.invalid("the groups hold more than " + MAX_STEPS + " characters");
           }
+          room.accept(Character.BYTES * (copied + found.end() - found.start()));
           return found.groupCount() == 0
               ? found.group()
               : IntStream.rangeClosed(0, found.groupCount()).mapToObj(found::group).toList();
@@ -169,7 +176,9 @@ public final class Texts {
   }
 
   /** As {@link Pattern#split}, whose own matcher would not count the probes. */
-  public static List<String> split(String text, String regex, LongConsumer work) {
+  public static List<String> split(
+      String text, String regex, LongConsumer work, LongConsumer room) {
+    room.accept((long) Character.BYTES * text.length());
     return search(
         regex,
         text,
@@ -179,6 +188,7 @@ public final class Texts {
           int start = 0;
           while (found.find()) {
             if (found.end() > 0) {
+              room.accept(PART_BYTES);
               parts.add(text.substring(start, found.start()));
               start = found.end();
             }
@@ -202,7 +212,16 @@ public final class Texts {
         Pattern.quote(part),
         text,
         work,
-        found -> join(replacement, List.of(found.pattern().split(new Metered(text, work), -1))));
+        found -> {
+          StringBuilder replaced = new StringBuilder();
+          int start = 0;
+          for (; found.find(); start = found.end()) {
+            requireShort((long) replaced.length() + found.start() - start + replacement.length());
+            replaced.append(text, start, found.start()).append(replacement);
+          }
+          requireShort((long) replaced.length() + text.length() - start);
+          return replaced.append(text, start, text.length()).toString();
+        });
   }
 
   private static <T extends @Nullable Object> T search(
@@ -211,11 +230,15 @@ public final class Texts {
       throw VarveException.invalid("a pattern has at most " + MAX_PATTERN_LENGTH + " characters");
     }
     try {
+      Regex.Compiled compiled = COMPILED.get(regex, Regex::compile);
+      if (!compiled.disputed().isEmpty() && compiled.disputed().containsSome(text)) {
+        throw VarveException.invalid(
+            "versions of Java disagree about \\b and \\X in "
+                + Coercion.describe(text)
+                + ": write (?U)\\b, or \\P{M}\\p{M}* for \\X");
+      }
       return use.apply(
-          COMPILED
-              .get(regex, Regex::compile)
-              .matcher(new Metered(text, work))
-              .useTransparentBounds(true));
+          compiled.pattern().matcher(new Metered(text, work)).useTransparentBounds(true));
     } catch (StackOverflowError e) {
       // Not INVALID: the depth depends on the thread, so no other clause may excuse this row.
       throw new VarveException(

@@ -18,7 +18,7 @@ class RegexTest {
   private static final List<String> PIECES =
       List.of(
           ("a b 1 . ( ( ) ) ) (?: (?= (?! (?<= (?> (?i) (?x) (?x: (?-x) (?<n> \\k<n> | * + ? {2} {0,1}"
-                  + " [ [^ ] ] - ^ $ \\b \\1 \\d \\( \\Q \\E \\p{L} \\x{61} # \n \t")
+                  + " [ [^ ] ] - ^ $ \\b \\1 \\d \\( \\Q \\E \\p{IsHex_Digit} \\x{61} # \n \t")
               .split(" ", -1));
 
   static List<String> endless() {
@@ -34,7 +34,8 @@ class RegexTest {
   @MethodSource("endless")
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void workThatReadsNothingIsCountedToo(String regex) {
-    assertThatThrownBy(() -> Texts.split("claim", regex, _ -> {})).hasMessageContaining("steps");
+    assertThatThrownBy(() -> Texts.split("claim", regex, _ -> {}, _ -> {}))
+        .hasMessageContaining("steps");
   }
 
   @Test
@@ -51,15 +52,48 @@ class RegexTest {
         continue;
       }
       String text = List.of("aab1(", "A-]b\tb11", "", "a#\n^a$").get(i % 4);
-      assertThat(matches(Regex.compile(regex.toString()).matcher(text)))
+      assertThat(matches(Regex.compile(regex.toString()).pattern().matcher(text)))
           .as("%s", regex)
           .isEqualTo(matches(plain.matcher(text)));
-      assertThat(Texts.split(text, regex.toString(), _ -> {}))
+      assertThat(Texts.split(text, regex.toString(), _ -> {}, _ -> {}))
           .as("%s", regex)
           .isEqualTo(List.of(plain.split(text, 0)));
       compared++;
     }
     assertThat(compared).isGreaterThan(10_000);
+  }
+
+  @Test
+  void everyClassIsTheJdksForOlderCharacters() {
+    String text = "aZ_9 \t-é߁ǅΩж\u0301中😀𐐀ª€\u00ad(";
+    for (String name :
+        ("L Lu IsLl gc=Nd LC LD L1 all ASCII Alpha Punct Graph Print Blank Cntrl XDigit Space Lower Alnum IsHan sc=Latn InGreek blk=CJKUnifiedIdeographs"
+                + " IsAlphabetic IsLetter IsTitlecase IsUppercase IsWhite_Space IsPunctuation IsControl IsAssigned IsEmoji IsWord javaLowerCase javaMirrored javaJavaIdentifierPart javaUnicodeIdentifierStart")
+            .split(" ", -1)) {
+      for (String form : List.of("\\p{%s}+", "(?i)\\P{%s}", "(?U)[^\\p{%s}-]", "[a-z&&\\p{%s}é]")) {
+        String regex = form.formatted(name);
+        assertThat(matches(Regex.compile(regex).pattern().matcher(text)))
+            .as(regex)
+            .isEqualTo(matches(Pattern.compile(regex).matcher(text)));
+      }
+    }
+    for (String regex : List.of("\\pL", "(?U)\\b", "(?U)\\w\\B", "(?U)\\W|\\d", "(?iu)[^É]")) {
+      assertThat(matches(Regex.compile(regex).pattern().matcher(text)))
+          .as(regex)
+          .isEqualTo(matches(Pattern.compile(regex).matcher(text)));
+    }
+  }
+
+  /** U+A7CE and its small letter came with Unicode 17, which neither Java 21 nor 25 knows. */
+  @Test
+  void aNewLetterIsReadByThePinnedTables() {
+    for (String regex :
+        List.of("\\p{Lu}", "[\\p{IsLatin} ]", "(?U)\\b\\w\\b", "(?iu)\ua7cf", "(?iu)[\\ua7cf]")) {
+      assertThat(Texts.match(regex, "\ua7ce", Matcher::matches, _ -> {}, _ -> {}))
+          .as(regex)
+          .isNotNull();
+    }
+    assertThat(Texts.equalIgnoringCase("\ua7ce", "\ua7cf")).isTrue();
   }
 
   private static List<String> matches(Matcher matcher) {

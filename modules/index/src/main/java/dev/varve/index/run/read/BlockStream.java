@@ -2,6 +2,7 @@ package dev.varve.index.run.read;
 
 import dev.varve.index.run.cache.BlockCache;
 import dev.varve.index.run.format.BlockDecoder;
+import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.Extent;
 import dev.varve.index.run.format.Key;
 import dev.varve.index.run.format.Order;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Blocks tile their extent, so the stream checks that what it got covers what it asked for.
  */
 public final class BlockStream {
+  private static final int ROWS_PER_STEP = 4;
   public static final int FIRST_READ_BYTES = 32 << 10;
   static final int LARGEST_READ_BYTES = 256 << 10;
   private static final int AROUND_BYTES = 16 << 10;
@@ -211,7 +213,7 @@ public final class BlockStream {
       public boolean next() {
         at++;
         while (at >= end) {
-          Block block = BlockStream.this.next();
+          Block block = nextAfter(rows);
           if (block == null) {
             return false;
           }
@@ -237,7 +239,7 @@ public final class BlockStream {
       @Override
       public boolean next() {
         for (at++; at >= rows.size; at = 0) {
-          Block block = BlockStream.this.next();
+          Block block = nextAfter(rows);
           if (block == null) {
             return false;
           }
@@ -249,6 +251,17 @@ public final class BlockStream {
         return true;
       }
     };
+  }
+
+  /**
+   * Counts a scan's rows here, below every filter. A fetch that others share is no one caller's
+   * work.
+   */
+  private @Nullable Block nextAfter(DatomRows passed) {
+    if (room != null) {
+      fetcher.host.countWork(Math.ceilDiv(passed.size, ROWS_PER_STEP));
+    }
+    return next();
   }
 
   private void askForRoom() {

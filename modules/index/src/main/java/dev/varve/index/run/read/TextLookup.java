@@ -39,10 +39,8 @@ public final class TextLookup {
 
   /** A word's postings in one partition, which stay compressed until they are needed. */
   private final class Postings {
-    final byte[] word;
-    final boolean isPrefix;
-    final BlockStream stream;
-    final List<Block> blocks = new ArrayList<>();
+    final List<Spelling> spellings = new ArrayList<>();
+    int current;
 
     /** Counts those of neighbouring words in the first and the last block too. */
     long size;
@@ -50,18 +48,24 @@ public final class TextLookup {
     boolean isWhole;
 
     Postings(OpenRun run, TextPartition partition, TextSearch.Word sought) {
-      word = TextPartition.indexed(sought.text());
-      isPrefix = sought.isPrefix();
-      KeyRange keys = partition.keys(word, isPrefix);
-      stream = run.blocks(Key.FILTERS, keys.from(), keys.to());
+      for (TextSearch.Word one : sought.indexed()) {
+        byte[] word = TextPartition.indexed(one.text());
+        KeyRange keys = partition.keys(word, one.isPrefix());
+        spellings.add(
+            new Spelling(
+                word,
+                one.isPrefix(),
+                run.blocks(Key.FILTERS, keys.from(), keys.to()),
+                new ArrayList<>()));
+      }
     }
 
     void readBlock() {
-      Block block = stream.next();
+      Block block = spellings.get(current).stream().next();
       if (block == null) {
-        isWhole = true;
+        isWhole = ++current == spellings.size();
       } else {
-        blocks.add(block);
+        spellings.get(current).blocks().add(block);
         size += PostingBlock.size(block.payload());
         heldBytes += block.payload().length;
         read.room().accept(heldBytes);
@@ -70,9 +74,16 @@ public final class TextLookup {
     }
 
     boolean exceeds(long postings) {
-      return blocks.size() > 2 && size > postings;
+      return spellings.stream().anyMatch(one -> one.blocks().size() > 2) && size > postings;
     }
 
+    void forEach(LongConsumer taker) {
+      spellings.forEach(one -> one.forEach(taker));
+    }
+  }
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Spelling(byte[] word, boolean isPrefix, BlockStream stream, List<Block> blocks) {
     void forEach(LongConsumer taker) {
       for (Block block : blocks) {
         for (PostingBlock in = new PostingBlock(block.payload()); in.nextWord(); ) {
@@ -97,6 +108,7 @@ public final class TextLookup {
     this.words =
         read.search().phrases().stream()
             .flatMap(List::stream)
+            .filter(word -> !word.indexed().isEmpty())
             .distinct()
             .sorted(Comparator.comparingInt(word -> -word.text().length()))
             .limit(MOST_WORDS)
@@ -132,7 +144,7 @@ public final class TextLookup {
       }
     }
     long most = Math.min(read.most(), Math.max(FEW_CANDIDATES, indexedTexts / TEXTS_PER_CANDIDATE));
-    if (places.isEmpty() || otherTexts > most * TEXTS_PER_CANDIDATE) {
+    if (words.isEmpty() || places.isEmpty() || otherTexts > most * TEXTS_PER_CANDIDATE) {
       return null;
     }
     for (int from = 0; from < places.size(); from += PARTITIONS_TOGETHER) {
@@ -150,7 +162,9 @@ public final class TextLookup {
     for (Place place : places) {
       words.forEach(word -> all.add(new Postings(place.run(), place.partition(), word)));
     }
-    BlockStream.start(all.stream().map(list -> list.stream).toList(), BlockStream.FIRST_READ_BYTES);
+    BlockStream.start(
+        all.stream().flatMap(list -> list.spellings.stream()).map(Spelling::stream).toList(),
+        BlockStream.FIRST_READ_BYTES);
     while (!all.isEmpty()) {
       List<Postings> ofPartition = all.subList(0, words.size());
       heldBytes = (long) Long.BYTES * found.buffer.length;

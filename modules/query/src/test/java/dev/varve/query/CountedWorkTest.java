@@ -1,0 +1,119 @@
+package dev.varve.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.management.ThreadMXBean;
+import dev.varve.db.Db;
+import dev.varve.db.DbConfig;
+import dev.varve.index.text.TextSearch;
+import dev.varve.query.ast.Steering;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.WeakReference;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A query does no work, and holds no memory, that its limits do not see. */
+class CountedWorkTest {
+  private final Desk desk = new Desk(1, DbConfig.defaults());
+  private final Datalog datalog = desk.datalog(Steering.NONE);
+
+  @Test
+  void aReplacementKeepsNoPartsOfItsText() {
+    String query = "[:find ?n :in $ ?t :where [(.replace ?t \" \" \"\") ?r] [(count ?r) ?n]]";
+    String text = "a ".repeat(1_000_000);
+    assertThat(ask(query, "a b")).containsExactly(List.of(2L));
+
+    assertThat(allocatedBy(() -> ask(query, text))).isLessThan(16 << 20);
+  }
+
+  @Test
+  void aSearchKeepsNoEndlessWord() {
+    TextSearch search = TextSearch.parse("hail");
+    String text = "\ufdfa".repeat(1_000_000) + " hail";
+
+    assertThat(allocatedBy(() -> assertThat(search.matches(text)).isTrue())).isLessThan(16 << 20);
+  }
+
+  @Test
+  void aSplitReservesItsParts() {
+    String query = "[:find ?c :in $ ?t :where [?c :db/ident] [(clojure.string/split ?t \" \")]]";
+
+    assertThatThrownBy(() -> ask(query, "a ".repeat(1_000_000))).hasMessageContaining("memory");
+  }
+
+  @Test
+  void aLargeArgumentIsNotKeptWithItsQuery() {
+    String text = "a".repeat(1 << 20);
+    WeakReference<String> kept = new WeakReference<>(text);
+    ask("[:find ?c :in $ ?t :where [?c :claim/number] [(get-else $ ?c :db/doc ?t) ?d]]", text);
+    text = null;
+
+    for (int i = 0; i < 20 && kept.get() != null; i++) {
+      System.gc();
+    }
+    assertThat(kept.refersTo(text)).isTrue();
+  }
+
+  @Test
+  void aScanCountsTheLaterFactsThatItPassesOver() {
+    desk.transact("[{:db/ident :claim/codes :db/valueType \"long\" :db/cardinality \"many\"}]");
+    desk.transact("[{:claim/codes 1}]");
+    String codes = IntStream.range(0, 10_000).boxed().toList().toString();
+    for (int i = 0; i < 32; i++) {
+      desk.transact("[{:claim/codes " + codes + "}]");
+    }
+    desk.index();
+    Db early = desk.cold(DbConfig.defaults()).asOf(3);
+    Datalog relays = Datalog.forShortQueries(desk.host, early::allowance);
+    String query = "[:find ?c :where [?c :claim/codes 1]]";
+
+    assertThatThrownBy(() -> Desk.ask(relays, early, query)).hasMessageContaining("not a short");
+    assertThat(Desk.ask(datalog, early, query).toList()).hasSize(1);
+  }
+
+  @Test
+  void typingManyBodiesTakesWorkInProportion() {
+    String query = "[:find ?y :in $ % :where [?x :desk/number 1] (odd ?x ?y)]";
+    ask(query, rules(1));
+    long few = allocatedBy(() -> ask(query, rules(100)));
+
+    assertThat(allocatedBy(() -> ask(query, rules(600)))).isLessThan(12 * few);
+  }
+
+  @Test
+  void aStreamOfPullsNeedsRoomForOnlyOneRow() {
+    for (int i = 0; i < 20; i++) {
+      desk.transact("[{:claim/number %d :db/doc \"%s\"}]".formatted(i, "a".repeat(200_000)));
+    }
+    String query = "[:find (pull ?c [*]) :where [?c :claim/number]]";
+
+    assertThat(Desk.ask(datalog, desk.live.latest(), 2 << 20, true, query).toList()).hasSize(20);
+  }
+
+  private static String rules(int bases) {
+    return IntStream.range(0, bases)
+        .mapToObj(
+            "[(odd ?a ?b%d) [?a :desk/above ?b%<d]] [(even ?a ?b%<d) [?a :desk/above ?b%<d]]"
+                ::formatted)
+        .collect(
+            Collectors.joining(
+                "",
+                "[",
+                "[(odd ?a ?b) (even ?a ?m) [?m :desk/above ?b]] [(even ?a ?b) (odd ?a ?m) [?m :desk/above ?b]]]"));
+  }
+
+  private List<Object> ask(String query, Object argument) {
+    return List.copyOf(Desk.ask(datalog, desk.live.latest(), query, argument).toList());
+  }
+
+  /** Unlike time, this does not depend on what else the machine does. */
+  private static long allocatedBy(Runnable work) {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    work.run();
+    return threads.getCurrentThreadAllocatedBytes() - before;
+  }
+}
