@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Start it again."
 
+      - alert: VarveNodeFailing
+        expr: varve_failing{job="varve"} == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot do its job. Its /health says why."
+
       - alert: VarveNoWriter
         expr: absent(varve_active{job="varve"} == 1)
         for: 30s
@@ -104,8 +111,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks a change to the tokens or revocations."
 
+      - alert: VarveBackupGone
+        expr: count(last_over_time(varve_backup_lag_seconds{job="varve"}[7d])) unless count(last_over_time(varve_backup_lag_seconds{job="varve"}[2m]))
+        labels: { severity: critical }
+        annotations:
+          summary: The continuous backup has stopped. Start it again.
+
+      # One that keeps exiting misses many scrapes.
       - alert: VarveBackupBehind
-        expr: varve_backup_lag_seconds{job="varve"} > 30
+        expr: last_over_time(varve_backup_lag_seconds{job="varve"}[2m]) > 30
         for: 2m
         labels: { severity: critical }
         annotations:

@@ -83,6 +83,7 @@ class RevocationsTest {
   void whoeverWasRevokedStaysOut() throws Exception {
     varve.ok("up", "--port=0", "--storage=1", "--peers=1", "--transactors=1");
     setProvider();
+    warnsOnlyOfAStranger();
     note(Holder.TOKEN, varve.ok("token add", "reports", "--role=read").out());
     noteCertificate(varve.ok("credentials app"));
     copyDirectory();
@@ -114,6 +115,14 @@ class RevocationsTest {
     Shell.Result refused = varve.run("restore", "--from=" + backup, "--as-of=2", "--port=0");
     assertThat(refused.err()).contains("db/setPolicy", "--earlier-rights");
     assertThat(current.resolve("db")).doesNotExist();
+  }
+
+  private void warnsOnlyOfAStranger() throws Exception {
+    String token = provider.signIn("bo");
+    assertThat(isAccepted(new Credential(Holder.PERSON, token))).isTrue();
+    DisasterDrillTest.get(dir().nodes(Role.PEER).getFirst().http(), "/v1/log", token);
+    assertThat(varve.ok("token revoke", "corp:Bo").err()).contains("NOT shut out");
+    assertThat(varve.ok("token revoke", "corp:bo").err()).doesNotContain("NOT shut out");
   }
 
   private void renew(Holder holder) throws Exception {
@@ -214,13 +223,14 @@ class RevocationsTest {
   private boolean isAccepted(Credential credential) throws Exception {
     if (credential.holder != Holder.CERTIFICATE) {
       Address peer = dir().nodes(Role.PEER).getFirst().http();
-      int status;
-      // A peer is unavailable to a person until it has fetched the provider's keys.
-      while ((status = DisasterDrillTest.get(peer, "/v1/token", credential.secret).statusCode())
-          == 503) {
+      while (true) {
+        int status = DisasterDrillTest.get(peer, "/v1/token", credential.secret).statusCode();
+        // A peer is unavailable to a person until it has fetched the provider's keys.
+        if (status != 503) {
+          return status == 200;
+        }
         Thread.sleep(100);
       }
-      return status == 200;
     }
     Credentials held = Credentials.load(Path.of(credential.secret));
     Cluster cluster = dir().cluster();
