@@ -278,7 +278,9 @@ public final class RedundancyCheck {
   private static String describe(
       Set<SegmentId> wanting, Map<SegmentId, List<Keeper>> copies, int needed, Set<String> silent) {
     SegmentId worst =
-        wanting.stream().min(Comparator.comparing(id -> holders(copies, id).size())).orElseThrow();
+        wanting.stream()
+            .min(Comparator.comparingInt(id -> holders(copies, id).size()))
+            .orElseThrow();
     return "%d segments would have fewer than %d copies, such as %s with %d%s"
         .formatted(
             wanting.size(),
