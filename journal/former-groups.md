@@ -18,7 +18,7 @@ A member knows nodes from its cluster file, and from the keeper list on its disk
 
 ## Why one node may stay unheard
 
-Within the stated counts, most of the present group is on sound disks. With three members or more, that is at least two nodes, and none of them is in the former group. So one of them answers. Groups of one or two wait for every node, since they promise to outlast nothing anyway.
+Within the stated counts, most of the present group is on sound disks. With three members or more, that is at least two nodes, and none of them is in the former group. So one of them answers. With zones they are in two zones, so a whole zone may stay unheard. The first version missed that ([C244](bugs/C244-a-restart-waited-for-a-zone.md)), and also left out peers ([S77](bugs/S77-a-peer-trusted-a-former-group.md)). Groups of one or two wait for every node, since they promise to outlast nothing anyway.
 
 The exception is a group of three or more that was replaced entirely by one node. All its retired members would have to be started on old disks while that node is down, and the manual says to shut retired nodes down.
 

@@ -14,6 +14,7 @@ import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.tail.GroupView;
+import dev.varve.storage.tail.Growth;
 import dev.varve.storage.tail.TailProtocol;
 import java.io.IOException;
 import java.time.Duration;
@@ -106,7 +107,7 @@ public final class LogNode implements AutoCloseable {
     serveLater(Protocol.COPY, (a, afterT) -> a.reader().copy(afterT, config.copyBytes()));
     AccessVersion access = AccessVersion.of(host);
     serveLater(TailProtocol.READ, (a, read) -> a.reader().read(read).thenCompose(access::release));
-    serveNow(Outsiders.KNOWN, (a, _) -> Outsiders.knownTo(view, a.store()));
+    serveNow(Growth.KNOWN, (a, _) -> Outsiders.namesKnownTo(view, a.store()));
     serveNow(Protocol.BEAT, Acceptor::beat);
     serveNow(Protocol.COPY_REF, Acceptor::copyRef);
     serveNow(Protocol.PROBE, (a, _) -> report(a));

@@ -1,17 +1,15 @@
 package dev.varve.quorum;
 
 import dev.varve.model.codec.Codec;
-import dev.varve.runtime.Role;
-import dev.varve.runtime.Rpc;
-import dev.varve.runtime.Unit;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.segment.Keepers;
-import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.Group.Member;
 import dev.varve.storage.tail.GroupView;
+import dev.varve.storage.tail.Growth;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Storage nodes outside a group, which may have joined it since its members' disks were copied.
@@ -21,15 +19,6 @@ import java.util.Map;
  * a client hears from any that it alone knows of ({@link GrowthGuard}).
  */
 record Outsiders(List<Member> nodes) {
-  /** Asks a member which ones it knows of. */
-  static final Rpc<Unit, Outsiders> KNOWN =
-      Rpc.restricted(
-          "log.outsiders",
-          Unit.class,
-          Outsiders.class,
-          Role.TRANSACTOR,
-          Role.INDEXER,
-          Role.STORAGE);
 
   /** The ref in which an operator's command names each node before any cluster file does. */
   static final String REF = "varve/listed-nodes";
@@ -55,13 +44,13 @@ record Outsiders(List<Member> nodes) {
     return new Outsiders(List.copyOf(known.values()));
   }
 
-  /**
-   * Returns how many may stay unheard. If a later group has three members or more, and most are on
-   * sound disks, at least two of these nodes know of it. So a group that outlasts one member's loss
-   * outlasts one keeper's too.
-   */
-  static int mostUnheard(Group group) {
-    return group.members().size() >= 3 ? 1 : 0;
+  /** Answers {@link Growth#KNOWN}, with former members too. */
+  static Growth.Known namesKnownTo(GroupView view, Store store) {
+    return new Growth.Known(
+        Stream.concat(
+                knownTo(view, store).nodes.stream().map(Member::name),
+                store.incarnations().keySet().stream())
+            .toList());
   }
 
   byte[] encode() {

@@ -8,6 +8,7 @@ import dev.varve.runtime.Unit;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.Group.Member;
 import dev.varve.storage.tail.GroupView;
+import dev.varve.storage.tail.Growth;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -165,7 +166,8 @@ final class Standing {
     return !recovered
         && store.group().includes(host.name())
         && (isAlone() || !groupConfirmed)
-        && mayHaveJoined().size() > Outsiders.mostUnheard(store.group());
+        && Growth.mayBeHiddenBy(
+            mayHaveJoined().stream().map(Member::name).toList(), store.group(), view.cluster());
   }
 
   /** Returns the outsiders that have not answered. Those that have left are not asked. */

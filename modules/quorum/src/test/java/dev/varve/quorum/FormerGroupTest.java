@@ -7,6 +7,8 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimDisk;
 import dev.varve.storage.LogWriter;
+import dev.varve.storage.access.AccessList;
+import dev.varve.storage.tail.TailClient;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -64,6 +66,8 @@ class FormerGroupTest {
     rig.write(grown.writer, 3, 5);
     grown.later.forEach(name -> rig.host(name).kill());
     grown.putBack(_ -> oldFiles);
+    TailClient peer = new TailClient(rig.world.host("peer", Role.PEER), rig.cluster);
+    assertThat(rig.failure(peer.glance(AccessList.REF, 0))).isEqualTo(ErrorCode.UNAVAILABLE);
     grown.requireNoChange();
 
     grown.later.forEach(rig::start);
@@ -126,5 +130,32 @@ class FormerGroupTest {
     rig.await(rig.admin().recoverWithout("s4"));
     rig.run(1000);
     assertThat(rig.writer("b").start().t()).isEqualTo(2);
+  }
+
+  @Test
+  void aPeerThatKnewTheGrownGroupIsNotToldByAFounderThatItIsCurrent() {
+    Grown grown = Grown.from(1, 1);
+    Rig rig = grown.rig;
+    TailClient peer = new TailClient(rig.world.host("peer", Role.PEER), rig.fileOf(1));
+    rig.await(peer.glance(AccessList.REF, 0));
+    grown.later.forEach(name -> rig.host(name).kill());
+    grown.putBack(_ -> true);
+    assertThat(rig.failure(peer.glance(AccessList.REF, 0))).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"s7,true", "s5,false"})
+  void threeMembersRestartWithoutTheKeepersOfOneZone(String alsoDown, boolean vote) {
+    Rig rig = new Rig(1, 3, 4);
+    rig.run(500);
+    List<Cluster.Node> nodes = rig.cluster.nodes();
+    Cluster zoned =
+        new Cluster(
+            rig.cluster.database(),
+            nodes.stream().map(node -> node.in("z" + nodes.indexOf(node) % 3)).toList());
+    List.of("s4", alsoDown).forEach(name -> rig.host(name).kill());
+    List.of("s1", "s2", "s3").forEach(name -> rig.start(name, zoned));
+    rig.run(1000);
+    assertThat(rig.votes("s1")).isEqualTo(vote);
   }
 }

@@ -99,7 +99,10 @@ final class Search<Q, R extends Answer> {
       majority = view.group().isQuorum(answers::containsKey);
       counted = answers.containsKey(member.name());
     }
-    if (counted && answer != null && answer.suffices()) {
+    if (counted
+        && answer != null
+        && answer.suffices()
+        && answer.group().generation() == view.group().generation()) {
       finish();
     }
     if (result.isDone()) {

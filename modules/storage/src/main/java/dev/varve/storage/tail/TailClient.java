@@ -19,9 +19,11 @@ import java.util.concurrent.atomic.AtomicReference;
 /** Reads the committed log tail and refs from whichever member has them. Thread-safe. */
 public final class TailClient implements LogTail, RefReader {
   private static final Duration ASK_AGAIN_AFTER = Duration.ofMillis(700);
+  private static final Duration GROWTH_TIMEOUT = Duration.ofSeconds(2);
 
   private final Host host;
   private final GroupView view;
+  private volatile long presentGeneration = -1;
   private final AtomicReference<Group.Member> favourite = new AtomicReference<>();
 
   public TailClient(Host host, Cluster cluster) {
@@ -61,7 +63,32 @@ public final class TailClient implements LogTail, RefReader {
   public CompletableFuture<List<TailProtocol.Glanced>> glance(String name, long knownVersion) {
     return new Search<>(
             host, view, favourite, TailProtocol.GLANCE, new TailProtocol.Glance(name, knownVersion))
-        .run(0);
+        .run(0)
+        .thenCompose(this::ofThePresentGroup);
+  }
+
+  /**
+   * A former group's members would call a stale peer current, and an old access list the newest.
+   */
+  private CompletableFuture<List<TailProtocol.Glanced>> ofThePresentGroup(
+      List<TailProtocol.Glanced> answers) {
+    Group group = view.group();
+    List<TailProtocol.Glanced> present =
+        answers.stream()
+            .filter(answer -> answer.group().generation() == group.generation())
+            .toList();
+    CompletableFuture<Boolean> isPresent =
+        present.isEmpty() || group.generation() == presentGeneration
+            ? CompletableFuture.completedFuture(!present.isEmpty())
+            : Growth.isPresent(host, view, group, unused -> true, GROWTH_TIMEOUT);
+    return isPresent.thenApply(confirmed -> {
+      if (!confirmed) {
+        throw new VarveException(
+            ErrorCode.UNAVAILABLE, "the log nodes that answer have missed a change of the group");
+      }
+      presentGeneration = group.generation();
+      return present;
+    });
   }
 
   @Override
