@@ -28,6 +28,7 @@ final class RestartRule {
   private final Map<String, Report> owed = new TreeMap<>();
   private final Map<String, Report> latest = new TreeMap<>();
   private final Map<String, Report> covered = new TreeMap<>();
+  private @Nullable String newcomer;
 
   void hear(Report report) {
     latest.put(report.stamp().node(), report);
@@ -38,12 +39,13 @@ final class RestartRule {
     return members.stream().map(Member::name).filter(name -> !latest.containsKey(name)).toList();
   }
 
-  /**
-   * Takes the members whose losses to damage are not to be waited for.
-   *
-   * @param newcomer this member, if it is joining and has had no vote that it could have forgotten
-   */
-  boolean isMet(Store store, Set<String> waived, @Nullable String newcomer) {
+  /** Counts this member as a voter, since it is joining and has had no vote to forget. */
+  void welcome(String self) {
+    newcomer = self;
+  }
+
+  /** Takes the members whose losses to damage are not to be waited for. */
+  boolean isMet(Store store, Set<String> waived) {
     // Under load the latest report is always ahead, so an earlier one is kept as the goal.
     latest.forEach((node, report) -> {
       Report goal = covers(store, report) ? report : owed.getOrDefault(node, report);

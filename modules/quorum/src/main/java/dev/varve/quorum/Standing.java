@@ -242,7 +242,10 @@ final class Standing {
     if (!isCatchingUp() || !store.group().includes(host.name())) {
       return;
     }
-    if (mayHaveGrown() || !rule.isMet(store, waived, joinsAt == generation ? host.name() : null)) {
+    if (joinsAt == generation) {
+      rule.welcome(host.name());
+    }
+    if (mayHaveGrown() || !rule.isMet(store, waived)) {
       explainWait();
       return;
     }
