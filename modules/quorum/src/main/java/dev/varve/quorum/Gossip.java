@@ -94,13 +94,11 @@ final class Gossip {
   /** After a pause, calls may come before the next tick. */
   private void forgetSilent() {
     long nowNs = host.nowNs();
-    heard
-        .values()
-        .removeIf(last -> nowNs - last.atNs > silentNs() || predatesRecovery(last.report));
+    heard.values().removeIf(last -> nowNs - last.atNs > silentNs() || isOfFormerGroup(last.report));
   }
 
-  private boolean predatesRecovery(Report report) {
-    return report.stamp().group().recoveries() < store.group().recoveries();
+  private boolean isOfFormerGroup(Report report) {
+    return store.group().hasLeftBehind(report.stamp().group());
   }
 
   private void askOutsider(Member node, long nowNs) {
@@ -188,7 +186,7 @@ final class Gossip {
           askedNs.remove(member.name(), nowNs);
           if (report == null
               || !report.stamp().node().equals(member.name())
-              || predatesRecovery(report)) {
+              || isOfFormerGroup(report)) {
             heard.remove(member.name());
           } else if (store.hasFailed()) {
             trimmedElsewhereT = Math.max(trimmedElsewhereT, report.trimmedT());

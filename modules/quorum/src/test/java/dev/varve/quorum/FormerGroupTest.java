@@ -158,4 +158,26 @@ class FormerGroupTest {
     rig.run(1000);
     assertThat(rig.votes("s1")).isEqualTo(vote);
   }
+
+  @ParameterizedTest
+  @CsvSource({"1,1", "1,2", "2,1", "2,2", "3,1", "3,2"})
+  void whatTheyDidWithClientsAsOldAsThemselvesOutranksNothing(int founders, long seed) {
+    Grown grown = Grown.from(seed, founders);
+    Rig rig = grown.rig;
+    rig.await(rig.admin().refs().compareAndSet("r", 0, Rig.bytes("true")));
+    rig.write(grown.writer, 3, 5);
+    grown.later.forEach(name -> rig.host(name).kill());
+    grown.putBack(_ -> true);
+    var old = new QuorumClient(rig.world.host("old", Role.ADMIN), rig.fileOf(founders), Rig.SMALL);
+    rig.await(old.log().acquire("old", true)).close();
+    for (int version = 0; version < 5; version++) {
+      rig.await(old.refs().compareAndSet("r", version, Rig.bytes("forked")));
+    }
+
+    grown.later.forEach(rig::start);
+    rig.run(8000);
+    assertThat(rig.cluster.nodes()).allMatch(node -> rig.votes(node.name()));
+    assertThat(rig.writer("c").start().t()).isEqualTo(5);
+    assertThat(Rig.text(rig.await(rig.admin().refs().read("r")))).isEqualTo("1:true");
+  }
 }
