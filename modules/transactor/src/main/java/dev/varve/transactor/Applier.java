@@ -541,7 +541,7 @@ final class Applier implements AutoCloseable {
     return outcome;
   }
 
-  /** It may be at fault only for want of a transaction that its peer is still sending. */
+  /** It may be at fault only for want of a transaction that is still to be sent again. */
   private void requireNonePending(Attempt attempt) {
     for (TxProtocol.Pending earlier : attempt.sending.call().after()) {
       boolean isRefused = earlier.followsRefusal() && guard.hasRefused(earlier);
@@ -550,6 +550,17 @@ final class Applier implements AutoCloseable {
         throw new VarveException(ErrorCode.UNAVAILABLE, "one whose key it names is still to come");
       }
     }
+    attempt.returned.forEach((key, how) -> {
+      if (rules.savedAs(buffer.latest(), key) == Ids.NONE) {
+        attempt.follows = how;
+        attempt.fate =
+            host.nowNs() - how.promptUntilNs() < 0
+                ? Attempt.Fate.HANDED_BACK
+                : Attempt.Fate.FOLLOWING;
+        throw new VarveException(
+            ErrorCode.UNAVAILABLE, "a transaction whose key it names is still to be sent again");
+      }
+    });
   }
 
   private void requireUnsaved(Attempt attempt) {

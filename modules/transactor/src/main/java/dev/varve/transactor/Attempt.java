@@ -9,6 +9,7 @@ import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.rules.Draft;
 import dev.varve.tx.rules.Plan;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +51,9 @@ final class Attempt implements Applier.Work {
 
   /** Follows {@link #judged} once {@link Returns} has heard of that. */
   final CompletableFuture<Unit> noted = new CompletableFuture<>();
+
+  /** The keys that it names whose last attempts were sent back. They may be saved all the same. */
+  Map<String, Returns.Return> returned = Map.of();
 
   /** Set if it is sent back only because an attempt that it names was. */
   Returns.@Nullable Return follows;

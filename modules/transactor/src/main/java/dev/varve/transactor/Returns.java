@@ -3,6 +3,7 @@ package dev.varve.transactor;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +43,6 @@ final class Returns {
         handedBack ? nowNs + PATIENCE_NS : nowNs, nowNs + Math.max(PATIENCE_NS, leftNs));
   }
 
-  boolean isPrompt(Return how) {
-    return clockNs.getAsLong() - how.promptUntilNs < 0;
-  }
-
   /** Notes how a key's attempt was sent back, or with null that it was not. */
   void note(@Nullable String key, @Nullable Return how) {
     if (key != null && (how != null || characters > 0)) {
@@ -53,15 +50,16 @@ final class Returns {
     }
   }
 
-  /** Returns how any of some keys was sent back. */
-  synchronized @Nullable Return among(List<String> named) {
+  /** Returns those of some keys that were sent back, and how. */
+  synchronized Map<String, Return> among(List<String> named) {
+    Map<String, Return> returned = new LinkedHashMap<>();
     for (String key : named) {
       Return how = keys.get(key);
       if (how != null && !isOver(how)) {
-        return how;
+        returned.put(key, how);
       }
     }
-    return null;
+    return returned;
   }
 
   private synchronized void replace(String key, @Nullable Return how) {

@@ -2,7 +2,6 @@ package dev.varve.transactor;
 
 import dev.varve.db.LiveDb;
 import dev.varve.model.ErrorCode;
-import dev.varve.model.Ids;
 import dev.varve.model.Position;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
@@ -482,7 +481,8 @@ final class WriterTerm {
           if (failure == null) {
             attempt.author = new Author(author.name(), true, author.isRevoked(), author.viewer());
           } else {
-            attempt.refusal = VarveException.from(failure);
+            VarveException e = VarveException.from(failure);
+            attempt.refusal = Verdicts.isVerdict(e) ? unavailable(e.getMessage()) : e;
           }
           return Unit.UNIT;
         });
@@ -597,12 +597,7 @@ final class WriterTerm {
 
   private void offerAfter(Attempt attempt, List<String> named) {
     attempt.sending.call().after().forEach(pending -> named.removeIf(pending.key()::equals));
-    Returns.Return before = attempt.saved == Ids.NONE ? returns.among(named) : null;
-    if (before != null && attempt.refusal == null) {
-      attempt.follows = before;
-      attempt.fate = returns.isPrompt(before) ? Attempt.Fate.HANDED_BACK : Attempt.Fate.FOLLOWING;
-      attempt.refusal = unavailable("a transaction whose key it names is still to be sent again");
-    }
+    attempt.returned = returns.among(named);
     applier.offer(attempt);
   }
 

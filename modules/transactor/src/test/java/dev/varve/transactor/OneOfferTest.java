@@ -116,6 +116,15 @@ class OneOfferTest {
   }
 
   @Test
+  void aCopyOfASavedKeyThatWasHandedBackHoldsUpNoChain() {
+    rig.world.await(client.send("0", ""));
+    rig.world.network().hold(message -> message.reply() && message.to().equals("far"));
+    rig.new Client(rig.world.host("far", Role.PEER)).send("0", "");
+    rig.run(100);
+    assertThat(send(Sender.SELF, "1", after("0"))).isEqualTo("t=4");
+  }
+
+  @Test
   void aChainOutlastsASuccessorThatShedsPartOfIt() {
     rig = new Rig(1, false, TransactorConfig.defaults().withMemory(100_000, 100 << 20));
     client = connect();

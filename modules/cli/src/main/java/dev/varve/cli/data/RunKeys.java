@@ -132,7 +132,7 @@ final class RunKeys {
     invalid.put("key", key);
     invalid.put("attempt", MARK);
     try {
-      transact.applyAsLong(invalid);
+      var _ = transact.applyAsLong(invalid);
     } catch (VarveException e) {
       if (!Verdicts.isVerdict(e)) {
         throw e;
