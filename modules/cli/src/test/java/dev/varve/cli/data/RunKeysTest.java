@@ -52,7 +52,7 @@ class RunKeysTest {
         for (int edit = random.nextInt(3); edit >= 0; edit--) {
           int at = random.nextInt(Math.max(1, input.size()));
           switch (input.size() < 2 ? 0 : random.nextInt(5)) {
-            case 1 -> input.remove(at);
+            case 1 -> input.subList(at, at + 1).clear();
             case 2 -> input.set(at, -Math.abs(input.get(at)));
             case 3 -> Collections.shuffle(input, random);
             default ->
