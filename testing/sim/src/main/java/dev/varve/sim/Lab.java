@@ -41,6 +41,11 @@ final class Lab extends ClassLoader {
     return play(ZoneSimulation.class, seed, only);
   }
 
+  /** Runs a cluster that grows, and gets disks back from before. */
+  Outcome runGrowing(long seed, Fault... only) {
+    return play(GrowthSimulation.class, seed, only);
+  }
+
   private Outcome play(Class<?> simulation, long seed, Fault... only) {
     try {
       return (Outcome)

@@ -17,6 +17,12 @@ public enum Plant {
   PUBLISHING_BEFORE_COMMIT,
   /** A restarted storage node votes at once. */
   VOTING_ON_AN_OLD_DISK,
+  /** Clients do not ask whether the group has grown. */
+  WRITING_TO_A_FORMER_GROUP,
+  /** Nobody asks that of a group of two or more. */
+  GUARDING_ONLY_A_LONE_MEMBER,
+  /** The check behind can-lose takes any answer for proof of a disk. */
+  BELIEVING_A_HUNG_MEMBER,
   /** The keepers are never told of the zones. */
   IGNORING_ZONES,
   /** A peer answers from whatever basis it has. */
@@ -45,6 +51,42 @@ public enum Plant {
     ClassDesc committer = ClassDesc.of("dev.varve.transactor.Committer");
     return switch (this) {
       case NONE -> List.of();
+      case WRITING_TO_A_FORMER_GROUP ->
+          List.of(
+              new Patch(
+                  "dev.varve.storage.tail.Growth",
+                  "Growth.isCleared",
+                  (code, _) -> code.pop().iconst_1()));
+      case GUARDING_ONLY_A_LONE_MEMBER ->
+          List.of(
+              new Patch(
+                  "dev.varve.storage.tail.Growth",
+                  "mayBeHiddenBy"::equals,
+                  "Stream.count",
+                  (code, call) ->
+                      code.with(call)
+                          .aload(1)
+                          .invokevirtual(
+                              ClassDesc.of("dev.varve.storage.tail.Group"),
+                              "isLone",
+                              MethodTypeDesc.ofDescriptor("()Z"))
+                          .i2l()
+                          .lmul()));
+      case BELIEVING_A_HUNG_MEMBER ->
+          List.of(
+              new Patch(
+                  "dev.varve.quorum.Store",
+                  "Journal.hasWaited",
+                  (code, _) -> code.pop2().iconst_0()),
+              new Patch(
+                  "dev.varve.audit.CommitCheck$Survey",
+                  "Fitness.diskTrouble",
+                  (code, _) -> code.pop().aconst_null()),
+              new Patch(
+                  "dev.varve.audit.CommitCheck$Survey",
+                  "fitMembers"::equals,
+                  "Boolean.booleanValue",
+                  (code, _) -> code.pop().iconst_1()));
       case IGNORING_ZONES ->
           List.of(
               new Patch(

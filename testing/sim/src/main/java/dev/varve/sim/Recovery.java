@@ -50,12 +50,7 @@ final class Recovery {
   /** Demands that every peer writes and reads, and that indexing goes on, without some nodes. */
   long demandService(String occasion, List<String> excused) {
     Duration start = world.elapsed();
-    CompletableFuture<?> written =
-        Unit.all(
-            rig.setup.peers().stream()
-                .map(peer -> rig.spawn(rig.admin, () -> write(peer)))
-                .toList());
-    await("every peer to write", written::isDone);
+    demandWrites();
     long seconds = world.elapsed().minus(start).toSeconds();
     rig.referee.count(
         "writes within %02d s %s"
@@ -75,6 +70,15 @@ final class Recovery {
     }
     await("the index to catch up", () -> catalog().root().indexed().t() >= t);
     return t;
+  }
+
+  void demandWrites() {
+    CompletableFuture<?> written =
+        Unit.all(
+            rig.setup.peers().stream()
+                .map(peer -> rig.spawn(rig.admin, () -> write(peer)))
+                .toList());
+    await("every peer to write", written::isDone);
   }
 
   /** Demands all of that with nobody excused, and that storage is whole again. */

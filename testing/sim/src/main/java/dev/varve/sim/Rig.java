@@ -73,6 +73,11 @@ final class Rig {
 
   /** Starts a process, in place of any earlier one. A name that is not listed is a peer's. */
   void start(String name) {
+    start(name, setup.cluster());
+  }
+
+  /** As that, for a node with a cluster file of its own. */
+  void start(String name, Cluster file) {
     LOG.info("starting {}", name);
     tally(name);
     clients.remove(name);
@@ -80,7 +85,7 @@ final class Rig {
       Cluster.Node node = setup.cluster().node(name);
       SimHost host = world.host(node);
       hosts.put(name, host);
-      running.put(name, Nodes.start(host, setup.cluster(), node.role(), setup.nodes()));
+      running.put(name, Nodes.start(host, file, node.role(), setup.nodes()));
       return;
     }
     // One peer may change the schema, and the others are refused.

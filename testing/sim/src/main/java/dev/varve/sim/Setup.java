@@ -29,6 +29,9 @@ record Setup(
   static final String SPARE = "spare";
   static final List<String> ZONES = List.of("a", "b", "c");
 
+  /** How many nodes of a {@link #growing} cluster never join the log. */
+  static final int LATER_KEEPERS = 2;
+
   /** Three storage nodes and two of everything else, with an indexer that is always busy. */
   static Setup plain() {
     return plain(2);
@@ -42,6 +45,18 @@ record Setup(
         small(),
         PeerConfig.defaults(),
         false);
+  }
+
+  /** Begins with so many members and one keeper, and has the nodes to make them a minority. */
+  static Setup growing(int founders) {
+    Setup plain = plain(0);
+    List<Cluster.Node> nodes = new ArrayList<>();
+    for (String name : names("s", 2 * founders + 1 + LATER_KEEPERS)) {
+      nodes.add(node(name, Role.STORAGE, nodes.size() < founders, nodes.isEmpty()));
+    }
+    plain.cluster.nodes().stream().filter(node -> node.role() != Role.STORAGE).forEach(nodes::add);
+    return new Setup(
+        new Cluster(plain.cluster.database(), nodes), plain.peers, plain.nodes, plain.peer, false);
   }
 
   /** The plain cluster, whose relays' caches are small enough for the simulation to share. */

@@ -54,6 +54,11 @@ public final class Simulate implements Callable<Integer> {
       description = "Run in three zones, which die, are cut off and come back empty.")
   private boolean zones;
 
+  @Option(
+      names = "--growth",
+      description = "Grow the cluster, put back disks from before, and stop what can-lose allows.")
+  private boolean growth;
+
   @Option(names = "--traces", description = "Print the trace hash of seeds that pass, too.")
   private boolean traces;
 
@@ -91,8 +96,7 @@ public final class Simulate implements Callable<Integer> {
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
       List<Future<Outcome>> outcomes =
           LongStream.range(first, first + count)
-              .mapToObj(seed ->
-                  pool.submit(() -> zones ? lab.runInZones(seed, faults) : lab.run(seed, faults)))
+              .mapToObj(seed -> pool.submit(() -> run(lab, seed)))
               .toList();
       for (Future<Outcome> future : outcomes) {
         Outcome outcome = future.get();
@@ -124,5 +128,12 @@ public final class Simulate implements Callable<Integer> {
         Duration.ofNanos(System.nanoTime() - startNs).toSeconds(),
         broken.isEmpty() ? "no invariant broken" : broken);
     return broken.isEmpty() ? 0 : 1;
+  }
+
+  private Outcome run(Lab lab, long seed) {
+    if (growth) {
+      return lab.runGrowing(seed, faults);
+    }
+    return zones ? lab.runInZones(seed, faults) : lab.run(seed, faults);
   }
 }
