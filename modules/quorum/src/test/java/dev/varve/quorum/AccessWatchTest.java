@@ -9,6 +9,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Network;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
+import dev.varve.simhost.SimHost;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.AccessWatch;
 import java.lang.reflect.InvocationHandler;
@@ -144,6 +145,21 @@ class AccessWatchTest {
     rig.world.network().heal();
     rig.run(7000);
     assertThat(peer.age()).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void theListAgesWhileItsMachineSleeps() {
+    SimHost host = rig.world.host("peer", Role.PEER);
+    AccessWatch watch = AccessWatch.start(host, rig.cluster, Revocations.NONE);
+    rig.run(2000);
+    host.pause();
+    rig.run(20_000);
+    host.sleptFor(Duration.ofSeconds(20));
+    assertThat(watch.age()).isGreaterThanOrEqualTo(Duration.ofSeconds(20));
+
+    host.resume();
+    rig.run(30_000);
+    assertThat(watch.age()).isLessThan(Duration.ofSeconds(2));
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
@@ -70,6 +71,7 @@ public final class AccessWatch implements RevokedTokens {
   private volatile long version;
   private volatile long recoveries;
   private volatile long currentNs;
+  private volatile long currentMicros;
   private final AtomicReference<AccessList> revocations = new AtomicReference<>(AccessList.EMPTY);
   private final Set<String> revokedHashes = ConcurrentHashMap.newKeySet();
   private volatile long heardNs;
@@ -84,6 +86,7 @@ public final class AccessWatch implements RevokedTokens {
     this.host = host;
     this.cluster = cluster;
     this.currentNs = host.nowNs();
+    this.currentMicros = host.wallMicros();
     this.heardNs = currentNs - TAKES_HOLD.toNanos();
     this.tail = new TailClient(host, cluster);
     this.revoked = revoked;
@@ -127,7 +130,11 @@ public final class AccessWatch implements RevokedTokens {
 
   /** Returns how long ago the list was last known to be the log group's. */
   public Duration age() {
-    return Duration.ofNanos(host.nowNs() - currentNs);
+    // The timer stands still while the machine sleeps.
+    return Duration.ofNanos(
+        Math.max(
+            host.nowNs() - currentNs,
+            TimeUnit.MICROSECONDS.toNanos(host.wallMicros() - currentMicros)));
   }
 
   /** Completes once the log group has given a list that can be relied on. */
@@ -208,10 +215,11 @@ public final class AccessWatch implements RevokedTokens {
 
   private CompletableFuture<?> glance() {
     long askedNs = host.nowNs();
+    long askedMicros = host.wallMicros();
     long known = version;
     return tail.glance(AccessList.REF, known)
         .thenAccept(answers -> {
-          hear(answers, known, askedNs);
+          hear(answers, known, askedNs, askedMicros);
           listener.accept(answers, askedNs);
         });
   }
@@ -257,7 +265,8 @@ public final class AccessWatch implements RevokedTokens {
         AccessList::merge);
   }
 
-  private synchronized void hear(List<Glanced> answers, long known, long askedNs) {
+  private synchronized void hear(
+      List<Glanced> answers, long known, long askedNs, long askedMicros) {
     long now = answers.stream().mapToLong(answer -> answer.group().recoveries()).max().orElse(0);
     if (now > recoveries) {
       // The ref may have gone back, and its versions will be given again.
@@ -285,7 +294,10 @@ public final class AccessWatch implements RevokedTokens {
     access.hold(recoveries << Integer.SIZE | version);
     heardNs = askedNs - heardNs > 0 ? askedNs : heardNs;
     if (isReliable(answers)) {
-      currentNs = askedNs - currentNs > 0 ? askedNs : currentNs;
+      if (askedNs - currentNs > 0) {
+        currentNs = askedNs;
+        currentMicros = askedMicros;
+      }
       revoked.complete();
       answered.complete(Unit.UNIT);
     }
