@@ -131,10 +131,10 @@ class CommandsTest {
     String numbers = "[:find ?n :where [(range 5) [?i ...]] [(str \"PAY\" ?i) ?n]]";
     String cursor = (String) varve.ok("query", numbers, "--limit", "2").at("next");
     for (String form : List.of("--csv", "--stream")) {
-      assertThat(
-              varve.ok("query", numbers, form, "--limit", "2", "--all", "--cursor", cursor).out())
-          .contains("PAY2", "PAY3", "PAY4")
-          .doesNotContain("PAY1");
+      assertThat(varve.ok("query", numbers, form, "--limit", "2", "--all").out())
+          .contains("PAY0", "PAY1", "PAY2", "PAY3", "PAY4");
+      assertThat(varve.run("query", numbers, form, "--all", "--cursor", cursor).err())
+          .contains("takes no cursor");
       Result part = varve.ok("query", numbers, form, "--limit", "2");
       assertThat(part.out()).contains("PAY1").doesNotContain("PAY2");
       assertThat(part.err()).contains("at most 2 rows", "--all");
