@@ -12,7 +12,7 @@ Only the query's text told whether a variable was a transaction. [W155](W155-val
 
 ## Fix
 
-Where an entity of unknown kind is ordered against a number, the row tells: a transaction's id is in a range of its own (`TxArithmetic.ordering`). The number is then a t, unless it is the id that some record has had, as in paging by id. A number that is both is `invalid`, with the remedy. No range of an index is cut by such a bound.
+Where an entity of unknown kind is compared with a number, the row tells: a transaction's id is in a range of its own (`TxArithmetic.ordering`). The number is then a t, unless it is the id that some record has had, as in paging by id. A number that is both is `invalid`, with the remedy. No range of an index is cut by such a bound.
 
 ## What was tried or rejected
 
@@ -24,4 +24,4 @@ Refusing every such comparison from the text alone would refuse paging by id, wh
 
 ## Cost
 
-`(< ?e 1000)` now holds for the transactions before the thousandth. An upper bound on an indexed ref no longer narrows its scan. `=`, `min`, `max` and `contains?` still take an entity of unknown kind by its id.
+`(< ?e 1000)` now holds for the transactions before the thousandth. An upper bound on an indexed ref no longer narrows its scan. A test for equality with a number that is some entity's id too is `invalid` if a row has the transaction of that number.

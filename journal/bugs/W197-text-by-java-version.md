@@ -14,7 +14,7 @@ They asked the JDK's tables, which are of Unicode 15.0 in Java 21 and 16.0 in Ja
 
 Case, and the letters of a keyword, come from the pinned ICU. `PinnedClasses` spells each property of a regular expression out as ranges, and so `\w`, `\d` and `\b` under `(?U)`. Under `(?iu)` it adds the pairs of letters that Java 21 lacks.
 
-`\X` and plain `\b` ask the JDK directly. They fail on a text with a character about which JDKs disagree. Under `(?iu)`, a back reference or a `\Q` quotation still differs for those few new pairs.
+`\X` and plain `\b` ask the JDK directly. They fail on a text with a character about which JDKs disagree. So does a back reference or a `\Q` quotation under `(?iu)`, on one of those new pairs.
 
 ## What was tried or rejected
 

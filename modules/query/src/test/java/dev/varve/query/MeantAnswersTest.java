@@ -121,6 +121,11 @@ class MeantAnswersTest {
           ?n | | [?tx :audit/note ?n] [(> ?tx ?c)] | | [1 2]
           ?n | ?last | [?tx :audit/note ?n] [(> ?tx ?last)] | 1048576 | [1 2]
           ?n | ?last | [(> ?c ?last)] | 1048576 | [2]
+          ?n | | [?tx :audit/note ?n] [(- ?tx 4) ?later] [(pos? ?later)] | | [2]
+          ?t | | [?tx :audit/note] [(min ?tx 4) ?first] [(tx->t ?first) ?t] | | [4]
+          ?n | | [?tx :audit/note ?n] [(+ ?tx 1000) ?x] [(= ?x 1004)] | | [1]
+          ?n | | [?tx :audit/note ?n] [(+ ?tx 1000) ?x] [(contains? [1005] ?x)] | | [2]
+          ?n | | [?c :claim/bookedIn ?tx] [(= ?tx 4)] | | invalid
           # W193: a stored or built name leads to its entity, in a tuple too.
           ?n | | [(keyword "stage" "new") ?s] [(tuple "12345" ?s) ?k] [?c :claim/key ?k] | | [1]
           ?n | | [(tuple :db/ident :stage/new) ?s] [(tuple "12345" ?s) ?k] [?c :claim/key ?k] | | [1]

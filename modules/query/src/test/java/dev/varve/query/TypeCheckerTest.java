@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
+import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import dev.varve.query.ast.Steering;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where two types meet, a query gets the answer that it clearly means, or is refused. */
 class TypeCheckerTest {
@@ -165,6 +167,18 @@ class TypeCheckerTest {
       String rest, String args, String answer) {
     assertThatThrownBy(() -> ask(planned, desk.live.latest(), rest, args))
         .hasMessageContaining(answer);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "C246: a sound query is refused if an input shares a variable with stored values of several types",
+      withExceptions = VarveException.class)
+  void aDefaultMayMeetAVariableAttribute() {
+    assertByAnyPlan(
+        ":where (or [?c :claim/days ?v] (and [?c :claim/reserve] [(ground 7) ?v])) [?c ?a ?v]",
+        "",
+        "[1 2]");
   }
 
   @Test

@@ -109,10 +109,18 @@ public interface Host extends AutoCloseable {
   /** Does work whose waits fail once it has taken so long, or at an earlier {@link #deadline}. */
   default <T extends @Nullable Object> T limited(
       Duration limit, Supplier<VarveException> late, Supplier<T> work) {
-    long limitNs = Math.min(TimeUnit.NANOSECONDS.convert(limit), timeLeftNs());
     Deadline outer = deadline();
-    return until(
-        new Deadline(nowNs(), limitNs, late, outer == null ? unused -> {} : outer.work()), work);
+    return limited(limit, late, outer == null ? unused -> {} : outer.work(), work);
+  }
+
+  /**
+   * As {@link #limited(Duration, Supplier, Supplier)}, with a counter of its own for {@link
+   * #countWork}.
+   */
+  default <T extends @Nullable Object> T limited(
+      Duration limit, Supplier<VarveException> late, LongConsumer steps, Supplier<T> work) {
+    long limitNs = Math.min(TimeUnit.NANOSECONDS.convert(limit), timeLeftNs());
+    return until(new Deadline(nowNs(), limitNs, late, steps), work);
   }
 
   /** Tells the {@link #deadline} of some steps of work. */

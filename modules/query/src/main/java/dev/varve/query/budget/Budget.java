@@ -5,7 +5,6 @@ import dev.varve.db.memory.Allowance;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
-import dev.varve.runtime.Deadline;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.runtime.Outlined;
@@ -14,7 +13,6 @@ import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
@@ -247,14 +245,7 @@ public final class Budget implements AutoCloseable {
    * counts.
    */
   public <T> T limited(Supplier<T> work) {
-    return host.limited(
-        Duration.ofNanos(timeoutNs - elapsedNs()),
-        this::late,
-        () -> {
-          Deadline time = Objects.requireNonNull(host.deadline());
-          return host.until(
-              new Deadline(time.startNs(), time.limitNs(), time.late(), this::work), work);
-        });
+    return host.limited(Duration.ofNanos(timeoutNs - elapsedNs()), this::late, this::work, work);
   }
 
   @Override

@@ -93,10 +93,12 @@ final class Hints {
     Scan.Bound to = null;
     for (Limit limit : limits) {
       Object held = Objects.requireNonNull(limit.term().in(row));
-      // A transaction is ordered against a number by its t, and the index has its id.
+      // A transaction is compared with a number by its t, and the index has its id.
       boolean isTransaction = TxArithmetic.isTransaction(held);
-      if (limit.orders()
-          && (attribute.isRef() ? !limit.lower() && !isTransaction : isTransaction)) {
+      boolean mayBeT =
+          !isTransaction
+              && (limit.orders() || (held instanceof Number t && t.doubleValue() <= db.t()));
+      if (attribute.isRef() ? !limit.lower() && mayBeT : isTransaction) {
         continue;
       }
       Object value =

@@ -14,22 +14,17 @@ import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Nil;
 import dev.varve.query.value.Numbers;
 import dev.varve.query.value.Operand;
-import dev.varve.query.value.Ordering;
 import dev.varve.query.value.Term;
 import dev.varve.query.value.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 final class CallChecker {
   static final String OF_TRANSACTIONS = " of transactions";
 
-  private static final Set<String> ORDERING = Set.of("<", "<=", ">", ">=", "compare");
+  private static final Set<String> SIGNS = Set.of("pos?", "neg?", "zero?");
+  private static final Set<String> ORDERING = Set.of("<", "<=", ">", ">=", "compare", "min", "max");
   private static final Set<String> COMPARING =
       Set.of("=", "!=", "==", "<", "<=", ">", ">=", "compare", "min", "max", "contains?", "get");
 
@@ -93,6 +89,10 @@ final class CallChecker {
               .anyMatch(met ->
                   !met.compared() && met.type().isNumber() && !met.type().mayBeTransaction());
       function = TxArithmetic.checked(function, transactions(call.args()), meetsNumber);
+    } else if (SIGNS.contains(name)
+        && types(call.args().getFirst()).stream()
+            .anyMatch(type -> type instanceof Type.Computed && type.mayBeEntity())) {
+      function = TxArithmetic.checked(function, BitSet.valueOf(new long[] {1}), false);
     }
     if (call.function().equals(Builtins.find(new Symbol("identity"), 1))) {
       dropNamesOfNothing(call.args().getFirst());
@@ -292,8 +292,9 @@ final class CallChecker {
       }
     } else if (name.equals("contains?")) {
       lookUp(1, graph.members(body.node(compared.getFirst()), budget));
-    } else if (ORDERING.contains(name) && transactions.isEmpty()) {
-      orderEntities(compared);
+    }
+    if (transactions.isEmpty()) {
+      compareEntities(compared, looksUp);
     }
     List<Side> sides = new ArrayList<>(Collections.nCopies(count, Side.PLAIN));
     for (int i = 0; i < compared.size(); i++) {
@@ -374,7 +375,7 @@ final class CallChecker {
   }
 
   /** Has an entity that turns out to be a transaction compare its t with a number. */
-  private void orderEntities(List<Term> sides) {
+  private void compareEntities(List<Term> sides, boolean looksUp) {
     BitSet entities = new BitSet();
     BitSet facts = new BitSet();
     for (int i = 0; i < sides.size(); i++) {
@@ -384,7 +385,8 @@ final class CallChecker {
       facts.set(i, types.contains(new Type.AnyFact()));
     }
     if (!entities.isEmpty() && entities.cardinality() < sides.size()) {
-      function = TxArithmetic.ordering(function, entities, facts);
+      function =
+          TxArithmetic.ofUnknownKind(function, entities, facts, ORDERING.contains(name), looksUp);
     }
   }
 
@@ -480,8 +482,8 @@ final class CallChecker {
             Object value = args.held().get(i);
             Object raw = side.raw() < 0 ? value : args.held().get(side.raw());
             if (side.asTransaction() && besideOne) {
-              value = transactions(Nil.wrap(value), looksUp && i == 0);
-              raw = transactions(Nil.wrap(raw), looksUp && i == 0);
+              value = TxArithmetic.entities(Nil.wrap(value), looksUp && i == 0);
+              raw = TxArithmetic.entities(Nil.wrap(raw), looksUp && i == 0);
             }
             held[i] =
                 side.raw() >= 0
@@ -499,16 +501,5 @@ final class CallChecker {
         sides.size(),
         false,
         implementation);
-  }
-
-  private static Object transactions(Object value, boolean isCollection) {
-    if (isCollection && value instanceof Map<?, ?> map) {
-      Map<@Nullable Object, @Nullable Object> keyed = new TreeMap<>(Ordering::compare);
-      map.forEach((key, item) -> keyed.put(key == null ? null : TxArithmetic.entity(key), item));
-      return keyed;
-    }
-    return isCollection && value instanceof Collection<?> items
-        ? items.stream().filter(Objects::nonNull).map(TxArithmetic::entity).toList()
-        : TxArithmetic.entity(value);
   }
 }

@@ -12,9 +12,14 @@ import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Nil;
 import dev.varve.query.value.Numbers;
 import dev.varve.query.value.Operand;
+import dev.varve.query.value.Ordering;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -76,49 +81,76 @@ public final class TxArithmetic {
   }
 
   /**
-   * Returns an ordering in which the numbers beside a transaction are those of transactions.
+   * Returns a comparison in which the numbers beside an entity that proves to be a transaction are
+   * those of transactions.
    *
-   * @param entities the arguments that may be entities of any kind. The others are numbers
+   * @param entities the arguments that may be entities of any kind
    * @param facts those of them that may also be the value of any attribute, and so a large long
+   * @param looksUp whether it takes a collection, a member and perhaps a default
    */
-  static Builtin ordering(Builtin comparison, BitSet entities, BitSet facts) {
+  static Builtin ofUnknownKind(
+      Builtin comparison, BitSet entities, BitSet facts, boolean orders, boolean looksUp) {
     return comparison.with(args -> {
       Db db = args.db();
-      boolean besideOne = false;
+      Object transaction = null;
       for (int i = entities.nextSetBit(0); db != null && i >= 0; i = entities.nextSetBit(i + 1)) {
-        besideOne |=
-            facts.get(i)
-                ? args.value(i) instanceof Long e && Ids.isTransaction(e) && Ids.t(e) <= db.t()
-                : isTransaction(args.value(i));
+        if (facts.get(i)
+            ? args.value(i) instanceof Long e && Ids.isTransaction(e) && Ids.t(e) <= db.t()
+            : isTransaction(args.value(i))) {
+          transaction = args.value(i);
+        }
       }
-      if (db == null || !besideOne) {
+      if (db == null || transaction == null) {
         return comparison.implementation().apply(args);
       }
       List<@Nullable Object> sides = new ArrayList<>(args.held());
-      for (int i = entities.nextClearBit(0); i < sides.size(); i = entities.nextClearBit(i + 1)) {
+      for (int i = entities.nextClearBit(0);
+          i < (looksUp ? 2 : sides.size());
+          i = entities.nextClearBit(i + 1)) {
         Object value = Nil.wrap(args.value(i));
-        if (!(sides.get(i) instanceof Operand given && Inputs.isName(given.raw()))
-            && !isId(db, value)) {
-          sides.set(i, entity(value));
+        // The id of a record is meant as such, as in paging by id.
+        boolean isEntity =
+            (sides.get(i) instanceof Operand given
+                    && Inputs.isName(given.raw())
+                    && value instanceof Long)
+                || (orders && value instanceof Long id && Ids.isOrdinary(id) && isOnlyAnId(db, id));
+        Object read = isEntity ? value : entities(value, looksUp && i == 0);
+        if (!read.equals(value)) {
+          sides.set(i, read);
         }
       }
-      return comparison.implementation().apply(args.with(sides));
+      Object result = comparison.implementation().apply(args.with(sides));
+      if (!orders
+          && !Objects.equals(result, comparison.implementation().apply(args))
+          && number(transaction) instanceof Long t
+          && isOnlyAnId(db, t)) {
+        return comparison.implementation().apply(args);
+      }
+      return result;
     });
   }
 
-  /** Tells whether a number is the id that some record has had, as in paging by id, and not a t. */
-  private static boolean isId(Db db, Object value) {
-    if (!(value instanceof Long id)
-        || !Ids.isOrdinary(id)
-        || !db.history(Scan.entity(id, Scan.ANY), -1).hasNext()) {
-      return false;
-    }
-    if (id <= db.t()) {
+  /** Tells whether some entity has had an id. It refuses one that is a transaction's number too. */
+  private static boolean isOnlyAnId(Db db, long id) {
+    boolean isId = db.history(Scan.entity(id, Scan.ANY), -1).hasNext();
+    if (isId && id <= db.t()) {
       throw VarveException.invalid(
           id
               + " is both a transaction's number and an entity's id: call tx->t on the other side, or entid on this one");
     }
-    return true;
+    return isId;
+  }
+
+  /** As {@link #entity}, or for each member or key of a collection. */
+  static Object entities(Object value, boolean isCollection) {
+    if (isCollection && value instanceof Map<?, ?> map) {
+      Map<@Nullable Object, @Nullable Object> keyed = new TreeMap<>(Ordering::compare);
+      map.forEach((key, item) -> keyed.put(key == null ? null : entity(key), item));
+      return keyed;
+    }
+    return isCollection && value instanceof Collection<?> items
+        ? items.stream().filter(Objects::nonNull).map(TxArithmetic::entity).toList()
+        : entity(value);
   }
 
   /** Returns a comparison of tuples that may have a transaction in one slot. */

@@ -92,8 +92,13 @@ final class PinnedClasses {
         : (token.startsWith("[^") ? "[%s&&[^%s]]" : "[%s%s]").formatted(token, spelled(split));
   }
 
-  /** Returns the characters at which JDKs disagree about a boundary that no class can spell. */
-  static UnicodeSet disputed(String token) {
+  /** Returns the characters at which JDKs disagree about a token that no class can spell. */
+  static UnicodeSet disputed(String token, boolean mayIgnoreCase) {
+    if (mayIgnoreCase
+        && (token.matches("\\\\[k1-9].*")
+            || (token.startsWith("\\Q") && NewerLetters.PAIRS.containsSome(token)))) {
+      return NewerLetters.PAIRS;
+    }
     return switch (token) {
       case "\\b", "\\B" -> NewerLetters.MARKS;
       case "\\X", "\\b{g}" -> NewerLetters.JOINERS;
@@ -104,6 +109,8 @@ final class PinnedClasses {
   private static final class NewerLetters {
     static final UnicodeSet CASED =
         new UnicodeSet("[" + NEWER + "&[:Changes_When_Casemapped:]]").freeze();
+    static final UnicodeSet PAIRS =
+        new UnicodeSet(CASED).closeOver(UnicodeSet.SIMPLE_CASE_INSENSITIVE).freeze();
     static final UnicodeSet MARKS = new UnicodeSet("[[" + NEWER + "&[:Mn:]]\\U0001171E]").freeze();
     static final UnicodeSet JOINERS =
         new UnicodeSet("[[" + NEWER + "-[:Cn:]][:InCB=Linker:]]").freeze();

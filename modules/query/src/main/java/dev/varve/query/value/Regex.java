@@ -58,6 +58,8 @@ final class Regex {
     int groups = Pattern.compile(regex).matcher("").groupCount();
     List<String> tokens = tokens(String.join("", tokens(regex, true)), false);
     UnicodeSet disputed = new UnicodeSet();
+    boolean mayIgnoreCase =
+        FLAGS.matcher(regex).results().anyMatch(on -> on.group(1).matches(".*[uU].*"));
     StringBuilder probed = new StringBuilder();
     for (int i = 0; i < tokens.size(); i++) {
       String token = tokens.get(i);
@@ -68,7 +70,7 @@ final class Regex {
           && Integer.parseInt(token.substring(1) + tokens.get(i + 1)) <= groups) {
         token += tokens.get(++i);
       }
-      disputed.addAll(PinnedClasses.disputed(token));
+      disputed.addAll(PinnedClasses.disputed(token, mayIgnoreCase));
       boolean repeats = IS_REPEAT.matcher(token).matches();
       boolean startsEmpty = before.equals("|") || before.startsWith("(");
       if (startsEmpty && (repeats || token.equals("|") || token.equals(")"))) {

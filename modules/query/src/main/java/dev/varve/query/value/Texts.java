@@ -233,9 +233,9 @@ public final class Texts {
       Regex.Compiled compiled = COMPILED.get(regex, Regex::compile);
       if (!compiled.disputed().isEmpty() && compiled.disputed().containsSome(text)) {
         throw VarveException.invalid(
-            "versions of Java disagree about \\b and \\X in "
+            "versions of Java disagree about this pattern on "
                 + Coercion.describe(text)
-                + ": write (?U)\\b, or \\P{M}\\p{M}* for \\X");
+                + ": write (?U)\\b for \\b and \\P{M}\\p{M}* for \\X, or call lower-case in place of (?iu)");
       }
       return use.apply(
           compiled.pattern().matcher(new Metered(text, work)).useTransparentBounds(true));

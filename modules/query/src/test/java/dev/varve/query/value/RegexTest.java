@@ -93,6 +93,10 @@ class RegexTest {
           .as(regex)
           .isNotNull();
     }
+    for (String regex : List.of("\\X", "(?iu)(.)\\1", "(?iu)\\Q\ua7cf\\E")) {
+      assertThatThrownBy(() -> Texts.match(regex, "\ua7ce", Matcher::find, _ -> {}, _ -> {}))
+          .hasMessageContaining("disagree");
+    }
     assertThat(Texts.equalIgnoringCase("\ua7ce", "\ua7cf")).isTrue();
   }
 
