@@ -240,9 +240,12 @@ public final class Budget implements AutoCloseable {
     return pinned;
   }
 
-  /** Does the query's work, so that every wait beneath it ends with the query's time. */
+  /**
+   * Does the query's work, so that every wait beneath it ends with the query's time, and every scan
+   * counts.
+   */
   public <T> T limited(Supplier<T> work) {
-    return host.limited(Duration.ofNanos(timeoutNs - elapsedNs()), this::late, work);
+    return host.limited(Duration.ofNanos(timeoutNs - elapsedNs()), this::late, this::work, work);
   }
 
   @Override
