@@ -14,7 +14,7 @@ The command chose between the two forms by a query of `db/txKey`, and took what 
 
 ## Fix
 
-It asks the writer, by inquiries with `attempt: -1`. A run of several first has the bare key refused, at an attempt so high that later runs know it for a mark, and use `K/1`.
+It asks the writer, by inquiries with `attempt: -1`. A run of several first has the bare key refused, at a multiple of a large prime, which later runs know for a mark, and use `K/1`. A first version took any high attempt for the mark, and `CommandsTest` caught it with one from a clock.
 
 ## Not chosen
 

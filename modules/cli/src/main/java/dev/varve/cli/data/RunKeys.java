@@ -23,8 +23,11 @@ final class RunKeys {
   /** Starts the names that the command draws. */
   static final String DRAWN = "varve-run-";
 
-  /** A run of several has its bare name refused at this attempt, which tells later runs of it. */
-  private static final long MARK = 1_000_000;
+  /**
+   * A run of several has its bare name refused at a multiple of this attempt, which tells later
+   * runs of it. It is no round number, since callers may take their attempts from a clock.
+   */
+  private static final long MARK = 1_000_000_007;
 
   /**
    * What the writer knows of a key.
@@ -76,6 +79,11 @@ final class RunKeys {
   }
 
   private void requireUnchanged(Item item) {
+    if (keyed.stream().anyMatch(other -> other.key().equals(item.key()))) {
+      throw VarveException.invalid(
+          "%s: this would get the key %s, which another transaction here has. Give it a key of its own"
+              .formatted(item.place(), Coercion.describe(item.key())));
+    }
     Standing own = ask(item.key(), item.fields());
     if (own.t() > 0 && !own.isSame()) {
       throw PlaceKeys.changed(item.place(), item.key(), own.t());
@@ -106,11 +114,11 @@ final class RunKeys {
       return numbered;
     }
     Standing bare = ask(name);
-    if (bare.t() > 0 || bare.refused() >= MARK) {
+    if (bare.t() > 0 || (bare.refused() > 0 && bare.refused() % MARK == 0)) {
       return bare.t() > 0 ? name : numbered;
     }
     if (items.size() > 1 || keyless.isEmpty()) {
-      return keyless.isEmpty() || shutOut(name) ? numbered : name;
+      return keyless.isEmpty() || shutOut(name, bare.refused()) ? numbered : name;
     }
     long t = numbered.length() > Limits.NAME_LENGTH ? 0 : ask(numbered).t();
     if (t > 0) {
@@ -127,10 +135,10 @@ final class RunKeys {
    * Has a key refused, since an earlier run's request may still be held up with it. Returns false
    * if that has been saved instead.
    */
-  private boolean shutOut(String key) {
+  private boolean shutOut(String key, long refused) {
     Map<String, @Nullable Object> invalid = request(List.of("no operation"));
     invalid.put("key", key);
-    invalid.put("attempt", MARK);
+    invalid.put("attempt", (refused / MARK + 1) * MARK);
     try {
       var _ = transact.applyAsLong(invalid);
     } catch (VarveException e) {

@@ -108,6 +108,16 @@ class RunKeysTest {
         .hasMessageContaining("give it the key \"former/2\"");
   }
 
+  @Test
+  void aPaymentDoesNotDrawTheKeyThatAnEqualOneWasGiven() {
+    List<Item> items =
+        List.of(
+            new Item("first", 1, false, payment("given", 1, "given/1")),
+            new Item("second", 2, true, payment("given", 1, null)));
+    assertThatThrownBy(new RunKeys("given", items, RunKeysTest::transact)::giveAgain)
+        .hasMessageStartingWith("second: this would get the key");
+  }
+
   /** Sends the first so many, and requires them to be saved. */
   private static void run(String name, List<Integer> input, int sent) {
     List<Item> items = new ArrayList<>();

@@ -5,7 +5,7 @@ import dev.varve.model.Ids;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.Codec;
-import dev.varve.tx.rules.TxRules;
+import dev.varve.tx.GivenName;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
@@ -41,7 +41,7 @@ final class Doubt {
     long forkT = doubt.getLong();
     long parentEnd = doubt.getLong();
     for (long number :
-        request.data().stream().filter(TxRules::isCall).flatMap(Doubt::numbers).toList()) {
+        request.data().stream().filter(Doubt::isCall).flatMap(Doubt::numbers).toList()) {
       long t = Ids.isTransaction(number) ? Ids.t(number) : number;
       if ((t > forkT && t <= parentEnd)
           || (number >= Ids.FIRST_USER_MEMBER && Ids.family(number) == Ids.SCHEMA_FAMILY)) {
@@ -51,6 +51,13 @@ final class Doubt {
                 + " may name something that a restore has lost: give this database's identity as db");
       }
     }
+  }
+
+  /** Every operation that was built into such a peer's release is in one of these namespaces. */
+  private static boolean isCall(@Nullable Object operation) {
+    return operation instanceof List<?> list
+        && !list.isEmpty()
+        && !GivenName.of(list.getFirst()).matches("db(\\.fn)?/.*");
   }
 
   private static Stream<Long> numbers(@Nullable Object data) {

@@ -116,11 +116,6 @@ public final class TxRules {
             || e.getCause() instanceof Isolation.OutOfHeap);
   }
 
-  /** Tells whether an operation calls a function. */
-  public static boolean isCall(@Nullable Object operation) {
-    return Parser.isCall(operation);
-  }
-
   /** Lists the transaction functions and predicates on the class path. */
   public List<String> extensions() {
     return extensions.names();
