@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -109,10 +110,18 @@ public interface Host extends AutoCloseable {
   /** Does work whose waits fail once it has taken so long, or at an earlier {@link #deadline}. */
   default <T extends @Nullable Object> T limited(
       Duration limit, Supplier<VarveException> late, Supplier<T> work) {
-    long limitNs = Math.min(TimeUnit.NANOSECONDS.convert(limit), timeLeftNs());
     Deadline outer = deadline();
-    return until(
-        new Deadline(nowNs(), limitNs, late, outer == null ? unused -> {} : outer.work()), work);
+    return limited(limit, late, outer == null ? unused -> {} : outer.work(), work);
+  }
+
+  /**
+   * As {@link #limited(Duration, Supplier, Supplier)}, with a counter of its own for {@link
+   * #countWork}.
+   */
+  default <T extends @Nullable Object> T limited(
+      Duration limit, Supplier<VarveException> late, LongConsumer steps, Supplier<T> work) {
+    long limitNs = Math.min(TimeUnit.NANOSECONDS.convert(limit), timeLeftNs());
+    return until(new Deadline(nowNs(), limitNs, late, steps), work);
   }
 
   /** Tells the {@link #deadline} of some steps of work. */
