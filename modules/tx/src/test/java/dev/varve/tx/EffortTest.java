@@ -144,6 +144,9 @@ class EffortTest {
     plan.surveys.mustBeAhead = true;
     assertThat(apply(plan).datomCount()).isPositive();
     assertThat(serial.facts).isLessThan(60);
+
+    ledger.tx("{:db/id 2097152 :claim/notes [{:note/body \"since\"}]}");
+    assertThat(apply(plan).datomCount()).as("it is not sent back again").isPositive();
   }
 
   private static Ledger writerWith(int values, long presentBytes) {

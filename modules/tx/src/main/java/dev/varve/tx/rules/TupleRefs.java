@@ -42,9 +42,11 @@ final class TupleRefs {
     if (earlier != null && earlier.targets().containsAll(targets)) {
       fields.addAll(earlier.fields());
       attributes.forEach(one -> search(db.history(Scan.attribute(one.id()), earlier.t())));
-    } else if (surveys.mustBeAhead
+    } else if (earlier == null
+        && surveys.mustBeAhead
         && attributes.stream().mapToLong(one -> db.estimate(Scan.attribute(one.id()))).sum()
             > MOST_IN_TURN) {
+      // Only once: an entity that keeps gaining components would spoil every search.
       throw new NotPrepared();
     } else {
       minder.aside(() -> attributes.forEach(one -> search(db.scan(Scan.attribute(one.id())))));
