@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.index.log.Stretch;
 import dev.varve.index.run.RunRef;
+import dev.varve.model.Batch;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Datom;
+import dev.varve.model.Frame;
+import dev.varve.model.Keyword;
+import dev.varve.model.Position;
 import dev.varve.simhost.SimHost;
 import dev.varve.storage.SegmentId;
 import java.time.Duration;
@@ -11,9 +17,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Segments that lose every copy. */
 class RebuildTest {
@@ -236,5 +244,35 @@ class RebuildTest {
     assertThat(rig.catalog().log().stretches()).contains(first);
     assertThat(figure(host, "indexer_lost")).isEqualTo(1);
     assertThat(figure(host, "indexer_rebuilt")).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H16: the copy of the schema stops at 512 KiB",
+      withExceptions = AssertionError.class)
+  void anIndexerThatHasJustStartedNeedsNoOldRunForALargeSchema() {
+    Rig rig = new Rig(1, false);
+    Rig.Node active = rig.start("a");
+    rig.write(1);
+    long micros = rig.position.settledMicros() + 10;
+    List<Datom> idents = new ArrayList<>();
+    for (int i = 1; i <= 6000; i++) {
+      idents.add(
+          new Datom(
+              Rig.AMOUNT + i, BuiltIns.IDENT, new Keyword("code/" + "c".repeat(100) + i), 2, true));
+    }
+    rig.position = new Position(2, micros, true);
+    rig.writer
+        .append(new Batch(List.of(Frame.of(2, micros, idents, Map.of(), 0)), rig.position))
+        .join();
+    rig.awaitIndexed();
+    rig.world.runFor(Duration.ofSeconds(10));
+
+    active.host().kill();
+    rig.lose(List.copyOf(rig.segments.segments().keySet()));
+    rig.start("b");
+    rig.write(5);
+    rig.world.runFor(Duration.ofSeconds(60));
+    assertThat(rig.catalog().root().indexed().t()).isEqualTo(7);
   }
 }

@@ -3,17 +3,22 @@ package dev.varve.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.index.root.Catalog;
+import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
+import dev.varve.storage.Refs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CreateTest {
   @Test
@@ -30,5 +35,24 @@ class CreateTest {
         .hasMessageContaining("has been created before");
     world.runFor(Duration.ofSeconds(2));
     assertThat(storage.metrics().values()).containsEntry("log_voting", 0.0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "D6: the identity comes from the cluster file alone",
+      withExceptions = AssertionError.class)
+  void aSecondCreationOnEmptiedNodesHasAnotherIdentity() {
+    assertThat(createdIn(new SimWorld(1))).isNotEqualTo(createdIn(new SimWorld(2)));
+  }
+
+  private static UUID createdIn(SimWorld world) {
+    Address address = new Address("storage", 1);
+    Cluster.Node node = new Cluster.Node("storage", Role.STORAGE, address, address, true, true);
+    Cluster cluster = new Cluster(new UUID(0, 1), List.of(node));
+    Nodes.start(world.host(node), cluster, Role.STORAGE, NodeConfig.defaults());
+    SimHost admin = world.host("admin", Role.ADMIN);
+    Nodes.create(admin, cluster, false);
+    Refs refs = new QuorumClient(admin, cluster, LogConfig.defaults()).refs();
+    return Catalog.decode(world.await(refs.read(Catalog.REF))).root().database().id();
   }
 }

@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator gives up s1, which alone holds transactions 2 to 6 and is only frozen. */
 class RecoveryTest {
@@ -177,5 +178,16 @@ class RecoveryTest {
     rig.startFrom("s3", third);
     rig.run(500);
     return admin;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H11: a client waits for a recovery that no member saved",
+      withExceptions = AssertionError.class)
+  void aClientThatHeardOfAnUnsavedRecoveryGoesOnOnceTheMemberIsBack() {
+    QuorumClient client = recoverUnsaved();
+    rig.host("s1").resume();
+    rig.run(10_000);
+    assertThat(rig.failure(client.refs().read("r"))).isNull();
   }
 }

@@ -17,8 +17,16 @@ public record SegmentId(Job job, int part, long shard) {
     /** The epoch of the jobs in which writers keep refusals. No indexer's tombstones reach it. */
     public static final long REFUSALS = Long.MAX_VALUE;
 
+    /** Half the last byte of the number of a job that {@link #holdsReplies}. */
+    public static final int REPLIES_TAG = 127;
+
     public boolean holdsRefusals() {
       return epoch == REFUSALS;
+    }
+
+    /** Tells whether it holds the replies of refusals or their key, which are kept for minutes. */
+    public boolean holdsReplies() {
+      return holdsRefusals() && (number & 0xFF) / 2 == REPLIES_TAG;
     }
 
     /** Tells whether it writes a stretch of the sealed log, and not a run. */

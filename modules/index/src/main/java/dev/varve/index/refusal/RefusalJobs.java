@@ -11,16 +11,15 @@ import java.util.stream.IntStream;
  * minutes. So a table can be read even if the list that had it is lost.
  */
 public final class RefusalJobs {
-  private static final int TEMPORARY = 127;
 
   private RefusalJobs() {}
 
   public static SegmentId.Job temporary(RandomGenerator random) {
-    return draw(random, TEMPORARY);
+    return draw(random, SegmentId.Job.REPLIES_TAG);
   }
 
   public static boolean isKeyTable(SegmentId.Job job) {
-    return job.holdsRefusals() && tag(job) != TEMPORARY;
+    return job.holdsRefusals() && !job.holdsReplies();
   }
 
   public static SegmentId segment(SegmentId.Job job, int part) {
