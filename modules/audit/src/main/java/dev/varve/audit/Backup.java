@@ -17,16 +17,19 @@ import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.Frontier;
 import dev.varve.model.merkle.Hash;
 import dev.varve.runtime.Host;
+import dev.varve.segments.SegmentFolder;
 import dev.varve.storage.SegmentId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -85,6 +88,9 @@ public final class Backup {
   private final Turns turns;
   private final AtomicLong ownJobs;
   private final StretchWriter.Sizes sizes;
+
+  /** Inherited tables of refused keys that can no longer be read. */
+  private final Set<KeyTable> lostTables = ConcurrentHashMap.newKeySet();
 
   // These two are used in turns.
   private final ManifestWriter manifests;
@@ -174,8 +180,13 @@ public final class Backup {
           rootOf(source, previous.end().t()).equals(previous.log().tree().root()), previous);
     }
     PieceCopier copier = new PieceCopier(source, pieces, progress);
+    if (previous != null) {
+      DatabaseInfo database = source.catalog().root().database();
+      UnlistedLog.requireNoneOfAParent(previous, database, host, pieces);
+      inherited(previous, database).forEach(table -> checkInherited(table, copier.findings));
+    }
     Set<SegmentId.Job> checked = previous == null ? Set.of() : previous.jobs();
-    BackupTail draft = plusLog(source.outlastCollection(_ -> copy(copier, checked)), goal);
+    BackupTail draft = plusLog(source.outlastCollection(_ -> copy(copier, checked, goal)), goal);
     BackupSource made = new BackupSource(host, draft.contents(), pieces);
     check(made, previous, copier.copied, progress);
     Position end = overtake(draft);
@@ -223,7 +234,7 @@ public final class Backup {
    * it was listed before a catalog that lacks it was read, and this writer was still the only one
    * after that. So the catalogs that a successor reads lack it too.
    */
-  private BackupTail copy(PieceCopier copier, Set<SegmentId.Job> checked) {
+  private BackupTail copy(PieceCopier copier, Set<SegmentId.Job> checked, Position goal) {
     List<SegmentId> listed = pieces.list();
     Set<SegmentId> present = new HashSet<>(listed);
     UnlistedLog.markForks(target, source.catalog().root().database());
@@ -239,6 +250,9 @@ public final class Backup {
     refused.tables().forEach(table -> needed.add(table.job()));
     sweeper.sweep(listed, needed, manifests.expire());
 
+    if (Math.max(goal.t(), catalog.log().lastT()) > heldT) {
+      inTurn(() -> publishRefs(Objects.requireNonNull(published)));
+    }
     // New log is stored in order, so that an interruption leaves no gap.
     List<SegmentId> newLog =
         catalog.log().stretches().stream()
@@ -291,8 +305,21 @@ public final class Backup {
       more =
           !batch.frames().isEmpty() && bytes < SHIPPED_BYTES && end.settledMicros() < startMicros;
     }
-    BackupTail longer = tail.plusLog(this::ownStretch, end, frames::forEach);
-    return new Shipment(publish(plusRefs(longer)), bytes >= SHIPPED_BYTES);
+    BackupTail current = frames.isEmpty() ? plusRefs(tail) : publishRefs(tail);
+    return new Shipment(
+        publish(current.plusLog(this::ownStretch, end, frames::forEach)), bytes >= SHIPPED_BYTES);
+  }
+
+  /** Log counts as soon as it is stored, so what was refused or revoked before it goes first. */
+  private BackupTail publishRefs(BackupTail tail) {
+    BackupTail current = plusRefs(tail);
+    BackupContents before = tail.contents();
+    BackupContents after = current.contents();
+    if (!after.refusals().equals(before.refusals())
+        || !BackedUpAccess.of(after::ref).equals(BackedUpAccess.of(before::ref))) {
+      publish(current);
+    }
+    return current;
   }
 
   /** Adds the refusals and revocations that the cluster has by now. */
@@ -313,16 +340,29 @@ public final class Backup {
         .putInto(plusInherited(tail).plusRefusals(source, pieces, refused));
   }
 
-  /** A salvaged or recovered cluster may have forgotten refusals, so the backup keeps its own. */
   private BackupTail plusInherited(BackupTail tail) {
     DatabaseInfo database = tail.contents().catalog().root().database();
-    return held()
-        .map(held ->
-            source instanceof SalvagedSource || !held.catalog().root().database().equals(database)
-                ? held.refusals()
-                : held.inherited())
-        .map(tail::inheriting)
-        .orElse(tail);
+    return held().map(held -> tail.inheriting(inherited(held, database))).orElse(tail);
+  }
+
+  /** A salvaged or recovered cluster may have forgotten refusals, so the backup keeps its own. */
+  private List<KeyTable> inherited(BackupContents held, DatabaseInfo database) {
+    boolean mayForget =
+        source instanceof SalvagedSource || !held.catalog().root().database().equals(database);
+    return (mayForget ? held.refusals() : held.inherited())
+        .stream().filter(table -> !lostTables.contains(table)).toList();
+  }
+
+  /** Nothing could mend such a table, and it would stop every restore. */
+  private void checkInherited(KeyTable table, Findings findings) {
+    for (SegmentId id : table.segments()) {
+      if (!pieces.isSound(id)) {
+        lostTables.add(table);
+        findings.add(
+            SegmentFolder.fileName(id)
+                + " is missing or damaged. Of its refused keys, only those that the cluster has are kept");
+      }
+    }
   }
 
   /** Publishes a draft, with all that has been shipped meanwhile. */

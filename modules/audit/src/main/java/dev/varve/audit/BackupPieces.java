@@ -74,11 +74,15 @@ final class BackupPieces implements SegmentReader {
     forget(id);
     sound.remove(id);
     byte[] file = new SegmentFile(database, id).encode(blocks);
-    if (!store.putIfAbsent(path(id), file)
-        && inspect(List.of(id)).stream().allMatch(copy -> copy.hash() == null)) {
+    if (!store.putIfAbsent(path(id), file) && !isSound(id)) {
       store.put(path(id), file);
     }
     return Unit.done();
+  }
+
+  /** Fetches the file anew. */
+  boolean isSound(SegmentId id) {
+    return inspect(List.of(id)).stream().anyMatch(copy -> copy.hash() != null);
   }
 
   void delete(SegmentId id) {

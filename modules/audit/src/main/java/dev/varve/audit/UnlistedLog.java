@@ -3,6 +3,7 @@ package dev.varve.audit;
 import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.refusal.RefusalJobs;
 import dev.varve.model.DatabaseInfo;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.storage.SegmentId;
 import java.util.HashSet;
@@ -36,6 +37,24 @@ record UnlistedLog(LogChain chain, List<KeyTable> refusals, @Nullable String gap
           .forks()
           .forEach(
               fork -> store.putIfAbsent(FORKS + "/" + fork.parent() + "-" + fork.t(), new byte[0]));
+    }
+  }
+
+  /**
+   * Throws if a database has lost some of what follows its parent's manifest. A manifest of its own
+   * would make that log pass for its own. Blocks.
+   */
+  static void requireNoneOfAParent(
+      BackupContents listed, DatabaseInfo database, Host host, BackupPieces pieces) {
+    DatabaseInfo.Fork fork = database.forkFrom(listed.catalog().root().database().id());
+    if (fork == null || hasForked(listed, pieces.store)) {
+      return;
+    }
+    long seenT = after(listed, host, pieces).chain.lastSeenT();
+    if (seenT > Math.max(fork.t(), listed.end().t())) {
+      throw VarveException.invalid(
+          "that backup has transactions up to %d, and a recovery has lost those after %d. It stays: back up to a new place"
+              .formatted(seenT, fork.t()));
     }
   }
 

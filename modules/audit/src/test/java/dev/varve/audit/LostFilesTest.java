@@ -98,6 +98,29 @@ class LostFilesTest {
     assertEndsEarly(fork.t(), "after a recovery");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void logIsNotStoredBeforeTheRefusalsAndRevocationsThatItFollows(boolean shipped) {
+    backUp();
+    AccessList revoked = refuseAndRevoke();
+    long t = rig.peer().transact("[{:db/ident :made/later}]").t();
+    rig.settle();
+    MemoryStore killed = new MemoryStore(rig.admin, files);
+    killed.trouble =
+        what -> {
+          if (what.startsWith("put") && open().lastT() == t) {
+            throw new VarveException(ErrorCode.UNAVAILABLE, "killed");
+          }
+        };
+    Backup backup = new Backup(rig.running(), killed);
+    assertThatThrownBy(shipped ? backup::shipLog : () -> backup.update(_ -> {}))
+        .hasMessage("killed");
+
+    assertThat(open().access().list()).isEqualTo(revoked);
+    Rig child = restore(RestorePoint.latest(open()), "child-");
+    assertThat(BackupTest.sendEach(child, 1, 0)).allMatch(told -> told.contains("refused before"));
+  }
+
   @Test
   void logThatARestoreFoundUnlistedOutlastsLaterBackups() {
     rig.stop(Role.INDEXER);
@@ -189,9 +212,7 @@ class LostFilesTest {
   void aSalvageTakesNoRefusalOrRevocationFromAnEarlierBackup() throws IOException {
     rig.settle();
     SimDisk.Image behind = rig.world.disk("storage-3").copy();
-    assertThat(BackupTest.sendEach(rig, 1, 0)).allMatch(told -> told.contains("made/later"));
-    AccessList revoked = new AccessList(List.of(), List.of("leaked read 1"), List.of());
-    rig.world.await(rig.quorum.refs().compareAndSet(AccessList.REF, 0, revoked.encode()));
+    AccessList revoked = refuseAndRevoke();
     backUp();
     rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
     rig.world.disk("storage-1").wipe();
@@ -203,6 +224,17 @@ class LostFilesTest {
     Rig child = restore(RestorePoint.latest(open()), "child-");
     child.peer().transact("[{:db/ident :made/later}]");
     assertThat(BackupTest.sendEach(child, 1, 0)).allMatch(told -> told.contains("refused before"));
+    SegmentId table = open().contents.inherited().getFirst().segments().getFirst();
+    files.remove(BackupPieces.FOLDER + "/" + SegmentFolder.fileName(table));
+    assertThat(Backup.run(rig.stopped(_ -> {}).salvage(), store, _ -> {}).replaced()).hasSize(1);
+    assertThat(Rig.problems(open())).isEmpty();
+  }
+
+  private AccessList refuseAndRevoke() {
+    assertThat(BackupTest.sendEach(rig, 1, 0)).allMatch(told -> told.contains("made/later"));
+    AccessList revoked = new AccessList(List.of(), List.of("leaked read 1"), List.of());
+    rig.world.await(rig.quorum.refs().compareAndSet(AccessList.REF, 0, revoked.encode()));
+    return revoked;
   }
 
   /** Returns where the restored database ends. */

@@ -36,6 +36,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -202,6 +203,28 @@ class RecoveryTest {
       assertThat(end.t()).isEqualTo(lost.t() - 1);
       assertThat(Instants.ofMicros(end.settledMicros())).isBefore(lost.instant());
     }
+  }
+
+  @Test
+  void unlistedLogThatARecoveryLostDoesNotBecomeItsOwn() {
+    Map<String, SimDisk.Image> old = copyDisks();
+    NavigableMap<String, byte[]> files = new TreeMap<>();
+    MemoryStore store = new MemoryStore(rig.admin, files);
+    Backup.run(rig.running(), store, _ -> {});
+    Map<String, byte[]> earlier = Map.copyOf(files);
+    long lostT = rig.write(2).t();
+    new Backup(rig.running(), store).shipLog();
+    files.keySet().removeIf(name -> !name.startsWith(BackupPieces.FOLDER));
+    files.putAll(earlier);
+    recoverOn(old);
+    finish();
+    restart();
+
+    assertThatThrownBy(() -> Backup.run(rig.running(), store, _ -> {}))
+        .hasMessageContaining("back up to a new place");
+    BackupSource backup = BackupSource.of(rig.admin, store);
+    assertThat(backup.catalog().root().database().forks()).isEmpty();
+    assertThat(RestorePoint.latest(backup).end.t()).isEqualTo(lostT);
   }
 
   @Test
