@@ -66,9 +66,12 @@ def test_a_stream_does_not_go_on_with_other_rights(guarded: Cluster) -> None:
     admin.transact([{"claim/number": f"B-{n:05}", "claim/region": "north"} for n in range(20_000)])
     with Proxy(guarded.urls[0]) as proxy:
         ann = connect(guarded, "ann", proxy.url)
-        proxy.faults.append(cut_at(0.5))
+        # A try that times out uses up a fault, so every try is cut until one has given a row.
+        proxy.faults += [cut_at(0.5)] * 100
         rows = ann.datoms("avet", "claim/number")
-        admin.transact([("db/add", next(rows).e, "claim/region", "south")])
+        first = next(rows)
+        proxy.faults.clear()
+        admin.transact([("db/add", first.e, "claim/region", "south")])
         ann.db(sync=True)
         with pytest.raises(varve.ForbiddenError, match="rights have changed"):
             list(rows)
