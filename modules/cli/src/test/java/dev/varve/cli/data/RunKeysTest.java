@@ -52,7 +52,7 @@ class RunKeysTest {
         for (int edit = random.nextInt(3); edit >= 0; edit--) {
           int at = random.nextInt(Math.max(1, input.size()));
           switch (input.size() < 2 ? 0 : random.nextInt(5)) {
-            case 1 -> input.remove(at);
+            case 1 -> input.subList(at, at + 1).clear();
             case 2 -> input.set(at, -Math.abs(input.get(at)));
             case 3 -> Collections.shuffle(input, random);
             default ->
@@ -106,6 +106,16 @@ class RunKeysTest {
     transact(payment("former", 2, "former/2"));
     assertThatThrownBy(() -> run("former", List.of(-1, 2), 2))
         .hasMessageContaining("give it the key \"former/2\"");
+  }
+
+  @Test
+  void aPaymentDoesNotDrawTheKeyThatAnEqualOneWasGiven() {
+    List<Item> items =
+        List.of(
+            new Item("first", 1, false, payment("given", 1, "given/1")),
+            new Item("second", 2, true, payment("given", 1, null)));
+    assertThatThrownBy(new RunKeys("given", items, RunKeysTest::transact)::giveAgain)
+        .hasMessageStartingWith("second: this would get the key");
   }
 
   /** Sends the first so many, and requires them to be saved. */
