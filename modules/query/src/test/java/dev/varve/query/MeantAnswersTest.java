@@ -155,6 +155,18 @@ class MeantAnswersTest {
           ?n | ?x | [(inc ?n) ?y] (or-join [?x ?y] [(ground :all) ?x] [(= ?y ?x)]) | :all | [1 2]
           ?n | [?x ...] | [(inc ?n) ?y] [(number? ?x)] [(= ?y ?x)] | ["a" 2] | [1]
           ?l | | [?c :claim/zip ?z] (label ?z ?l) | | ["0399" "12345"]
+          ?n | ?x | [?c ?a _] [(contains? ?x ?a)] | ["claim/share"] | []
+          ?n | ?x | [?c ?a _] (not [(!= ?a ?x)]) | "claim/share" | []
+          ?n | $t | [$t ?a] [?c ?a _] | [["claim/share"]] | []
+          ?n | ?x | [?c :claim/paid ?p] [(+ ?p 0) ?q] (or-join [?x ?q] [(= ?x :none)] (and [(!= ?x :none)] [(< ?q ?x)])) | "none" | [1 2]
+          ?n | ?x | [?c :claim/key ?k] [(>= ?k ?x)] | ["1"] | [1]
+          ?n | ?x | [?c :claim/key ?k] [(!= ?k ?x)] | ["1" nil] | [1 2]
+          ?n | ?x | [(contains? ?x ?c)] | [[:claim/number 9] [:claim/number 8]] | []
+          ?n | ?x | [(tuple "0399" ?x) ?k] (not [?c :claim/key ?k]) | [:claim/number 9] | [1 2]
+          ?n | | [?c :claim/zip ?z] [(re-find "(0)(x)?" ?z) [_ ?a ?b]] [(= ?a "0")] [(= ?b nil)] | | [2]
+          ?n | | [?c :claim/days _ ?tx] [(tx->t ?tx) ?t] [(max ?t 5) ?u] [(t->tx ?u) ?tx] | | [2]
+          ?n | | [(get-else $ ?c :claim/status false) ?s] [(= ?s false)] | | [2]
+          ?n | ?x | [(get-else $ ?c :claim/zip :none) ?z] [(contains? ?x ?z)] | ["0399" :none] | [2]
           # C217: an attribute and its value may be handed to a rule.
           ?n | ?v | (has ?c :claim/zip ?v) | "12345" | [1]
           """)

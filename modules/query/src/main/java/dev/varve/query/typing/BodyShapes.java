@@ -295,8 +295,10 @@ final class BodyShapes {
   }
 
   /** Which type a caller's text spells is left to the caller, since another body may take it. */
-  private void compare(Clause call, Kind kind, Term left, Shape one, Term right, Shape other) {
+  private void compare(Clause.Call call, Kind kind, Term left, Shape one, Term right, Shape other) {
     excuseEqualInputs(one, other);
+    excuseLaterAttributes(call, one, other);
+    excuseLaterAttributes(call, other, one);
     boolean leftIsPassed =
         tellCaller(left, kind == Kind.ORDER ? Shape.ANYTHING : other.with(Mark.CONVERTED));
     boolean rightIsPassed =
@@ -308,6 +310,20 @@ final class BodyShapes {
             kind,
             leftIsPassed ? one.with(Mark.MORE_INPUTS) : one,
             rightIsPassed ? other.with(Mark.MORE_INPUTS) : other));
+  }
+
+  /** The name of an attribute that the basis lacks has stayed a text, and needs no colon. */
+  private void excuseLaterAttributes(Clause.Call call, Shape names, Shape other) {
+    Db db = other.types().contains(ValueType.REF) ? pass.context.database(call) : null;
+    for (Object name : names.given()) {
+      if (db != null
+          && name instanceof String
+          && !Inputs.isName(name)
+          && Inputs.ifItFits(ValueType.REF, () -> db.attribute(name) == null ? name : null)
+              != null) {
+        pass.excused.add(name);
+      }
+    }
   }
 
   private void excuseEqualInputs(Shape one, Shape other) {

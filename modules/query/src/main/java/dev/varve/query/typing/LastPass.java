@@ -97,9 +97,13 @@ public final class LastPass {
                       site.clause.equals(twin.clause)
                           && site.constant.equals(twin.constant)
                           && meets(twin)))) {
+        String cause =
+            site.kind == Meeting.Kind.ORDER
+                ? "cannot compare " + site.one.label() + " with "
+                : site.one.label() + " is never ";
         throw VarveException.invalid(
-            "%s: %s is never %s: convert one of them first, with a function such as str, keyword, bigdec or entid"
-                .formatted(site.clause, site.one.label(), site.other.label()));
+            "%s: %s%s: convert one of them first, with a function such as str, keyword, bigdec or entid"
+                .formatted(site.clause, cause, site.other.label()));
       }
     }
   }

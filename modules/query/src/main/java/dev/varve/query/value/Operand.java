@@ -35,7 +35,15 @@ public record Operand(@Nullable Object raw, @Nullable Object value, boolean look
   }
 
   public static boolean sameInputs(@Nullable Object left, @Nullable Object right) {
-    return same(new Operand(left, left, false), new Operand(right, right, false), null);
+    return hasValue(left)
+        && hasValue(right)
+        && same(new Operand(left, left, false), new Operand(right, right, false), null);
+  }
+
+  private static boolean hasValue(@Nullable Object input) {
+    return !(input instanceof Number number
+        && Numbers.isFloating(number)
+        && !Double.isFinite(number.doubleValue()));
   }
 
   /** Orders two sides, or throws an invalid error. A name with no entity is before every number. */
