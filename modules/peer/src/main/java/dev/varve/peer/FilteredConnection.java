@@ -25,6 +25,7 @@ import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
 import dev.varve.model.merkle.Checkpoint;
+import dev.varve.runtime.Host;
 import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
@@ -125,7 +126,7 @@ public final class FilteredConnection implements Connection {
   /** An export claims to be complete, so it is given whole or not at all. */
   @Override
   public Export export(Basis basis, ExportRequest request) {
-    return new TimeLimit(peer().host(), basis.timeout()).read(() -> wholeExport(basis, request));
+    return new TimeLimit(host(), basis.timeout()).read(() -> wholeExport(basis, request));
   }
 
   private Export wholeExport(Basis basis, ExportRequest request) {
@@ -200,7 +201,12 @@ public final class FilteredConnection implements Connection {
   }
 
   private TimeLimit limit() {
-    return TimeLimit.usual(peer().host());
+    return TimeLimit.usual(host());
+  }
+
+  /** A server may be given any connection, so reads do not take it for a peer. */
+  private Host host() {
+    return ((PeerDatabase) whole.db(Basis.NEWEST.asOf(0))).host();
   }
 
   private Peer peer() {

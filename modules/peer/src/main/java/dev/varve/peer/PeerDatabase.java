@@ -131,6 +131,10 @@ final class PeerDatabase implements Database {
         false);
   }
 
+  Host host() {
+    return shared.host();
+  }
+
   @Override
   public long t() {
     return db().t();
