@@ -3,12 +3,13 @@ package dev.varve.quorum;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
+import dev.varve.storage.fitness.DiskProbe;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Checks every byte of a node's journal, running or not, and changes nothing. */
+/** Checks every byte of a node's journal and probe, running or not, and changes nothing. */
 public final class LogFiles {
   /** Has a running node do so. */
   public static final Rpc<Unit, Damaged> INSPECT =
@@ -20,7 +21,7 @@ public final class LogFiles {
   private LogFiles() {}
 
   public static Damaged inspect(Disk disk) throws IOException {
-    List<String> damaged = new ArrayList<>();
+    List<String> damaged = new ArrayList<>(DiskProbe.inspect(disk));
     List<Long> files = JournalFormat.files(disk);
     for (long file : files) {
       String path = JournalFormat.path(file);

@@ -7,13 +7,15 @@ import dev.varve.runtime.Unit;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether a node's disk takes writes, by syncing a small file. Thread-safe. */
 public final class DiskProbe {
   private static final String PATH = "probe";
-  private static final byte[] CONTENT = {'\n'};
+  private static final byte[] CONTENT = {0};
   private static final Duration PACE = Duration.ofSeconds(2);
 
   /** A disk that takes longer over one sync counts as hung. */
@@ -40,6 +42,22 @@ public final class DiskProbe {
           probe.loop.every(PACE, probe::begin);
           return probe;
         });
+  }
+
+  /**
+   * Returns a sentence if the probe's file is damaged. A crash leaves it whole, empty or absent.
+   */
+  public static List<String> inspect(Disk disk) {
+    try {
+      byte[] found = disk.readAllUncached(PATH);
+      return found.length == 0 || Arrays.equals(found, CONTENT)
+          ? List.of()
+          : List.of(PATH + " is damaged");
+    } catch (NoSuchFileException absent) {
+      return List.of();
+    } catch (IOException e) {
+      return List.of(PATH + " cannot be read: " + e);
+    }
   }
 
   /** Returns why the disk takes no writes, or null if it has just taken one. */
