@@ -520,6 +520,10 @@ final class Applier implements AutoCloseable {
         requireNoOldPeers(outcome.frame());
         requireNoOldNodes(attempt, outcome.frame());
       }
+    } catch (NotPrepared e) {
+      // What its next preparation refuses will stand, so that must see the transactions it names.
+      requireNonePending(attempt);
+      throw e;
     } catch (VarveException e) {
       if (!Verdicts.isVerdict(e)) {
         throw e;

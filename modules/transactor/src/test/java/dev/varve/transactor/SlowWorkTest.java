@@ -16,6 +16,8 @@ import dev.varve.peer.imports.Importer;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimHost;
+import dev.varve.simhost.SimNetwork;
+import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -98,6 +100,32 @@ class SlowWorkTest {
     client.send("mend", Scripted.call(_ -> work(1)) + MEND);
     assertThat(rig.outcome(client.send("k", OneOfferTest.after("mend") + endlessUntilMended())))
         .isEqualTo("t=4");
+  }
+
+  @Test
+  void norForARefusalFromBeforeAFirstThatWasHeldUp() {
+    rig.world.await(client.send("hello", ""));
+    int[] offers = {0};
+    SimNetwork.Trap held =
+        rig.world
+            .network()
+            .hold(SimNetwork.requests(TxProtocol.SEND.name()).and(_ -> ++offers[0] == 1));
+    client.send("mend", MEND);
+    String guarded =
+        Scripted.call(db -> {
+          long t = db.t();
+          work(1);
+          if (Scripted.count(db) == 0) {
+            throw new IllegalStateException("not mended at " + t);
+          }
+          return List.of();
+        });
+    CompletableFuture<TxResult> second = client.send("k", OneOfferTest.after("mend") + guarded);
+    rig.run(500);
+    rig.a.commit("other", "");
+    rig.run(1000);
+    held.close();
+    assertThat(rig.outcome(second)).isEqualTo("t=6");
   }
 
   @Test
