@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.runtime.Role;
 import java.io.BufferedReader;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -23,7 +24,7 @@ class TakenPortTest {
       // A new cluster's peer starts only once storage runs and the database has been created.
       assertThat(notes.lines().anyMatch(line -> line.startsWith("Starting the nodes"))).isTrue();
       int chosen = dir.nodes(Role.PEER).getFirst().http().port();
-      other.bind(new InetSocketAddress("127.0.0.1", chosen));
+      other.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), chosen));
 
       List<String> said = notes.lines().toList();
       assertThat(up.waitFor()).as("%s", said).isZero();
