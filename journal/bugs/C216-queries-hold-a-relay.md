@@ -20,4 +20,4 @@ Steps were counted above the filter that drops later facts. And the relay worked
 
 ## Cost
 
-A scan counts a quarter more steps, so a relay hands it back somewhat sooner.
+A row that a scan yields counts one more step, so a relay hands a scan back sooner. A first version counted a step for four rows, and the relay still ran a scan of 200,000.

@@ -12,7 +12,7 @@ Only the query's text told whether a variable was a transaction. [W155](W155-val
 
 ## Fix
 
-Where an entity of unknown kind is compared with a number, the row tells: a transaction's id is in a range of its own (`TxArithmetic.ordering`). The number is then a t, unless it is the id that some record has had, as in paging by id. A number that is both is `invalid`, with the remedy. No range of an index is cut by such a bound.
+Where an entity of unknown kind is compared with a number, the row tells: a transaction's id is in a range of its own (`TxArithmetic.ofUnknownKind`). The number is then a t, unless it is the id that some record has had, as in paging by id. A number that is both is `invalid`, with the remedy. No range of an index is cut by such a bound.
 
 ## What was tried or rejected
 

@@ -117,7 +117,9 @@ class MeantAnswersTest {
           ?n | | [?tx :audit/note ?n] [(dec ?tx) ?before] [(>= ?before 4)] | | [2]
           ?n | | [?c :claim/bookedIn ?tx] [_ :claim/number ?t] [(< ?tx ?t)] | | []
           ?n | | [?c :claim/bookedIn ?tx] [?c :claim/days ?t] [(< ?tx ?t)] | | [1 2]
-          ?n | | [?tx :audit/note ?n] [(< ?tx 1000000000)] | | [1 2]
+          ?n | | [?tx :audit/note ?n] [(< ?tx 1000000000)] | | invalid
+          ?n | | [?tx :audit/note ?n] [(entid $ 1000000000) ?id] [(> ?tx ?id)] | | [1 2]
+          ?n | ?next | [?tx :audit/note ?n] [(>= ?tx ?next)] | 1048577 | [1 2]
           ?n | | [?tx :audit/note ?n] [(> ?tx ?c)] | | [1 2]
           ?n | ?last | [?tx :audit/note ?n] [(> ?tx ?last)] | 1048576 | [1 2]
           ?n | ?last | [(> ?c ?last)] | 1048576 | [2]
@@ -167,6 +169,14 @@ class MeantAnswersTest {
           ?n | | [?c :claim/days _ ?tx] [(tx->t ?tx) ?t] [(max ?t 5) ?u] [(t->tx ?u) ?tx] | | [2]
           ?n | | [(get-else $ ?c :claim/status false) ?s] [(= ?s false)] | | [2]
           ?n | ?x | [(get-else $ ?c :claim/zip :none) ?z] [(contains? ?x ?z)] | ["0399" :none] | [2]
+          ?n | ?x | [?c :claim/at ?at] [(date ?at "UTC") ?y] (or-join [?x ?y] [(clojure.string/blank? ?x)] [(= ?y ?x)]) | "2024-03-01" | [1]
+          ?n | ?x | [?c :claim/at ?at] [(date ?at "UTC") ?y] (or-join [?x ?y] [(clojure.string/blank? ?x)] [(= ?y ?x)]) | "" | [1 2]
+          ?n | ?x | [?c :claim/at ?at] [(year ?at "UTC") ?y] (or-join [?x ?y] [(empty? ?x)] [(= ?y ?x)]) | "" | [1 2]
+          ?n | ?x | [?c :claim/at ?at] [(year ?at "UTC") ?y] (or-join [?x ?y] [(not ?x)] [(= ?y ?x)]) | false | [1 2]
+          ?n | ?x | [?c :claim/at ?at] [(year ?at "UTC") ?y] (or-join [?x ?y] [(contains? ?x "all")] [(contains? ?x ?y)]) | ["all"] | [1 2]
+          ?n | ?x | [?c :claim/at ?at] [(date ?at "UTC") ?y] (or-join [?x ?y] (and [(string? ?x)] [(= ?y ?x)])) | "2024-03-01" | [1]
+          # W223: nor does a not change a number that went through min.
+          ?x | ?k | [?c :claim/reserve ?r] [(min ?r ?k) ?d] [(/ ?d 8) ?x] (not [?c :claim/paid ?k]) | 20 | [2]
           # C217: an attribute and its value may be handed to a rule.
           ?n | ?v | (has ?c :claim/zip ?v) | "12345" | [1]
           """)

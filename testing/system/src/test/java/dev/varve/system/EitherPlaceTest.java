@@ -43,7 +43,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A peer whose queries run in a relay is told just what a peer without relays is. */
 class EitherPlaceTest {
   /** The checksum of the generated queries' answers, for each {@link QueryProtocol#ENGINE}. */
-  private static final List<Long> ANSWERS = List.of(922711633L, 922711633L, 725086546L, 725086546L);
+  private static final List<Long> ANSWERS =
+      List.of(922711633L, 922711633L, 725086546L, 725086546L, 725086546L);
 
   private static final int CLAIMS = 40;
   private static final String SCHEMA =

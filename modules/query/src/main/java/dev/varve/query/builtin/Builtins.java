@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -106,8 +107,14 @@ public final class Builtins {
     return OF_DATES.contains(function.name());
   }
 
-  public static boolean testsType(Builtin function) {
-    return TYPE_TESTS.contains(function.name());
+  /** Returns the inputs that a test tells apart from the others, or null for any other function. */
+  public static @Nullable Predicate<Object> testsFor(Builtin function) {
+    return switch (function.name()) {
+      case "clojure.string/blank?", "empty?" ->
+          input -> input instanceof String text && text.isBlank();
+      case "not", "true?", "false?" -> Boolean.class::isInstance;
+      default -> TYPE_TESTS.contains(function.name()) ? unused -> true : null;
+    };
   }
 
   public static boolean isTrue(@Nullable Object result) {

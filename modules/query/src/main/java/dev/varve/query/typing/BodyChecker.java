@@ -22,6 +22,7 @@ import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Numbers;
 import dev.varve.query.value.Term;
 import dev.varve.query.value.Type;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -429,6 +430,10 @@ final class BodyChecker {
         List.of("operand", calculates),
         (context, value) -> {
           Object meant = meaning.apply(context, value);
+          if (value instanceof String && meant instanceof LocalDate && !calculates) {
+            // The functions of dates read a text too.
+            return value;
+          }
           Object own =
               meant instanceof Number
                       && value instanceof String text

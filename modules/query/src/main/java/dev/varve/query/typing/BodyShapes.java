@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Finds the shape of each variable of one body, and where two meet, for the {@link LastPass}. */
 final class BodyShapes {
@@ -186,9 +187,10 @@ final class BodyShapes {
         }
       }
     }
-    if (Builtins.testsType(call.function())) {
+    Predicate<Object> test = Builtins.testsFor(call.function());
+    if (test != null) {
       tellCaller(terms.getFirst(), Shape.ANYTHING);
-      pass.excused.addAll(args.getFirst().given());
+      args.getFirst().given().stream().filter(test).forEach(pass.excused::add);
     }
     if (call.binding() == null) {
       return;

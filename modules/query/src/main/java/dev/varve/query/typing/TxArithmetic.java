@@ -113,7 +113,7 @@ public final class TxArithmetic {
             (sides.get(i) instanceof Operand given
                     && Inputs.isName(given.raw())
                     && value instanceof Long)
-                || (orders && value instanceof Long id && Ids.isOrdinary(id) && isOnlyAnId(db, id));
+                || (orders && value instanceof Long id && Ids.isOrdinary(id) && boundsIds(db, id));
         Object read = isEntity ? value : entities(value, looksUp && i == 0);
         if (!read.equals(value)) {
           sides.set(i, read);
@@ -130,13 +130,30 @@ public final class TxArithmetic {
     });
   }
 
+  /**
+   * Past the basis, a number that is neither a record's id nor the next could be meant either way.
+   */
+  private static boolean boundsIds(Db db, long bound) {
+    if (isOnlyAnId(db, bound) || (bound - 1 > db.t() && isOnlyAnId(db, bound - 1))) {
+      return true;
+    }
+    if (bound > db.t()) {
+      throw ambiguous(bound);
+    }
+    return false;
+  }
+
+  private static VarveException ambiguous(long number) {
+    return VarveException.invalid(
+        number
+            + " may be a transaction's number or an entity's id: call tx->t on the other side, or entid on this one");
+  }
+
   /** Tells whether some entity has had an id. It refuses one that is a transaction's number too. */
   private static boolean isOnlyAnId(Db db, long id) {
     boolean isId = db.history(Scan.entity(id, Scan.ANY), -1).hasNext();
     if (isId && id <= db.t()) {
-      throw VarveException.invalid(
-          id
-              + " is both a transaction's number and an entity's id: call tx->t on the other side, or entid on this one");
+      throw ambiguous(id);
     }
     return isId;
   }

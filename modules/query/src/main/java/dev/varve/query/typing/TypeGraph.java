@@ -349,7 +349,11 @@ final class TypeGraph {
         && (stored.isEmpty()
             ? part.met().stream().anyMatch(met -> met.type().readsText())
             : stored.stream().anyMatch(met -> met.type().isWhole() && !met.compared())
-                || stored.stream().allMatch(met -> met.type().isNumber() && met.inRule()));
+                || stored.stream().anyMatch(met -> met.type().valueType() == ValueType.DATE)
+                || (stored.stream().anyMatch(Met::inRule)
+                    && stored.stream()
+                        .allMatch(
+                            met -> met.type().isNumber() && (met.inRule() || met.compared()))));
   }
 
   /** Tells whether a number meets attributes only inside rules, and need not match any of them. */

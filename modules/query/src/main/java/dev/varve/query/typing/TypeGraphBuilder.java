@@ -309,19 +309,21 @@ final class TypeGraphBuilder {
 
   private void noteArguments(Clause.Call call, List<Node> args) {
     String name = call.function().name();
-    if (Builtins.testsType(call.function())) {
-      args.getFirst().testedFor = unused -> true;
+    Predicate<Object> test = Builtins.testsFor(call.function());
+    if (test != null) {
+      addTest(args.getFirst(), test);
     } else if (name.equals("=") || name.equals("!=") || name.equals("contains?")) {
       for (int i = 0; i < 2; i++) {
         if (call.args().get(i) instanceof Term.Constant(Object value)) {
           noteTest(
-              args.get(1 - i),
+              name.equals("contains?") && i == 1 ? part(args.getFirst(), ITEM) : args.get(1 - i),
               name.equals("contains?") && value instanceof Collection<?> all
                   ? all
                   : List.of(value));
         }
       }
-    } else if (CallChecker.takesOperands(call)) {
+    }
+    if (CallChecker.takesOperands(call)) {
       args.forEach(arg -> arg.isOperand = true);
     }
     if (name.equals("inst-ms") || (Builtins.isOfDates(call.function()) && args.size() == 2)) {
@@ -337,9 +339,13 @@ final class TypeGraphBuilder {
         input -> constants.stream().anyMatch(one -> Operand.sameInputs(input, one));
     onceDrawn.add(() -> {
       if (graph.isInput(value, List.of(), context.budget())) {
-        value.testedFor = value.testedFor == null ? test : value.testedFor.or(test);
+        addTest(value, test);
       }
     });
+  }
+
+  private static void addTest(Node value, Predicate<Object> test) {
+    value.testedFor = value.testedFor == null ? test : value.testedFor.or(test);
   }
 
   /**

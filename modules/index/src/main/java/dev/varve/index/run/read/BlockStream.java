@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Blocks tile their extent, so the stream checks that what it got covers what it asked for.
  */
 public final class BlockStream {
-  private static final int ROWS_PER_STEP = 4;
+
   public static final int FIRST_READ_BYTES = 32 << 10;
   static final int LARGEST_READ_BYTES = 256 << 10;
   private static final int AROUND_BYTES = 16 << 10;
@@ -259,7 +259,7 @@ public final class BlockStream {
    */
   private @Nullable Block nextAfter(DatomRows passed) {
     if (room != null) {
-      fetcher.host.countWork(Math.ceilDiv(passed.size, ROWS_PER_STEP));
+      fetcher.host.countWork(passed.size);
     }
     return next();
   }
