@@ -10,8 +10,10 @@ import dev.varve.query.ast.Steering;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries whose meaning is clear get that answer by any plan, and mistakes are refused. */
 class MeantAnswersTest {
@@ -197,5 +199,26 @@ class MeantAnswersTest {
         assertThat(e.code().label()).as("%s: %s", where, e.getMessage()).isEqualTo(answer);
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C248: an empty text is ordered against a day, though another branch takes it",
+      withExceptions = AssertionError.class)
+  void anEmptyTextSwitchesOffAFirstDay() {
+    eachHasItsAnswerByAnyPlan(
+        "?n",
+        "?x",
+        "[?c :claim/at ?at] [(date ?at \"UTC\") ?d] (or-join [?d ?x] [(= ?x \"\")] [(>= ?d ?x)])",
+        "\"\"",
+        "[1 2]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W224: the id of an attribute is read as a t beside a transaction",
+      withExceptions = AssertionError.class)
+  void pagingFromTheIdOfAnAttributeKeepsTransactions() {
+    eachHasItsAnswerByAnyPlan("?n", "?last", "[?e :audit/note ?n] [(> ?e ?last)]", "130", "[1 2]");
   }
 }
