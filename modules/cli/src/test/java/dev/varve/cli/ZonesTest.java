@@ -101,7 +101,8 @@ class ZonesTest {
 
   @Test
   void keepersStayInThreeZonesApartFromTheLog() throws IOException, InterruptedException {
-    String layout = "--storage=H@a,H@b,H@c --segments=H@a,H@b,H@c --transactors=H@a --indexers=H@a";
+    String layout =
+        "--storage=H@a,H@b,H@c --segments=H@a,H@b,H@c --transactors=H@a,H@b --indexers=H@a,H@b";
     ok("init", (layout + " --peers=H@a --port=0").replace("H", "127.0.0.1"));
     try {
       new Shell(home).ok("up");
