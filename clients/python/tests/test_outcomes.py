@@ -94,6 +94,16 @@ def test_a_foreign_reply_is_no_verdict(
     check_outcome(cluster.connect(proxy.url, retry_for=0), connection, claim, key)
 
 
+def test_an_unanswered_inquiry_gives_the_key(
+    cluster: Cluster, connection: Connection, proxy: Proxy, claim: Entity
+) -> None:
+    key = refused_key(connection, claim)
+    proxy.faults += [pass_on] + [replace_with(error(504, b'"unknown-outcome"'), False)] * 3
+    with pytest.raises(varve.UnknownOutcomeError) as raised:
+        cluster.connect(proxy.url, retry_for=0).transact(note(claim), key=key)
+    assert raised.value.key == key
+
+
 def provider_is_down() -> str:
     raise ConnectionRefusedError("the provider is down")
 

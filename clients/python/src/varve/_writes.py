@@ -28,7 +28,7 @@ class Write:
             reply = self._settle()
             return TxResult(reply["t"], self._request.bookmark(reply), reply["instant"], reply["tempids"], key)
         except BaseException as error:
-            if not self._in_doubt:
+            if not self._in_doubt and not isinstance(error, UnknownOutcomeError):
                 raise
             advice = f"the transaction may have been saved, so send it again with key={key!r}"
             if not isinstance(error, Exception):
