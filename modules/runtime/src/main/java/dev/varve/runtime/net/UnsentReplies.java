@@ -16,7 +16,31 @@ final class UnsentReplies {
   /** A caller that takes longer over one reply is cut off, once others need the room. */
   static final Duration PATIENCE = Duration.ofSeconds(10);
 
-  private record Reply(ChannelPromise sent, int bytes, long sinceNs) {}
+  /** So is one that takes nothing for this long, which leaves their reads time to succeed. */
+  static final Duration STALL = Duration.ofSeconds(1);
+
+  private static final class Reply {
+    final ChannelPromise sent;
+    final int bytes;
+    final long sinceNs;
+    private long backlogBytes = -1;
+    private long movedNs;
+
+    Reply(ChannelPromise sent, int bytes, long sinceNs) {
+      this.sent = sent;
+      this.bytes = bytes;
+      this.sinceNs = sinceNs;
+    }
+
+    synchronized boolean isOverdue(long atNs) {
+      long backlog = sent.channel().bytesBeforeWritable();
+      if (backlog != backlogBytes) {
+        backlogBytes = backlog;
+        movedNs = atNs;
+      }
+      return atNs - movedNs > STALL.toNanos() || atNs - sinceNs > PATIENCE.toNanos();
+    }
+  }
 
   private final long budgetBytes;
   private final LongSupplier nowNs;
@@ -35,7 +59,7 @@ final class UnsentReplies {
     Reply reply = new Reply(channel.newPromise(), bytes, nowNs.getAsLong());
     List<Reply> inTheWay = add(reply);
     for (Reply other : inTheWay) {
-      if (reply.sinceNs - other.sinceNs > PATIENCE.toNanos()) {
+      if (other.isOverdue(reply.sinceNs)) {
         other.sent.channel().close();
       }
     }
@@ -45,7 +69,7 @@ final class UnsentReplies {
   /** Counts a reply, or returns those that leave no room for it. One alone always fits. */
   private synchronized List<Reply> add(Reply reply) {
     if (!waiting.isEmpty()
-        && waiting.stream().mapToLong(Reply::bytes).sum() + reply.bytes > budgetBytes) {
+        && waiting.stream().mapToLong(other -> other.bytes).sum() + reply.bytes > budgetBytes) {
       return List.copyOf(waiting);
     }
     waiting.add(reply);

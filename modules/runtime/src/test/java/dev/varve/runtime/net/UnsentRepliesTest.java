@@ -48,6 +48,18 @@ class UnsentRepliesTest {
     assertThat(second.isOpen()).isTrue();
   }
 
+  @Test
+  void aPausedCallerMakesWayWellWithinAReadsTime() {
+    assertThat(fits(first, 2 * LARGE_BYTES)).isTrue();
+    assertThat(fits(second, 2 * LARGE_BYTES)).isFalse();
+    assertThat(first.isOpen()).isTrue();
+    nowNs.set(UnsentReplies.STALL.toNanos() + 1);
+
+    assertThat(fits(second, 2 * LARGE_BYTES)).isFalse();
+
+    assertThat(first.isOpen()).isFalse();
+  }
+
   private boolean fits(Channel channel, int bytes) {
     return unsent.admit(channel, bytes) != null;
   }
