@@ -11,3 +11,5 @@ Found by a model that tested storage.
 **Test.** `SickKeeperTest`, for each of the three faults.
 
 **Cost.** One call to each keeper whenever a stretch lacks a copy. A sick keeper of 0.5.0 still passes for fit.
+
+It was [timed together with the other fixes](../cost-of-the-fixes.md).

@@ -21,3 +21,5 @@ Steps were counted above the filter that drops later facts. And the relay worked
 ## Cost
 
 A row that a scan yields counts one more step, so a relay hands a scan back sooner. A first version counted a step for four rows, and the relay still ran a scan of 200,000.
+
+It was [timed together with the other fixes](../cost-of-the-fixes.md).

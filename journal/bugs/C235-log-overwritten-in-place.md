@@ -11,3 +11,5 @@ Found by a model that tested the core.
 **Test.** `DiskTest.aLogThatIsOverwrittenInPlaceAcknowledgesNothingMore`.
 
 **Cost.** Two `fstat` calls for each sync of the journal.
+
+It was [timed together with the other fixes](../cost-of-the-fixes.md).

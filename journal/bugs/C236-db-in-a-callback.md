@@ -23,3 +23,5 @@ One more hand-over between threads for each asynchronous write, HTTP's included.
 ## Tests
 
 `ChainTest.aCallbackMayReadTheDatabaseWithItsTransaction`.
+
+It was [timed together with the other fixes](../cost-of-the-fixes.md).

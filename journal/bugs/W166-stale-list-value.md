@@ -25,3 +25,5 @@ Keeping no entry for an absent family leaves a second race: `LongTable.get` take
 ## Cost
 
 Speed. When the cache was added, a worklist of unchanging claims cost the relay about 890 µs without it and 510 with it ([queries in relays](../queries-in-relays.md)). That was not timed again. The relay gets back 1/32 of its heap.
+
+It was [timed together with the other fixes](../cost-of-the-fixes.md).

@@ -23,3 +23,5 @@ The writer checks an admin's token only once the key is known to be unsaved and 
 ## Tests
 
 `OneOfferTest.anExpiredTokenRefusesNoSavedKeyAndSettlesNoOther`.
+
+It was [timed together with the other fixes](../cost-of-the-fixes.md).

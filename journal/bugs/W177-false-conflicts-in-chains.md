@@ -23,3 +23,5 @@ A peer walks each request for named keys. The links behind a refused one are off
 ## Tests
 
 The tests of chains in `OneOfferTest`, and `RandomOffersTest`.
+
+It was [timed together with the other fixes](../cost-of-the-fixes.md).

@@ -23,3 +23,5 @@ In an import or a chain, a function that truly overruns may do so twice.
 ## Tests
 
 `SlowWorkTest`. `FunctionTest.resendsThatWaitedForAnOverrunDoNotEachRunItAgain` raised the attempt with each resend, and so pinned the bug. It now keeps the number.
+
+It was [timed together with the other fixes](../cost-of-the-fixes.md).

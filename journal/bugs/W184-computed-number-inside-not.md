@@ -21,3 +21,5 @@ Every conversion that may leave a value as it is first reads a double by value (
 ## Cost
 
 A double that is given beside a variable attribute now also finds the equal long or decimal.
+
+It was [timed together with the other fixes](../cost-of-the-fixes.md).

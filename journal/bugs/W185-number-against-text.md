@@ -21,3 +21,5 @@ A number is excused only where it meets numbers. The [last pass](../last-pass.md
 ## Cost
 
 Such queries are `invalid`.
+
+It was [timed together with the other fixes](../cost-of-the-fixes.md).

@@ -21,3 +21,5 @@ Both places are booleans. The [last pass](../last-pass.md) knows each tuple's le
 ## Cost
 
 Such queries are `invalid`.
+
+It was [timed together with the other fixes](../cost-of-the-fixes.md).

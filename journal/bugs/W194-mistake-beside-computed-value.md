@@ -21,3 +21,5 @@ A computed type counts as a stored one does, and the special case is deleted. A 
 ## Cost
 
 Such queries are `invalid`.
+
+It was [timed together with the other fixes](../cost-of-the-fixes.md).

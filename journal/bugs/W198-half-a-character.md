@@ -21,3 +21,5 @@ The key of such a text now sorts where `Values.compare` puts it, which also mend
 ## Cost
 
 One more pass over each text that becomes a key or a probe. No stored key changes.
+
+It was [timed together with the other fixes](../cost-of-the-fixes.md).

@@ -30,3 +30,5 @@ One more read of the file, of 2 KB, for each history that a peer copies. Four by
 ## Tests
 
 `SharedFileTest.aFileThatIsPutBackGivesNoOldAnswer` and `aRelayFindsOldBucketsBehindItsOwnHeader`. Both gave an old reserve before the fix.
+
+It was [timed together with the other fixes](../cost-of-the-fixes.md).

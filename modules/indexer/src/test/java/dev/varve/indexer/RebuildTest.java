@@ -248,7 +248,7 @@ class RebuildTest {
 
   @Test
   @ExpectedToFail(
-      value = "H16: the copy of the schema stops at 512 KiB",
+      value = "C252: the copy of the schema stops at 512 KiB",
       withExceptions = AssertionError.class)
   void anIndexerThatHasJustStartedNeedsNoOldRunForALargeSchema() {
     Rig rig = new Rig(1, false);

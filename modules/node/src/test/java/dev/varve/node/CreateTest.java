@@ -39,7 +39,7 @@ class CreateTest {
 
   @Test
   @ExpectedToFail(
-      value = "D6: the identity comes from the cluster file alone",
+      value = "W225: the identity comes from the cluster file alone",
       withExceptions = AssertionError.class)
   void aSecondCreationOnEmptiedNodesHasAnotherIdentity() {
     assertThat(createdIn(new SimWorld(1))).isNotEqualTo(createdIn(new SimWorld(2)));

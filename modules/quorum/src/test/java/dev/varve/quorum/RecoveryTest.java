@@ -182,7 +182,7 @@ class RecoveryTest {
 
   @Test
   @ExpectedToFail(
-      value = "H11: a client waits for a recovery that no member saved",
+      value = "C251: a client waits for a recovery that no member saved",
       withExceptions = AssertionError.class)
   void aClientThatHeardOfAnUnsavedRecoveryGoesOnOnceTheMemberIsBack() {
     QuorumClient client = recoverUnsaved();

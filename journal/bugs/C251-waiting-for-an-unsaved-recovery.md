@@ -1,4 +1,4 @@
-# H11: a process waits for a recovery that no member saved
+# C251: a process waits for a recovery that no member saved
 
 Open. Admitted in the journal, and listed by a model that read it.
 

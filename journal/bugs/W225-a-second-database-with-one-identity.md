@@ -1,4 +1,4 @@
-# D6: `create` from an early image makes a second database with the same identity
+# W225: `create` from an early image makes a second database with the same identity
 
 Open. Admitted in the manual, and listed by a model that read it.
 

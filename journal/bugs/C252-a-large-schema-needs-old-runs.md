@@ -1,4 +1,4 @@
-# H16: with a very large schema, a new indexer must open old runs
+# C252: with a very large schema, a new indexer must open old runs
 
 Open. Admitted in the manual, and listed by a model that read it.
 

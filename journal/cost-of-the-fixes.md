@@ -1,0 +1,31 @@
+# What the fixes since 0.5.0 cost
+
+Each comparison alternated e433ccbf and the candidate three times, on a machine of 32 cores that ran nothing else:
+
+```sh
+VARVE_JAVA_OPTS=-XX:MaxRAM=12g bin/bench run --facts 5000000 --peers 8 --writes 3000 --reads 1280 --warmup 35 --seconds 20
+```
+
+The peers read their relay's file, and there is no policy. No timed call failed, and no answer was wrong. The figures are the lowest and highest of the three runs.
+
+| | e433ccbf | 2587ab6e |
+| --- | --- | --- |
+| Whole claim, median, ms | 0.42 to 0.43 | 0.44 to 0.45 |
+| Whole claim, p99 | 3.42 to 3.87 | 3.55 to 3.90 |
+| Worklist, median | 1.87 to 2.02 | 2.19 to 2.26 |
+| Totals, median | 1.22 to 1.31 | 1.39 to 1.46 |
+| History, median | 1.26 to 1.29 | 1.26 to 1.38 |
+| Commit, median | 2.30 to 2.40 | 2.50 to 2.66 |
+| Commit, p99 | 8.10 to 8.77 | 8.13 to 9.02 |
+| Reads of the file for each read | 5.53 to 5.58 | 6.73 to 6.77 |
+
+So the medians rose by about 5% for a claim, 12% for worklists and totals, and 7% for a commit. The p99s overlap.
+
+An earlier comparison, of 2b998b7a, had the fixes of W166 and W210 and the single offer of a write, but not the last pass over a query's types.
+There the worklist's median rose from 2.02 to 2.14 ms, within the baseline's range of 1.97 to 2.19. A claim's was 0.43 and 0.44 ms, and a commit's 2.54 on both.
+The baseline's commits thus differ between the two machines by about as much as the cost above.
+
+## Not measured
+
+No fix was timed by itself. Nor were the main job with 75 peers, the greatest rate of commits, imports, HTTP calls or peers on Java 21.
+Reads under a policy have only [rough figures](rights-one-rule.md), which show a far larger cost. The figures of docs/performance.md are those of 0.5.0.
