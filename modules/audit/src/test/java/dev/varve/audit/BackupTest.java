@@ -28,12 +28,14 @@ import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
 import dev.varve.storage.SegmentId;
+import dev.varve.storage.access.AccessList;
 import dev.varve.storage.segment.SegmentClient;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.tx.protocol.TxProtocol;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -323,15 +325,25 @@ class BackupTest {
     assertThat(Rig.problems(open("b"))).isEmpty();
   }
 
-  @Test
-  void aPowerLossAtAnyMomentLeavesTheOldBackupOrTheNew() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPowerLossAtAnyMomentLeavesTheOldBackupOrTheNew(boolean refusesAndRevokes)
+      throws IOException {
     long oldT = backUp(rig, "b").end().t();
     SimDisk.Image old = world.disk("b").copy();
+    AccessList revoked = new AccessList(List.of(), List.of("leaked read 1"), List.of());
+    if (refusesAndRevokes) {
+      assertThat(sendEach(rig, 1, 0)).allMatch(told -> told.contains("made/later"));
+      assertThat(world.await(rig.quorum.refs().compareAndSet(AccessList.REF, 0, revoked.encode())))
+          .isTrue();
+      rig.peer().transact("[{:db/ident :made/later}]");
+    }
     rig.write(25);
     rig.settle();
     rig.stop(Role.INDEXER);
     long newT = rig.write(2).t();
     Set<Long> outcomes = new TreeSet<>();
+    Map<List<Object>, SimDisk.Image> distinct = new LinkedHashMap<>();
     for (long micros = 0; !outcomes.contains(newT); micros += 1500) {
       SimHost host = world.host("b", Role.ADMIN);
       world.disk("b").restore(old);
@@ -345,10 +357,28 @@ class BackupTest {
       assertThat(Rig.problems(open("b"))).as("after %d us", micros).isEmpty();
       long listedT = open("b").contents.end().t();
       outcomes.add(listedT);
-      assertThat(RestorePoint.latest(open("b")).end.t()).isBetween(listedT, newT);
+      BackupSource left = open("b");
+      long endT = RestorePoint.latest(left).end.t();
+      assertThat(endT).isBetween(listedT, newT);
+      distinct.putIfAbsent(
+          List.of(listedT, endT, left.refusalTables(), left.access()), world.disk("b").copy());
       assertThat(backUp(rig, "b").end().t()).isEqualTo(newT);
     }
     assertThat(outcomes).containsExactly(oldT, newT);
+
+    for (SimDisk.Image image : distinct.values()) {
+      world.disk("b").restore(image);
+      BackupSource left = open("b");
+      RestorePoint point = RestorePoint.latest(left);
+      Rig child = restore(point, world.elapsed() + "-");
+      assertThat(child.peer().db().t()).isEqualTo(point.end.t());
+      assertSamePast(rig, child, point.end.t());
+      if (refusesAndRevokes && point.end.t() > oldT) {
+        assertThat(left.access().list()).isEqualTo(revoked);
+        assertThat(sendEach(child, 1, 0)).allMatch(told -> told.contains("refused before"));
+      }
+      child.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    }
   }
 
   @Test

@@ -10,9 +10,11 @@ import dev.varve.api.Database;
 import dev.varve.api.Fact;
 import dev.varve.api.HistoryRequest;
 import dev.varve.api.Query;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import java.nio.file.Path;
 import java.util.List;
@@ -130,6 +132,17 @@ class EmptyAnswersTest {
 
     assertThat(db.query("[:find [?l ...] :in $ % :where " + clauses + "]", RULES))
         .isEqualTo(Edn.parse(answer));
+  }
+
+  @Test
+  void anUnknownIdentInOneBranchIsAnError() {
+    String query =
+        "[:find [?l ...] :where (or [(ground :kind/hail) ?k] [(ground [:kind/wind]) [?k ...]]) [?k :kind/label ?l]]";
+
+    assertThatThrownBy(() -> varve.db().query(query))
+        .isInstanceOfSatisfying(
+            VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.INVALID))
+        .hasMessageContaining(":kind/wind");
   }
 
   @Test

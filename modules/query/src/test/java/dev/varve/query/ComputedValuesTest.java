@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.DbConfig;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import dev.varve.query.ast.Steering;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +25,7 @@ class ComputedValuesTest {
        [(far ?c ?p) [?c :claim/adjuster ?m] (above ?m ?p)] [(direct ?c ?p) (above ?c ?p) (not (far ?c ?p))]
        [(cited ?c ?k) (inherits ?c ?k)] [(cited ?c ?k) [?c :db/doc ?k]]
        [(inherits ?c ?k) [?c :claim/adjuster ?m] (cited ?m ?k)] [(only ?c ?k) (cited ?c ?k) (inherits ?c ?k)]
+       [(label ?k) [_ :claim/number ?t] [(str ?t) ?k]]
        [(key ?c ?k) [?c :claim/adjuster ?k]] [(key ?c ?k) [?c :db/doc ?d] [(tuple ?d 1) ?k]]
        [(chain ?c ?k) [?c :claim/adjuster ?k]] [(chain ?c ?k) (chain ?p ?k) [?p :claim/adjuster ?c]]]
       """;
@@ -115,6 +119,16 @@ class ComputedValuesTest {
           """)
   void oneThatNeedNotBeAnEntityIsNone(String where, String answer) {
     assertThat(ask("?n :in $ % :where [?c :claim/number ?n] " + where, "")).isEqualTo(answer);
+  }
+
+  @Test
+  void aComputedTextNeverMeetsAnEntityOrATuple() {
+    String where = "[?c :claim/number ?n] (key ?c ?x) (not (label ?x)) (not [?x :db/doc])";
+
+    assertThatThrownBy(() -> ask("?n :in $ % :where " + where, ""))
+        .isInstanceOfSatisfying(
+            VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.INVALID))
+        .hasMessageContainingAll("(not (label ?x))", "is never a string");
   }
 
   @ParameterizedTest

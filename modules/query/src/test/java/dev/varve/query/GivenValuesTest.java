@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import dev.varve.query.ast.Steering;
 import java.util.ArrayList;
@@ -131,6 +133,16 @@ class GivenValuesTest {
           """)
   void aGivenValueTakesTheTypeThatItMeetsInEachRow(String query, String args, String answer) {
     assertThat(ask(desk.live.latest(), query, args == null ? "" : args)).isEqualTo(answer);
+  }
+
+  @Test
+  void aListOfKeywordsIsNotSearchedForANumber() {
+    String query = "?c :in $ % ?m :where [(dec 0) ?y] [(contains? ?m ?y) ?c]";
+
+    assertThatThrownBy(() -> ask(desk.live.latest(), query, "[:else]"))
+        .isInstanceOfSatisfying(
+            VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.INVALID))
+        .hasMessageContainingAll(":else", "?m");
   }
 
   @Test

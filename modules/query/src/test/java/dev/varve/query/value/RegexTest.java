@@ -18,7 +18,7 @@ class RegexTest {
   private static final List<String> PIECES =
       List.of(
           ("a b 1 . ( ( ) ) ) (?: (?= (?! (?<= (?> (?i) (?x) (?x: (?-x) (?<n> \\k<n> | * + ? {2} {0,1}"
-                  + " [ [^ ] ] - ^ $ \\b \\1 \\d \\( \\Q \\E \\p{IsHex_Digit} \\x{61} # \n \t")
+                  + " [ [^ ] ] - ^ $ \\b \\1 \\d \\( \\Q \\E \\p{L} \\p{IsHex_Digit} \\x{61} # \n \t")
               .split(" ", -1));
 
   static List<String> endless() {
