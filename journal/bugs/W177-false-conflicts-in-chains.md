@@ -23,3 +23,7 @@ A peer walks each request for named keys. The links behind a refused one are off
 ## Tests
 
 The tests of chains in `OneOfferTest`, and `RandomOffersTest`.
+
+## What is left
+
+A follower still gets a final `lookup` conflict if it is sent after its first timed out without reaching the writer, and before that one is sent again. The peer has forgotten the key by then, and the writer never saw it. `OneOfferTest.aFollowerSentBetweenItsFirstsTimeoutAndResendIsNotRefusedForGood` shows it, and is expected to fail.

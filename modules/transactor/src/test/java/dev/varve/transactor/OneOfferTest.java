@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request comes once, with all its rights, and its answer can be believed. */
 class OneOfferTest {
@@ -100,6 +101,24 @@ class OneOfferTest {
     assertThat(send(Rig.sender(null, 0L), "1", after("0"))).isEqualTo("unavailable");
     client.send("0", "");
     assertThat(send(Rig.sender(null, 0L), "1", after("0"))).isEqualTo("t=4");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W177: a peer forgets a key once its call has timed out",
+      withExceptions = AssertionError.class)
+  void aFollowerSentBetweenItsFirstsTimeoutAndResendIsNotRefusedForGood() {
+    SimNetwork.Trap cut = rig.world.network().drop(offers());
+    String timedOut = rig.outcome(client.send(Sender.SELF, "0", "", Duration.ofSeconds(1)));
+    cut.close();
+    CompletableFuture<TxResult> follower =
+        client.send(Rig.sender(null, 0L), "1", after("0"), LIMIT);
+    rig.run(1000);
+    String resent = send(Sender.SELF, "0", "");
+    if (!timedOut.equals("unknown-outcome") || !resent.equals("t=3")) {
+      throw new IllegalStateException("the first got " + timedOut + ", and then " + resent);
+    }
+    assertThat(rig.outcome(follower)).isIn("t=4", "unavailable", "unknown-outcome");
   }
 
   @Test
