@@ -23,3 +23,7 @@ None.
 ## Tests
 
 The last two tests of `truth.test.js`, the restore in `browser.test.js`, and `TakenPortTest`.
+
+## What is left
+
+`varve up` on a running cluster, and `varve restore`, still fail if a port that they chose is taken before its node starts. Neither chooses again. `TakenPortTest.upMovesARunningClustersNewPeerWhosePortIsTaken` shows it for `up`, and is expected to fail. No test shows it for `restore`.

@@ -7,11 +7,16 @@ import dev.varve.runtime.Role;
 import java.io.BufferedReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TakenPortTest {
   @Test
@@ -29,6 +34,45 @@ class TakenPortTest {
       List<String> said = notes.lines().toList();
       assertThat(up.waitFor()).as("%s", said).isZero();
       assertThat(varve.ok("pull", ":db/doc").out()).contains("db/doc");
+    } finally {
+      varve.run("down");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C234: only a cold start chooses its ports again",
+      withExceptions = AssertionError.class)
+  void upMovesARunningClustersNewPeerWhosePortIsTaken(@TempDir Path home) throws Exception {
+    Shell varve = new Shell(home);
+    ClusterDir dir = new ClusterDir(home.resolve("db"));
+    Path gate = Files.createDirectory(home.resolve("gate"));
+    Path paused = gate.resolve("paused");
+    Path notes = home.resolve("notes");
+    try (ServerSocket other = new ServerSocket()) {
+      Shell.Result cold = varve.run("up --port 0 --storage 1 --transactors 1 --peers 1");
+      if (cold.status() != 0) {
+        throw new IllegalStateException(cold.err());
+      }
+      // A node's JVM makes this file and waits until it is gone. Without the folder, none waits.
+      varve.export(
+          Map.of(
+              "VARVE_JAVA_OPTS",
+              "-XX:+UnlockDiagnosticVMOptions -XX:+PauseAtStartup -XX:PauseAtStartupFile=../gate/paused"));
+      Process up = varve.builder("up --peers 2").redirectError(notes.toFile()).start();
+      try {
+        while (!Files.exists(paused)) {
+          if (up.waitFor(Duration.ofMillis(20))) {
+            throw new IllegalStateException(Files.readString(notes));
+          }
+        }
+        int chosen = dir.nodes(Role.PEER).getLast().http().port();
+        other.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), chosen));
+      } finally {
+        Files.move(gate, home.resolve("opened"));
+        up.waitFor();
+      }
+      assertThat(up.exitValue()).as("%s", Files.readString(notes)).isZero();
     } finally {
       varve.run("down");
     }
