@@ -27,3 +27,7 @@ Behind such a peer, a function's amount from 128 to about a million needs `db`, 
 ## Tests
 
 `OneOfferTest.aRequestOfAPeerFromBeforeTheLastReleaseIsNeverRefusedForItsForm`.
+
+## What is left
+
+Behind such a peer, a new call with such an amount and no `db` gets `lost-history`. That is no final refusal: the same key can still be saved, and a saved key gets its reply. `OneOfferTest.anAmountThroughSuchAPeerGetsItsSavedReplyOrSettlesNothing` checks both, and passes.

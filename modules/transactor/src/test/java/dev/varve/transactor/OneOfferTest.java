@@ -201,6 +201,22 @@ class OneOfferTest {
     assertThat(doubted("k", call.formatted(10), 0)).isEqualTo("t=4");
   }
 
+  /** An amount from 128 up looks like the id of an ident, which the restore may have lost. */
+  @Test
+  void anAmountThroughSuchAPeerGetsItsSavedReplyOrSettlesNothing() {
+    String call = Scripted.call(_ -> List.of()).replace("]", " %d]");
+    int t = 2;
+    for (int amount : List.of(128, 5000, 1_000_000)) {
+      String operations = call.formatted(amount);
+      rig.a.commit("saved" + amount, operations);
+      assertThat(doubted("saved" + amount, operations, 0)).isEqualTo("t=" + (t + 1));
+      assertThat(doubted("new" + amount, operations, 0)).isEqualTo("lost-history");
+      assertThat(rig.outcome(rig.a.send("new" + amount, operations))).isEqualTo("t=" + (t + 2));
+      assertThat(doubted("new" + amount, operations, 0)).isEqualTo("t=" + (t + 2));
+      t += 2;
+    }
+  }
+
   private String doubted(String key, String operations, int strayBytes) {
     byte[] empty = EncodedRequest.of(TxRequest.of(List.of())).body();
     byte[] request = EncodedRequest.of(TxRequest.of(Edn.parseAll(operations))).body();
