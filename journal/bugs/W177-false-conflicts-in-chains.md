@@ -25,3 +25,7 @@ A peer walks each request for named keys. The links behind a refused one are off
 The tests of chains in `OneOfferTest`, and `RandomOffersTest`.
 
 It was [timed together with the other fixes](../cost-of-the-fixes.md).
+
+## What is left
+
+A follower still gets a final `lookup` conflict if it is sent after its first timed out without reaching the writer, and before that one is sent again. The peer has forgotten the key by then, and the writer never saw it. `OneOfferTest.aFollowerSentBetweenItsFirstsTimeoutAndResendIsNotRefusedForGood` shows it, and is expected to fail.

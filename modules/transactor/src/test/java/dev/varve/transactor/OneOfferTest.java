@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request comes once, with all its rights, and its answer can be believed. */
 class OneOfferTest {
@@ -103,6 +104,24 @@ class OneOfferTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "W177: a peer forgets a key once its call has timed out",
+      withExceptions = AssertionError.class)
+  void aFollowerSentBetweenItsFirstsTimeoutAndResendIsNotRefusedForGood() {
+    SimNetwork.Trap cut = rig.world.network().drop(offers());
+    String timedOut = rig.outcome(client.send(Sender.SELF, "0", "", Duration.ofSeconds(1)));
+    cut.close();
+    CompletableFuture<TxResult> follower =
+        client.send(Rig.sender(null, 0L), "1", after("0"), LIMIT);
+    rig.run(1000);
+    String resent = send(Sender.SELF, "0", "");
+    if (!timedOut.equals("unknown-outcome") || !resent.equals("t=3")) {
+      throw new IllegalStateException("the first got " + timedOut + ", and then " + resent);
+    }
+    assertThat(rig.outcome(follower)).isIn("t=4", "unavailable", "unknown-outcome");
+  }
+
+  @Test
   void aChainThroughTwoPeersWaitsAsLongAsTheFirstsCallerDoes() {
     SimNetwork.Trap cut =
         rig.world.network().hold(message -> message.reply() && message.to().equals("far"));
@@ -180,6 +199,22 @@ class OneOfferTest {
     assertThat(doubted("k", call.formatted(5), 0)).isEqualTo("lost-history");
     assertThat(doubted("k", call.formatted(10), 1)).isEqualTo("internal");
     assertThat(doubted("k", call.formatted(10), 0)).isEqualTo("t=4");
+  }
+
+  /** An amount from 128 up looks like the id of an ident, which the restore may have lost. */
+  @Test
+  void anAmountThroughSuchAPeerGetsItsSavedReplyOrSettlesNothing() {
+    String call = Scripted.call(_ -> List.of()).replace("]", " %d]");
+    int t = 2;
+    for (int amount : List.of(128, 5000, 1_000_000)) {
+      String operations = call.formatted(amount);
+      rig.a.commit("saved" + amount, operations);
+      assertThat(doubted("saved" + amount, operations, 0)).isEqualTo("t=" + (t + 1));
+      assertThat(doubted("new" + amount, operations, 0)).isEqualTo("lost-history");
+      assertThat(rig.outcome(rig.a.send("new" + amount, operations))).isEqualTo("t=" + (t + 2));
+      assertThat(doubted("new" + amount, operations, 0)).isEqualTo("t=" + (t + 2));
+      t += 2;
+    }
   }
 
   private String doubted(String key, String operations, int strayBytes) {
