@@ -5,6 +5,7 @@ Models that had not written the fixes each took one group for 15 to 30 minutes, 
 | Group | Caused by a fix | Missed by a fix | Only read, or not tried |
 | --- | --- | --- | --- |
 | Storage | C244 | L42, S77 | L29, L32, W172, W173, C189 to C192, C235 |
+| Later fixes of storage and backups | L45, C253 | | All but L42 |
 | Rights | S76, C243, C245 | | W170, W199, W216, S60, S64, S66 to S68, C187, C195, C196, C211 to C215 |
 | Writes | L43, W220, C247 | | L41, W174, W176, C177, C186, C193, C199, C202 to C204, C210, C228 |
 | Backups | L44, W221, W222 | | L34 to L36, W211 to W213, W219, S51, S53, S58, S70, S72, S78, C225 to C227 |
@@ -39,7 +40,6 @@ Seen:
 
 By reading:
 
-- L42: segments that an old host's indexer stored or deleted are not put right.
 - W221: a parent's put that is held up past a recovery and the child's first backup is still followed. A refused backup after `recover` may write `forks/`.
 - The log's scrub never reads stored refs. `Backup.plusRefs` ships no log while one table of refused keys has no copy.
 - `restore --as-of` of an importing database may refuse a corrected date. `recover` exits with 0 while writes still wait.

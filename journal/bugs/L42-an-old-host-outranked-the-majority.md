@@ -1,4 +1,5 @@
 # L42: a founder's host that ran from an old image outranked the majority
+Status: open
 
 Found by a model that tried the fixes of [L30](L30-a-founder-with-an-old-cluster-file.md) and [L31](L31-founders-outvote-a-grown-group.md).
 
@@ -6,10 +7,9 @@ Found by a model that tried the fixes of [L30](L30-a-founder-with-an-old-cluster
 
 **Cause.** [No rule](../former-groups.md) can keep such a host from starting. It took a higher epoch and higher ballots, and the others copied them.
 
-**Fix.** A member that learns of a whole change in which its incarnation had no part sets its journal aside, as after a missed recovery. Reports and copies from before such a change are dropped. This loses nothing, since the later group took over all that was committed before, and has had no vote from that journal.
+**Tried, and undone.** In a5facd6b, a member that learnt of a change in which its incarnation had no part set its journal aside. That ended this bug, but caused [L45](L45-the-only-journal-set-aside.md) and [C253](C253-a-missed-change-counted-as-a-lost-disk.md).
+L45 takes only a power cut, where this takes an old image of a whole host, so the change was undone.
 
-**Limit.** By reading, that host's keeper is not reset. Segments that its old indexer stored or deleted meanwhile can clash with the true ones. Wipe such a node before the others start.
+**Left to try.** Set a journal aside only on the word of a voter of a finished change, and only if it has epochs or ballots that the later group never took over. That host's keeper may also hold segments that its old indexer stored or deleted meanwhile.
 
-**Test.** `FormerGroupTest.whatTheyDidWithClientsAsOldAsThemselvesOutranksNothing`.
-
-**Cost.** A member that was merely down through a change also catches up as on an empty disk, and leaves `*.given-up` files.
+**Test.** `FormerGroupTest.whatTheyDidWithClientsAsOldAsThemselvesOutranksNothing` is expected to fail.

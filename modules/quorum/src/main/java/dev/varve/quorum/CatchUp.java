@@ -5,7 +5,6 @@ import dev.varve.quorum.Protocol.RefCopy;
 import dev.varve.quorum.Protocol.Report;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Host;
-import dev.varve.storage.tail.Group;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -16,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Copies from members that are ahead. Taking a log with a greater mark, or a value with a greater
  * ballot, is safe whatever has been promised, since it holds all that was committed of the lesser.
- * That does not hold across a recovery or a change that was missed, so a copy that was asked for
- * before one is dropped.
+ * That does not hold across a recovery, so a copy that was asked for before one is dropped.
  */
 final class CatchUp {
   private final Host host;
@@ -66,12 +64,12 @@ final class CatchUp {
   }
 
   private void copyLog(Address from, long afterT, long thisAttempt) {
-    Group asked = store.group();
+    long recoveries = store.group().recoveries();
     host.network()
         .call(from, Protocol.COPY, afterT, config.patience())
         .thenComposeAsync(
             copy -> {
-              long nextT = store.group().hasLeftBehind(asked) ? 0 : apply(copy);
+              long nextT = store.group().recoveries() == recoveries ? apply(copy) : 0;
               onProgress.run();
               return store.journal().durable().thenApply(_ -> nextT);
             },
@@ -124,14 +122,14 @@ final class CatchUp {
 
   private void copyRef(Address from, String name) {
     String key = from + " " + name;
-    Group asked = store.group();
+    long recoveries = store.group().recoveries();
     if (copyingRefs.add(key)) {
       host.network()
           .call(from, Protocol.COPY_REF, name, config.patience())
           .whenCompleteAsync(
               (copy, _) -> {
                 copyingRefs.remove(key);
-                if (copy != null && !store.group().hasLeftBehind(asked)) {
+                if (copy != null && store.group().recoveries() == recoveries) {
                   merge(name, copy);
                 }
               },

@@ -94,11 +94,13 @@ final class Gossip {
   /** After a pause, calls may come before the next tick. */
   private void forgetSilent() {
     long nowNs = host.nowNs();
-    heard.values().removeIf(last -> nowNs - last.atNs > silentNs() || isOfFormerGroup(last.report));
+    heard
+        .values()
+        .removeIf(last -> nowNs - last.atNs > silentNs() || predatesRecovery(last.report));
   }
 
-  private boolean isOfFormerGroup(Report report) {
-    return store.group().hasLeftBehind(report.stamp().group());
+  private boolean predatesRecovery(Report report) {
+    return report.stamp().group().recoveries() < store.group().recoveries();
   }
 
   private void askOutsider(Member node, long nowNs) {
@@ -186,7 +188,7 @@ final class Gossip {
           askedNs.remove(member.name(), nowNs);
           if (report == null
               || !report.stamp().node().equals(member.name())
-              || isOfFormerGroup(report)) {
+              || predatesRecovery(report)) {
             heard.remove(member.name());
           } else if (store.hasFailed()) {
             trimmedElsewhereT = Math.max(trimmedElsewhereT, report.trimmedT());

@@ -125,12 +125,6 @@ final class Standing {
       store.journal().setAside("its log is from before a recovery, and may hold what was given up");
       return;
     }
-    if (mayHaveForked(stamp)) {
-      store
-          .journal()
-          .setAside("its log is that of a former group, which may have gone on by itself");
-      return;
-    }
     // No change is agreed without a lone member, so one that it is told of is one that it forgot.
     boolean forgot = isAlone() && stamp.group().generation() > store.group().generation();
     // The member that was given up may have been what made this one's quorums meet.
@@ -200,25 +194,7 @@ final class Standing {
     return heard.recoveries() > store.group().recoveries()
         && (stamp.voting() || !heard.beginsRecovery())
         && heard.includes(host.name())
-        && holdsAnything();
-  }
-
-  /**
-   * Tells whether a change was made that this incarnation had no part in. Its group may have run
-   * from old disks since, and taken epochs and ballots that would outrank the true ones. The later
-   * group took over all that was committed before, and has had no vote from this journal.
-   */
-  private boolean mayHaveForked(Stamp stamp) {
-    Group heard = stamp.group();
-    return heard.recoveries() == store.group().recoveries()
-        && heard.generation() > store.group().generation() + (isAlone() ? 0 : 1)
-        && heard.includes(host.name())
-        && stamp.incarnationOf(host.name()) != incarnation
-        && holdsAnything();
-  }
-
-  private boolean holdsAnything() {
-    return store.chain().mark().t() > 0 || !store.refs().snapshot().isEmpty();
+        && (store.chain().mark().t() > 0 || !store.refs().snapshot().isEmpty());
   }
 
   private boolean isAlone() {

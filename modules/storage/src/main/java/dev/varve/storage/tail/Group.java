@@ -52,11 +52,6 @@ public record Group(long generation, List<Member> members, List<Member> next) {
     return generation >>> 32;
   }
 
-  /** Tells whether a recovery or a whole change of members lies between another group and this. */
-  public boolean hasLeftBehind(Group earlier) {
-    return generation > earlier.generation + 1;
-  }
-
   /** Returns the number of the {@link dev.varve.runtime.Era} that the last recovery began. */
   public long era() {
     return eraAfter(recoveries());
