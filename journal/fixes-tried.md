@@ -12,7 +12,7 @@ Models that had not written the fixes each took one group for 15 to 30 minutes, 
 | Queries | W224, C248 | W223 | W166, W196, C197, C198, C216, C219 |
 | Clients and reads | C249 | C250 | W207 to W209, S54, C222, C230, C232, C234 |
 
-The mends of S76, C243, C245, L43, W220, C247, W223, C249 and C250 have had no such try. Many tests were written with their fixes, and were never seen to fail without them.
+The mends of S76, C243, C245, L43, W220, C247, W223, C249, C250 and C254 have had no such try. Many tests were written with their fixes, and were never seen to fail without them.
 
 `ManualRightsTest` is a model of rights that was written from the manual by somebody who had not read the code. It agreed with the product on eight seeds.
 
@@ -24,6 +24,11 @@ The readers judged every changed fault test as strict as before, or stricter, wi
 - The simulation's faults aim at `tx.send`, and no longer at the `tx.offer` of 0.5.0's peers.
 - `AnyRouteTest` is weaker. Its refusals rose from 341 to 391, and two seeds reach its floor of answers only by 60 further queries.
 - `PolicyTest` no longer has an adjuster delete a claim and leave its payment, which is now forbidden.
+
+`ZoneNemesisTest` failed once, at a load average of 150. The writer was slow enough to fail its health, so `can-lose` would not spare its standby's zone.
+
+A reader agreed that no rule can tell a former group when every disk in reach is old, and that a writer can always confirm a guess at a unique value.
+It agreed that withholding needs the newest rights to decide, but called that a choice for claims that move.
 
 ## Leads
 
@@ -40,7 +45,7 @@ Seen:
 
 By reading:
 
-- W221: a parent's put that is held up past a recovery and the child's first backup is still followed. A refused backup after `recover` may write `forks/`.
+- W221: a parent's put that is held up past a recovery and the child's first backup is still followed. A refused backup after `recover` may write `forks/`. A second recovery may evade the check.
 - The log's scrub never reads stored refs. `Backup.plusRefs` ships no log while one table of refused keys has no copy.
 - `restore --as-of` of an importing database may refuse a corrected date. `recover` exits with 0 while writes still wait.
 - `token revoke` ignores a failed first merge. A killed `rekey` leaves halves that do not match. `--salvage` ignores a folder that the cluster file does not list.

@@ -6,4 +6,4 @@ Found by a model that tried to break the first fix of [L42](L42-an-old-host-outr
 
 **Fix.** That fix was undone, so L42 is open again.
 
-**Test.** `testing/checks/missed_change_counts_as_lost_disk.py`.
+**Test.** `testing/checks/missed_change_counts_as_lost_disk.py`. It showed the bug in only one run of three, so a pass proves little.

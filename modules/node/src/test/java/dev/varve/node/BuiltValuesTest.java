@@ -56,8 +56,11 @@ class BuiltValuesTest {
     assertThatThrownBy(
             () -> claims.ask("[:find ?s :in ?p ?s :where [(re-find ?p ?s)]]", groups, LONG))
         .hasMessageContaining("the groups hold");
-    assertThatThrownBy(() ->
-            claims.ask("[:find ?s :in ?s :where [(clojure.string/split ?s \"\")]]", LONG.repeat(6)))
+    Query split =
+        Query.of("[:find ?s :in ?s :where [(clojure.string/split ?s \"\")]]", LONG.repeat(6));
+    assertThatThrownBy(() -> claims.varve.db().query(split))
+        .hasMessageContaining("bytes of memory");
+    assertThatThrownBy(() -> claims.varve.db().query(split.withMaxBytes(1L << 30)))
         .hasMessageContaining("parts");
   }
 

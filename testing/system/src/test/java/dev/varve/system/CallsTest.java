@@ -42,6 +42,7 @@ class CallsTest {
             "feed.poll",
             "log.glance",
             "log.group",
+            "log.outsiders",
             "log.probe",
             "log.read",
             "notary.export",

@@ -319,6 +319,10 @@ final class HedgedRead<T> implements Relays.Via {
     /** Only a read with a long limit gets here. Slow relays do not send it to storage. */
     private RelayLink afterTimeOut(RelayLink to, VarveException failure) {
       backoff = new Backoff(host);
+      if (relays.pauses().ownDelayNs() > SOONEST_STORAGE_NS) {
+        // The relay has not had that time, since this peer was held up.
+        return next(to, false);
+      }
       failed.add(to);
       if (++failures >= Math.min(MOST_FAILURES, relays.size()) && relays.inUse() != null) {
         throw new VarveException(
