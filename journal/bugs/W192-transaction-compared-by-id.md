@@ -12,16 +12,17 @@ Only the query's text told whether a variable was a transaction. [W155](W155-val
 
 ## Fix
 
-Where an entity of unknown kind is compared with a number, the row tells: a transaction's id is in a range of its own (`TxArithmetic.ofUnknownKind`). The number is then a t, unless it is the id that some record has had, as in paging by id. A number that is both is `invalid`, with the remedy. No range of an index is cut by such a bound.
+To order an entity of unknown kind against a number is `invalid`, from the query's text, and the message names the remedies. Arithmetic on one fails for a row that has a transaction,
+if its id and its t give different results, just as it does for a known transaction.
 
 ## What was tried or rejected
 
-Refusing every such comparison from the text alone would refuse paging by id, which is sound.
+The first fix let the row tell a transaction, and guessed from the number whether that was a t or an id. It caused [W224](W224-paging-by-id-loses-transactions.md). It also left arithmetic on the id, so `(quot ?tx 10)` was still wrong.
 
 ## Test
 
-`MeantAnswersTest`, by eight plans.
+`TransactionOrIdTest`, by five plans.
 
 ## Cost
 
-`(< ?e 1000)` now holds for the transactions before the thousandth. An upper bound on an indexed ref no longer narrows its scan. A test for equality with a number that is some entity's id too is `invalid` if a row has the transaction of that number.
+That of W224. An upper bound on an indexed ref no longer narrows its scan. A test for equality with a number is `invalid` if a row has the transaction of that number.

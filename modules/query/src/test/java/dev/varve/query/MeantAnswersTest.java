@@ -112,24 +112,6 @@ class MeantAnswersTest {
           ?y | | [?c :claim/at ?at] [(date ?at "Europe/Berlin") ?d] [(year ?d) ?y] | | [2024 10000]
           ?n | ?a | [?c :claim/at ?at] [(date ?at "UTC") ?d] (not [?c ?a ?d]) | :claim/loss | [2]
           (count ?x) | | [?c :claim/at ?at] [(date ?at "UTC") ?d] [(min #date "2024-03-01" ?d) ?x] | | [1]
-          # W192: a transaction is ordered by its t, however it was found.
-          ?n | | [?tx :audit/note ?n] [(> ?tx 4)] | | [2]
-          ?n | ?t | [?c :claim/bookedIn ?tx] [(<= ?tx ?t)] | 4 | [1]
-          ?n | | (has ?c :claim/bookedIn ?tx) (not [(> ?tx 4)]) | | [1]
-          ?n | | [?tx :audit/note ?n] [(dec ?tx) ?before] [(>= ?before 4)] | | [2]
-          ?n | | [?c :claim/bookedIn ?tx] [_ :claim/number ?t] [(< ?tx ?t)] | | []
-          ?n | | [?c :claim/bookedIn ?tx] [?c :claim/days ?t] [(< ?tx ?t)] | | [1 2]
-          ?n | | [?tx :audit/note ?n] [(< ?tx 1000000000)] | | invalid
-          ?n | | [?tx :audit/note ?n] [(entid $ 1000000000) ?id] [(> ?tx ?id)] | | [1 2]
-          ?n | ?next | [?tx :audit/note ?n] [(>= ?tx ?next)] | 1048577 | [1 2]
-          ?n | | [?tx :audit/note ?n] [(> ?tx ?c)] | | [1 2]
-          ?n | ?last | [?tx :audit/note ?n] [(> ?tx ?last)] | 1048576 | [1 2]
-          ?n | ?last | [(> ?c ?last)] | 1048576 | [2]
-          ?n | | [?tx :audit/note ?n] [(- ?tx 4) ?later] [(pos? ?later)] | | [2]
-          ?t | | [?tx :audit/note] [(min ?tx 4) ?first] [(tx->t ?first) ?t] | | [4]
-          ?n | | [?tx :audit/note ?n] [(+ ?tx 1000) ?x] [(= ?x 1004)] | | [1]
-          ?n | | [?tx :audit/note ?n] [(+ ?tx 1000) ?x] [(contains? [1005] ?x)] | | [2]
-          ?n | | [?c :claim/bookedIn ?tx] [(= ?tx 4)] | | invalid
           # W193: a stored or built name leads to its entity, in a tuple too.
           ?n | | [(keyword "stage" "new") ?s] [(tuple "12345" ?s) ?k] [?c :claim/key ?k] | | [1]
           ?n | | [(tuple :db/ident :stage/new) ?s] [(tuple "12345" ?s) ?k] [?c :claim/key ?k] | | [1]
@@ -212,13 +194,5 @@ class MeantAnswersTest {
         "[?c :claim/at ?at] [(date ?at \"UTC\") ?d] (or-join [?d ?x] [(= ?x \"\")] [(>= ?d ?x)])",
         "\"\"",
         "[1 2]");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "W224: the id of an attribute is read as a t beside a transaction",
-      withExceptions = AssertionError.class)
-  void pagingFromTheIdOfAnAttributeKeepsTransactions() {
-    eachHasItsAnswerByAnyPlan("?n", "?last", "[?e :audit/note ?n] [(> ?e ?last)]", "130", "[1 2]");
   }
 }

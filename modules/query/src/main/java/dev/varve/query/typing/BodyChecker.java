@@ -475,7 +475,7 @@ final class BodyChecker {
   /** Has a conversion tried, before any row is read, on every input that can come to a term. */
   Conversion triedFirst(Term term, Conversion conversion) {
     if (term instanceof Term.Variable && !arguments.contains(term) && !cells.containsKey(term)) {
-      graph.refusing.computeIfAbsent(node(term), unused -> new ArrayList<>()).add(conversion);
+      graph.refuse(node(term), conversion);
     }
     return conversion;
   }

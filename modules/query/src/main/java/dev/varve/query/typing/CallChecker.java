@@ -10,6 +10,7 @@ import dev.varve.query.ast.Clause;
 import dev.varve.query.budget.Budget;
 import dev.varve.query.builtin.Builtins;
 import dev.varve.query.builtin.Conversion;
+import dev.varve.query.typing.TxArithmetic.Kind;
 import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Nil;
 import dev.varve.query.value.Numbers;
@@ -36,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 final class CallChecker {
   static final String OF_TRANSACTIONS = " of transactions";
 
-  private static final Set<String> SIGNS = Set.of("pos?", "neg?", "zero?");
   private static final Set<String> ORDERING = Set.of("<", "<=", ">", ">=", "compare", "min", "max");
   private static final Set<String> COMPARING =
       Set.of("=", "!=", "==", "<", "<=", ">", ">=", "compare", "min", "max", "contains?", "get");
@@ -83,16 +83,8 @@ final class CallChecker {
     }
     if (COMPARING.contains(name)) {
       typeComparison();
-    } else if (Builtins.calculates(function) && !transactions(call.args()).isEmpty()) {
-      boolean meetsNumber =
-          graph.reached(graph.result(call), List.of(), budget).stream()
-              .anyMatch(met ->
-                  !met.compared() && met.type().isNumber() && !met.type().mayBeTransaction());
-      function = TxArithmetic.checked(function, transactions(call.args()), meetsNumber);
-    } else if (SIGNS.contains(name)
-        && types(call.args().getFirst()).stream()
-            .anyMatch(type -> type instanceof Type.Computed && type.mayBeEntity())) {
-      function = TxArithmetic.checked(function, BitSet.valueOf(new long[] {1}), false);
+    } else if (Builtins.calculates(function)) {
+      typeArithmetic();
     }
     if (call.function().equals(Builtins.find(new Symbol("identity"), 1))) {
       dropNamesOfNothing(call.args().getFirst());
@@ -276,12 +268,28 @@ final class CallChecker {
             : Holding.Plain.VALUE);
   }
 
+  private void typeArithmetic() {
+    List<Kind> kinds = call.args().stream().map(this::kind).toList();
+    if (kinds.stream().anyMatch(kind -> kind != Kind.NONE)) {
+      boolean meetsNumber =
+          graph.reached(graph.result(call), List.of(), budget).stream()
+              .filter(met -> !met.compared())
+              .map(TypeGraph.Met::type)
+              .anyMatch(type -> type.isNumber() && !type.mayBeTransaction() && !type.mayBeEntity());
+      function = TxArithmetic.checked(function, kinds, meetsNumber);
+    }
+  }
+
   private void typeComparison() {
     int count = args.size();
     boolean looksUp = name.equals("contains?") || name.equals("get");
     List<Term> compared = call.args().subList(0, looksUp ? 2 : count);
     List<Set<Type>> types = compared.stream().map(this::types).toList();
-    BitSet transactions = transactions(compared);
+    List<Kind> kinds = compared.stream().map(this::kind).toList();
+    BitSet transactions = new BitSet();
+    for (int i = 0; i < kinds.size(); i++) {
+      transactions.set(i, kinds.get(i) == Kind.TRANSACTION);
+    }
     if (name.equals("=") || name.equals("!=")) {
       for (int i = 1; i < count; i++) {
         refuseUnlessTheyMeet(types.get(i - 1), types.get(i));
@@ -293,8 +301,12 @@ final class CallChecker {
     } else if (name.equals("contains?")) {
       lookUp(1, graph.members(body.node(compared.getFirst()), budget));
     }
-    if (transactions.isEmpty()) {
-      compareEntities(compared, looksUp);
+    boolean mayBeAmbiguous = mayBeAmbiguous(kinds);
+    if (mayBeAmbiguous) {
+      function = TxArithmetic.eitherWay(function, kinds, ORDERING.contains(name), looksUp);
+    }
+    if (ORDERING.contains(name)) {
+      refuseNumbersBesideEntities(kinds);
     }
     List<Side> sides = new ArrayList<>(Collections.nCopies(count, Side.PLAIN));
     for (int i = 0; i < compared.size(); i++) {
@@ -304,7 +316,10 @@ final class CallChecker {
           names.get(i) || isInput(term, looksUp && i == 0 ? List.of(TypeGraph.ITEM) : List.of())
               ? i
               : -1;
-      if (body.isWritten(term) && !staysWritten && graph.needsCopies(body.origin(term), budget)) {
+      if (body.isWritten(term)
+          && !staysWritten
+          && (graph.needsCopies(body.origin(term), budget)
+              || (mayBeAmbiguous && body.meetsEntity(term)))) {
         raw = args.size();
         args.add(body.held(term));
       }
@@ -342,6 +357,8 @@ final class CallChecker {
           .forEach(one -> met.add(one.type()));
       if (met.stream().anyMatch(Type::mayBeTransaction) && transactions.isEmpty()) {
         function = TxArithmetic.inTuples(function, slot);
+      } else if (met.stream().anyMatch(Type::isEntity)) {
+        function = TxArithmetic.eitherWayInTuples(function, slot);
       }
     }
   }
@@ -374,19 +391,49 @@ final class CallChecker {
         : null;
   }
 
-  /** Has an entity that turns out to be a transaction compare its t with a number. */
-  private void compareEntities(List<Term> sides, boolean looksUp) {
-    BitSet entities = new BitSet();
-    BitSet facts = new BitSet();
-    for (int i = 0; i < sides.size(); i++) {
-      Set<Type> types = new HashSet<>(types(sides.get(i)));
-      body.node(sides.get(i)).types.stream().filter(Type::isEntity).forEach(types::add);
-      entities.set(i, types.stream().anyMatch(Type::mayBeEntity));
-      facts.set(i, types.contains(new Type.AnyFact()));
+  private Kind kind(Term term) {
+    TypeGraph.Node node = body.node(term);
+    Set<Type> types = types(term);
+    Kind known = EntityKinds.of(node, budget);
+    if (known == Kind.ATTRIBUTE) {
+      return known;
     }
-    if (!entities.isEmpty() && entities.cardinality() < sides.size()) {
-      function =
-          TxArithmetic.ofUnknownKind(function, entities, facts, ORDERING.contains(name), looksUp);
+    if (known != Kind.UNKNOWN && graph.mayBeTransaction(node, budget)) {
+      return Kind.TRANSACTION;
+    }
+    if (types.stream().anyMatch(type -> type instanceof Type.Computed && type.mayBeEntity())) {
+      return Kind.COMPUTED;
+    }
+    if (Stream.concat(types.stream(), node.types.stream()).noneMatch(Type::isEntity)
+        && !types.contains(new Type.AnyFact())) {
+      return isInput(term, List.of()) ? known : Kind.NONE;
+    }
+    return types.stream().allMatch(type -> type.isEntity() || type.isInput())
+        ? Kind.UNKNOWN
+        : Kind.ANY_VALUE;
+  }
+
+  /** Tells whether only the row can show that a number is compared with a transaction. */
+  private boolean mayBeAmbiguous(List<Kind> kinds) {
+    return (kinds.contains(Kind.ANY_VALUE) && ORDERING.contains(name))
+        || (kinds.contains(Kind.NONE)
+            && !Collections.disjoint(kinds, Set.of(Kind.UNKNOWN, Kind.COMPUTED, Kind.ANY_VALUE)));
+  }
+
+  /** Paging by id and asking for later transactions look alike, and need different orders. */
+  private void refuseNumbersBesideEntities(List<Kind> kinds) {
+    for (int i = 0; i < kinds.size(); i++) {
+      List<Kind> near =
+          call.picksExtreme()
+              ? kinds
+              : kinds.subList(Math.max(0, i - 1), Math.min(kinds.size(), i + 2));
+      if (kinds.get(i) == Kind.NONE && near.contains(Kind.UNKNOWN)) {
+        Term side = call.args().get(i);
+        if (types(side).stream().anyMatch(Type::isNumber)) {
+          throw TxArithmetic.ambiguous();
+        }
+        graph.refuse(body.node(side), TxArithmetic.unlessAmbiguous(call.text()));
+      }
     }
   }
 
@@ -419,15 +466,6 @@ final class CallChecker {
       }
     }
     return numbers;
-  }
-
-  /** Returns the places of the terms that may be transactions. */
-  private BitSet transactions(List<Term> terms) {
-    BitSet places = new BitSet();
-    for (int i = 0; i < terms.size(); i++) {
-      places.set(i, graph.mayBeTransaction(body.node(terms.get(i)), budget));
-    }
-    return places;
   }
 
   /** The id of an entity that is no transaction is not the number of one. */

@@ -1,12 +1,13 @@
 package dev.varve.query.typing;
 
-import dev.varve.db.Db;
 import dev.varve.model.Coercion;
 import dev.varve.model.Ids;
-import dev.varve.model.Scan;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.query.ast.Builtin;
+import dev.varve.query.ast.Context;
+import dev.varve.query.ast.Source;
+import dev.varve.query.ast.Syntax;
 import dev.varve.query.builtin.Conversion;
 import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Nil;
@@ -14,13 +15,11 @@ import dev.varve.query.value.Numbers;
 import dev.varve.query.value.Operand;
 import dev.varve.query.value.Ordering;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +31,34 @@ public final class TxArithmetic {
   private static final double REACH = 0x1p44;
 
   static final Conversion ENTITY = (unused, value) -> entity(value);
+
+  /** What the text of a query tells of the entities in some place. */
+  enum Kind {
+    NONE,
+    /** A transaction, or what arithmetic has made of one. A number beside it is a t. */
+    TRANSACTION,
+    /** An entity that is no transaction. A number beside it is an id. */
+    ATTRIBUTE,
+    UNKNOWN,
+    /** What arithmetic has made of an entity of unknown kind. */
+    COMPUTED,
+    /** An entity of unknown kind, or else a value of another type, such as a large long. */
+    ANY_VALUE;
+
+    private boolean holdsTransaction(@Nullable Object value, Context context) {
+      return switch (this) {
+        case NONE, ATTRIBUTE -> false;
+        case TRANSACTION, COMPUTED -> isTransaction(value);
+        case UNKNOWN -> value instanceof Long e && e > Ids.FIRST_TRANSACTION && isTransaction(e);
+        case ANY_VALUE ->
+            value instanceof Long e
+                && e > Ids.FIRST_TRANSACTION
+                && context.named().values().stream()
+                    .anyMatch(
+                        one -> one instanceof Source.Facts facts && Ids.t(e) <= facts.db().t());
+      };
+    }
+  }
 
   private TxArithmetic() {}
 
@@ -55,24 +82,44 @@ public final class TxArithmetic {
   }
 
   /**
+   * Refuses an input that is to be ordered against an entity of unknown kind, if it could be an id
+   * as well as a t.
+   */
+  static Conversion unlessAmbiguous(String clause) {
+    return (unused, value) -> {
+      if (mayBeT(value) && Numbers.compare(Numbers.of(entity(value)), Ids.FIRST_TRANSACTION) > 0) {
+        throw Syntax.placed(clause, ambiguous());
+      }
+      return value;
+    };
+  }
+
+  static VarveException ambiguous() {
+    return VarveException.invalid(
+        "a number beside an entity may be an id or a transaction's number: call entid on the"
+            + " number, or tx->t on the entity");
+  }
+
+  /**
    * Returns a function of numbers that refuses to guess whether a transaction's entity or its
    * number is meant, where that changes the result.
    *
-   * @param places the arguments that may be transactions
-   * @param meetsNumber whether the result has to equal a number that is no transaction
+   * @param meetsNumber whether the result has to equal a number that is no entity
    */
-  static Builtin checked(Builtin function, BitSet places, boolean meetsNumber) {
+  static Builtin checked(Builtin function, List<Kind> kinds, boolean meetsNumber) {
     boolean tests = function.name().endsWith("?");
     return function.with(args -> {
       Object result = function.implementation().apply(args);
-      if (places.stream().noneMatch(i -> isTransaction(args.value(i)))) {
+      if (!hasTransaction(args, kinds)) {
         return result;
       }
       List<@Nullable Object> numbers = args.values();
       numbers.replaceAll(TxArithmetic::number);
       Object ofNumbers = function.implementation().apply(args.with(numbers));
-      if ((meetsNumber ? result : number(result)) instanceof Number own
-          && Numbers.compare(own, Numbers.of(ofNumbers)) != 0) {
+      if (tests
+          ? !kinds.contains(Kind.TRANSACTION) && !Objects.equals(result, ofNumbers)
+          : (meetsNumber ? result : number(result)) instanceof Number own
+              && Numbers.compare(own, Numbers.of(ofNumbers)) != 0) {
         throw VarveException.invalid(
             "a transaction is an entity, not a number: find its number with tx->t first");
       }
@@ -81,81 +128,59 @@ public final class TxArithmetic {
   }
 
   /**
-   * Returns a comparison in which the numbers beside an entity that proves to be a transaction are
-   * those of transactions.
+   * Returns a comparison that fails if one side proves to be a transaction, and it matters whether
+   * a number beside it is an id or a t.
    *
-   * @param entities the arguments that may be entities of any kind
-   * @param facts those of them that may also be the value of any attribute, and so a large long
    * @param looksUp whether it takes a collection, a member and perhaps a default
    */
-  static Builtin ofUnknownKind(
-      Builtin comparison, BitSet entities, BitSet facts, boolean orders, boolean looksUp) {
+  static Builtin eitherWay(Builtin comparison, List<Kind> kinds, boolean orders, boolean looksUp) {
     return comparison.with(args -> {
-      Db db = args.db();
-      Object transaction = null;
-      for (int i = entities.nextSetBit(0); db != null && i >= 0; i = entities.nextSetBit(i + 1)) {
-        if (facts.get(i)
-            ? args.value(i) instanceof Long e && Ids.isTransaction(e) && Ids.t(e) <= db.t()
-            : isTransaction(args.value(i))) {
-          transaction = args.value(i);
-        }
-      }
-      if (db == null || transaction == null) {
-        return comparison.implementation().apply(args);
+      Object result = comparison.implementation().apply(args);
+      if (!hasTransaction(args, kinds)) {
+        return result;
       }
       List<@Nullable Object> sides = new ArrayList<>(args.held());
-      for (int i = entities.nextClearBit(0);
-          i < (looksUp ? 2 : sides.size());
-          i = entities.nextClearBit(i + 1)) {
-        Object value = Nil.wrap(args.value(i));
-        // The id of a record is meant as such, as in paging by id.
-        boolean isEntity =
-            (sides.get(i) instanceof Operand given
-                    && Inputs.isName(given.raw())
-                    && value instanceof Long)
-                || (orders && value instanceof Long id && Ids.isOrdinary(id) && boundsIds(db, id));
-        Object read = isEntity ? value : entities(value, looksUp && i == 0);
-        if (!read.equals(value)) {
-          sides.set(i, read);
+      for (int i = 0; i < kinds.size(); i++) {
+        Object raw = sides.get(i) instanceof Operand input ? input.raw() : sides.get(i);
+        boolean isCollection = looksUp && i == 0;
+        if ((kinds.get(i) == Kind.NONE || (orders && kinds.get(i) == Kind.ANY_VALUE))
+            && (isCollection
+                ? Builtin.Arguments.itemsOf(raw).stream().anyMatch(TxArithmetic::mayBeT)
+                : mayBeT(raw))) {
+          sides.set(i, entities(Nil.wrap(args.value(i)), isCollection));
         }
       }
-      Object result = comparison.implementation().apply(args.with(sides));
-      if (!orders
-          && !Objects.equals(result, comparison.implementation().apply(args))
-          && number(transaction) instanceof Long t
-          && isOnlyAnId(db, t)) {
-        return comparison.implementation().apply(args);
+      if (!Objects.equals(result, comparison.implementation().apply(args.with(sides)))) {
+        throw ambiguous();
       }
       return result;
     });
   }
 
-  /**
-   * Past the basis, a number that is neither a record's id nor the next could be meant either way.
-   */
-  private static boolean boundsIds(Db db, long bound) {
-    if (isOnlyAnId(db, bound) || (bound - 1 > db.t() && isOnlyAnId(db, bound - 1))) {
-      return true;
-    }
-    if (bound > db.t()) {
-      throw ambiguous(bound);
+  /** As {@link #eitherWay}, for one slot of tuples. */
+  static Builtin eitherWayInTuples(Builtin comparison, int slot) {
+    Builtin byNumber = inTuples(comparison, slot);
+    return comparison.with(args -> {
+      Object result = comparison.implementation().apply(args);
+      if (args.held().stream().anyMatch(side -> isTransaction(item(side, slot)))
+          && !Objects.equals(result, byNumber.implementation().apply(args))) {
+        throw ambiguous();
+      }
+      return result;
+    });
+  }
+
+  private static boolean mayBeT(@Nullable Object value) {
+    return value != null && !entity(value).equals(value);
+  }
+
+  private static boolean hasTransaction(Builtin.Arguments args, List<Kind> kinds) {
+    for (int i = 0; i < kinds.size(); i++) {
+      if (kinds.get(i).holdsTransaction(args.value(i), args.context())) {
+        return true;
+      }
     }
     return false;
-  }
-
-  private static VarveException ambiguous(long number) {
-    return VarveException.invalid(
-        number
-            + " may be a transaction's number or an entity's id: call tx->t on the other side, or entid on this one");
-  }
-
-  /** Tells whether some entity has had an id. It refuses one that is a transaction's number too. */
-  private static boolean isOnlyAnId(Db db, long id) {
-    boolean isId = db.history(Scan.entity(id, Scan.ANY), -1).hasNext();
-    if (isId && id <= db.t()) {
-      throw ambiguous(id);
-    }
-    return isId;
   }
 
   /** As {@link #entity}, or for each member or key of a collection. */
@@ -172,13 +197,11 @@ public final class TxArithmetic {
 
   /** Returns a comparison of tuples that may have a transaction in one slot. */
   static Builtin inTuples(Builtin comparison, int slot) {
-    Function<@Nullable Object, @Nullable Object> item =
-        side -> side instanceof List<?> tuple && tuple.size() > slot ? tuple.get(slot) : null;
     return comparison.with(args -> {
       List<@Nullable Object> sides = new ArrayList<>(args.held());
-      boolean besideOne = sides.stream().anyMatch(side -> isTransaction(item.apply(side)));
+      boolean besideOne = sides.stream().anyMatch(side -> isTransaction(item(side, slot)));
       for (int i = 0; besideOne && i < sides.size(); i++) {
-        if (item.apply(sides.get(i)) instanceof Number t) {
+        if (item(sides.get(i), slot) instanceof Number t) {
           List<@Nullable Object> tuple = new ArrayList<>(args.items(i));
           tuple.set(slot, entity(t));
           sides.set(i, tuple);
@@ -186,6 +209,10 @@ public final class TxArithmetic {
       }
       return comparison.implementation().apply(args.with(sides));
     });
+  }
+
+  private static @Nullable Object item(@Nullable Object side, int slot) {
+    return side instanceof List<?> tuple && tuple.size() > slot ? tuple.get(slot) : null;
   }
 
   private static @Nullable Object number(@Nullable Object value) {

@@ -77,6 +77,9 @@ final class TypeGraph {
     /** What it is if it is a tuple, whose types are those of its parts. */
     @Nullable Type tuple;
 
+    /** Whether a pattern finds it by what only attributes have. */
+    boolean isAttribute;
+
     /** Whether a list of tuples binds it. */
     boolean isCell;
 
@@ -144,7 +147,7 @@ final class TypeGraph {
   }
 
   /** The caller is the outermost one by which the value has come into a rule. */
-  private record Visit(
+  record Visit(
       Node node, List<Integer> path, boolean compared, boolean direct, @Nullable Caller caller) {
     Visit(Node node, List<Integer> path) {
       this(node, path, false, true, null);
@@ -169,7 +172,7 @@ final class TypeGraph {
   final Map<String, Integer> namedKeys = new HashMap<>();
 
   /** The conversions that may refuse an input once it has come to a node. */
-  final Map<Node, List<Conversion>> refusing = new HashMap<>();
+  private final Map<Node, List<Conversion>> refusing = new HashMap<>();
 
   /** The node of each column of the answer. */
   final List<Node> columns = new ArrayList<>();
@@ -449,6 +452,11 @@ final class TypeGraph {
    */
   List<Met> reached(Node node, List<Integer> path, Budget budget) {
     return onward(node, path, budget).met();
+  }
+
+  /** Has a conversion tried, before any row is read, on every input that can come to a node. */
+  void refuse(Node node, Conversion conversion) {
+    refusing.computeIfAbsent(node, unused -> new ArrayList<>()).add(conversion);
   }
 
   /** Returns the conversions that may refuse an input, or a part of it, on its way. */
@@ -752,7 +760,7 @@ final class TypeGraph {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private static @Nullable Visit follow(Visit from, Edge edge) {
+  static @Nullable Visit follow(Visit from, Edge edge) {
     List<Integer> path = from.path();
     Caller caller = from.caller();
     switch (edge.way()) {

@@ -18,6 +18,7 @@ import dev.varve.query.ast.Find;
 import dev.varve.query.ast.Probe;
 import dev.varve.query.ast.Rule;
 import dev.varve.query.ast.Source;
+import dev.varve.query.budget.Budget;
 import dev.varve.query.builtin.Builtins;
 import dev.varve.query.typing.TypeGraph.Caller;
 import dev.varve.query.typing.TypeGraph.Edge;
@@ -85,12 +86,18 @@ final class TypeGraphBuilder {
   }
 
   private void followTransactions() {
-    follow(Type.Role.SHIFTED, one -> graph.mayBeTransaction(one, context.budget()));
+    Budget budget = context.budget();
+    follow(
+        Type.Role.SHIFTED,
+        one ->
+            graph.mayBeTransaction(one, budget)
+                && EntityKinds.of(one, budget) != TxArithmetic.Kind.UNKNOWN);
     follow(
         Type.Role.OF_ENTITY,
         one ->
-            graph.sources(one, null, context.budget()).stream()
-                .anyMatch(type -> type.mayBeEntity() && !(type instanceof AnyFact)));
+            EntityKinds.of(one, budget) == TxArithmetic.Kind.UNKNOWN
+                || graph.sources(one, null, budget).stream()
+                    .anyMatch(type -> type.mayBeEntity() && !(type instanceof AnyFact)));
   }
 
   /** Gives a role to the result of all arithmetic on such operands. */
@@ -188,6 +195,10 @@ final class TypeGraphBuilder {
       for (int place : new int[] {Probe.E, Probe.A, Probe.TX, Probe.ADDED}) {
         graph.node(body, pattern.at(place)).types.add(typeAt(body, pattern, place));
       }
+      Attribute attribute = attribute(body, pattern.source(), pattern.at(Probe.A));
+      graph.node(body, pattern.at(Probe.E)).isAttribute |=
+          attribute != null
+              && (attribute.id() == BuiltIns.VALUE_TYPE || attribute.id() == BuiltIns.CARDINALITY);
       addValue(graph.node(body, pattern.at(Probe.V)), body, pattern.source(), pattern.at(Probe.A));
       return;
     }

@@ -1,0 +1,188 @@
+package dev.varve.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.db.Db;
+import dev.varve.db.DbConfig;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
+import dev.varve.query.ast.Steering;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A number beside an entity may be an id or a t, and no query guesses which. */
+class TransactionOrIdTest {
+  private static final String REFUSED = "refused";
+  private static final String RULES =
+      """
+      [[(has ?c ?a ?v) [?c ?a ?v]] [(has ?c ?a ?v) [?c :claim/parts ?p] [?p ?a ?v]]
+       [(after ?a ?b) [(> ?a ?b)]] [(after ?a ?b) [(< ?b ?a)]]
+       [(changed ?c ?tx) [?c :claim/number _ ?tx]]
+       [(changed ?c ?tx) [?c :claim/parts ?p] (changed ?p ?tx)]]
+      """;
+
+  /** Entries of :in, and clauses that hold if ?e is after a bound. */
+  private static final List<String> ORDERINGS =
+      """
+      ?x | [(> ?e BOUND)]
+      ?x | [(> ?e ?x)]
+      ?x | (not [(>= ?x ?e)])
+      ?x | (after ?e ?x)
+      ?x | (after ?e BOUND)
+      ?x | [(compare ?e ?x) ?order] [(pos? ?order)]
+      ?x | [(identity ?x) ?y] [(> ?e ?y)]
+      ?x | (or [(ground BOUND) ?y] [(first [BOUND]) ?y]) [(> ?e ?y)]
+      ?x | [(bigdec ?x) ?y] [(> ?e ?y)]
+      [[?x]] | [(> ?e ?x)]
+      $t | [$t ?x] [(> ?e ?x)]
+      """
+          .lines()
+          .toList();
+
+  private final Desk desk = new Desk(1, DbConfig.defaults());
+
+  /** The claims are written by transactions 3 and 4. */
+  TransactionOrIdTest() {
+    desk.transact(
+        """
+        [{:db/ident :claim/bookedIn :db/valueType "ref" :db/cardinality "one" :db/index true}
+         {:db/ident :audit/note :db/valueType "long" :db/cardinality "one" :db/unique "value"}]
+        """);
+    for (int n = 1; n <= 2; n++) {
+      desk.transact(
+          "[{:claim/number %d :claim/days 3 :claim/bookedIn \"db/tx\"} {:db/id \"db/tx\" :audit/note %<d}]"
+              .formatted(n));
+    }
+    desk.index();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[?e :audit/note ?n]",
+        "[?c :claim/bookedIn ?e]",
+        "[?e :claim/number ?n]",
+        "[(tuple :audit/note ?n) ?ref] [(entid $ ?ref) ?e]",
+        "[(get-else $ ?c :claim/bookedIn 0) ?e]",
+        "(or [?e :audit/note ?n] [?e :claim/number ?n])",
+        "(or-join [?e ?n] [_ :claim/number ?n ?e] [?e :claim/number ?n])"
+      })
+  void anEntityOfUnknownKindIsNotOrderedAgainstANumberWhateverTheData(String found) {
+    for (String bound : List.of("3", "130", "1048576", "1048577", "1000000000")) {
+      for (String ordering : ORDERINGS) {
+        for (Db db : List.of(desk.live.latest(), desk.live.latest().asOf(2))) {
+          assertThat(order(db, found, ordering, bound)).as(ordering + bound).isEqualTo(REFUSED);
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[?c :claim/days _ ?e]",
+        "[?e :audit/note ?n] [?e :db/txInstant]",
+        "[?c :claim/bookedIn ?e] (changed ?c ?e)",
+        "[?c :claim/days _ ?tx] [(identity ?tx) ?e] [?e :audit/note]",
+        "[(+ ?n 2) ?k] [(t->tx ?k) ?e] [?e :audit/note]",
+        "[?c :claim/days _ ?e] (not-join [?e] [?e :audit/note] [(< ?e 2)])",
+        "[?c :claim/bookedIn ?tx] [(tx->t ?tx) ?e]"
+      })
+  void aKnownTransactionIsOrderedByItsNumber(String found) {
+    for (String ordering : ORDERINGS) {
+      assertThat(order(desk.live.latest(), found, ordering, "3")).as(ordering).isEqualTo("[2]");
+      assertThat(order(desk.live.latest(), found, ordering, "1048576")).isEqualTo("[]");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          # Entities are ordered by their ids.
+          [?e :audit/note ?n] [(entid $ ?x) ?last] [(> ?e ?last)] | 130 | [1 2]
+          [?e :audit/note ?n] [(entid $ ?x) ?last] (after ?e ?last) | 0 | [1 2]
+          [?e :audit/note ?n] [(entid $ ?x) ?last] [(inc ?last) ?next] [(>= ?e ?next)] | 1000000000 | [1 2]
+          [(entid $ ?x) ?last] [(> ?c ?last)] | 1048576 | [2]
+          [(> ?c ?x)] | [:claim/number 1] | [2]
+          [?e :audit/note ?n] [(> ?e ?x)] | [:claim/number 1] | [1 2]
+          [?e :audit/note ?n] [(> ?e ?x)] | :audit/note | [1 2]
+          [?e :audit/note ?n] [(> ?e ?x)] | 4503599627370499 | [2]
+          [?x :claim/number] [?e :audit/note ?n] (not [(< ?e ?x)]) | 1048576 | [1 2]
+          [?e :audit/note ?n] [(> ?e ?c)] | 0 | [1 2]
+          [?c :claim/bookedIn ?e] [_ :claim/number 2 ?tx] [(< ?e ?tx ?x)] | 40 | [1]
+          # No attribute is a transaction, and no entity comes before 0.
+          [?c ?a] [(> ?a ?x)] | 127 | [1 2]
+          [?a :db/valueType] [(> ?a ?x)] | 127 | [1 2]
+          [?e] [(> ?e ?x)] | 0 | [1 2]
+          [(get-else $ ?c :claim/bookedIn -1) ?e] [(> ?e ?x)] | -1 | [1 2]
+          # The remedy for a t.
+          [?e :audit/note ?n] [(t->tx ?x) ?tx] [(> ?e ?tx)] | 3 | [2]
+          [?e :audit/note ?n] [(tx->t ?e) ?t] [(quot ?t 2) ?x] | 2 | [2]
+          [?c :claim/bookedIn ?e] [?c :claim/days ?t] [(> ?e ?t)] | 0 | refused
+          [?c :claim/days ?t] [(> ?c ?t)] | 0 | refused
+          [?e :audit/note ?n] [(min ?e ?x) ?first] | 3 | refused
+          # Anything else fails for a transaction, if it matters which is meant.
+          [?e :audit/note ?n] [(quot ?e 2) ?half] | 0 | refused
+          [?c :claim/bookedIn ?e] [(mod ?e 10) ?x] | 4 | refused
+          [?c :claim/bookedIn ?e] [(inc ?e) ?next] [(* ?next 2) ?twice] | 0 | refused
+          [?c :claim/bookedIn ?e] [(- ?x ?e) ?age] | 40 | refused
+          [?c :claim/bookedIn ?e] [(dec ?e) ?t] [?c :claim/days ?t] | 0 | refused
+          [?e :audit/note ?n] [(dec ?e) ?before] [(>= ?before ?x)] | 3 | refused
+          [?e :audit/note ?n] [(- ?e ?x) ?later] [(pos? ?later)] | 3 | refused
+          [?e :audit/note ?n] [(+ ?e 1000) ?y] [(= ?y ?x)] | 1004 | refused
+          [?e :audit/note ?n] [(+ ?e 1000) ?y] [(contains? ?x ?y)] | [1004] | refused
+          [?e :audit/note ?n] [(tuple ?e ?n) ?key] [(> ?key ?x)] | [3 1] | refused
+          [?c :claim/bookedIn ?e] [(= ?e ?x)] | 4 | refused
+          (has ?c :claim/bookedIn ?e) (not [(> ?e ?x)]) | 3 | refused
+          (has ?c :claim/bookedIn ?e) [(quot ?e 2) ?half] | 0 | refused
+          [?c :claim/bookedIn ?e] (has ?c :claim/days ?t) [(> ?e ?t)] | 0 | refused
+          [?c :claim/days _ ?e] (has ?c :claim/days ?t) [(> ?e ?t)] | 0 | refused
+          [?e :audit/note ?n] [(dec ?e) ?before] [?before :audit/note] | 0 | [2]
+          [?e :audit/note ?n] [?first :audit/note 1] [(- ?e ?first) ?k] [(>= ?k ?x)] | 1 | [2]
+          [?e :audit/note ?n] [?first :audit/note 1] [(- ?e ?first) ?k] [_ :claim/number ?k] | 0 | [2]
+          [?e :audit/note ?n] [(even? ?e)] [(pos? ?e)] | 0 | [2]
+          [?e :audit/note ?n] [(!= ?e ?x)] | 1048576 | [1 2]
+          [?e :audit/note ?n] (not [(contains? ?x ?e)]) | [:db/ident :db/valueType :db/cardinality :db/unique :db/index] | [1 2]
+          [(contains? ?x ?c)] | [3 4 1048576] | [1]
+          [(mod ?c 3) ?shard] [(< ?shard ?x)] | 2 | [1]
+          [(tuple 3 ?c) ?key] [(> ?key ?x)] | [3 1048576] | [2]
+          """)
+  void eachHasItsAnswerOrNamesTheRemedy(String where, String argument, String answer) {
+    assertThat(ask(desk.live.latest(), "?x", where, argument)).as(where).isEqualTo(answer);
+  }
+
+  private String order(Db db, String found, String ordering, String bound) {
+    String[] parts = ordering.replace("BOUND", bound).split(" \\| ", -1);
+    return ask(db, parts[0], found + parts[1], parts[0].equals("?x") ? bound : "[[" + bound + "]]");
+  }
+
+  /** Returns the one outcome of several plans. */
+  private String ask(Db db, String in, String where, String argument) {
+    String query =
+        "[:find [?n ...] :in $ %% %s :where [?c :claim/number ?n] %s]".formatted(in, where);
+    List<Object> arguments = new ArrayList<>(List.of(RULES));
+    arguments.addAll(Edn.parseAll(argument));
+    Datalog forced = desk.datalog(Desk.atRandom(new Random(1)));
+    Set<String> outcomes = new HashSet<>();
+    for (int plan = 0; plan < 5; plan++) {
+      Datalog datalog = plan == 0 ? desk.datalog(Steering.NONE) : forced;
+      try {
+        outcomes.add(Edn.print(Desk.ask(datalog, db, query, arguments.toArray()).toList()));
+      } catch (VarveException e) {
+        String message = String.valueOf(e.getMessage());
+        outcomes.add(
+            e.code() == ErrorCode.INVALID && message.contains("tx->t") ? REFUSED : message);
+      }
+    }
+    return String.join(" or ", outcomes);
+  }
+}
