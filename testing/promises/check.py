@@ -260,7 +260,7 @@ class Checker:
         fault = found.fault_at(call.sent)
         if call.call == "checkpoint" and fault.get("no_indexer"):
             return
-        waited = call.tags.get("stream_began", call.done) - call.sent
+        waited = call.tags.get("stream_began", call.done) - call.sent - call.tags.get("stalled_connecting", 0)
         failed = call.status != 200 or (not is_embedded(call.peer) and waited > 5 + call.tags.get("stalled", 0))
         if not fault and not any(each["began"] <= call.done and call.sent <= each["at"] for each in found.faults):
             found.counts["held reads between faults"] += 1
@@ -447,7 +447,7 @@ class Checker:
             self.found.add("ALTERED_WRITE", f"t={t} differs by {set(facts) ^ effect.facts}", calls[0])
         if (about["user"], about["reason"]) != (body.get("user"), body.get("reason")):
             self.found.add("ALTERED_WRITE", f"t={t} has {about}", calls[0])
-        elif about["author"] not in {c.peer if is_embedded(c.peer) else f"{c.peer}/admin" for c in calls}:
+        elif about["author"] not in {call.author for call in calls}:
             self.found.add("REFUSED_BUT_SAVED", f"t={t} came from {about['author']}", calls[0])
 
     def _check_conflict(self, call: Call, saved_t: int | None, same: list[Call]) -> None:
@@ -471,15 +471,16 @@ class Checker:
             self.found.add("CONFLICT_NOT_FINAL", f"saved later as t={saved_t}; attempts {story}", call)
 
     def _may_follow(self, attempt: Call, conflict: Call, saved_t: int) -> bool:
-        """Whether an attempt began after one that conflicted, and could be the one saved."""
-        tags = attempt.tags
-        began = attempt.sent if "late" in tags else tags.get("wrote", attempt.sent)
-        if "retry" in conflict.tags and "anew" not in tags:
+        """Whether an attempt began after one that conflicted, and could be the one saved.
+
+        Its client need not have heard of the conflict, since it may have given up waiting.
+        """
+        if self.model.about[saved_t]["author"] != attempt.author:
             return False
         if not is_embedded(attempt.peer) and attempt.attempt <= conflict.attempt:
             return False
         possible = attempt.status == 200 or attempt.is_open
-        return possible and began >= conflict.sent and saved_t > self.known.before(attempt.sent)
+        return possible and attempt.sent >= conflict.sent and saved_t > self.known.before(attempt.sent)
 
     def _check_freshness(self, writes: list[Call]) -> None:
         starts: dict[str, list[float]] = defaultdict(list)
