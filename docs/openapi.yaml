@@ -700,7 +700,7 @@ components:
       type: object
       required: [status, name, role, db, pid]
       properties:
-        status: { enum: [ok] }
+        status: { enum: [ok, failing] }
         name: { type: string }
         role: { enum: [storage, transactor, indexer, relay, peer] }
         db: { $ref: "#/components/schemas/Db" }
