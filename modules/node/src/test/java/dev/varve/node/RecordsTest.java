@@ -33,6 +33,11 @@ class RecordsTest {
     IN_REVIEW
   }
 
+  @Ident("appeal")
+  enum Appeal {
+    OPEN
+  }
+
   record Spot(long x, String name) {}
 
   record Note(String body) {}
@@ -99,6 +104,16 @@ class RecordsTest {
     assertThat(claim.containsKey("claim/reserve")).isFalse();
     assertThat(((Map<?, ?>) ((List<?>) claim.get("claim/notes")).getFirst()).get("note/body"))
         .isEqualTo("Hail");
+  }
+
+  @Test
+  void anEnumThatNamesItsNamespaceTakesNoOther() {
+    record Row(Appeal appeal) {}
+    String query = "[:find ?k :where [(ground %s) ?k]]";
+    assertThat(connection.db().query(Row.class, query.formatted(":appeal/open")))
+        .containsExactly(new Row(Appeal.OPEN));
+    assertThatThrownBy(() -> connection.db().query(Row.class, query.formatted(":stage/open")))
+        .hasMessageContaining("cannot hold :stage/open");
   }
 
   @Test

@@ -31,6 +31,7 @@ final class ComponentReader {
   private final Type item;
   private final Class<?> target;
   private final Map<String, Object> constants = new HashMap<>();
+  private final @Nullable Ident namespace;
 
   ComponentReader(RecordComponent component) {
     this.component = component;
@@ -38,6 +39,7 @@ final class ComponentReader {
     boolean holds = declared == List.class || declared == Set.class || declared == Optional.class;
     this.item = holds ? itemOf(component.getGenericType()) : component.getGenericType();
     this.target = holds ? classOf(item) : MethodType.methodType(declared).wrap().returnType();
+    this.namespace = target.getAnnotation(Ident.class);
     if (target.isEnum()) {
       for (Object constant : target.getEnumConstants()) {
         constants.put(plain(((Enum<?>) constant).name()), constant);
@@ -109,7 +111,7 @@ final class ComponentReader {
           case Map<?, ?> unused when target.isRecord() -> RecordShape.of(target).read(value, names);
           case List<?> unused when target.isRecord() -> RecordShape.of(target).read(value, names);
           case Keyword keyword when target == String.class -> keyword.text();
-          case Keyword keyword -> constants.get(plain(keyword.name()));
+          case Keyword keyword when isInNamespace(keyword) -> constants.get(plain(keyword.name()));
           case Long number when target == Integer.class && number == number.intValue() ->
               number.intValue();
           case Bytes bytes when target == byte[].class -> bytes.toArray();
@@ -120,6 +122,11 @@ final class ComponentReader {
           "is of type " + target.getSimpleName() + ", and cannot hold " + Coercion.describe(value));
     }
     return converted;
+  }
+
+  private boolean isInNamespace(Keyword keyword) {
+    return namespace == null
+        || keyword.equals(Keyword.of(namespace.value() + "/" + keyword.name()));
   }
 
   /** The items of a collection within another are not converted. */
