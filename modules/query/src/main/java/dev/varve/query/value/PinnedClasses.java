@@ -6,8 +6,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spells out the parts of a regular expression for which the JDK would ask its own Unicode tables,
@@ -55,9 +59,19 @@ final class PinnedClasses {
    * Takes one token of a valid expression, inside a class or not, and the flags that hold there.
    */
   static String pinned(String token, String flags) {
+    if (flags.contains("U") && token.matches("\\\\[bB]")) {
+      return (token.equals("\\B") ? "(?:(?<=W)(?=W)|(?<!W)(?!W))" : "(?:(?<=W)(?!W)|(?<!W)(?=W))")
+          .replace("W", pinned("\\w", flags));
+    }
+    UnicodeSet set = property(token, flags);
+    return set == null ? token : spelled(set);
+  }
+
+  /** Returns the characters of a token that asks the JDK's tables, or null for any other. */
+  static @Nullable UnicodeSet property(String token, String flags) {
     boolean isProperty = token.matches("(?s)\\\\[pP].+");
-    if (!isProperty && !(flags.contains("U") && token.matches("\\\\[wWdDbB]"))) {
-      return token;
+    if (!isProperty && !(flags.contains("U") && token.matches("\\\\[wWdD]"))) {
+      return null;
     }
     String name =
         isProperty
@@ -65,15 +79,54 @@ final class PinnedClasses {
             : token.matches(".[dD]") ? "Nd" : "word";
     if ((POSIX.contains(name) && !flags.contains("U"))
         || name.matches("(Is|gc=)?(ASCII|L1|all|javaWhitespace|javaSpaceChar|javaISOControl)")) {
-      return token;
+      return null;
     }
     UnicodeSet set = named(name, flags.contains("i"));
-    boolean isNegated = Character.isUpperCase(token.charAt(1));
-    if (token.matches(".[bB]")) {
-      return (isNegated ? "(?:(?<=W)(?=W)|(?<!W)(?!W))" : "(?:(?<=W)(?!W)|(?<!W)(?=W))")
-          .replace("W", spelled(set));
+    return Character.isUpperCase(token.charAt(1)) ? set.complement() : set;
+  }
+
+  /**
+   * Returns a class with a property as it is under {@code (?iu)}. That ignores the case of its
+   * letters and ranges, but must not of the ranges that spell the property. So each letter that has
+   * a case is decided here, and the flag is turned off.
+   *
+   * @param written the tokens of the class
+   */
+  static String ignoringCase(List<String> written, String pinned, String flags) {
+    if (written.size() == 1) {
+      return "(?-i:" + pinned + ")";
     }
-    return spelled(isNegated ? set.complement() : set);
+    Map<String, UnicodeSet> properties = new HashMap<>();
+    written.forEach(token -> properties.computeIfAbsent(token, unused -> property(token, flags)));
+    Map<Set<String>, Predicate<String>> tests = new HashMap<>();
+    Predicate<String> withCase = Pattern.compile(pinned).asMatchPredicate();
+    UnicodeSet added = new UnicodeSet();
+    UnicodeSet removed = new UnicodeSet();
+    for (String letter : NewerLetters.ALL_CASED) {
+      Set<String> has =
+          properties.keySet().stream()
+              .filter(token -> Objects.requireNonNull(properties.get(token)).contains(letter))
+              .collect(Collectors.toSet());
+      boolean matches =
+          tests
+              .computeIfAbsent(has, unused -> decided(written, properties.keySet(), has))
+              .test(letter);
+      if (matches != withCase.test(letter)) {
+        (matches ? added : removed).add(letter);
+      }
+    }
+    return "(?-i:[[%s&&%s]%s])".formatted(pinned, spelled(removed.complement()), spelled(added));
+  }
+
+  /** Returns a class that ignores case, for the letters that have just some of its properties. */
+  private static Predicate<String> decided(
+      List<String> written, Set<String> properties, Set<String> has) {
+    String text =
+        written.stream()
+            .map(
+                one -> has.contains(one) ? "\\p{all}" : properties.contains(one) ? "\\P{all}" : one)
+            .collect(Collectors.joining());
+    return Pattern.compile("(?iu)" + withNewerCases(text)).asMatchPredicate();
   }
 
   /** Has a character or a class that ignores case do so for the letters whose other case is new. */
@@ -107,6 +160,7 @@ final class PinnedClasses {
   }
 
   private static final class NewerLetters {
+    static final UnicodeSet ALL_CASED = new UnicodeSet("[:Changes_When_Casemapped:]").freeze();
     static final UnicodeSet CASED =
         new UnicodeSet("[" + NEWER + "&[:Changes_When_Casemapped:]]").freeze();
     static final UnicodeSet PAIRS =

@@ -45,6 +45,9 @@ final class Regex {
 
   private static final int MOST_SPELLED_OUT = 1 << 20;
 
+  /** About how many there are. A class that is tried on each counts as if it spelled them out. */
+  private static final int CASED_LETTERS = 3000;
+
   /**
    * An expression that answers alike on every JDK, for a text that has none of the disputed
    * characters.
@@ -90,6 +93,8 @@ final class Regex {
     List<String> tokens = new ArrayList<>();
     Deque<String> outerFlags = new ArrayDeque<>();
     StringBuilder whole = new StringBuilder();
+    List<String> written = new ArrayList<>();
+    boolean hasProperty = false;
     String flags = "";
     int classes = 0;
     int length = 0;
@@ -103,7 +108,10 @@ final class Regex {
       next.find(at);
       String token = next.group();
       at = next.end();
-      whole.append(pins ? PinnedClasses.pinned(token, flags) : token);
+      String pinned = pins ? PinnedClasses.pinned(token, flags) : token;
+      whole.append(pinned);
+      written.add(token);
+      hasProperty |= pinned.startsWith("[") && !pinned.equals(token);
       if (length + whole.length() > MOST_SPELLED_OUT) {
         throw VarveException.invalid("the pattern has too many classes of Unicode characters");
       }
@@ -130,10 +138,17 @@ final class Regex {
                   && flags.contains("i")
                   && flags.contains("u")
                   && MAY_HAVE_CASE.matcher(text).matches();
-          tokens.add(ignoresCase ? PinnedClasses.withNewerCases(text) : text);
+          if (ignoresCase && hasProperty) {
+            tokens.add(PinnedClasses.ignoringCase(written, text, flags));
+            length += CASED_LETTERS;
+          } else {
+            tokens.add(ignoresCase ? PinnedClasses.withNewerCases(text) : text);
+          }
           length += tokens.getLast().length();
         }
         whole.setLength(0);
+        written.clear();
+        hasProperty = false;
       }
     }
     return tokens;

@@ -84,11 +84,33 @@ class RegexTest {
     }
   }
 
+  @Test
+  void ignoringCaseAddsNoLetterToAProperty() {
+    String text = "aIiİıKk\u212aſsµμΜÿŸ\u0345ιÉé1 ";
+    for (String name : List.of("InBasicLatin", "InLatin-1Supplement", "IsGreek", "L", "Mn", "Lu")) {
+      for (String form :
+          List.of("\\p{%s}+", "\\P{%s}", "[\\p{%s}É]", "[^\\p{%s}ÿ]", "[a-z&&[^\\p{%s}]\\d]")) {
+        for (String flags : List.of("(?i)", "(?iu)", "(?iU)")) {
+          String regex = flags + form.formatted(name);
+          assertThat(matches(Regex.compile(regex).pattern().matcher(text)))
+              .as(regex)
+              .isEqualTo(matches(Pattern.compile(regex).matcher(text)));
+        }
+      }
+    }
+  }
+
   /** U+A7CE and its small letter came with Unicode 17, which neither Java 21 nor 25 knows. */
   @Test
   void aNewLetterIsReadByThePinnedTables() {
     for (String regex :
-        List.of("\\p{Lu}", "[\\p{IsLatin} ]", "(?U)\\b\\w\\b", "(?iu)\ua7cf", "(?iu)[\\ua7cf]")) {
+        List.of(
+            "\\p{Lu}",
+            "[\\p{IsLatin} ]",
+            "(?U)\\b\\w\\b",
+            "(?iu)\ua7cf",
+            "(?iu)[\\ua7cf]",
+            "(?iu)[\\p{InGreek}\\ua7cf]")) {
       assertThat(Texts.match(regex, "\ua7ce", Matcher::matches, _ -> {}, _ -> {}))
           .as(regex)
           .isNotNull();
