@@ -41,6 +41,7 @@ class MeantAnswersTest {
         [{:db/ident :claim/stage :db/valueType "ref" :db/cardinality "one"}
          {:db/ident :claim/bookedIn :db/valueType "ref" :db/cardinality "one" :db/index true}
          {:db/ident :claim/paid :db/valueType "bigdec" :db/cardinality "one"}
+         {:db/ident :claim/rate :db/valueType "float" :db/cardinality "one" :db/index true}
          {:db/ident :claim/zip :db/valueType "string" :db/cardinality "one"}
          {:db/ident :claim/at :db/valueType "instant" :db/cardinality "one"}
          {:db/ident :claim/loss :db/valueType "date" :db/cardinality "one" :db/index true}
@@ -53,7 +54,7 @@ class MeantAnswersTest {
         """);
     desk.transact(
         """
-        [{:claim/number 1 :claim/reserve 1000.00M :claim/paid 500.00M :claim/days 100 :claim/zip "12345"
+        [{:claim/number 1 :claim/reserve 1000.00M :claim/paid 500.00M :claim/days 100 :claim/rate 0.1 :claim/zip "12345"
           :claim/stage :stage/new :claim/status :stage/new :claim/at "2024-03-01T10:00:00Z" :claim/loss "2024-03-01"
           :claim/bookedIn "db/tx"} {:db/id "db/tx" :audit/note 1}]
         """);
@@ -161,6 +162,29 @@ class MeantAnswersTest {
           ?n | ?x | [?c :claim/at ?at] [(date ?at "UTC") ?y] (or-join [?x ?y] (and [(string? ?x)] [(= ?y ?x)])) | "2024-03-01" | [1]
           # W223: nor does a not change a number that went through min.
           ?x | ?k | [?c :claim/reserve ?r] [(min ?r ?k) ?d] [(/ ?d 8) ?x] (not [?c :claim/paid ?k]) | 20 | [2]
+          # W227: arithmetic that leaves a float as it is finds that float.
+          ?n | | [_ :claim/rate ?r] [(* ?r 1) ?x] [?c :claim/rate ?x] | | [1]
+          ?n | | [_ :claim/rate ?r] [(bigdec ?r) ?x] (not [?c :claim/rate ?x]) | | [2]
+          ?n | | [_ :claim/rate ?r] [(+ ?r 0) ?x] (has ?c :claim/rate ?x) | | [1]
+          ?n | | [_ :claim/rate ?r] [(double ?r) ?x] [?c :claim/rate ?s] [(= ?s ?x)] | | [1]
+          ?n | | [(/ 1M 10) ?x] [?c :claim/rate ?x] | | [1]
+          ?n | | [_ :claim/rate ?r] [(+ ?r 0.000000000001) ?x] [?c :claim/rate ?x] | | []
+          # W228: the members of a set have no places.
+          ?a | [?a ?b] | [(some? ?b)] | #{51 7} | invalid
+          ?a | [[?a ?b]] | [(some? ?b)] | [#{51 7}] | invalid
+          ?a | ?x | [(untuple ?x) [?a ?b]] | {51 1 7 2} | invalid
+          ?a | ?x | [(nth ?x 0) ?a] | #{51 7} | invalid
+          ?a | ?x | [(get ?x ?n) ?a] | #{51 2} | invalid
+          ?a | [?a] | [(some? ?a)] | #{51} | [51]
+          ?n | ?x | [(= ?x #{7 51})] | #{51 7} | [1 2]
+          ?a | [[?a ?b]] | [(some? ?b)] | #{[51 7]} | [51]
+          ?n | ?x | [?c :claim/key ?x] | #{"12345" :stage/new} | invalid
+          ?n | ?x | [?c :claim/key ?k] [(= ?k ?x)] | #{"12345" :stage/new} | invalid
+          ?n | ?x | [(tuple ?n 7) ?k] [(= ?k ?x)] | #{1 7} | invalid
+          ?n | ?x | [?x :claim/number ?n] | #{:claim/number 1} | invalid
+          # W229: two keys that are read as one lose neither value.
+          ?a | ?x | [(get ?x ?n) ?a] | {1 "number" "1" "text"} | invalid
+          ?a | ?x | [(get ?x ?n) ?a] | {1 "same" "1" "same"} | ["same"]
           # C217: an attribute and its value may be handed to a rule.
           ?n | ?v | (has ?c :claim/zip ?v) | "12345" | [1]
           """)

@@ -61,6 +61,10 @@ public sealed interface Binding {
           parts(value, "a collection").forEach(part -> each.check(part, budget, parts));
       case Tuple(List<Binding> bindings) -> {
         List<Object> slots = parts(value, "a tuple");
+        if (slots.size() > 1 && !(value instanceof List)) {
+          throw VarveException.invalid(
+              Coercion.describe(value) + " is no tuple, since a set or a map has no order");
+        }
         if (slots.size() < bindings.size()) {
           throw VarveException.invalid(
               Coercion.describe(Nil.unwrap(value))

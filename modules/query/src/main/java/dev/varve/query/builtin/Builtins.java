@@ -363,14 +363,19 @@ public final class Builtins {
     define("second", 1, 1, args -> item(args, 1));
     define("last", 1, 1, args -> item(args, args.items(0).size() - 1));
     define(
-        "nth", 2, 2, args -> item(args, Objects.checkIndex(args.whole(1), args.items(0).size())));
+        "nth",
+        2,
+        2,
+        args -> item(listed(args), Objects.checkIndex(args.whole(1), args.items(0).size())));
     define(
         "get",
         2,
         3,
         args -> {
           Object found =
-              args.value(0) instanceof Map<?, ?> map ? get(map, args) : item(args, args.whole(1));
+              args.value(0) instanceof Map<?, ?> map
+                  ? get(map, args)
+                  : item(listed(args), args.whole(1));
           return found == null && args.size() == 3 ? args.value(2) : found;
         });
     define("contains?", 2, 2, Builtins::contains);
@@ -502,6 +507,14 @@ public final class Builtins {
       }
     }
     return null;
+  }
+
+  private static Builtin.Arguments listed(Builtin.Arguments args) {
+    if (!(args.items(0) instanceof List)) {
+      throw VarveException.invalid(
+          Coercion.describe(args.value(0)) + " has no order: ask for a member with contains?");
+    }
+    return args;
   }
 
   private static @Nullable Object item(Builtin.Arguments args, long index) {

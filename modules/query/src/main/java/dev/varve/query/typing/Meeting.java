@@ -95,12 +95,18 @@ record Meeting(Kind kind, boolean converted, Set<Object> excused) {
   private boolean listsMeet(Shape one, Shape other) {
     Shape items = other.items();
     for (List<Shape> slots : one.tuples().values()) {
-      if ((items != null && slots.stream().allMatch(slot -> allows(slot, items)))
+      if ((items != null
+              && other.is(Mark.LIST)
+              && slots.stream().allMatch(slot -> allows(slot, items)))
           || other.tuples().values().stream().anyMatch(others -> slotsMeet(slots, others))) {
         return true;
       }
     }
-    return items != null && one.items() != null && allows(one.items(), items);
+    return items != null
+        && one.items() != null
+        && (one.is(Mark.LIST) == other.is(Mark.LIST)
+            || (one.is(Mark.INPUT) && other.is(Mark.INPUT)))
+        && allows(one.items(), items);
   }
 
   private boolean slotsMeet(List<Shape> some, List<Shape> others) {

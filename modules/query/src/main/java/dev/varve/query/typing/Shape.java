@@ -38,6 +38,8 @@ record Shape(
   enum Mark {
     ANYTHING,
     INPUT,
+    /** Its items may be those of a list, and not only of a set or a map. */
+    LIST,
     /** It has more inputs than are listed, but of no other type. */
     MORE_INPUTS,
     /** It may be the name of an entity that the query has read or built. */
@@ -76,6 +78,10 @@ record Shape(
   }
 
   static Shape listOf(Shape items) {
+    return setOf(items).with(Mark.LIST);
+  }
+
+  private static Shape setOf(Shape items) {
     return new Shape(Set.of(), Set.of(), Map.of(), items.asPart(), null, Set.of());
   }
 
@@ -105,6 +111,7 @@ record Shape(
               Set.of(Mark.INPUT));
       case List<?> slots when slots.size() <= MOST_SLOTS ->
           tuple(slots.stream().map(slot -> ofInput(slot, budget)).toList()).with(Mark.INPUT);
+      case Set<?> items -> setOf(ofInputs(items, budget)).with(Mark.INPUT);
       case Collection<?> items -> listOf(ofInputs(items, budget)).with(Mark.INPUT);
       case Object value ->
           new Shape(Set.of(), Set.of(value), Map.of(), null, null, Set.of(Mark.INPUT));

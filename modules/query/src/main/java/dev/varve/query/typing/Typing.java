@@ -381,7 +381,14 @@ record Typing(TypeGraph graph, Node node, Origin origin, Mode mode) implements C
     map.forEach((key, value) -> {
       List<List<Integer>> places = into(paths, graph.placeUnder(key));
       places.addAll(into(items, 1));
-      values.put(meaning(context, key, keys), meaning(context, value, places));
+      Object typedKey = meaning(context, key, keys);
+      Object typedValue = meaning(context, value, places);
+      if (values.containsKey(typedKey) && !Ordering.same(values.get(typedKey), typedValue)) {
+        throw VarveException.invalid(
+            "a map has two values for the key %s, which it spells in two ways"
+                .formatted(Coercion.describe(key)));
+      }
+      values.put(typedKey, typedValue);
     });
     return Collections.<@Nullable Object, @Nullable Object>unmodifiableMap(values);
   }

@@ -82,7 +82,10 @@ public final class Numbers {
     throw VarveException.invalid(Coercion.describe(Operand.plain(value)) + " is not a number");
   }
 
-  /** Returns the equal number of a type, or the number itself if the type has none. */
+  /**
+   * Returns the equal number of a type, or the number itself if the type has none. A float equals
+   * both its shortest spelling and the double that arithmetic makes of it.
+   */
   public static Number exactly(ValueType type, Number number) {
     if (Inputs.typeOf(number) == type) {
       return number;
@@ -93,9 +96,9 @@ public final class Numbers {
       return number;
     }
     return Inputs.ifItFits(type, () -> Coercion.to(type, value)) instanceof Number typed
-            && (typed instanceof Float ? new BigDecimal(typed.toString()) : decimal(typed))
-                    .compareTo(value)
-                == 0
+            && (decimal(typed).compareTo(value) == 0
+                || (typed instanceof Float
+                    && new BigDecimal(typed.toString()).compareTo(value) == 0))
         ? typed
         : number;
   }

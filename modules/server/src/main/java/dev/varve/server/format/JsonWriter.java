@@ -5,6 +5,7 @@ import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
+import dev.varve.model.PulledEntity;
 import dev.varve.model.Symbol;
 import dev.varve.model.TempId;
 import dev.varve.model.VarveException;
@@ -18,9 +19,11 @@ import java.net.URI;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +75,27 @@ public final class JsonWriter implements BiConsumer<Object, @Nullable Object> {
     return key instanceof Keyword keyword ? keyword.text() : key.toString();
   }
 
+  /** A query may give back a map with any keys. */
+  private static void checkKeys(Map<?, ?> map) {
+    boolean texts = true;
+    boolean keywords = true;
+    for (Object key : map.keySet()) {
+      texts &= key instanceof String;
+      keywords &= key instanceof Keyword;
+    }
+    if (texts || keywords) {
+      return;
+    }
+    Set<String> names = new HashSet<>();
+    for (Object key : map.keySet()) {
+      if (!names.add(text(key))) {
+        throw VarveException.invalid(
+            "the key %s of a map has no name of its own in JSON: ask for EDN"
+                .formatted(Coercion.describe(key)));
+      }
+    }
+  }
+
   private void value(@Nullable Object data) {
     if (data instanceof Long number) {
       reserve(MAX_LONG_BYTES + 1);
@@ -115,6 +139,9 @@ public final class JsonWriter implements BiConsumer<Object, @Nullable Object> {
       // A negative scale survives only in exponent form.
       case BigDecimal number -> quoted(number.scale() < 0 ? number.toString() : plain(number));
       case Map<?, ?> map -> {
+        if (!(map instanceof PulledEntity)) {
+          checkKeys(map);
+        }
         open('{');
         map.forEach(this);
         close('}');

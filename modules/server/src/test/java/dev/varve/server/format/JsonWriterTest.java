@@ -1,7 +1,10 @@
 package dev.varve.server.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -20,6 +23,16 @@ class JsonWriterTest {
   void escapesWhatJsonAndUtf8CannotHold() {
     assertThat(written(Arrays.asList("\"\\\n\u0001é😀\ud800", null, List.of(), Map.of(), -1L)))
         .isEqualTo("[\"\\\"\\\\\\n\\u0001é😀\\uD800\",null,[],{},-1]\n");
+  }
+
+  @Test
+  void aMapIsRefusedUnlessEachKeyHasANameOfItsOwn() {
+    for (String map : List.of("{1 :a \"1\" :b}", "{:a 1 \"a\" 2}", "{1 2 1N 3}")) {
+      assertThatThrownBy(() -> written(Edn.parseAll(map)))
+          .isInstanceOf(VarveException.class)
+          .hasMessageContaining("ask for EDN");
+    }
+    assertThat(written(Edn.parseAll("{1 :a \"2\" :b}"))).isEqualTo("[{\"1\":\"a\",\"2\":\"b\"}]\n");
   }
 
   @Test
