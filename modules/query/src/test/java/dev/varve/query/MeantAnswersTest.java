@@ -10,10 +10,8 @@ import dev.varve.query.ast.Steering;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries whose meaning is clear get that answer by any plan, and mistakes are refused. */
 class MeantAnswersTest {
@@ -160,6 +158,12 @@ class MeantAnswersTest {
           ?n | ?x | [?c :claim/at ?at] [(year ?at "UTC") ?y] (or-join [?x ?y] [(not ?x)] [(= ?y ?x)]) | false | [1 2]
           ?n | ?x | [?c :claim/at ?at] [(year ?at "UTC") ?y] (or-join [?x ?y] [(contains? ?x "all")] [(contains? ?x ?y)]) | ["all"] | [1 2]
           ?n | ?x | [?c :claim/at ?at] [(date ?at "UTC") ?y] (or-join [?x ?y] (and [(string? ?x)] [(= ?y ?x)])) | "2024-03-01" | [1]
+          ?n | ?x | [?c :claim/at ?at] [(date ?at "UTC") ?d] (or-join [?d ?x] [(= ?x "")] [(>= ?d ?x)]) | "" | [1 2]
+          ?n | ?x | [?c :claim/at ?at] [(date ?at "UTC") ?d] (or-join [?c ?d ?x] (and [?c :claim/zip] [(= ?x "")]) [(>= ?d ?x)]) | "" | [1 2]
+          ?n | ?x | [?c :claim/at ?at] [(date ?at "UTC") ?d] (or-join [?c ?d ?x] (and [?c :claim/status] [(= ?x "")]) [(>= ?d ?x)]) | "" | invalid
+          ?n | | [?c :claim/days ?v] (or (and [(string? ?v)] [(= ?v "a")]) (and [(number? ?v)] [(> ?v 9)])) | | [1]
+          ?n | ?a | [?c ?a ?v] (or (and [(string? ?v)] [(< ?v "1")]) (and [(number? ?v)] [(> ?v 9)])) | :claim/zip | [2]
+          ?n | | [?c :claim/days ?v] (or (and [(number? ?v)] [(= ?v "a")]) (and [(string? ?v)] [(> ?v 9)])) | | invalid
           # W223: nor does a not change a number that went through min.
           ?x | ?k | [?c :claim/reserve ?r] [(min ?r ?k) ?d] [(/ ?d 8) ?x] (not [?c :claim/paid ?k]) | 20 | [2]
           # W227: arithmetic that leaves a float as it is finds that float.
@@ -207,16 +211,40 @@ class MeantAnswersTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "C248: an empty text is ordered against a day, though another branch takes it",
-      withExceptions = AssertionError.class)
-  void anEmptyTextSwitchesOffAFirstDay() {
-    eachHasItsAnswerByAnyPlan(
-        "?n",
-        "?x",
-        "[?c :claim/at ?at] [(date ?at \"UTC\") ?d] (or-join [?d ?x] [(= ?x \"\")] [(>= ?d ?x)])",
-        "\"\"",
-        "[1 2]");
+  /** C248: the branch that an input switches off is not held against that input. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [?c :claim/at ?at] [(date ?at "UTC") ?d] [(>= ?d ?x)] | "2024-06-01"
+          [?c :claim/at ?at] [(year ?at "UTC") ?y] [(< ?x ?y)] | 2024
+          [?c :claim/loss ?d] [(>= ?d ?x)] | "2024-06-01"
+          [?c :claim/loss ?d] (not [(< ?d ?x)]) | "2024-06-01"
+          [?c :claim/loss ?d] [(month ?d) ?m] [(month ?x) ?m] | "2020-10-01"
+          [?c :claim/loss ?x] | "2024-10-05"
+          [?c :claim/days ?x] | 8
+          [?c :claim/paid ?p] [(= ?p ?x)] | "50.00"
+          [?c :claim/stage ?x] | ":stage/old"
+          """)
+  void anInputSwitchesOffAFilter(String filter, String ofSecond) {
+    for (String off :
+        List.of(
+            "[(= ?x \"\")] | \"\"",
+            "[(= :all ?x)] | \"all\"",
+            "[(contains? #{:all :any} ?x)] | :any",
+            "[(false? ?x)] | false",
+            "[(keyword? ?x)] | :all",
+            "[(clojure.string/blank? ?x)] | \"\"")) {
+      String[] parts = off.split(" \\| ", -1);
+      String where = "(or-join [?c ?x] %s (and %s))".formatted(parts[0], filter);
+      eachHasItsAnswerByAnyPlan("?n", "?x", where, parts[1], "[1 2]");
+      eachHasItsAnswerByAnyPlan(
+          "?n", "?p", "[(get ?p :from) ?x] " + where, "{:from " + parts[1] + "}", "[1 2]");
+      if (!off.contains("blank?")) {
+        eachHasItsAnswerByAnyPlan("?n", "?x", where, ofSecond, "[2]");
+      }
+      eachHasItsAnswerByAnyPlan("?n", "?x", where, "\"2024-6-1\"", "invalid");
+    }
   }
 }

@@ -23,13 +23,13 @@ import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -58,8 +58,23 @@ public final class Builtins {
               .split(" ", -1));
 
   private static final Set<String> OF_DATES = Set.of("year", "quarter", "month", "day", "date");
-  private static final Set<String> TYPE_TESTS =
-      Set.of("string?", "keyword?", "number?", "int?", "integer?", "boolean?", "inst?", "uuid?");
+  private static final Map<String, Set<ValueType>> TYPE_TESTS =
+      Map.of(
+          "string?", EnumSet.of(ValueType.STRING),
+          "keyword?", EnumSet.of(ValueType.KEYWORD),
+          "number?",
+              EnumSet.of(
+                  ValueType.LONG,
+                  ValueType.REF,
+                  ValueType.BIGINT,
+                  ValueType.BIGDEC,
+                  ValueType.DOUBLE,
+                  ValueType.FLOAT),
+          "int?", EnumSet.of(ValueType.LONG, ValueType.REF),
+          "integer?", EnumSet.of(ValueType.LONG, ValueType.REF, ValueType.BIGINT),
+          "boolean?", EnumSet.of(ValueType.BOOLEAN),
+          "inst?", EnumSet.of(ValueType.INSTANT),
+          "uuid?", EnumSet.of(ValueType.UUID));
   private static final Set<String> ARITHMETIC;
 
   static {
@@ -113,8 +128,15 @@ public final class Builtins {
       case "clojure.string/blank?", "empty?" ->
           input -> input instanceof String text && text.isBlank();
       case "not", "true?", "false?" -> Boolean.class::isInstance;
-      default -> TYPE_TESTS.contains(function.name()) ? unused -> true : null;
+      default -> TYPE_TESTS.containsKey(function.name()) ? unused -> true : null;
     };
+  }
+
+  /**
+   * Returns the types for which a test such as {@code string?} holds, or null for any other call.
+   */
+  public static @Nullable Set<ValueType> typesTested(Builtin function) {
+    return TYPE_TESTS.get(function.name());
   }
 
   public static boolean isTrue(@Nullable Object result) {
@@ -172,14 +194,8 @@ public final class Builtins {
     define("some?", 1, 1, args -> args.value(0) != null);
     define("true?", 1, 1, args -> Objects.equals(args.value(0), true));
     define("false?", 1, 1, args -> Objects.equals(args.value(0), false));
-    define("string?", 1, 1, args -> args.value(0) instanceof String);
-    define("keyword?", 1, 1, args -> args.value(0) instanceof Keyword);
-    define("number?", 1, 1, args -> args.value(0) instanceof Number);
-    define("int?", 1, 1, args -> args.value(0) instanceof Long);
-    define("integer?", 1, 1, args -> Numbers.isWhole(args.value(0)));
-    define("boolean?", 1, 1, args -> args.value(0) instanceof Boolean);
-    define("inst?", 1, 1, args -> args.value(0) instanceof Instant);
-    define("uuid?", 1, 1, args -> args.value(0) instanceof UUID);
+    TYPE_TESTS.forEach((name, types) ->
+        define(name, 1, 1, args -> types.contains(Inputs.typeOf(Nil.wrap(args.value(0))))));
     define("boolean", 1, 1, args -> isTrue(args.value(0)));
   }
 

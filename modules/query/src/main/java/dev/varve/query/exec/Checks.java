@@ -16,6 +16,7 @@ import dev.varve.query.ast.Source;
 import dev.varve.query.ast.Syntax;
 import dev.varve.query.builtin.FullText;
 import dev.varve.query.typing.Program;
+import dev.varve.query.typing.Switches;
 import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Nil;
 import dev.varve.query.value.Term;
@@ -82,11 +83,13 @@ public final class Checks {
       if (clause instanceof Clause.Call call) {
         Syntax.at(clause.text(), () -> checkCall(call));
       } else if (clause instanceof Clause.Use use && depth > 0) {
+        List<List<Object>> inputs =
+            IntStream.range(0, use.args().size()).mapToObj(i -> unlessSwitches(use, i)).toList();
         for (Body inner : use.rule().bodies) {
           Map<Term, List<Object>> passed = new HashMap<>();
           Checks inside = new Checks(context, passed);
           for (int i = 0; i < use.args().size(); i++) {
-            passed.put(inner.head().get(i), values(use.args().get(i)));
+            passed.put(inner.head().get(i), inputs.get(i));
             Cell cell = cells.get(use.args().get(i));
             if (cell != null) {
               inside.cells.put(inner.head().get(i), cell);
@@ -101,6 +104,14 @@ public final class Checks {
         }
       }
     }
+  }
+
+  private List<Object> unlessSwitches(Clause.Use use, int place) {
+    List<Object> values = values(use.args().get(place));
+    context.budget().work((long) values.size() * use.rule().bodies.size());
+    return values.stream()
+        .filter(value -> !Switches.holdsFor(context, use.rule(), place, value))
+        .toList();
   }
 
   private Unit checkPattern(Clause.Pattern pattern) {

@@ -11,6 +11,7 @@ import dev.varve.query.ast.Find;
 import dev.varve.query.ast.Rule;
 import dev.varve.query.ast.Syntax;
 import dev.varve.query.typing.Program;
+import dev.varve.query.typing.Switches;
 import dev.varve.query.value.Aggregate;
 import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Term;
@@ -79,7 +80,8 @@ public final class QueryParser {
   }
 
   public Program parse(@Nullable Object rules) {
-    ClauseParser parser = new ClauseParser(new RuleSet(rules), Syntax.DEFAULT_SOURCE);
+    RuleSet ruleSet = new RuleSet(rules);
+    ClauseParser parser = new ClauseParser(ruleSet, Syntax.DEFAULT_SOURCE);
     List<Program.Input> inputs = new ArrayList<>();
     BitSet bound = new BitSet();
     for (Object form : inputs()) {
@@ -92,6 +94,7 @@ public final class QueryParser {
     }
     Find find = find(parser);
     Body body = parser.body(find.variables(), section("where"));
+    Switches.guard(body, bound, ruleSet::newRule);
     Set<Rule> used = Rule.reachableFrom(body.clauses());
     RuleSet.checkStratified(used);
     String obstacle = body.obstacle(bound);

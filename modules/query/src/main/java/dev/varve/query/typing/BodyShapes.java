@@ -47,6 +47,9 @@ final class BodyShapes {
   /** For each slot that holds a caller's value, or a copy of it, the parameter. */
   private final Map<Integer, Parameter> passed = new HashMap<>();
 
+  /** Whether it is a branch that tests a value for a type which that never has. */
+  private boolean isRuledOut;
+
   /** Takes the query's arguments, or else a rule's parameters and those that its callers bind. */
   BodyShapes(
       LastPass pass,
@@ -68,6 +71,7 @@ final class BodyShapes {
     bound.clear();
     sites.clear();
     passed.clear();
+    isRuledOut = false;
     arguments.forEach((variable, shape) -> set((Term.Variable) variable, shape));
     known.stream()
         .forEach(i -> {
@@ -93,7 +97,7 @@ final class BodyShapes {
   }
 
   List<Site> sites() {
-    return sites;
+    return isRuledOut ? List.of() : sites;
   }
 
   /** The clauses that tell most about their variables go first. */
@@ -180,7 +184,7 @@ final class BodyShapes {
           compare(
               call,
               Kind.EQUALITY,
-              Term.Blank.BLANK,
+              terms.getFirst() instanceof Term.Constant all ? all : Term.Blank.BLANK,
               args.getFirst().members(),
               terms.get(1),
               args.get(1));
@@ -191,6 +195,12 @@ final class BodyShapes {
     if (test != null) {
       tellCaller(terms.getFirst(), Shape.ANYTHING);
       args.getFirst().given().stream().filter(test).forEach(pass.excused::add);
+      Set<ValueType> types = Builtins.typesTested(call.function());
+      isRuledOut |=
+          types != null
+              && call.binding() == null
+              && !parameters.isEmpty()
+              && args.getFirst().isNever(types);
     }
     if (call.binding() == null) {
       return;

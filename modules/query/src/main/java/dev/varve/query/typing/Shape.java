@@ -9,6 +9,7 @@ import dev.varve.query.value.Nil;
 import dev.varve.query.value.Type;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -136,6 +137,14 @@ record Shape(
         && tuples.isEmpty()
         && items == null
         && !is(Mark.ANYTHING);
+  }
+
+  boolean isNever(Set<ValueType> others) {
+    return !isNothing()
+        && !is(Mark.ANYTHING)
+        && !is(Mark.INPUT)
+        && !is(Mark.CONVERTED)
+        && Collections.disjoint(types, others);
   }
 
   Shape with(Mark mark) {

@@ -697,7 +697,7 @@ final class TypeGraph {
         }
       }
       for (Edge edge : visit.node().edges) {
-        Visit next = edge.upstream() || edge.way() == Way.OUT_OF_RULE ? follow(visit, edge) : null;
+        Visit next = givesValue(edge) || edge.way() == Way.OUT_OF_RULE ? follow(visit, edge) : null;
         if (next != null) {
           waiting.add(next);
         }
