@@ -24,15 +24,14 @@ import dev.varve.query.exec.Split;
 import dev.varve.query.exec.Stage;
 import dev.varve.query.parse.QueryParser;
 import dev.varve.query.result.Distinctness;
+import dev.varve.query.result.Page;
 import dev.varve.query.result.Results;
 import dev.varve.query.rows.Rows;
 import dev.varve.query.rows.Slice;
 import dev.varve.query.rows.Sorter;
 import dev.varve.query.typing.Arguments;
 import dev.varve.query.typing.EntityColumns;
-import dev.varve.query.typing.LastPass;
 import dev.varve.query.typing.Program;
-import dev.varve.query.typing.TypeChecker;
 import dev.varve.query.typing.TypedQuery;
 import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Term;
@@ -153,9 +152,7 @@ public final class Datalog {
       Program program = program(query, arguments);
       Arguments given = new Arguments(program, arguments, budget);
       Context context = new Context(given.named(), budget, steering, Bodies.NONE);
-      return new EntityColumns(
-              program, TypeChecker.typed(context, program, given.values()).graph(), budget)
-          ::include;
+      return EntityColumns.of(context, program, given.values())::include;
     }
   }
 
@@ -222,26 +219,18 @@ public final class Datalog {
     Map<Term, List<Object>> given = arguments.values();
     Checks.run(untyped, query, given);
     List<Answer.Puller> pullers = pullers(untyped, find);
-    TypedQuery typed = TypeChecker.typed(untyped, query, given);
-    Body body = typed.body();
-    Context context =
-        new Context(arguments.named(), budget, steering, new Bodies(typed.spellings()));
-    try {
-      typed.prepare(context, given);
-      arguments.convert(context, typed);
-    } finally {
-      if (!typed.isSmall()) {
-        query.typed().compareAndSet(typed, null);
-      }
-    }
-    LastPass.run(context, body, arguments);
+    List<Cases.Case> cases = Cases.of(untyped, query, arguments, given);
+    boolean isWhole = cases.size() == 1;
+    TypedQuery typed = cases.getFirst().typed();
+    Context context = cases.getFirst().context();
+    Body body = isWhole ? typed.body() : Cases.columns(typed.body());
 
     long start = Math.min(find.offset(), MOST_ROWS) + Math.min(limits.skip(), MOST_ROWS);
     long end =
         start
             + Math.min(
                 Math.min(limits.rows(), find.limit()), find.shape().isSingle() ? 1 : MOST_ROWS);
-    boolean oneFirstRow = (streamed || find.aggregates()) && arguments.makeOneRow();
+    boolean oneFirstRow = isWhole && (streamed || find.aggregates()) && arguments.makeOneRow();
     boolean mayRepeat =
         find.aggregates() && !(oneFirstRow && Distinctness.isCertain(context, body, typed.bound()));
     Results results =
@@ -254,36 +243,33 @@ public final class Datalog {
             end + 1,
             streamed || start > 0);
 
-    Stage.Plan plan =
-        new Stage.Plan(
-            context,
-            null,
-            Term.slots(body.head()),
-            results,
-            false,
-            steering.uses(Steering.Method.PAGE, true) ? results.page() : null,
-            (entity, rows) ->
-                pullers.stream()
-                    .filter(
-                        puller -> rows <= end && body.head().get(puller.column()).equals(entity))
-                    .flatMapToInt(
-                        puller -> IntStream.of(Pull.selected(puller.db(), puller.pattern()))),
-            0);
-    Stage first = new Stage(plan, context.bodies().of(body), typed.bound(), typed.plan());
-    if (oneFirstRow && (find.aggregates() || end >= MOST_ROWS)) {
-      first.allow(new Split(plan, results));
-    }
+    List<Stage> firsts = new ArrayList<>(1);
     Slice slice;
     try {
-      arguments.rows(body.variables().size(), new Rows.Out(budget, first));
-      first.finish();
+      for (Cases.Case each : cases) {
+        Stage.Plan plan =
+            isWhole
+                ? plan(
+                    each,
+                    results,
+                    steering.uses(Steering.Method.PAGE, true) ? results.page() : null,
+                    pullers,
+                    end)
+                : plan(each, each.into(results), null, pullers, end);
+        Stage first = each.start(plan);
+        firsts.add(first);
+        if (oneFirstRow && (find.aggregates() || end >= MOST_ROWS)) {
+          first.allow(new Split(plan, results));
+        }
+        each.run(first);
+      }
       Sorter sorted = results.finish();
       slice =
           streamed
               ? Slice.streamed(sorted, start, end, budget)
               : Slice.whole(sorted, start, end, budget);
     } catch (VarveException e) {
-      var unused = logIfSlow(first, budget, "failed with " + e.code().label());
+      var unused = logIfSlow(firsts, budget, "failed with " + e.code().label());
       throw e;
     }
     return new Answer(
@@ -291,19 +277,44 @@ public final class Datalog {
         slice,
         budget,
         pullers,
-        logIfSlow(first, budget, "found its rows"),
-        new EntityColumns(query, typed.graph(), budget));
+        logIfSlow(firsts, budget, "found its rows"),
+        isWhole
+            ? new EntityColumns(query, typed.graph(), budget)
+            : EntityColumns.of(untyped, query, given));
+  }
+
+  private static Stage.Plan plan(
+      Cases.Case query,
+      Rows.Sink results,
+      @Nullable Page page,
+      List<Answer.Puller> pullers,
+      long end) {
+    List<Term.Variable> head = query.typed().body().head();
+    return new Stage.Plan(
+        query.context(),
+        null,
+        Term.slots(head),
+        results,
+        false,
+        page,
+        (entity, rows) ->
+            pullers.stream()
+                .filter(puller -> rows <= end && head.get(puller.column()).equals(entity))
+                .flatMapToInt(puller -> IntStream.of(Pull.selected(puller.db(), puller.pattern()))),
+        0);
   }
 
   /**
    * Returns the plan, which a stage describes only once. Arguments may be personal, and stay out.
    */
-  private Supplier<List<String>> logIfSlow(Stage first, Budget budget, String outcome) {
+  private Supplier<List<String>> logIfSlow(List<Stage> firsts, Budget budget, String outcome) {
+    Supplier<List<String>> described =
+        () -> firsts.size() == 1 ? firsts.getFirst().describe() : Stage.describe(firsts);
     long ms = TimeUnit.NANOSECONDS.toMillis(budget.elapsedNs());
     if (ms < SLOW_MS) {
-      return first::describe;
+      return described;
     }
-    List<String> plan = first.describe();
+    List<String> plan = described.get();
     slow.increment();
     LOG.info("A slow query {} after {} ms:\n  {}", outcome, ms, String.join("\n  ", plan));
     return () -> plan;

@@ -8,21 +8,24 @@ import dev.varve.db.DbConfig;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import dev.varve.query.ast.Steering;
+import dev.varve.query.typing.SharedVariable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Passes written values to a variable by random routes, and holds the answers of random plans
@@ -33,8 +36,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AnyRouteTest {
   private static final int CLAIMS = 12;
   private static final int FIRST_NUMBER = 1000;
-  private static final int ROUNDS = Integer.getInteger("rounds", 200);
-  private static final int MORE_ROUNDS = 60;
+  private static final int ROUNDS = Integer.getInteger("rounds", 260);
+  private static final String REFUSED = "refused for its types";
+
+  /** C246: for each seed, the rounds whose sound queries are refused. */
+  private static final Map<Long, List<Integer>> STILL_REFUSED =
+      Map.of(
+          1L,
+          List.of(51, 52, 57, 63, 119, 215, 246),
+          2L,
+          List.of(10, 15, 23, 81, 135, 158),
+          3L,
+          List.of(29, 93, 107, 128, 145, 150, 206, 238));
 
   /** What each written value means in each attribute that it fits. A ref is given as its ident. */
   private static final Map<String, Map<String, String>> READINGS =
@@ -55,6 +68,7 @@ class AnyRouteTest {
 
   private static final Candidate COMPUTED_NAME = new Candidate("computed", "\":stage/new\"");
 
+  private static final Candidate OPEN = new Candidate("open", "true");
   private static final String RULES =
       """
       [(same ?a ?b) [(identity ?a) ?b]] [(same ?a ?b) (same ?a ?m) [(identity ?m) ?b]]
@@ -80,6 +94,9 @@ class AnyRouteTest {
           && (isComputed() || List.of("status", ANY_STATUS).contains(attribute))) {
         return value.replace("\"", "");
       }
+      if (other.equals("status") && attribute.equals("stage")) {
+        return value;
+      }
       String own = isComputed() ? "label" : attribute.equals(ANY_STATUS) ? "status" : attribute;
       return other.equals(own) ? value : null;
     }
@@ -96,22 +113,63 @@ class AnyRouteTest {
     Truth of(Map<String, String> claim, Candidate k);
   }
 
-  private record Part(String text, Meaning meaning) {}
+  /**
+   * One way through the branches that give values.
+   *
+   * @param reads whether each of its clauses has a reading of a value
+   * @param compares whether each comparison has, even in a branch that only reads
+   */
+  private record Way(
+      List<String> written, Predicate<Candidate> reads, Predicate<Candidate> compares) {
+    Way(List<String> written, Predicate<Candidate> reads) {
+      this(written, reads, _ -> true);
+    }
+
+    Way and(Way other) {
+      return new Way(
+          Stream.concat(written.stream(), other.written.stream()).toList(),
+          reads.and(other.reads),
+          compares.and(other.compares));
+    }
+
+    /** Tells whether a value meets a clause that can never have its type. */
+    boolean isAMistake() {
+      return written.isEmpty()
+          ? candidates().filter(k -> !k.isWritten()).noneMatch(reads.and(compares))
+          : !written.stream().map(value -> new Candidate("", value)).allMatch(reads.and(compares));
+    }
+  }
+
+  private record Part(String text, Meaning meaning, List<Way> ways) {
+    Part with(String otherText, Meaning otherMeaning) {
+      return new Part(otherText, otherMeaning, ways);
+    }
+  }
 
   @ParameterizedTest
-  @CsvSource({"1, 46, 136", "2, 57, 123", "3, 49, 132"})
-  void noAnswerDependsOnARouteOrAPlan(long seed, int withRows, int ofTwoTypes) {
+  @ValueSource(longs = {1, 2, 3})
+  void eachQueryHasItsAnswerByAnyPlanOrIsAMistake(long seed) {
+    assertThat(soundButRefused(seed, 4)).containsOnlyKeys(STILL_REFUSED.get(seed));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C246: some sound queries are refused for their types",
+      withExceptions = AssertionError.class)
+  void onlyMistakesAreRefused() {
+    assertThat(soundButRefused(1, 0)).isEmpty();
+  }
+
+  /** Checks every answer, and returns the refused queries that are no mistakes, by their rounds. */
+  private static Map<Integer, String> soundButRefused(long seed, int randomPlans) {
+    Map<Integer, String> refused = new TreeMap<>();
     Random random = new Random(seed);
     List<Map<String, String>> claims = Stream.generate(() -> claim(random)).limit(CLAIMS).toList();
     Desk desk = filled(claims);
     Datalog planned = desk.datalog(Steering.NONE);
     Datalog forced = desk.datalog(Desk.atRandom(random));
     int found = 0;
-    int refused = 0;
-    for (int round = 0; round < ROUNDS + MORE_ROUNDS; round++) {
-      if (round == ROUNDS) {
-        assertThat(List.of(found, refused)).isEqualTo(List.of(withRows, ofTwoTypes));
-      }
+    for (int round = 0; round < ROUNDS; round++) {
       Writer writer = new Writer(random);
       Part body = writer.body();
       String query =
@@ -125,17 +183,18 @@ class AnyRouteTest {
               .collect(joining(" ", "[", "]"));
       String answer = ask(planned, desk.live.latest(), query, writer);
       String asked = query + " " + writer.rules + " " + writer.arguments;
-      if (!(answer.equals("a mistake") && writer.hasAMistake(query))
-          && !answer.equals("two types")) {
+      if (!answer.equals(REFUSED)) {
         assertThat(answer).as(asked).isEqualTo(expected);
         found += expected.equals("[]") ? 0 : 1;
+      } else if (body.ways().stream().noneMatch(Way::isAMistake)) {
+        refused.put(round, asked);
       }
-      refused += answer.equals("two types") ? 1 : 0;
-      for (int plan = 0; plan < 4; plan++) {
+      for (int plan = 0; plan < randomPlans; plan++) {
         assertThat(ask(forced, desk.live.latest(), query, writer)).as(asked).isEqualTo(answer);
       }
     }
     assertThat(found).isGreaterThan(ROUNDS / 4);
+    return refused;
   }
 
   /** Writes one query. */
@@ -144,7 +203,6 @@ class AnyRouteTest {
     final List<String> arguments = new ArrayList<>();
     final StringBuilder rules = new StringBuilder();
     private final Random random;
-    private final Set<String> values = new LinkedHashSet<>();
     private final List<String> favourites;
     private int names;
 
@@ -160,15 +218,6 @@ class AnyRouteTest {
       }
       Stream.generate(() -> reader(2)).limit(random.nextInt(1, 3)).forEach(parts::add);
       return and(parts);
-    }
-
-    /** A value that fits no attribute is refused, and so may a stored value for an entity be. */
-    boolean hasAMistake(String text) {
-      return text.contains(":claim/stage")
-          || values.stream()
-              .anyMatch(value ->
-                  readings(value).keySet().stream()
-                      .noneMatch(one -> text.contains(":claim/" + one)));
     }
 
     private Part source(int depth) {
@@ -208,7 +257,7 @@ class AnyRouteTest {
               () -> gives("[(identity " + input("{1 " + a + "}") + ") [[" + x + " ?k]]]", a),
               () -> gives("[(get " + input("{:key " + a + "}") + " :key) ?k]", a),
               () -> gives("[(get {} ?c " + input(a) + ") ?k]", a),
-              () -> gives("[(get-else $ ?c :claim/open " + input(a) + ") ?k]", a),
+              () -> orBoolean(gives("[(get-else $ ?c :claim/open " + input(a) + ") ?k]", a)),
               () -> gives("[(tuple ?c %s) %s] [(untuple %2$s) [_ ?k]]".formatted(input(a), x), a),
               () -> gives("(same " + input(a) + " ?k)", a),
               () -> gives("[" + list("[[" + a + "] [" + b + "]]") + " ?k]", a, b),
@@ -243,8 +292,11 @@ class AnyRouteTest {
       String attribute = attribute();
       Part match =
           match("[?c :claim/%s ?x%d] [(= ?x%2$d ?k)]".formatted(attribute, names++), attribute);
+      Predicate<Candidate> fits = k -> k.in(attribute) != null;
       return new Part(
-          match.text(), (claim, k) -> atMost(Truth.HOLDS, match.meaning().of(claim, k)));
+          match.text(),
+          (claim, k) -> atMost(Truth.HOLDS, match.meaning().of(claim, k)),
+          List.of(new Way(List.of(), fits, fits)));
     }
 
     private Part computed() {
@@ -258,7 +310,7 @@ class AnyRouteTest {
       // Drawing the form would change the queries of every seed.
       String call = calls.get(names % calls.size());
       Part match = match(("[?c :claim/label ?x%1$d] " + call).formatted(names++), "label");
-      return new Part(
+      return match.with(
           match.text(),
           (claim, k) ->
               match.meaning().of(claim, k.isComputed() ? new Candidate("label", k.value()) : k));
@@ -271,7 +323,8 @@ class AnyRouteTest {
               Collections.max(
                   ATTRIBUTES.stream()
                       .map(one -> byVariable("", one).meaning().of(claim, k))
-                      .toList()));
+                      .toList()),
+          List.of(new Way(List.of(), _ -> true)));
     }
 
     private Part or(Part one, Part other) {
@@ -279,15 +332,23 @@ class AnyRouteTest {
     }
 
     private Part or(String shared, Part one, Part other) {
+      List<Way> ways = Stream.concat(one.ways().stream(), other.ways().stream()).toList();
+      // A value has to suit only one of the branches that read it.
+      Way either =
+          new Way(
+              List.of(),
+              k -> ways.stream().anyMatch(way -> way.reads().test(k)),
+              k -> ways.stream().allMatch(way -> way.compares().test(k)));
       return new Part(
           "(or-join [%s] (and %s) (and %s))"
               .formatted(shared + inputsOf(one.text() + other.text()), one.text(), other.text()),
           (claim, k) ->
-              Collections.max(List.of(one.meaning().of(claim, k), other.meaning().of(claim, k))));
+              Collections.max(List.of(one.meaning().of(claim, k), other.meaning().of(claim, k))),
+          ways.stream().allMatch(way -> way.written().isEmpty()) ? List.of(either) : ways);
     }
 
     private static Part not(Part part) {
-      return new Part(
+      return part.with(
           "(not-join [?c ?k] " + part.text() + ")",
           (claim, k) -> part.meaning().of(claim, k) == Truth.FAILS ? Truth.HOLDS : Truth.FAILS);
     }
@@ -298,7 +359,12 @@ class AnyRouteTest {
           (claim, k) -> {
             List<Truth> all = parts.stream().map(part -> part.meaning().of(claim, k)).toList();
             return all.contains(Truth.FAILS) ? Truth.FAILS : Collections.max(all);
-          });
+          },
+          parts.stream()
+              .map(Part::ways)
+              .reduce((some, others) ->
+                  some.stream().flatMap(way -> others.stream().map(way::and)).toList())
+              .orElseThrow());
     }
 
     private static Part match(String text, String attribute) {
@@ -309,16 +375,24 @@ class AnyRouteTest {
             return wanted == null || !wanted.equals(claim.get(attribute))
                 ? Truth.FAILS
                 : k.attribute().equals(attribute) ? Truth.GIVES : Truth.HOLDS;
-          });
+          },
+          List.of(
+              new Way(
+                  List.of(),
+                  k -> k.in(attribute) != null && !(k.isComputed() && text.contains("label ?k")))));
     }
 
-    /** Where the attribute is a variable, any value may be, so only an input names an entity. */
+    /** Where the attribute may be any, so may the value, and only an input names an entity. */
     private static Part byVariable(String text, String attribute) {
-      Meaning match = match(text, attribute).meaning();
-      return new Part(
+      Part part = match(text, attribute);
+      Meaning match = part.meaning();
+      return part.with(
           text,
           (claim, k) -> {
-            if (attribute.equals("stage") && !k.isWritten() && !k.attribute().equals(attribute)) {
+            if (text.isEmpty()
+                && attribute.equals("stage")
+                && !k.isWritten()
+                && !k.attribute().equals(attribute)) {
               return Truth.FAILS;
             }
             return switch (k.attribute()) {
@@ -334,7 +408,13 @@ class AnyRouteTest {
       return new Part(
           "[?c :claim/number] " + text,
           (_, k) ->
-              k.isWritten() && List.of(written).contains(k.value()) ? Truth.GIVES : Truth.FAILS);
+              k.isWritten() && List.of(written).contains(k.value()) ? Truth.GIVES : Truth.FAILS,
+          List.of(new Way(List.of(written), _ -> true)));
+    }
+
+    private static Part orBoolean(Part giver) {
+      Way stored = new Way(List.of(), OPEN::equals);
+      return new Part(giver.text(), giver.meaning(), List.of(giver.ways().getFirst(), stored));
     }
 
     private static Truth atMost(Truth most, Truth truth) {
@@ -369,9 +449,7 @@ class AnyRouteTest {
     }
 
     private String value() {
-      String value = any(favourites, random);
-      values.add(value);
-      return value;
+      return any(favourites, random);
     }
 
     private String attribute() {
@@ -392,6 +470,7 @@ class AnyRouteTest {
                 Stream.of(
                     new Candidate("", written),
                     COMPUTED_NAME,
+                    OPEN,
                     new Candidate(ANY_STATUS, readings(written).getOrDefault("status", ":hail"))),
                 readings(written).entrySet().stream()
                     .map(stored -> new Candidate(stored.getKey(), stored.getValue()))));
@@ -436,11 +515,10 @@ class AnyRouteTest {
       return Edn.print(Desk.ask(datalog, db, query, arguments.toArray()).toList());
     } catch (VarveException e) {
       String message = String.valueOf(e.getMessage());
-      if (message.matches(".*(a variable for each type|convert one of them|two types with ==).*")) {
-        return "two types";
-      }
-      return message.matches(".*(is not of type|is not an entity|find the entity by).*")
-          ? "a mistake"
+      return SharedVariable.caused(e)
+              || message.matches(
+                  ".*(convert one of them|two types with ==|is not of type|is not an entity|find the entity by).*")
+          ? REFUSED
           : message;
     }
   }

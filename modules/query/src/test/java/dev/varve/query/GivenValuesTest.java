@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Values that the caller wrote, where no one type or entity can be known before the query runs. */
 class GivenValuesTest {
@@ -259,13 +260,49 @@ class GivenValuesTest {
   }
 
   @Test
-  void aValueThatIsPassedOnAmongStoredOnesCannotHaveTwoTypes() {
-    String query =
-        "?n :in $ % $t :where (or [$t ?k] [_ :claim/days ?k]) [?c :claim/number ?n]" + EITHER;
+  void aValueThatIsPassedOnAmongStoredOnesServesAttributesOfTwoTypes() {
+    String query = "?n :in $ %% $t :where (or [$t ?k] [_ %s ?k]) [?c :claim/number ?n] %s";
+    desk.transact("[{:db/ident :claim/kind :db/valueType \"keyword\" :db/cardinality \"one\"}]");
+    desk.transact("[{:claim/kind :name/given}]");
+    Db db = desk.live.latest();
 
-    assertThatThrownBy(() -> ask(desk.live.latest(), query, "[[\"hail\"]]"))
-        .hasMessageContaining("use a variable for each type");
-    assertThat(ask(desk.live.latest(), query, "[[:hail]]")).isEqualTo("[[1]]");
+    assertThat(ask(db, query.formatted(":claim/kind", EITHER), "[[\"hail\"]]"))
+        .isEqualTo("[[1] [2] [3]]");
+    assertThat(ask(db, query.formatted(":claim/days", EITHER), "[[:hail]]")).isEqualTo("[[1]]");
+    assertThatThrownBy(() -> ask(db, query.formatted(":claim/days", EITHER), "[[\"hail\"]]"))
+        .hasMessageContaining("?k is a long in [_ :claim/days ?k]");
+  }
+
+  @Test
+  void aStoredTextAmongGivenValuesIsNoKeyword() {
+    String query = "?n :in $ % $t :where (or [$t ?k] [_ :claim/label ?k]) [?c :claim/number ?n] ";
+    Db db = desk.live.latest();
+
+    assertThat(ask(db, query + "[?c ?a ?k] [?a :db/ident :claim/status]", "[[\"name/given\"]]"))
+        .isEqualTo("[[3]]");
+    assertThatThrownBy(() -> ask(db, query + "[?c :claim/status ?k]", "[[\"x\"]]"))
+        .hasMessageContaining("a string in [_ :claim/label ?k]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C246: a sound query is refused if a tuple holds an input beside stored values",
+      withExceptions = VarveException.class)
+  void onlyTheGivenSlotOfATupleTakesEachType() {
+    desk.transact(
+        """
+        [{:db/ident :claim/pair :db/valueType "tuple" :db/tupleTypes ["string" "bigdec"] :db/cardinality "one"}
+         {:db/ident :claim/twin :db/valueType "tuple" :db/tupleTypes ["keyword" "long"] :db/cardinality "one"}]
+        """);
+    desk.transact(
+        "[{:claim/number 1 :claim/pair [\"hail\" 5M]} {:claim/number 2 :claim/twin [:hail 5]}]");
+    String query =
+        """
+        ?n :in $ % ?p :where [_ :claim/label ?l] [(tuple ?l ?p) ?t]
+        (or [?c :claim/pair ?t] [?c :claim/twin ?t]) [?c :claim/number ?n]
+        """;
+
+    assertThat(ask(desk.live.latest(), query, "5")).isEqualTo("[[1]]");
   }
 
   @ParameterizedTest
@@ -315,6 +352,7 @@ class GivenValuesTest {
           """
           ?p :where [(identity ?p) [[?k]]] [?c :claim/days 1] (or [?c :claim/label ?k] [?c :claim/kind ?k])
           $t :where [$t ?k] [(range 400) [?n ...]] [?c :claim/number ?n] [?c :claim/days 1] [?c :claim/label ?k] [(str ?c) ?s] [(!= ?s ?k)]
+          ?p :where (or-join [?k ?p] [(identity ?p) [[?k]]] [_ :claim/kind ?k]) [?c :claim/days 1] (or [?c :claim/label ?k] [?c :claim/status ?k])
           $t :where (or [$t ?k] [$t _ ?k]) [?c :claim/days 1] [?c :claim/label ?l] [(str ?l) ?k]
           $t :where (or [$t ?k] [$t _ ?k]) [?c :claim/label ?l] [(str ?l) ?k] [?c :claim/days ?d] [(pos? ?d)]
           $t :where [?c :claim/days 1] [?c :claim/label ?l] [(clojure.string/split ?l "-") [?k]] [$t ?k]

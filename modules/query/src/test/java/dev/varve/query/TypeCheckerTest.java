@@ -22,6 +22,7 @@ class TypeCheckerTest {
   private static final String RULES =
       """
       [[(staged ?c ?name) [(identity ?name) ?s] [?c :claim/stage ?s]]
+       [(has ?c ?a ?v) [?c ?a ?v]] [(has ?c ?a ?v) [?c :claim/parts ?p] (has ?p ?a ?v)]
        [(same ?a ?b) [(identity ?a) ?b]] [(same ?a ?b) (same ?a ?m) [(identity ?m) ?b]]]
       """;
 
@@ -155,7 +156,7 @@ class TypeCheckerTest {
           :where [?c :claim/status ?k] (not [_ :db/doc ?k]) | '' | (not [_ :db/doc ?k]): convert one of them
           :where [(str ?n) ?k] [?c :claim/status ?k] | '' | [(str ?n) ?k]: convert one of them
           ?t :where [?c :claim/number _ ?t] | 3 | t->tx
-          :where (or [?c :claim/days ?v] (and [?c :claim/score] [(ground 7) ?v])) [_ ?a ?v] | '' | use a variable for each type
+          :where (or [?c :claim/days ?v] (and [?c :claim/score] [(ground 7) ?v])) [_ :claim/score ?v] | '' | compare numbers of two types with ==
           ?t :where (not [?t :db/txInstant]) | 3 | t->tx
           $t :where [$t ?t] [?c :claim/number _ ?t] | [[3]] | t->tx
           :where [(inc 2) ?t] [?c :claim/number _ ?t] | '' | ?t in [?c :claim/number _ ?t]: 3 is not a transaction
@@ -171,9 +172,69 @@ class TypeCheckerTest {
 
   @Test
   @ExpectedToFail(
-      value =
-          "C246: a sound query is refused if an input shares a variable with stored values of several types",
+      value = "C246: a sound query is refused if a tuple holds an input beside stored values",
       withExceptions = VarveException.class)
+  void anInputInATupleMayMeetAVariableAttribute() {
+    assertByAnyPlan("?x :where [(tuple ?c ?x) ?t] [(untuple ?t) [_ ?v]] [?c ?a ?v]", "7", "[2]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ?v (count ?c) | (or-join [?c ?v ?x] [?c :claim/reserve ?v] (and [?c :claim/number] [(identity ?x) ?v])) [_ ?a ?v] | 7 | [[7M 2] [100.00M 1]]
+          (sum ?n) | (or-join [?c ?v ?x] [?c :claim/reserve ?v] (and [?c :claim/number] [(identity ?x) ?v])) [?c ?a ?v] | "7" | [[3]]
+          ?h | (or-join [?c ?v ?x] [?c :claim/reserve ?v] (and [?c :claim/days] [(identity ?x) ?v])) [?c _ ?v] [(/ ?v 4) ?h] | 14 | [[1.75M] [3.5M] [25.00M]]
+          ?n ?v | [(get-else $ ?c :claim/days ?x) ?v] [?c _ ?v] | "stage/new" | [[1 14] [2 "stage/new"]]
+          ?n ?v | [(get-else $ ?c :claim/days ?x) ?v] (not [?c _ ?v]) | "n/a" | [[2 "n/a"]]
+          (pull ?c [:claim/number]) | [(get-else $ ?c :claim/days ?x) ?v] [?c _ ?v] :order-by [?n :desc] :limit 1 | :stage/old | [[{:claim/number 2}]]
+          """)
+  void theCasesOfAQueryMakeOneAnswer(String find, String where, String argument, String answer) {
+    String query = "[:find %s :in $ ?x :where [?c :claim/number ?n] %s]".formatted(find, where);
+    Datalog forced = desk.datalog(Desk.atRandom(new Random(1)));
+    for (int plan = 0; plan < 6; plan++) {
+      Answer found =
+          Desk.ask(
+              plan == 0 ? planned : forced,
+              desk.live.latest(),
+              16 << 20,
+              plan % 2 == 1,
+              query,
+              Edn.parseAll(argument).toArray());
+      assertThat(Edn.print(found.toList())).isEqualTo(answer);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          :where [?c :claim/stage ?k] [?c _ ?k] (not (has ?c :claim/stage ?k)) | '' | []
+          :where (has ?c :claim/status ?k) (or (and [?c :claim/days 7] [?c :claim/status ?k]) [?c :claim/stage ?k]) | '' | [1]
+          ?x :where (or-join [?c ?k ?x] (and [(first ?x) ?k] [?c :claim/stage ?k]) (has ?c :claim/status ?k)) (not-join [?c ?k] [?c :claim/stage ?s] [(= ?s ?k)]) | [":stage/old"] | [2]
+          :where (or [_ :db/doc ?k] [_ :claim/status ?k]) [?c :claim/stage ?s] [(= ?s ?k)] | '' | [1]
+          :where (has ?c :claim/status ?k) [?c :claim/stage ?k] (not (or-join [?c ?k] (and [?c :claim/stage ?s] [(= ?s ?k)]) [?c :db/doc ?k])) | '' | []
+          :where [?c :claim/stage ?k] (or (not [?c :claim/status ?k]) (not [?c :claim/stage ?k])) | '' | [2]
+          :where (or [?c :claim/stage ?k] [?c :db/ident ?k]) [?c :claim/status ?s] [(= ?s ?k)] | '' | [1]
+          :where [?o :claim/number 2] [?o _ ?k] [?k :db/ident] (has ?c :claim/stage ?k) | '' | [1 2]
+          ?x :where (or-join [?k ?x] (and [(identity ?x) [?k ...]] [_ :claim/days ?k]) [_ :claim/stage ?k]) (has ?c :claim/reserve ?k) | [14] | [3]
+          """)
+  void aRuleThatTakesAnAttributeFindsWhatItsPatternDoes(String rest, String args, String answer) {
+    desk.transact("[{:claim/number 3 :claim/reserve 14M :db/doc \":stage/old\"}]");
+    assertByAnyPlan(rest, args, answer);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W239: an entity that a variable attribute found matches no keyword that names it",
+      withExceptions = AssertionError.class)
+  void anEntityThatARuleFoundMatchesItsStoredName() {
+    assertByAnyPlan(":where (has ?c :claim/stage ?k) (or (not [?c _ ?k]) (not (has ?c :claim/status ?k)))", "", "[2]");
+  }
+
+  @Test
   void aDefaultMayMeetAVariableAttribute() {
     assertByAnyPlan(
         ":where (or [?c :claim/days ?v] (and [?c :claim/reserve] [(ground 7) ?v])) [?c ?a ?v]",

@@ -4,6 +4,7 @@ import dev.varve.model.Symbol;
 import dev.varve.query.ast.Body;
 import dev.varve.query.ast.Clause;
 import dev.varve.query.typing.Arguments;
+import dev.varve.query.typing.Fork;
 import dev.varve.query.value.Term;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,7 +18,7 @@ import java.util.function.UnaryOperator;
  * Replaces each use of a rule that has one body, and is not recursive, by that body's clauses. The
  * planner can then order them among the caller's, as if they had been written there.
  */
-final class Inliner {
+public final class Inliner {
   /** Rules that use each other twice over would double a query's length at every level. */
   private static final int MOST_CLAUSES = 64;
 
@@ -34,21 +35,37 @@ final class Inliner {
   static Body flatten(Body body) {
     Inliner inliner = new Inliner(body);
     body.clauses().stream().filter(clause -> !Arguments.isGround(clause)).forEach(inliner::add);
-    inliner.clauses.sort(Comparator.comparing(Clause::text));
-    return new Body(body.head(), List.copyOf(inliner.clauses), List.copyOf(inliner.variables));
+    return inliner.result(body);
+  }
+
+  /** Returns a flat body that has one branch in place of a fork. */
+  @SuppressWarnings("ReferenceEquality")
+  public static Body choose(Body flat, Fork fork, Body branch) {
+    Inliner inliner = new Inliner(flat);
+    flat.clauses().stream().filter(clause -> clause != fork.clause()).forEach(inliner.clauses::add);
+    inliner.add(fork.args(), branch);
+    return inliner.result(flat);
+  }
+
+  private Body result(Body written) {
+    clauses.sort(Comparator.comparing(Clause::text));
+    return new Body(written.head(), List.copyOf(clauses), List.copyOf(variables));
   }
 
   private void add(Clause clause) {
-    if (!(clause instanceof Clause.Use use && canReplace(use))) {
+    if (clause instanceof Clause.Use use && canReplace(use)) {
+      add(use.args(), use.rule().bodies.getFirst());
+    } else {
       clauses.add(clause);
-      return;
     }
-    Body body = use.rule().bodies.getFirst();
+  }
+
+  private void add(List<Term> args, Body body) {
     count += body.clauses().size();
     Map<Term, Term> renamed = new HashMap<>();
-    for (int i = 0; i < use.args().size(); i++) {
-      if (!(use.args().get(i) instanceof Term.Blank)) {
-        renamed.put(body.head().get(i), use.args().get(i));
+    for (int i = 0; i < args.size(); i++) {
+      if (!(args.get(i) instanceof Term.Blank)) {
+        renamed.put(body.head().get(i), args.get(i));
       }
     }
     UnaryOperator<Term> rename =

@@ -108,6 +108,7 @@ public final class QueryParser {
         Inliner.flatten(body),
         bound,
         used,
+        Map.of(),
         new AtomicReference<>());
   }
 

@@ -37,13 +37,13 @@ public final class Arguments {
   private record Typed(List<Term> terms, List<Object[]> ways) {}
 
   private final Budget budget;
-  private final Map<Symbol, Object> named = new HashMap<>();
-  private final List<Bound> bindings = new ArrayList<>();
+  private final Map<Symbol, Object> named;
+  private final List<Bound> bindings;
   private final List<Typed> typed = new ArrayList<>();
 
   /** Takes one argument for each entry of {@code :in}. */
   public Arguments(Program query, List<@Nullable Object> values, Budget budget) {
-    this.budget = budget;
+    this(budget, new HashMap<>(), new ArrayList<>());
     for (int i = 0; i < values.size(); i++) {
       Program.Input input = query.inputs().get(i);
       Object value = values.get(i);
@@ -59,6 +59,12 @@ public final class Arguments {
                 ((Term.Constant) call.args().getFirst()).value()));
       }
     }
+  }
+
+  private Arguments(Budget budget, Map<Symbol, Object> named, List<Bound> bindings) {
+    this.budget = budget;
+    this.named = named;
+    this.bindings = bindings;
   }
 
   public static boolean isGround(Clause clause) {
@@ -104,8 +110,9 @@ public final class Arguments {
     return values;
   }
 
-  /** Converts each value, once for each type in which the query needs it. */
-  public void convert(Context context, TypedQuery query) {
+  /** Returns these with each value converted, once for each type in which a query needs it. */
+  public Arguments converted(Context context, TypedQuery query) {
+    Arguments converted = new Arguments(budget, named, bindings);
     for (Bound bound : bindings) {
       List<Term> terms = new ArrayList<>();
       List<List<TypedQuery.Copy>> copies = new ArrayList<>();
@@ -138,8 +145,9 @@ public final class Arguments {
       } catch (VarveException e) {
         throw Syntax.placed("the argument for " + bound.name(), e);
       }
-      typed.add(new Typed(terms, ways));
+      converted.typed.add(new Typed(terms, ways));
     }
+    return converted;
   }
 
   Map<Term, Shape> shapes() {

@@ -268,7 +268,10 @@ final class BodyChecker {
     for (Term arg : use.args()) {
       Holding holding = holdings.of(arg);
       // A rule that has inputs of its own for a parameter has to read them in its usual way.
-      boolean hasInputs = mayBeInput(arg, null) && mayBeInput(arg, use);
+      boolean hasInputs =
+          holding == Holding.Plain.ANY_FACT
+              ? graph.givesInput(node(arg), use, budget)
+              : mayBeInput(arg, null) && mayBeInput(arg, use);
       holding = hasInputs && holding == Holding.Plain.ANY_FACT ? Holding.Plain.VALUE : holding;
       Type entity = hasInputs ? null : passedEntity(use, arg);
       if (entity != null) {
@@ -285,6 +288,11 @@ final class BodyChecker {
       }
       if (holdings.isGivenBy(use, arg)) {
         holding = written ? Holding.Plain.ANSWER_AS_WRITTEN : Holding.Plain.VALUE;
+      } else if (holding == Holding.Plain.ANY_FACT
+          && holdings.entityType(arg) != null
+          && graph.meetsGivenAttribute(node(arg), budget)) {
+        // It is an entity or its name, and the rule's attribute may be a ref.
+        holding = Holding.Name.OR_ENTITY;
       } else if (holding == Holding.Plain.ARGUMENT && !graph.mayBeDecimal(node(arg), budget)) {
         holding = Holding.Plain.VALUE;
       }
@@ -316,8 +324,12 @@ final class BodyChecker {
     }
     Type entity = holdings.of(arg) == Holding.Plain.VALUE ? holdings.entityType(arg) : null;
     return entity != null
-            && graph.sources(node(arg), use, budget).stream()
-                .anyMatch(type -> type instanceof Type.AnyFact || type.isName())
+            && (graph.sources(node(arg), use, budget).stream()
+                    .anyMatch(type -> type instanceof Type.AnyFact || type.isName())
+                || (!graph.isUniform(node(arg), budget)
+                    && graph.reached(node(arg), List.of(), budget).stream()
+                        .anyMatch(
+                            met -> !met.compared() && met.type().valueType() == ValueType.KEYWORD)))
         ? entity
         : null;
   }
@@ -357,9 +369,7 @@ final class BodyChecker {
     Conversion lenient = Conversion.to(type, false);
     if (holding instanceof Holding.Name(boolean unused, boolean mustFit, boolean ambiguous)) {
       if (ambiguous) {
-        throw VarveException.invalid(
-            "a name of an entity shares a variable with other stored values: use a variable for"
-                + " each type, and call entid");
+        throw SharedVariable.ofNames();
       }
       return copy(
           term,

@@ -374,6 +374,10 @@ final class CallChecker {
         && graph.meetsGivenAttribute(body.node(term), budget)) {
       args.set(i, body.copy(term, "name", Conversion.NONE, true));
       names.set(i);
+    } else if (others.stream().anyMatch(Type::isEntity)
+        && types(term).contains(new Type.Stored(ValueType.KEYWORD, null))
+        && !types(term).equals(others)) {
+      throw SharedVariable.ofNames();
     }
   }
 
@@ -383,12 +387,27 @@ final class CallChecker {
     if (entity == null || !met.stream().allMatch(type -> type.isEntity() || type.isInput())) {
       return null;
     }
-    if (body.holdings.of(term) == Holding.Plain.ANY_FACT) {
+    Set<Type> types = types(term);
+    Holding holding = body.holdings.of(term);
+    if (holding == Holding.Plain.ANY_FACT
+        || (holding.equals(Holding.Name.OR_ENTITY) && types.contains(new Type.AnyFact()))) {
       return body.entity(term, entity);
     }
-    return types(term).stream().anyMatch(Type::isName)
-        ? body.copy(term, entity, Conversion.to(entity, false), true)
-        : null;
+    if (types.stream().noneMatch(Type::isName)) {
+      return null;
+    }
+    Conversion named = Conversion.to(entity, false);
+    if (!types.contains(new Type.Stored(ValueType.STRING, null))) {
+      return body.copy(term, entity, named, true);
+    }
+    if (types.stream().anyMatch(type -> type.isName() && type.valueType() == ValueType.STRING)) {
+      throw SharedVariable.ofNames();
+    }
+    return body.copy(
+        term,
+        entity,
+        (context, value) -> value instanceof String ? value : named.apply(context, value),
+        true);
   }
 
   private Kind kind(Term term) {
@@ -452,7 +471,7 @@ final class CallChecker {
         && (!numbers.isEmpty() || own.contains(new Type.AnyFact()))
         && others.stream().anyMatch(type -> type instanceof Type.Stored && type.isNumber())
         && (numbers.size() > 1 || !numbers.containsAll(storedNumbers(others)))) {
-      throw VarveException.invalid(
+      throw SharedVariable.refusal(
           "an input shares a variable with stored values of another type: compare numbers of two types with ==");
     }
   }

@@ -1,8 +1,10 @@
 package dev.varve.query.typing;
 
+import dev.varve.query.ast.Context;
 import dev.varve.query.ast.Find;
 import dev.varve.query.budget.Budget;
 import dev.varve.query.value.Aggregate;
+import dev.varve.query.value.Term;
 import dev.varve.query.value.Type;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +29,12 @@ public final class EntityColumns {
     this.query = query;
     this.graph = graph;
     this.budget = budget;
+  }
+
+  /** For a query that has not been typed as a whole. */
+  public static EntityColumns of(Context context, Program query, Map<Term, List<Object>> given) {
+    return new EntityColumns(
+        query, new TypeGraphBuilder(context, query, given).graph, context.budget());
   }
 
   /** Takes the indexes that lead into a column's lists, outermost first. */

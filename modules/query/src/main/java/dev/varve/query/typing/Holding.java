@@ -43,7 +43,9 @@ sealed interface Holding {
    * @param mustFit whether it is nothing but a name, so that a value that is none is an error
    * @param ambiguous whether it may also hold stored values that name nothing
    */
-  record Name(boolean isNumber, boolean mustFit, boolean ambiguous) implements Holding {}
+  record Name(boolean isNumber, boolean mustFit, boolean ambiguous) implements Holding {
+    static final Name OR_ENTITY = new Name(false, false, false);
+  }
 
   default boolean comesFromCaller() {
     return this != Plain.VALUE && this != Plain.ANSWER_AS_WRITTEN && !(this instanceof Entity);

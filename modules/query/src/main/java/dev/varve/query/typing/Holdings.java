@@ -171,7 +171,7 @@ final class Holdings {
         if (!(clause instanceof Clause.Use) || before == held.size()) {
           for (Term term : passedBy(clause)) {
             if (held.get(term) instanceof Holding.Name) {
-              throw VarveException.invalid(
+              throw SharedVariable.refusal(
                   ("%s is an input in %s, and a stored or computed name of an entity elsewhere: use"
                           + " a variable for each type, and compare them after entid or t->tx")
                       .formatted(((Term.Variable) term).name(), clause.text()));
@@ -312,6 +312,25 @@ final class Holdings {
         .min(Comparator.comparing(giver -> !giver.getKey().stream().allMatch(isName)))
         .ifPresent(giver -> {
           Set<Type> types = giver.getKey();
+          if (graph.node(body, variable).types.contains(new Type.Stored(ValueType.STRING, null))
+              && giving.keySet().stream()
+                  .flatMap(Set::stream)
+                  .noneMatch(Type.Computed.class::isInstance)) {
+            // It has to be a stored text, which names nothing.
+            return;
+          }
+          boolean isBesideAnyFact =
+              types.stream().anyMatch(type -> type.isAnyEntity() || type instanceof Type.AnyFact)
+                  && giving.keySet().stream()
+                      .anyMatch(
+                          other -> !other.equals(types) && other.contains(new Type.AnyFact()));
+          if (isBesideAnyFact && types.stream().noneMatch(Type.Computed.class::isInstance)) {
+            // The rule has to be asked about the entities that those values name.
+            return;
+          }
+          if (isBesideAnyFact) {
+            throw SharedVariable.ofNames();
+          }
           boolean mustFit =
               types.stream().allMatch(isName)
                   && giving.keySet().stream()

@@ -1,6 +1,5 @@
 package dev.varve.query.typing;
 
-import dev.varve.model.VarveException;
 import dev.varve.query.ast.Body;
 import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Context;
@@ -83,7 +82,7 @@ public final class TypeChecker {
     arguments.values().forEach(all -> all.forEach(copy -> bound.set(copy.variable().slot())));
     String obstacle = body.obstacle(bound);
     if (obstacle != null) {
-      throw VarveException.invalid(
+      throw SharedVariable.refusal(
           obstacle
               + " in the type that is needed there: use a variable for each type, and compare them"
               + " with = after entid, t->tx, keyword or bigdec");

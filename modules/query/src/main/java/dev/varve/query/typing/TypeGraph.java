@@ -546,21 +546,10 @@ final class TypeGraph {
    *
    * @param clause the one call or use of a rule to ask, or null for all that the variable is in
    */
-  @SuppressWarnings("ReferenceEquality")
   Set<Type> sources(Node variable, @Nullable Clause clause, Budget budget) {
-    Visit start = new Visit(variable, List.of());
     return clause == null
-        ? sources(List.of(start), null, budget)
-        : sources(
-            variable.edges.stream()
-                .filter(edge ->
-                    edge.upstream()
-                        && clause
-                            == (edge.caller() == null ? edge.to().boundBy : edge.caller().use))
-                .flatMap(edge -> Stream.ofNullable(follow(start, edge)))
-                .toList(),
-            variable,
-            budget);
+        ? sources(List.of(new Visit(variable, List.of())), null, budget)
+        : sources(givenBy(variable, clause), variable, budget);
   }
 
   private static Set<Type> sources(List<Visit> from, @Nullable Node asker, Budget budget) {
@@ -616,6 +605,43 @@ final class TypeGraph {
       }
     }
     return types;
+  }
+
+  /**
+   * Tells whether a clause may give a variable an input. Unlike {@link #sources}, this counts one
+   * that has been matched with a stored value on its way.
+   */
+  boolean givesInput(Node variable, Clause clause, Budget budget) {
+    Set<Visit> seen = new HashSet<>();
+    Deque<Visit> waiting = new ArrayDeque<>(givenBy(variable, clause));
+    for (Visit visit = waiting.poll(); visit != null; visit = waiting.poll()) {
+      Node at = visit.node();
+      if (at.equals(variable) || !seen.add(visit)) {
+        continue;
+      }
+      if (at.isConstant || at.isArgument || at.isCell) {
+        return true;
+      }
+      budget.work(1L + at.edges.size());
+      for (Edge edge : at.edges) {
+        Visit next = givesValue(edge) || edge.way() == Way.OUT_OF_RULE ? follow(visit, edge) : null;
+        if (next != null) {
+          waiting.add(next);
+        }
+      }
+    }
+    return false;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static List<Visit> givenBy(Node variable, Clause clause) {
+    Visit start = new Visit(variable, List.of());
+    return variable.edges.stream()
+        .filter(edge ->
+            edge.upstream()
+                && clause == (edge.caller() == null ? edge.to().boundBy : edge.caller().use))
+        .flatMap(edge -> Stream.ofNullable(follow(start, edge)))
+        .toList();
   }
 
   /** A rule does not give a value back where it came from. */

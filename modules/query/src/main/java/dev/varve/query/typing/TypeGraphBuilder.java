@@ -80,9 +80,21 @@ final class TypeGraphBuilder {
             .add(new Stored(ValueType.REF, pulled.source(), Type.Role.PULLED));
       }
     }
+    query.elsewhere().forEach((variable, types) -> addBeside(graph.node(top, variable), types));
     followTransactions();
     onceDrawn.forEach(Runnable::run);
     graph.forget();
+  }
+
+  /** Has an input meet some types, though no value passes between them. */
+  private void addBeside(Node input, Set<Type> types) {
+    if (input.isArgument
+        || input.isCell
+        || graph.sources(input, null, context.budget()).stream().anyMatch(Type::isInput)) {
+      Node beside = new Node();
+      beside.types.addAll(types);
+      input.edges.add(new Edge(Way.SAME, beside, 0, null, false, false));
+    }
   }
 
   private void followTransactions() {

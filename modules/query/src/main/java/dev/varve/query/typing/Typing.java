@@ -113,7 +113,7 @@ record Typing(TypeGraph graph, Node node, Origin origin, Mode mode) implements C
               ? raw instanceof String || raw instanceof Number || Inputs.isName(raw)
               : other != null && !(other instanceof Nothing) && !Ordering.same(other, meant);
       if (differs) {
-        throw VarveException.invalid(
+        throw SharedVariable.refusal(
             Coercion.describe(raw)
                 + " shares a variable with stored or computed values, and is then read in several"
                 + " types: use a variable for each type, or call keyword, bigdec, entid or t->tx");
