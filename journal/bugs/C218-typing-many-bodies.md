@@ -14,10 +14,13 @@ The type checker searched the whole graph from each variable of each body.
 
 Where all that a variable is connected with has one stored type, there is nothing to search for. That is found once for all of them (`TypeGraph.isUniform`).
 
+That left parameters of several types. Now what lies beyond the use of a rule with over 64 bodies is searched once, and each body's search takes the result (`TypeGraph.beyond`).
+A table of 600 bodies with constants had also needed more than 16 MiB, since each search kept every constant.
+
 ## Test
 
-`CountedWorkTest.typingManyBodiesTakesWorkInProportion`.
+`CountedWorkTest.typingManyBodiesTakesWorkInProportion`, and `soDoesTypingAParameterOfSeveralTypes`, whose five shapes all failed before.
 
 ## Cost
 
-None. Typing is still quadratic in the bodies of a rule whose parameter has several types, within the query's time limit.
+In a rule with over 64 constants, only the last pass refuses an input that equals none of them and fits no stored type. Other shapes may still take quadratic time, within the query's limit.

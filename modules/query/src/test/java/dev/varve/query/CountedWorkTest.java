@@ -11,9 +11,12 @@ import dev.varve.query.ast.Steering;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query does no work, and holds no memory, that its limits do not see. */
 class CountedWorkTest {
@@ -81,6 +84,28 @@ class CountedWorkTest {
     long few = allocatedBy(() -> ask(query, rules(100)));
 
     assertThat(allocatedBy(() -> ask(query, rules(600)))).isLessThan(12 * few);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[(any ?c ?v#) [?c :claim/days ?v#]] [(any ?c ?v#) [?c :claim/reserve ?v#]]",
+        "[(any ?c ?v#) [?c :claim/status ?v#]] [(any ?c ?v#) [?c :claim/adjuster ?v#]]",
+        "[(any ?c ?v#) [?c :claim/days ?v#] [(> ?v# #)]] [(any ?c ?v#) [?c :db/doc ?v#]]",
+        "[(any ?c ?v#) [?c :claim/days ?d] [(inc ?d) ?v#]] [(any ?c ?v#) [?c ?a ?v#]]",
+        "[(any ?c ?v) [?c :claim/days #] [(ground \"day #\") ?v]] [(any ?c ?v#) [?c :claim/days ?v#]]"
+      })
+  void soDoesTypingAParameterOfSeveralTypes(String bodies) {
+    String query = "[:find ?v :in $ % :where [?c :claim/number 1] (any ?c ?v)]";
+    IntFunction<String> rules =
+        count ->
+            IntStream.range(0, count)
+                .mapToObj(i -> bodies.replace("#", String.valueOf(i)))
+                .collect(Collectors.joining("", "[", "]"));
+    ask(query, rules.apply(1));
+    long few = allocatedBy(() -> ask(query, rules.apply(50)));
+
+    assertThat(allocatedBy(() -> ask(query, rules.apply(300)))).isLessThan(12 * few);
   }
 
   @Test

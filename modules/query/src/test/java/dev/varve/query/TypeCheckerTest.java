@@ -231,7 +231,10 @@ class TypeCheckerTest {
       value = "W239: an entity that a variable attribute found matches no keyword that names it",
       withExceptions = AssertionError.class)
   void anEntityThatARuleFoundMatchesItsStoredName() {
-    assertByAnyPlan(":where (has ?c :claim/stage ?k) (or (not [?c _ ?k]) (not (has ?c :claim/status ?k)))", "", "[2]");
+    assertByAnyPlan(
+        ":where (has ?c :claim/stage ?k) (or (not [?c _ ?k]) (not (has ?c :claim/status ?k)))",
+        "",
+        "[2]");
   }
 
   @Test

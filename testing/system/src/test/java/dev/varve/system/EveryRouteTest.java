@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 class EveryRouteTest {
   /** The checksum of all outcomes, for each {@link QueryProtocol#ENGINE}. Never change an entry. */
   private static final Map<Integer, Long> OUTCOMES =
-      Map.of(3, 3367440460L, 4, 3367440460L, 5, 3367440460L, 6, 3367440460L);
+      Map.of(3, 3367440460L, 4, 3367440460L, 5, 3367440460L, 6, 3367440460L, 7, 3367440460L);
 
   private static final String INVALID = "invalid";
   private static final Set<String> NUMBERS =

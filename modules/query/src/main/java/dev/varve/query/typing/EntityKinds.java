@@ -50,6 +50,11 @@ final class EntityKinds {
     if (own.stream().anyMatch(type -> node.isAttribute || type instanceof Type.AttributeName)) {
       return Kind.ATTRIBUTE;
     }
+    if (node.isVariable
+        && own.stream().noneMatch(Type::isEntity)
+        && own.stream().anyMatch(Type.Stored.class::isInstance)) {
+      return Kind.NONE;
+    }
     budget.work(1L + node.edges.size());
     Map<Object, Kind> byClause = new HashMap<>();
     byClause.put(node, own.stream().anyMatch(Type::isAnyEntity) ? Kind.UNKNOWN : Kind.NONE);

@@ -270,6 +270,7 @@ final class Holdings {
       findName(variable, giving, matched);
     }
     if (!held.containsKey(variable)
+        && giving.keySet().stream().anyMatch(types -> types.contains(new Type.AnyFact()))
         && graph.meetsAny(node, Type::isAnyEntity, budget)
         && graph.sources(node, null, budget).contains(new Type.AnyFact())) {
       findAnyFact(variable, giving);

@@ -17,6 +17,7 @@ import dev.varve.query.value.Type.Stored;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,6 +51,10 @@ final class TypeGraph {
 
   static final int DEEPEST_PATH = 3;
   private static final int MOST_PATHS = 16;
+
+  /** A node with more edges, as where a rule of many bodies is used, is searched only once. */
+  private static final int MANY = 64;
+
   static final int STEP_BYTES = 128;
 
   /**
@@ -62,7 +67,17 @@ final class TypeGraph {
    *     type. It then takes the type if it can, but need not
    * @param inRule whether the value gets there by being passed to a rule
    */
-  record Met(Type type, int distance, boolean compared, boolean direct, boolean inRule) {}
+  record Met(Type type, int distance, boolean compared, boolean direct, boolean inRule) {
+    private Met further(int calls) {
+      return new Met(type, distance + calls, compared, direct, inRule);
+    }
+
+    private Met ofAnyConstant() {
+      return type instanceof Other other
+          ? new Met(new Other(null, other.allowed()), distance, compared, direct, inRule)
+          : this;
+    }
+  }
 
   static final class Node {
     final List<Type> types = new ArrayList<>(1);
@@ -167,6 +182,7 @@ final class TypeGraph {
 
   private final IdentityHashMap<Clause, Node> results = new IdentityHashMap<>();
   private final Map<Origin, Found> found = new ConcurrentHashMap<>();
+  private final Map<Visit, Found> foundBeyond = new ConcurrentHashMap<>();
   private final Map<Origin, Onward> reached = new ConcurrentHashMap<>();
   private final Map<Node, List<Found>> foundInParts = new HashMap<>();
   final Map<String, Integer> namedKeys = new HashMap<>();
@@ -193,6 +209,7 @@ final class TypeGraph {
   /** Drops what has been found, after a node's type has changed. */
   void forget() {
     found.clear();
+    foundBeyond.clear();
     reached.clear();
   }
 
@@ -277,7 +294,7 @@ final class TypeGraph {
     Origin origin = new Origin(node, path);
     Found known = found.get(origin);
     if (known == null) {
-      known = search(origin, budget);
+      known = search(new Visit(node, path), true, budget);
       found.put(origin, known);
     }
     return known;
@@ -500,7 +517,7 @@ final class TypeGraph {
         }
       }
       for (Edge edge : visit.node().edges) {
-        Visit next = follow(visit, edge);
+        Visit next = isBackIntoRule(edge, flow) ? null : follow(visit, edge);
         if (next == null) {
           continue;
         }
@@ -520,7 +537,7 @@ final class TypeGraph {
           }
         } else if (passes(edge, flow.cameBy()) || edge.way() == Way.TO_PART) {
           Flow onward = new Flow(next, edge.caller() == null ? null : edge);
-          if (!isBackIntoRule(edge, flow) && seen.add(onward)) {
+          if (seen.add(onward)) {
             passed.add(next.node());
             waiting.add(onward);
           }
@@ -744,13 +761,38 @@ final class TypeGraph {
     return edge.upstream() && (edge.caller() == null || edge.caller().canBind(edge.place()));
   }
 
-  private static Found search(Origin origin, Budget budget) {
+  /** Returns what a value meets once it has left a rule, without what many bodies have alike. */
+  private Found beyond(Visit exit, Budget budget) {
+    Found known = foundBeyond.get(exit);
+    if (known == null) {
+      Found all = search(exit, false, budget);
+      boolean isTable =
+          all.met().stream().filter(met -> met.type() instanceof Other).count() > MANY;
+      Set<List<Boolean>> notes = new HashSet<>();
+      known =
+          new Found(
+              all.met().stream()
+                  .map(met -> isTable ? met.ofAnyConstant() : met)
+                  .distinct()
+                  .toList(),
+              all.parts(),
+              all.noted().stream()
+                  .filter(one ->
+                      one.testedFor != null
+                          || notes.add(List.of(one.isOperand, one.isOfGivenAttribute)))
+                  .toList());
+      foundBeyond.put(exit, known);
+    }
+    return known;
+  }
+
+  private Found search(Visit start, boolean shares, Budget budget) {
     Set<Integer> parts = new HashSet<>();
     Set<Node> noted = new HashSet<>();
     Set<Met> met = new LinkedHashSet<>();
     Set<Visit> seen = new HashSet<>();
     Deque<Reached> waiting = new ArrayDeque<>();
-    waiting.add(new Reached(new Visit(origin.node(), origin.path()), 0));
+    waiting.add(new Reached(start, 0));
     long heldBytes = 0;
     for (Reached at = waiting.poll(); at != null; at = waiting.poll()) {
       Visit visit = at.visit();
@@ -774,6 +816,18 @@ final class TypeGraph {
         Visit next = follow(visit, edge);
         if (edge.way() == Way.TO_PART && visit.path().isEmpty()) {
           parts.add(edge.place());
+        } else if (next != null
+            && shares
+            && edge.way() == Way.OUT_OF_RULE
+            && visit.caller() == null
+            && next.node().edges.size() > MANY) {
+          Found beyond = beyond(next, budget);
+          budget.work(beyond.met().size() + beyond.noted().size());
+          for (Met one : beyond.met()) {
+            met.add(one.further(at.distance()));
+          }
+          parts.addAll(beyond.parts());
+          noted.addAll(beyond.noted());
         } else if (next != null && edge.caller() != null) {
           waiting.addFirst(new Reached(next, at.distance()));
         } else if (next != null) {
@@ -782,7 +836,10 @@ final class TypeGraph {
       }
     }
     budget.hold((long) met.size() * STEP_BYTES - heldBytes);
-    return new Found(List.copyOf(met), Set.copyOf(parts), List.copyOf(noted));
+    return new Found(
+        met.stream().sorted(Comparator.comparingInt(Met::distance)).toList(),
+        Set.copyOf(parts),
+        List.copyOf(noted));
   }
 
   @SuppressWarnings("ReferenceEquality")
