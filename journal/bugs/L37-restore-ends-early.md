@@ -15,10 +15,14 @@ That rule would have failed sound backups, so the writer changed too.
 | A refused backup of a rewritten history left its log | The histories are compared before anything is stored |
 | A listing beside a running backup can miss a piece and show the next | A gap counts only if a second listing does not close it |
 
-After a `recover`, the new history may continue the old manifest's tree, and would be restored under its parent's name. So a writer first leaves an empty file in `forks/`, and such log is then not followed. Release 0.5.0 left no such mark.
+After a `recover`, the new history may continue the old manifest's tree, and would be restored under its parent's name. [W221](W221-parents-log-after-recover.md) says how the two are told apart.
 
-**Limit.** Revocations are only in manifests, so those after the last that is left are lost, and the commands say so. A store that loses its last pieces too still looks like an earlier backup.
+At first revocations were only in manifests, so such a restore let revoked holders back in. They are now also in a file among the pieces (`AccessCopies`), which is stored before the log that follows. Each manifest names its file. If that is gone, none has replaced it and log follows, a later one has been lost, and the restore needs `--as-of`.
 
-**Cost.** New log is not copied in parallel, except in a first backup. A store with unlisted pieces has all its manifests read as it is opened.
+A note beside every piece of log was considered. It would double the puts, and log whose note was lost could not be used.
+
+**Limit.** A store that loses its last pieces too still looks like an earlier backup. So does one that loses all three copies of the very first revocation.
+
+**Cost.** New log is not copied in parallel, except in a first backup. A store with unlisted pieces has all its manifests read as it is opened. Each change of the revocations costs one more put and a delete.
 
 **Tests.** `LostFilesTest`, and `BackupTest.aPowerLossAtAnyMomentLeavesTheOldBackupOrTheNew`, which now also opens each interrupted backup for a restore.

@@ -17,6 +17,8 @@ import java.util.stream.Stream;
  * @param replacements the certificates that were issued in place of revoked ones
  */
 public record BackedUpAccess(AccessList list, List<String> replacements) {
+  static final BackedUpAccess NONE = new BackedUpAccess(AccessList.EMPTY, List.of());
+
   private static final Predicate<String> PROVIDER = Pattern.compile("[?&]issuer=").asPredicate();
   private static final Predicate<String> READMISSION = Pattern.compile("[?&]since=").asPredicate();
 
@@ -44,6 +46,10 @@ public record BackedUpAccess(AccessList list, List<String> replacements) {
     return new BackedUpAccess(
         list.merge(other.list),
         Stream.concat(replacements.stream(), other.replacements.stream()).distinct().toList());
+  }
+
+  boolean covers(BackedUpAccess other) {
+    return merge(other).equals(this);
   }
 
   BackupTail putInto(BackupTail tail) {

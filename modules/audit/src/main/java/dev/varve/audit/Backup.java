@@ -1,5 +1,7 @@
 package dev.varve.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.varve.index.log.SealedReader;
 import dev.varve.index.log.StretchWriter;
 import dev.varve.index.refusal.KeyTable;
@@ -10,6 +12,7 @@ import dev.varve.index.run.RunRef;
 import dev.varve.index.run.write.RunWriter;
 import dev.varve.model.Batch;
 import dev.varve.model.DatabaseInfo;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
@@ -17,13 +20,16 @@ import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.Frontier;
 import dev.varve.model.merkle.Hash;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import dev.varve.segments.SegmentFolder;
+import dev.varve.storage.Block;
 import dev.varve.storage.SegmentId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -82,7 +88,7 @@ public final class Backup {
   private final DatabaseSource urgent;
 
   private final Host host;
-  private final ObjectStore target;
+  private final DatabaseInfo database;
   private final BackupPieces pieces;
   private final PieceSweeper sweeper;
   private final Turns turns;
@@ -92,7 +98,8 @@ public final class Backup {
   /** Inherited tables of refused keys that can no longer be read. */
   private final Set<KeyTable> lostTables = ConcurrentHashMap.newKeySet();
 
-  // These two are used in turns.
+  // These three are used in turns.
+  private final AccessCopies revocations;
   private final ManifestWriter manifests;
   private @Nullable BackupTail published;
 
@@ -104,20 +111,20 @@ public final class Backup {
   /** Takes the sizes of its own stretches of the log. */
   Backup(DatabaseSource source, ObjectStore target, StretchWriter.Sizes sizes) {
     this.sizes = sizes;
-    UUID database = source.catalog().root().database().stored().id();
+    this.database = source.catalog().root().database();
     checkTarget(target);
     this.source = source;
     this.urgent = source.withOwnRate();
     this.host = source.host;
     this.pieces = new BackupPieces(host, target, database);
-    this.target = target;
     this.sweeper = new PieceSweeper(source, pieces);
     this.turns = new Turns(host, "manifests");
-    this.manifests = new ManifestWriter(host, target, database);
+    this.manifests = new ManifestWriter(host, target, database.stored().id());
     // Numbers that came from the store could be given twice, once files are late or lost.
     this.ownJobs = new AtomicLong(host.secrets().nextLong() >>> 2);
     BackupContents found = manifests.contents();
     this.published = found == null ? null : new BackupTail(found);
+    this.revocations = AccessCopies.in(target, database.stored().id(), found);
     if (target.isLocked()) {
       pieces.deleteDrafts();
     }
@@ -174,16 +181,21 @@ public final class Backup {
   Result update(Consumer<String> progress) {
     BackupContents previous = inTurn(this::held).orElse(null);
     Position goal = source.acknowledged();
+    if (previous != null) {
+      UnlistedLog.requireNoneLost(previous, database, host, pieces);
+    }
     if (previous != null && goal.t() > previous.end().t()) {
       // Another history's later log would stay in the store, and look like the trace of a loss.
       requireSameHistory(
           rootOf(source, previous.end().t()).equals(previous.log().tree().root()), previous);
     }
-    PieceCopier copier = new PieceCopier(source, pieces, progress);
+    PieceCopier copier = new PieceCopier(source, pieces, previous, progress);
     if (previous != null) {
-      DatabaseInfo database = source.catalog().root().database();
-      UnlistedLog.requireNoneOfAParent(previous, database, host, pieces);
-      inherited(previous, database).forEach(table -> checkInherited(table, copier.findings));
+      inherited(previous).forEach(table -> checkInherited(table, copier.findings));
+      inTurn(() -> {
+        revocations.recheck(previous);
+        return Unit.UNIT;
+      });
     }
     Set<SegmentId.Job> checked = previous == null ? Set.of() : previous.jobs();
     BackupTail draft = plusLog(source.outlastCollection(_ -> copy(copier, checked, goal)), goal);
@@ -206,11 +218,17 @@ public final class Backup {
    * no backup yet, or it is from before a recovery.
    */
   Optional<Shipment> shipLog() {
-    UUID database = source.catalog().root().database().id();
+    requireNoRecovery(source.catalog());
     return inTurn(() ->
         Optional.ofNullable(published)
-            .filter(tail -> tail.contents().catalog().root().database().id().equals(database))
+            .filter(tail -> tail.contents().catalog().root().database().equals(database))
             .map(this::ship));
+  }
+
+  private void requireNoRecovery(Catalog catalog) {
+    if (!catalog.root().database().equals(database)) {
+      throw new VarveException(ErrorCode.FENCED, "the log has been recovered");
+    }
   }
 
   private Optional<BackupContents> held() {
@@ -224,6 +242,7 @@ public final class Backup {
   private Position publish(BackupTail tail) {
     manifests.publish(tail.contents());
     published = tail;
+    revocations.keepOnlyThatOf(tail.contents());
     return tail.contents().end();
   }
 
@@ -235,20 +254,20 @@ public final class Backup {
    * after that. So the catalogs that a successor reads lack it too.
    */
   private BackupTail copy(PieceCopier copier, Set<SegmentId.Job> checked, Position goal) {
-    List<SegmentId> listed = pieces.list();
-    Set<SegmentId> present = new HashSet<>(listed);
-    UnlistedLog.markForks(target, source.catalog().root().database());
+    BackupPieces.Listing listed = pieces.listing();
+    Set<SegmentId> present = listed.ownOr(id -> checked.contains(id.job()));
     Catalog catalog =
         source.catalogToCopy((id, blocks) -> {
           present.add(id);
           return pieces.put(id, blocks);
         });
+    requireNoRecovery(catalog);
     RefusalRefs.Snapshot refused = source.refusals();
     // A shipment that is under way may have put pieces, and has yet to name them.
     long heldT = inTurn(this::held).map(held -> held.end().t()).orElse(Long.MAX_VALUE);
     Set<SegmentId.Job> needed = DatabaseSource.jobs(catalog);
     refused.tables().forEach(table -> needed.add(table.job()));
-    sweeper.sweep(listed, needed, manifests.expire());
+    sweeper.sweep(listed.readable(), needed, manifests.expire());
 
     if (Math.max(goal.t(), catalog.log().lastT()) > heldT) {
       inTurn(() -> publishRefs(Objects.requireNonNull(published)));
@@ -264,7 +283,10 @@ public final class Backup {
     List<SegmentId> wanted = new ArrayList<>(segmentsOf(refused.tables()));
     wanted.addAll(source.segmentsOf(catalog));
     copier.copy(wanted, present, checked, PieceCopier.AT_ONCE);
-    return new BackupTail(BackupContents.of(catalog)).plusRefusals(source, pieces, refused);
+    return new BackupTail(BackupContents.of(catalog))
+        .withRef(BackupContents.PREFIXED, new byte[0])
+        .withRef(PieceCopier.CURSOR, copier.cursor())
+        .plusRefusals(source, pieces, refused);
   }
 
   private static List<SegmentId> segmentsOf(List<KeyTable> tables) {
@@ -312,10 +334,14 @@ public final class Backup {
 
   /** Log counts as soon as it is stored, so what was refused or revoked before it goes first. */
   private BackupTail publishRefs(BackupTail tail) {
-    BackupTail current = plusRefs(tail);
     BackupContents before = tail.contents();
+    if (!before.catalog().root().database().equals(database)) {
+      return tail; // An ancestor's manifest is followed by none of this one's log.
+    }
+    BackupTail current = plusRefs(tail);
     BackupContents after = current.contents();
     if (!after.refusals().equals(before.refusals())
+        || after.unreadRefusals().isPresent() != before.unreadRefusals().isPresent()
         || !BackedUpAccess.of(after::ref).equals(BackedUpAccess.of(before::ref))) {
       publish(current);
     }
@@ -324,29 +350,54 @@ public final class Backup {
 
   /** Adds the refusals and revocations that the cluster has by now. */
   private BackupTail plusRefs(BackupTail tail) {
+    Map<KeyTable, String> unread = new ConcurrentHashMap<>();
     RefusalRefs.Snapshot refused =
         urgent.outlastCollection(_ -> {
+          unread.clear();
           RefusalRefs.Snapshot found = urgent.refusals();
-          List<KeyTable> tables = new ArrayList<>(found.tables());
-          tables.removeAll(tail.contents().refusals());
-          new PieceCopier(urgent, pieces, _ -> {})
-              .copy(segmentsOf(tables), Set.of(), Set.of(), PieceCopier.AT_ONCE);
-          return found;
+          found.tables().stream()
+              .filter(table -> !tail.contents().refusals().contains(table))
+              .forEach(table -> copyTable(table, why -> unread.put(table, why)));
+          return new RefusalRefs.Snapshot(
+              found.journal(),
+              found.tables().stream().filter(table -> !unread.containsKey(table)).toList());
         });
     BackedUpAccess now = BackedUpAccess.of(urgent::newest);
-    return held()
-        .map(held -> BackedUpAccess.of(held::ref).merge(now))
-        .orElse(now)
-        .putInto(plusInherited(tail).plusRefusals(source, pieces, refused));
+    return revocations.save(
+        held().map(held -> BackedUpAccess.of(held::ref).merge(now)).orElse(now),
+        plusInherited(tail)
+            .plusRefusals(source, pieces, refused)
+            .withRef(
+                BackupContents.UNREAD_REFUSALS, String.join("; ", unread.values()).getBytes(UTF_8)),
+        host.secrets());
+  }
+
+  /** A table that the cluster cannot read must not keep acknowledged transactions from a backup. */
+  private void copyTable(KeyTable table, Consumer<String> unread) {
+    urgent.forEach(
+        table.segments(),
+        PieceCopier.AT_ONCE,
+        id -> {
+          List<Block> blocks;
+          try {
+            blocks = urgent.reading(id.job(), () -> urgent.readAll(id));
+          } catch (VarveException e) {
+            if (e.code() == ErrorCode.GONE) {
+              throw e;
+            }
+            unread.accept(e.getMessage());
+            return;
+          }
+          host.await(pieces.put(id, blocks));
+        });
   }
 
   private BackupTail plusInherited(BackupTail tail) {
-    DatabaseInfo database = tail.contents().catalog().root().database();
-    return held().map(held -> tail.inheriting(inherited(held, database))).orElse(tail);
+    return held().map(held -> tail.inheriting(inherited(held))).orElse(tail);
   }
 
   /** A salvaged or recovered cluster may have forgotten refusals, so the backup keeps its own. */
-  private List<KeyTable> inherited(BackupContents held, DatabaseInfo database) {
+  private List<KeyTable> inherited(BackupContents held) {
     boolean mayForget =
         source instanceof SalvagedSource || !held.catalog().root().database().equals(database);
     return (mayForget ? held.refusals() : held.inherited())

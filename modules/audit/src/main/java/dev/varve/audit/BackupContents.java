@@ -8,8 +8,10 @@ import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Host;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -27,6 +29,14 @@ record BackupContents(
     static final String REF = "inherited-refusals";
     static final Codec<Inherited> CODEC = Codec.of(Inherited.class);
   }
+
+  /**
+   * This ref says that a recovered database's later pieces all have its identity in their names.
+   */
+  static final String PREFIXED = "prefixed-pieces";
+
+  /** This ref has the reason why some of the cluster's refused keys could not be copied, if any. */
+  static final String UNREAD_REFUSALS = "unread-refusals";
 
   /** Returns what a catalog alone holds. */
   static BackupContents of(Catalog catalog) {
@@ -46,6 +56,12 @@ record BackupContents(
   List<KeyTable> inherited() {
     byte[] bytes = refs.get(Inherited.REF);
     return bytes == null ? List.of() : Inherited.CODEC.decode(bytes).tables;
+  }
+
+  Optional<String> unreadRefusals() {
+    return Optional.of(new String(ref(UNREAD_REFUSALS).bytes(), StandardCharsets.UTF_8))
+        .filter(why -> !why.isEmpty())
+        .map(why -> "the backup may lack some refused keys, which could then commit: " + why);
   }
 
   LogChain chain(Host host, BackupPieces pieces) {

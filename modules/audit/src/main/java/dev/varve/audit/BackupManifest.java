@@ -3,15 +3,11 @@ package dev.varve.audit;
 import dev.varve.index.log.SealedLog;
 import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.root.Catalog;
-import dev.varve.model.ByteReader;
-import dev.varve.model.ByteWriter;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.Codec;
-import dev.varve.model.merkle.Hash;
 import dev.varve.storage.SegmentId;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -29,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * manifests/GENERATION        = "VBAK" version:u8 (this record, by {@link Codec#of}) sha256
  * latest-manifests/GENERATION = a copy of the newest, so that its loss shows and costs nothing
- * pieces/*.seg                = segments, as storage has them
- * forks/PARENT-T              = empty: see {@link UnlistedLog#FORKS}
+ * pieces/*.seg                = segments, as storage has them: see {@link BackupPieces}
+ * pieces/*.access             = see {@link AccessCopies}
  * </pre>
  *
  * <p>Versions 1 and 2 were one file, {@code manifest}, which each backup replaced. Release 0.5.0
@@ -135,7 +131,7 @@ record BackupManifest(
       BackupManifest manifest = read(store, name);
       return manifest == null || manifest.generation == generation || name.equals(OLD_COPY)
           ? new Found(generation, manifest, null)
-          : new Found(generation, null, damaged(name));
+          : new Found(generation, null, HashedFile.damaged(name));
     } catch (VarveException e) {
       if (e.code() != ErrorCode.CORRUPT) {
         throw e;
@@ -163,7 +159,7 @@ record BackupManifest(
   static @Nullable BackupManifest read(ObjectStore store, long generation) {
     BackupManifest manifest = read(store, name(generation));
     if (manifest != null && manifest.generation != generation) {
-      throw damaged(name(generation));
+      throw HashedFile.damaged(name(generation));
     }
     return manifest;
   }
@@ -176,27 +172,12 @@ record BackupManifest(
     if (EncryptedStore.isEncrypted(file)) {
       throw VarveException.invalid("that backup is encrypted: give its --encryption-key");
     }
-    byte[] body = Arrays.copyOf(file, Math.max(0, file.length - Hash.LENGTH));
-    ByteReader in = new ByteReader(body);
-    if (Arrays.equals(Hash.of(body).bytes(), 0, Hash.LENGTH, file, body.length, file.length)
-        && in.readInt() == MAGIC) {
-      return decode(in.readByte(), in.readRaw(in.remaining()));
-    }
-    throw damaged(name);
-  }
-
-  private static VarveException damaged(String name) {
-    return VarveException.corrupt("the backup's file \"" + name + "\" is damaged");
-  }
-
-  private static BackupManifest decode(int version, byte[] bytes) {
-    return switch (version) {
+    HashedFile checked = HashedFile.decode(name, file, MAGIC, VERSION);
+    byte[] bytes = checked.body();
+    return switch (checked.version()) {
       case 1 -> new Version2(Codec.of(Version1.class).decode(bytes), List.of()).upgraded();
       case 2 -> Codec.of(Version2.class).decode(bytes).upgraded();
-      case VERSION -> CODEC.decode(bytes);
-      default ->
-          throw VarveException.invalid(
-              "the backup has format " + version + ", and this release reads " + VERSION);
+      default -> CODEC.decode(bytes);
     };
   }
 
@@ -210,10 +191,7 @@ record BackupManifest(
   }
 
   private byte[] encode() {
-    ByteWriter out = new ByteWriter().writeInt(MAGIC).writeByte(VERSION);
-    CODEC.write(out, this);
-    out.writeRaw(Hash.of(out.toArray()).bytes());
-    return out.toArray();
+    return new HashedFile(VERSION, CODEC.encode(this)).encode(MAGIC);
   }
 
   Set<SegmentId.Job> jobs() {

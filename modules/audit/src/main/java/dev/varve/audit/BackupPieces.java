@@ -1,5 +1,6 @@
 package dev.varve.audit;
 
+import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Hash;
@@ -15,22 +16,39 @@ import dev.varve.storage.segment.BlockDirectory;
 import dev.varve.storage.segment.SegmentFile;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The segments of a backup. Each is fetched whole, since a request to an object store costs as much
  * as megabytes do. Thread-safe. Its calls block, and their futures are complete when they return.
+ *
+ * <p>A recovered database stores its pieces as {@code IDENTITY.NAME.seg}, and reads those that it
+ * lacks under its ancestors' names. It gives numbers again that its parent gave, so only the name
+ * tells whose log a piece has, however late a put arrives.
  */
 final class BackupPieces implements SegmentReader {
   static final String FOLDER = "pieces";
 
+  /** What the names of a database that has never been recovered begin with. */
+  private static final String NO_PREFIX = "";
+
+  private static final Pattern PREFIXED =
+      Pattern.compile("(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){4}\\p{XDigit}{8}\\.)(.+\\.seg)");
   private static final long CACHE_BYTES = Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 8);
 
   /** A file that has been checked. */
@@ -43,6 +61,10 @@ final class BackupPieces implements SegmentReader {
   private final Host host;
   final ObjectStore store;
   private final UUID database;
+
+  /** Its own, and then those of its ancestors, the nearest first. */
+  private final List<String> prefixes;
+
   private final Map<SegmentId, CompletableFuture<Piece>> fetching = new ConcurrentHashMap<>();
 
   /** The files that were sound when they were fetched. */
@@ -52,20 +74,87 @@ final class BackupPieces implements SegmentReader {
   private final LinkedHashMap<SegmentId, Piece> recent = new LinkedHashMap<>(16, 0.75f, true);
   private long recentBytes;
 
-  BackupPieces(Host host, ObjectStore store, UUID database) {
+  BackupPieces(Host host, ObjectStore store, DatabaseInfo owner) {
+    this(
+        host,
+        store,
+        owner.stored().id(),
+        Stream.concat(Stream.of(owner.id()), recoveries(owner).map(DatabaseInfo.Fork::parent))
+            .map(id -> prefix(id, owner.stored().id()))
+            .toList());
+  }
+
+  private BackupPieces(Host host, ObjectStore store, UUID database, List<String> prefixes) {
     this.host = host;
     this.store = store;
     this.database = database;
+    this.prefixes = prefixes;
+  }
+
+  /** Returns the forks since a database was created or restored, the latest first. */
+  static Stream<DatabaseInfo.Fork> recoveries(DatabaseInfo owner) {
+    List<DatabaseInfo.Fork> forks = owner.forks();
+    return forks.subList(owner.stored().forks().size(), forks.size()).reversed().stream();
+  }
+
+  private static String prefix(UUID owner, UUID stored) {
+    return owner.equals(stored) ? NO_PREFIX : owner + ".";
+  }
+
+  /** Returns only the pieces that one database has stored itself. */
+  BackupPieces storedBy(UUID owner) {
+    return new BackupPieces(host, store, database, List.of(prefix(owner, database)));
+  }
+
+  /**
+   * The pieces in the store, by who stored them.
+   *
+   * @param inherited those of its ancestors
+   * @param unprefixed those of a database that had never been recovered, or of a release up to
+   *     0.5.0
+   * @param others the databases that have pieces there, and are neither this nor an ancestor
+   */
+  record Listing(
+      Set<SegmentId> own, Set<SegmentId> inherited, Set<SegmentId> unprefixed, Set<UUID> others) {
+    List<SegmentId> readable() {
+      return Stream.concat(own.stream(), inherited.stream()).distinct().toList();
+    }
+
+    /** Returns its own, and those of its ancestors' that are known to be of the same history. */
+    Set<SegmentId> ownOr(Predicate<SegmentId> shared) {
+      return Stream.concat(own.stream(), inherited.stream().filter(shared))
+          .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+  }
+
+  Listing listing() {
+    Listing found =
+        new Listing(new LinkedHashSet<>(), new LinkedHashSet<>(), new HashSet<>(), new TreeSet<>());
+    for (String name : store.list(FOLDER)) {
+      Matcher parts = PREFIXED.matcher(name);
+      String prefix = parts.matches() ? parts.group(1) : NO_PREFIX;
+      SegmentId id = SegmentFolder.parse(name.substring(prefix.length()));
+      if (id != null && !prefixes.contains(prefix)) {
+        found.others.add(
+            prefix.equals(NO_PREFIX) ? database : UUID.fromString(prefix.replace(".", "")));
+      } else if (id != null) {
+        (prefix.equals(prefixes.getFirst()) ? found.own : found.inherited).add(id);
+        if (prefix.equals(NO_PREFIX)) {
+          found.unprefixed.add(id);
+        }
+      }
+    }
+    return found;
   }
 
   List<SegmentId> list() {
-    return store.list(FOLDER).stream().map(SegmentFolder::parse).filter(Objects::nonNull).toList();
+    return listing().readable();
   }
 
   /** Deletes what interrupted puts left behind, so none may be under way. */
   void deleteDrafts() {
     store.list(FOLDER).stream()
-        .filter(name -> name.endsWith(".seg.tmp"))
+        .filter(name -> name.endsWith(".tmp"))
         .forEach(name -> store.delete(FOLDER + "/" + name));
   }
 
@@ -74,8 +163,9 @@ final class BackupPieces implements SegmentReader {
     forget(id);
     sound.remove(id);
     byte[] file = new SegmentFile(database, id).encode(blocks);
-    if (!store.putIfAbsent(path(id), file) && !isSound(id)) {
-      store.put(path(id), file);
+    String path = paths(id).getFirst();
+    if (!store.putIfAbsent(path, file) && !isSound(id)) {
+      store.put(path, file);
     }
     return Unit.done();
   }
@@ -88,7 +178,7 @@ final class BackupPieces implements SegmentReader {
   void delete(SegmentId id) {
     forget(id);
     sound.remove(id);
-    store.delete(path(id));
+    paths(id).forEach(store::delete);
   }
 
   /** Fetches these files anew, and checks every byte. Those that are absent are left out. */
@@ -160,16 +250,22 @@ final class BackupPieces implements SegmentReader {
   private Piece fetchListed(SegmentId id) {
     Piece piece = fetch(id);
     if (piece == null) {
-      throw VarveException.corrupt(path(id) + " is missing");
+      throw VarveException.corrupt(String.join(" or ", paths(id)) + " is missing");
     }
     return piece;
   }
 
   private @Nullable Piece fetch(SegmentId id) {
-    byte[] file = store.get(path(id));
-    if (file == null) {
-      return null;
+    for (String path : paths(id)) {
+      byte[] file = store.get(path);
+      if (file != null) {
+        return check(id, path, file);
+      }
     }
+    return null;
+  }
+
+  private Piece check(SegmentId id, String path, byte[] file) {
     try {
       Piece piece = new Piece(file, new SegmentFile(database, id).verify(file));
       remember(id, piece);
@@ -177,7 +273,7 @@ final class BackupPieces implements SegmentReader {
       return piece;
     } catch (VarveException e) {
       String why = String.valueOf(e.getMessage()).replace(id + " is damaged: ", "");
-      throw new VarveException(ErrorCode.CORRUPT, path(id) + " is damaged: " + why, e);
+      throw new VarveException(ErrorCode.CORRUPT, path + " is damaged: " + why, e);
     }
   }
 
@@ -199,7 +295,7 @@ final class BackupPieces implements SegmentReader {
     recentBytes -= dropped == null ? 0 : dropped.file.length;
   }
 
-  private static String path(SegmentId id) {
-    return FOLDER + "/" + SegmentFolder.fileName(id);
+  private List<String> paths(SegmentId id) {
+    return prefixes.stream().map(one -> FOLDER + "/" + one + SegmentFolder.fileName(id)).toList();
   }
 }

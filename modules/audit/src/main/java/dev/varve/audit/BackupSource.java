@@ -64,6 +64,7 @@ public final class BackupSource extends DatabaseSource {
   private final List<String> manifestDamage;
 
   private final UnlistedLog later;
+  private final AccessCopies revocations;
 
   /** Opens the newest backup in a store, with any log that follows its manifest. */
   public static BackupSource of(Host host, ObjectStore store) {
@@ -78,9 +79,16 @@ public final class BackupSource extends DatabaseSource {
     }
     // The store has answered, so its name and keys are right, and what fails now may pass.
     ObjectStore patient = store.isLocked() ? store : new PatientStore(host, store);
-    BackupPieces pieces = new BackupPieces(host, patient, newest.database());
+    BackupPieces pieces = new BackupPieces(host, patient, contents.catalog().root().database());
+    // Revocations are stored before the log that follows them, so they are read after it.
+    UnlistedLog later = UnlistedLog.after(contents, host, pieces, Set.of());
     return new BackupSource(
-        host, contents, pieces, damage, UnlistedLog.after(contents, host, pieces));
+        host,
+        contents,
+        pieces,
+        damage,
+        later,
+        AccessCopies.in(patient, newest.database(), contents));
   }
 
   /** Holds just these contents. */
@@ -90,7 +98,8 @@ public final class BackupSource extends DatabaseSource {
         contents,
         pieces,
         List.of(),
-        new UnlistedLog(contents.chain(host, pieces), List.of(), null));
+        new UnlistedLog(contents.chain(host, pieces), List.of(), null),
+        new AccessCopies(pieces.store, contents.catalog().root().database().stored().id()));
   }
 
   private BackupSource(
@@ -98,13 +107,15 @@ public final class BackupSource extends DatabaseSource {
       BackupContents contents,
       BackupPieces pieces,
       List<String> manifestDamage,
-      UnlistedLog later) {
+      UnlistedLog later,
+      AccessCopies revocations) {
     super(
         host, later.chain(), name -> CompletableFuture.completedFuture(contents.ref(name)), pieces);
     this.contents = contents;
     this.pieces = pieces;
     this.manifestDamage = manifestDamage;
     this.later = later;
+    this.revocations = revocations;
   }
 
   /** Returns the identity in the cluster file of the database that was backed up. */
@@ -114,7 +125,7 @@ public final class BackupSource extends DatabaseSource {
 
   /** Returns what had been revoked by the backup's end. */
   public BackedUpAccess access() {
-    return BackedUpAccess.of(contents::ref);
+    return revocations.with(BackedUpAccess.of(contents::ref));
   }
 
   /**
@@ -140,13 +151,20 @@ public final class BackupSource extends DatabaseSource {
     refs.put(Catalog.REF, cut.encode());
     Position start = cut.root().indexed().max(Position.start(acknowledged().live()));
     BackupContents sound = new BackupContents(refs, cut.log(), start, contents.refusals());
-    UnlistedLog rest = UnlistedLog.after(sound, host, pieces);
+    Set<SegmentId.Job> shared = UnlistedLog.jobsUpTo(contents.end().t(), pieces.store);
+    shared.addAll(contents.jobs());
+    UnlistedLog rest = UnlistedLog.after(sound, host, pieces, shared);
     String gap =
         rest.chain().end().t() < lastT()
             ? "its log after t = " + rest.chain().end().t() + " is damaged"
             : later.gap();
     return new BackupSource(
-        host, sound, pieces, manifestDamage, new UnlistedLog(rest.chain(), later.refusals(), gap));
+        host,
+        sound,
+        pieces,
+        manifestDamage,
+        new UnlistedLog(rest.chain(), later.refusals(), gap),
+        revocations);
   }
 
   /** Returns what {@link #asPinned} takes. */
@@ -169,7 +187,12 @@ public final class BackupSource extends DatabaseSource {
           "the backup no longer has all that this restore began with: restore into a new directory");
     }
     return new BackupSource(
-        host, earlier, pieces, manifestDamage, UnlistedLog.after(earlier, host, pieces));
+        host,
+        earlier,
+        pieces,
+        manifestDamage,
+        UnlistedLog.after(earlier, host, pieces, Set.of()),
+        revocations);
   }
 
   /** Returns text that tells this backup from any other that a restore could mix it up with. */
@@ -200,9 +223,8 @@ public final class BackupSource extends DatabaseSource {
         ? Optional.empty()
         : Optional.of(
             ("The newest manifest ends at t = %d, but the store has log up to t = %d, which counts too. Unless a"
-                    + " backup is running or was interrupted there, manifests have been lost, and with them what"
-                    + " was revoked after t = %d")
-                .formatted(listedT, lastT(), listedT));
+                    + " backup is running or was interrupted there, manifests have been lost")
+                .formatted(listedT, lastT()));
   }
 
   /** Says what shows that it once went further than it does, if anything. */
@@ -210,10 +232,24 @@ public final class BackupSource extends DatabaseSource {
     return Optional.ofNullable(later.gap());
   }
 
-  /** Of the newest manifest and its copy, one may be missing or damaged. So may later log. */
+  /** Says what it is known or feared to have lost of its log, revocations and refusals. */
+  List<String> losses() {
+    return Stream.of(gap(), lostRevocations(), contents.unreadRefusals())
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private Optional<String> lostRevocations() {
+    return revocations.loss(contents, lastT() > contents.end().t());
+  }
+
+  /** A restore can do without one copy of a file, and an operator may accept a loss. */
   @Override
   List<String> disagreements() {
-    return Stream.concat(manifestDamage.stream(), gap().stream()).toList();
+    List<String> all = new ArrayList<>(manifestDamage);
+    revocations.damage(contents).filter(_ -> lostRevocations().isEmpty()).ifPresent(all::add);
+    all.addAll(losses());
+    return all;
   }
 
   @Override

@@ -9,7 +9,6 @@ import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 
 /** A backup, and the moment of its history at which a restore ends. Its methods block. */
 public final class RestorePoint {
@@ -21,13 +20,15 @@ public final class RestorePoint {
     this.end = end;
   }
 
-  /** Ends where the backup does, and fails if that is known to be too early. */
+  /**
+   * Ends where the backup does, and fails if that is known to be too early or to lack something.
+   */
   public static RestorePoint latest(BackupSource backup) {
-    Optional<String> gap = backup.gap();
-    if (gap.isPresent()) {
+    List<String> losses = backup.losses();
+    if (!losses.isEmpty()) {
       throw VarveException.corrupt(
           "%s. Nothing was restored. Get the lost files back, or accept that end with --as-of %d"
-              .formatted(gap.get(), backup.lastT()));
+              .formatted(String.join(". Also, ", losses), backup.lastT()));
     }
     return new RestorePoint(backup, backup.acknowledged());
   }
@@ -37,10 +38,16 @@ public final class RestorePoint {
     if (t > backup.lastT()) {
       throw VarveException.invalid("the backup ends at t = " + backup.lastT() + ", before " + t);
     }
-    // Every date before the next transaction keeps its answer.
-    return t == backup.lastT()
-        ? new RestorePoint(backup, backup.acknowledged())
-        : at(backup, t, instantOf(backup, t + 1) - 1);
+    Position last = backup.acknowledged();
+    if (t == last.t()) {
+      return new RestorePoint(backup, last);
+    }
+    // Every date before the next transaction keeps its answer, unless an import may go on in them.
+    return new RestorePoint(
+        backup,
+        last.live()
+            ? new Position(t, instantOf(backup, t + 1) - 1, true)
+            : CatalogPrefix.positionAt(t, backup));
   }
 
   /** Ends with the last transaction at or before a date. */
@@ -65,10 +72,6 @@ public final class RestorePoint {
       }
     }
     return asOf(backup, t);
-  }
-
-  private static RestorePoint at(BackupSource backup, long t, long settledMicros) {
-    return new RestorePoint(backup, new Position(t, settledMicros, backup.acknowledged().live()));
   }
 
   private static long instantOf(BackupSource backup, long t) {

@@ -115,6 +115,11 @@ public final class StoppedSource extends DatabaseSource {
     return log.lastT();
   }
 
+  /** Tells whether the log group or the keeper list, as the folders have them, names a node. */
+  public boolean hasNode(String name) {
+    return log.group().includes(name) || keepers.named(name).isPresent();
+  }
+
   /** Returns what can be saved of these folders, though more may have been acknowledged. */
   public SalvagedSource salvage() {
     return SalvagedSource.of(this, log);

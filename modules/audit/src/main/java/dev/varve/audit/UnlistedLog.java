@@ -7,9 +7,9 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.storage.SegmentId;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,45 +24,56 @@ import org.jspecify.annotations.Nullable;
  * @param gap says what cannot be used, if there is a sign of still later log
  */
 record UnlistedLog(LogChain chain, List<KeyTable> refusals, @Nullable String gap) {
-  /**
-   * Has an empty file, PARENT-T, for each fork. After a recovery, the log past T is no longer the
-   * parent's, though it may continue the parent's tree.
-   */
+  /** Before pieces had prefixes, a recovered database left an empty file here: PARENT-T. */
   static final String FORKS = "forks";
 
-  /** Comes before any of a recovered database's log is stored. */
-  static void markForks(ObjectStore store, DatabaseInfo database) {
-    if (database.era() > 0) {
-      database
-          .forks()
-          .forEach(
-              fork -> store.putIfAbsent(FORKS + "/" + fork.parent() + "-" + fork.t(), new byte[0]));
+  /**
+   * Throws if a database that is new to a backup has lost some of the log there, which may be the
+   * only copy. Blocks.
+   */
+  static void requireNoneLost(
+      BackupContents listed, DatabaseInfo database, Host host, BackupPieces pieces) {
+    UUID owner = listed.catalog().root().database().id();
+    if (owner.equals(database.id())) {
+      return;
     }
+    if (database.forkFrom(owner) == null) {
+      throw VarveException.invalid(
+          "that backup is of the recovered database %s, which this one does not descend from. It stays: back up to a new place"
+              .formatted(owner));
+    }
+    Set<SegmentId.Job> earlier = jobsUpTo(listed.end().t(), pieces.store);
+    for (DatabaseInfo.Fork fork : BackupPieces.recoveries(database).toList()) {
+      long seenT = lastSeenT(listed, host, pieces.storedBy(fork.parent()), earlier);
+      if (seenT > fork.t()) {
+        throw VarveException.invalid(
+            "that backup has transactions up to %d, and a recovery has lost those after %d. It stays: back up to a new place"
+                .formatted(seenT, fork.t()));
+      }
+      if (fork.parent().equals(owner)) {
+        return;
+      }
+    }
+  }
+
+  private static long lastSeenT(
+      BackupContents listed, Host host, BackupPieces pieces, Set<SegmentId.Job> earlier) {
+    LogChain chain = listed.chain(host, pieces);
+    chain.survey(pieces.list().stream().filter(id -> !earlier.contains(id.job())).toList());
+    return chain.lastSeenT();
   }
 
   /**
-   * Throws if a database has lost some of what follows its parent's manifest. A manifest of its own
-   * would make that log pass for its own. Blocks.
+   * Blocks.
+   *
+   * @param shared the jobs of its ancestors that are known to be of the manifest's history
    */
-  static void requireNoneOfAParent(
-      BackupContents listed, DatabaseInfo database, Host host, BackupPieces pieces) {
-    DatabaseInfo.Fork fork = database.forkFrom(listed.catalog().root().database().id());
-    if (fork == null || hasForked(listed, pieces.store)) {
-      return;
-    }
-    long seenT = after(listed, host, pieces).chain.lastSeenT();
-    if (seenT > Math.max(fork.t(), listed.end().t())) {
-      throw VarveException.invalid(
-          "that backup has transactions up to %d, and a recovery has lost those after %d. It stays: back up to a new place"
-              .formatted(seenT, fork.t()));
-    }
-  }
-
-  /** Blocks. */
-  static UnlistedLog after(BackupContents listed, Host host, BackupPieces pieces) {
+  static UnlistedLog after(
+      BackupContents listed, Host host, BackupPieces pieces, Set<SegmentId.Job> shared) {
     ObjectStore store = pieces.store;
     LogChain chain = listed.chain(host, pieces);
-    Set<SegmentId> unlisted = new LinkedHashSet<>(pieces.list());
+    BackupPieces.Listing first = pieces.listing();
+    Set<SegmentId> unlisted = ofItsHistory(listed, first, shared);
     Set<SegmentId.Job> earlier = listed.jobs();
     unlisted.removeIf(id -> earlier.contains(id.job()));
     if (unlisted.stream().anyMatch(id -> LogChain.holdsLog(id.job()))) {
@@ -71,15 +82,15 @@ record UnlistedLog(LogChain chain, List<KeyTable> refusals, @Nullable String gap
     }
     chain.survey(unlisted);
     long seenT = chain.lastSeenT();
+    String ofAChild = "log from after a recovery, whose manifest it lacks";
     if (seenT > listed.end().t() && hasForked(listed, store)) {
-      return new UnlistedLog(
-          chain, List.of(), gap(chain, "log from after a recovery, whose manifest it lacks"));
+      return new UnlistedLog(chain, List.of(), gap(chain, ofAChild));
     }
     chain.followSegments();
     List<String> damage = List.of();
     if (seenT > chain.end().t() || !chain.damage().isEmpty()) {
       // A listing is no snapshot, but the next has all that was stored before what this one found.
-      Set<SegmentId> now = new LinkedHashSet<>(pieces.list());
+      Set<SegmentId> now = ofItsHistory(listed, pieces.listing(), shared);
       chain.survey(
           now.stream()
               .filter(id -> !unlisted.contains(id) && !earlier.contains(id.job()))
@@ -87,14 +98,25 @@ record UnlistedLog(LogChain chain, List<KeyTable> refusals, @Nullable String gap
       chain.followSegments();
       damage = now.stream().flatMap(id -> Stream.ofNullable(chain.damage().get(id))).toList();
     }
+    String gap = null;
+    if (seenT > chain.end().t()) {
+      gap = gap(chain, "log up to t = " + seenT + " that does not follow on");
+    } else if (!damage.isEmpty()) {
+      gap = gap(chain, "log that may be later: " + String.join(", ", damage));
+    } else if (first.others().stream()
+        .anyMatch(
+            id -> lastSeenT(listed, host, pieces.storedBy(id), Set.of()) > listed.end().t())) {
+      gap = gap(chain, ofAChild);
+    }
     return new UnlistedLog(
-        chain,
-        chain.end().t() > listed.end().t() ? wholeTables(unlisted) : List.of(),
-        seenT > chain.end().t()
-            ? gap(chain, "log up to t = " + seenT + " that does not follow on")
-            : damage.isEmpty()
-                ? null
-                : gap(chain, "log that may be later: " + String.join(", ", damage)));
+        chain, chain.end().t() > listed.end().t() ? wholeTables(unlisted) : List.of(), gap);
+  }
+
+  private static Set<SegmentId> ofItsHistory(
+      BackupContents listed, BackupPieces.Listing found, Set<SegmentId.Job> shared) {
+    boolean prefixed = listed.refs().containsKey(BackupContents.PREFIXED);
+    return found.ownOr(
+        id -> shared.contains(id.job()) || (!prefixed && found.unprefixed().contains(id)));
   }
 
   /** Returns the tables of refused keys that have all their parts among these. */
@@ -119,7 +141,7 @@ record UnlistedLog(LogChain chain, List<KeyTable> refusals, @Nullable String gap
   }
 
   /** The pieces that older manifests name may be thousands, and need not be read. */
-  private static Set<SegmentId.Job> jobsUpTo(long t, ObjectStore store) {
+  static Set<SegmentId.Job> jobsUpTo(long t, ObjectStore store) {
     Set<SegmentId.Job> jobs = new HashSet<>();
     for (long generation : BackupManifest.generations(store)) {
       BackupContents older = BackupManifest.contentsIfSound(store, generation);

@@ -148,6 +148,19 @@ class BackupStoreTest {
   }
 
   @Test
+  void successiveBackupsRereadEveryPieceInTurn() {
+    rig.write(600);
+    rig.settle();
+    int segments = backUp(store).segments();
+    Set<String> unread = new HashSet<>(store.list(BackupPieces.FOLDER));
+    store.trouble = what -> unread.remove(what.replace("get pieces/", ""));
+    for (int i = 0; i < Math.ceilDiv(segments, 32); i++) {
+      backUp(store);
+    }
+    assertThat(unread).isEmpty();
+  }
+
+  @Test
   void followingStaysWithinSecondsWhileAnUpdateIsStuck() {
     follow(store);
     world.runFor(Duration.ofSeconds(5));

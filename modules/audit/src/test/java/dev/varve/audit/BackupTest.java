@@ -271,6 +271,31 @@ class BackupTest {
     assertThat(child.peer().db(Basis.NEWEST.asOf(live.instant())).t()).isEqualTo(live.t());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void anImportThatIsRestoredToBeforeAWrongDateTakesTheRightOne(int kept) throws IOException {
+    String dated = "[[:db/add \"db/tx\" :db/txInstant #inst \"%s-01-01T00:00:00Z\"]]";
+    Rig parent = Rig.created(4, true);
+    List.of(2001, 2020, 2021)
+        .subList(1 - kept, 3)
+        .forEach(year -> parent.peer().transact(dated.formatted(year)));
+    parent.settle();
+    ObjectStore disk = new FolderStore(parent.admin.disk());
+    Backup.run(parent.running(), disk, _ -> {});
+    RestorePoint point = RestorePoint.asOf(BackupSource.of(parent.admin, disk), kept);
+    Rig child = Rig.restored(parent.world, point, "child-");
+    Instant right = child.peer().transact(dated.formatted(2002)).instant();
+    goLive(child);
+    child.peer().transact("[]");
+
+    assertThat(child.peer().db(Basis.NEWEST.asOf(right.minusSeconds(1))).t()).isEqualTo(kept);
+    assertThat(child.peer().db(Basis.NEWEST.asOf(right)).t()).isEqualTo(kept + 1);
+    assertLost(
+        child.peer(),
+        Basis.NEWEST.of(parent.cluster.database()).asOf(right),
+        Basis.NEWEST.asOf(right.plusSeconds(1)));
+  }
+
   private static void goLive(Rig rig) {
     Address writer = rig.cluster.nodes(Role.TRANSACTOR).getFirst().address();
     rig.world.await(
@@ -305,6 +330,8 @@ class BackupTest {
     rig.admin.jumpClock(ManifestWriter.GRACE.plusMinutes(1));
     Backup.Result later = backUp(rig, "b");
     assertThat(folder("b").list(BackupPieces.FOLDER)).hasSize(later.segments());
+    // Besides, the newest manifest, its copy, and the one that it has only just replaced.
+    assertThat(world.disk("b").files()).hasSize(later.segments() + 3);
     assertThat(Rig.problems(open("b"))).isEmpty();
   }
 
@@ -458,7 +485,8 @@ class BackupTest {
       world.host("b", Role.ADMIN).disk().delete(file.getKey());
       if (name.equals(BackupManifest.COPIES)) {
         // A backup that was killed just before its last put looks the same.
-        checked(open("b"));
+        assertThat(BackupSource.missingCopy(folder("b"))).get().asString().contains(name);
+        assertRestoresAll();
       } else {
         assertNamed(name, !name.equals(BackupManifest.FOLDER));
       }
@@ -471,8 +499,14 @@ class BackupTest {
     } else {
       assertThat(Rig.problems(open("b"))).singleElement().asString().contains(file);
       assertThat(open("b").lastT()).isEqualTo(rig.running().lastT());
-      checked(open("b"));
+      assertRestoresAll();
     }
+  }
+
+  private void assertRestoresAll() throws IOException {
+    Rig child = restore("b", world.elapsed() + "-");
+    assertSamePast(rig, child, rig.running().lastT());
+    child.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
   }
 
   @Test

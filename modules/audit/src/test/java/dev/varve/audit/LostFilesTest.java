@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.index.log.Stretch;
+import dev.varve.index.refusal.KeyTable;
+import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.run.RunRef;
 import dev.varve.model.ErrorCode;
@@ -14,6 +16,7 @@ import dev.varve.runtime.Disk;
 import dev.varve.runtime.Role;
 import dev.varve.segments.SegmentFolder;
 import dev.varve.simhost.SimDisk;
+import dev.varve.storage.Refs;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.access.AccessList;
 import java.io.IOException;
@@ -90,7 +93,7 @@ class LostFilesTest {
   void logFromAfterARecoveryIsNotTakenForItsParents() {
     Map<String, byte[]> earlier = backUp();
     Position fork = open().acknowledged();
-    UnlistedLog.markForks(store, rig.catalog().root().database().recoveredAs(1, 0, fork, 0));
+    store.put(UnlistedLog.FORKS + "/" + rig.cluster.database() + "-" + fork.t(), new byte[0]);
     rig.write(2);
     backUp();
     loseManifestsSince(earlier);
@@ -119,6 +122,69 @@ class LostFilesTest {
     assertThat(open().access().list()).isEqualTo(revoked);
     Rig child = restore(RestorePoint.latest(open()), "child-");
     assertThat(BackupTest.sendEach(child, 1, 0)).allMatch(told -> told.contains("refused before"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void revocationsOutlastTheManifestsThatHadThem(boolean logFollows) {
+    Map<String, byte[]> earlier = backUp();
+    AccessList revoked = refuseAndRevoke();
+    if (logFollows) {
+      rig.write(2);
+    }
+    backUp();
+    loseManifestsSince(earlier);
+
+    assertThat(open().access().list()).isEqualTo(revoked);
+    assertThat(Rig.problems(open())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void revocationsThatHaveLostEveryCopyFailARestoreUntilItsEndIsNamed(boolean damaged) {
+    AccessList first = refuseAndRevoke();
+    Map<String, byte[]> earlier = backUp();
+    AccessList both = first.merge(new AccessList(List.of(), List.of("late read 2"), List.of()));
+    rig.world.await(rig.quorum.refs().compareAndSet(AccessList.REF, 1, both.encode()));
+    long t = rig.write(2).t();
+    List<String> copies = backUp().keySet().stream().filter(n -> n.endsWith(".access")).toList();
+    assertThat(copies).hasSize(1);
+    files.compute(copies.getFirst(), (_, _) -> damaged ? new byte[100] : null);
+    assertThat(Rig.problems(open())).singleElement().asString().contains(copies.getFirst());
+    assertThat(RestorePoint.latest(open()).end.t()).isEqualTo(t);
+    assertThat(open().access().list()).isEqualTo(both);
+
+    loseManifestsSince(earlier);
+    assertEndsEarly(t, "revocations");
+    backUp();
+    assertThat(Rig.problems(open())).isEmpty();
+    assertThat(open().access().list()).isEqualTo(both);
+  }
+
+  @Test
+  void logIsShippedWhileATableOfRefusedKeysHasNoCopy() {
+    backUp();
+    Backup backup = new Backup(rig.running(), store);
+    long t = rig.write(2).t();
+    rig.settle();
+    rig.stop(Role.TRANSACTOR);
+    listTables(List.of(KeyTable.plan(rig.world.random(), 1, KeyTable.KEYS_PER_PART)));
+    backup.shipLog();
+    assertEndsEarly(t, "refused keys");
+
+    listTables(List.of());
+    backup.shipLog();
+    assertThat(Rig.problems(open())).isEmpty();
+  }
+
+  private void listTables(List<KeyTable> tables) {
+    Refs refs = rig.quorum.refs();
+    String name = RefusalRefs.TABLES.name();
+    byte[] value =
+        RefusalRefs.TABLES.encode(
+            0, new RefusalRefs.Tables(0, refs.recoveries(), tables, List.of()));
+    long version = rig.world.await(refs.read(name)).version();
+    assertThat(rig.world.await(refs.compareAndSet(name, version, value))).isTrue();
   }
 
   @Test

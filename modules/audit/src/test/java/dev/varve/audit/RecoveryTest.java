@@ -17,6 +17,7 @@ import dev.varve.model.Instants;
 import dev.varve.model.Position;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.SigningKey;
 import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
@@ -26,12 +27,14 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Network;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
+import dev.varve.segments.SegmentFolder;
 import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimHost;
 import dev.varve.storage.LogWriter;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentStore;
 import dev.varve.storage.segment.SegmentClient;
+import dev.varve.storage.tail.Group;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -225,6 +228,108 @@ class RecoveryTest {
     BackupSource backup = BackupSource.of(rig.admin, store);
     assertThat(backup.catalog().root().database().forks()).isEmpty();
     assertThat(RestorePoint.latest(backup).end.t()).isEqualTo(lostT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aParentsPutsThatArriveAfterItsChildsFirstBackupAreNotFollowed(boolean sealed) {
+    Map<String, SimDisk.Image> old = copyDisks();
+    NavigableMap<String, byte[]> files = new TreeMap<>();
+    long forkT = backUp(files);
+    NavigableMap<String, byte[]> heldUp = new TreeMap<>(files);
+    if (!sealed) {
+      rig.stop(Role.INDEXER);
+    }
+    rig.write(3);
+    rig.settle();
+    backUp(heldUp);
+    recoverOn(old);
+    finish();
+    Connection peer = restart();
+    backUp(files);
+    addPieces(heldUp, files);
+    assertThat(RestorePoint.latest(open(files)).end.t()).isEqualTo(forkT);
+
+    peer.transact(Rig.note(100));
+    NavigableMap<String, byte[]> later = new TreeMap<>(files);
+    backUp(later);
+    addPieces(later, files);
+    Checkpoint own = peer.checkpoint(Basis.NEWEST);
+    for (BackupSource backup : List.of(open(files), open(later), withoutIndexes(later))) {
+      assertThat(RestorePoint.latest(backup).end.t()).isEqualTo(forkT + 1);
+      assertThat(Rig.problems(backup, own)).isEmpty();
+    }
+  }
+
+  @Test
+  void aBackupThatIsRefusedAfterARecoveryLeavesTheParentsAsItWas() {
+    Map<String, SimDisk.Image> old = copyDisks();
+    NavigableMap<String, byte[]> files = new TreeMap<>();
+    rig.write(2);
+    backUp(files);
+    NavigableMap<String, byte[]> heldUp = new TreeMap<>(files);
+    long lostT = rig.write(2).t();
+    backUp(heldUp);
+    recoverOn(old);
+    finish();
+    restart();
+
+    assertThatThrownBy(() -> backUp(files)).hasMessageContaining("stays");
+    addPieces(heldUp, files);
+    assertThat(RestorePoint.latest(open(files)).end.t()).isEqualTo(lostT);
+  }
+
+  @Test
+  void unlistedLogThatASecondRecoveryLostDoesNotBecomeItsOwn() {
+    NavigableMap<String, byte[]> files = new TreeMap<>();
+    backUp(files);
+    recoverOn(copyDisks());
+    finish();
+    Connection peer = restart();
+    rig.world.disk("storage-1").wipe();
+    rig.start(node -> node.name().equals("storage-1"));
+    rig.world.await(rig.quorum.changeGroup(Group.founding(rig.cluster).members()));
+    Map<String, SimDisk.Image> old = copyDisks();
+    peer.transact(Rig.note(100));
+    NavigableMap<String, byte[]> interrupted = new TreeMap<>(files);
+    backUp(interrupted);
+    interrupted.keySet().removeIf(name -> name.contains(BackupManifest.FOLDER));
+    files.putAll(interrupted);
+
+    peer.close();
+    recoverOn(old);
+    assertThat(finish().forks()).hasSize(2);
+    restart();
+
+    assertThatThrownBy(() -> backUp(files)).hasMessageContaining("back up to a new place");
+    assertThat(open(files).lastT()).isEqualTo(11);
+    assertThatThrownBy(() -> RestorePoint.latest(open(files)))
+        .hasMessageContaining("after a recovery");
+  }
+
+  private long backUp(NavigableMap<String, byte[]> files) {
+    return Backup.run(rig.running(), new MemoryStore(rig.admin, files), _ -> {}).end().t();
+  }
+
+  private BackupSource open(NavigableMap<String, byte[]> files) {
+    return BackupSource.of(rig.admin, new MemoryStore(rig.admin, files));
+  }
+
+  private BackupSource withoutIndexes(NavigableMap<String, byte[]> files) {
+    BackupSource whole = open(files);
+    SegmentId first = whole.segmentsOf(whole.catalog().root().runs().getFirst()).getFirst();
+    NavigableMap<String, byte[]> rest = new TreeMap<>(files);
+    assertThat(rest.keySet().removeIf(name -> name.endsWith(SegmentFolder.fileName(first))))
+        .isTrue();
+    return open(rest).soundPart();
+  }
+
+  private static void addPieces(Map<String, byte[]> from, Map<String, byte[]> to) {
+    from.forEach((name, bytes) -> {
+      if (name.startsWith(BackupPieces.FOLDER)) {
+        to.putIfAbsent(name, bytes);
+      }
+    });
   }
 
   @Test

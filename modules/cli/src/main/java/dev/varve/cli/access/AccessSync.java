@@ -33,6 +33,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -153,12 +154,13 @@ public final class AccessSync {
     }
   }
 
-  /** Merges the lists if storage is there to ask. */
-  void tryMerge() {
+  /** Merges the lists if storage is there to ask, and otherwise returns why it could not. */
+  Optional<String> tryMerge() {
     try {
       merge();
-    } catch (VarveException _) {
-      // Spreading the change will say why.
+      return Optional.empty();
+    } catch (VarveException e) {
+      return Optional.of(e.getMessage());
     }
   }
 

@@ -5,6 +5,7 @@ import dev.varve.cli.directory.AccessFiles;
 import dev.varve.cli.directory.DirOption;
 import dev.varve.cli.directory.UnfinishedRevocations;
 import dev.varve.cli.output.Console;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Instants;
 import dev.varve.model.VarveException;
 import dev.varve.server.auth.AcceptedTokens;
@@ -192,8 +193,19 @@ public final class Tokens {
 
   static void revokeEverywhere(DirOption dir, String name, Consumer<AccessFiles> revocation) {
     AccessSync cluster = new AccessSync(dir.get());
-    cluster.tryMerge();
-    revocation.accept(new AccessFiles(dir.get()));
+    Optional<String> unasked = cluster.tryMerge();
+    try {
+      revocation.accept(new AccessFiles(dir.get()));
+    } catch (VarveException e) {
+      if (unasked.isEmpty()) {
+        throw e;
+      }
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "the cluster could not be asked: %s. As far as this directory knows, %s. Nothing was revoked: run this again once storage is up"
+              .formatted(unasked.get(), e.getMessage()),
+          e);
+    }
     cluster.shutOut(new UnfinishedRevocations.Holder(UnfinishedRevocations.Kind.LINE, name));
     Console.print("Revoked " + name);
     Console.note(

@@ -105,7 +105,7 @@ public final class BackupCommand implements Callable<Integer> {
     if (!salvage) {
       return sources.oneHistory(dir.get(), rate);
     }
-    SalvagedSource survivors = sources.folders(dir.get()).salvage();
+    SalvagedSource survivors = sources.survivors(dir.get());
     survivors.risks().forEach(Console::note);
     return survivors;
   }

@@ -6,6 +6,7 @@ import dev.varve.audit.DatabaseSource;
 import dev.varve.audit.FolderStore;
 import dev.varve.audit.ObjectStore;
 import dev.varve.audit.RunningSource;
+import dev.varve.audit.SalvagedSource;
 import dev.varve.audit.StoppedSource;
 import dev.varve.cli.client.Client;
 import dev.varve.cli.directory.ClusterDir;
@@ -18,6 +19,7 @@ import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.system.LocalNetwork;
+import dev.varve.segments.SegmentFolder;
 import dev.varve.server.Server;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * What a directory holds, however it can be reached: through its storage nodes if any is running,
@@ -70,8 +73,40 @@ public final class Sources implements AutoCloseable {
       disks.put(cluster.nodes(Role.STORAGE).getFirst().name(), read(dir.root()));
       return StoppedSource.of(host(), cluster, disks);
     }
+    return StoppedSource.of(host(), dir.cluster(), listedFolders(dir));
+  }
+
+  /** The cluster file may be older than some nodes, so the folders say which nodes there are. */
+  SalvagedSource survivors(ClusterDir dir) throws IOException {
+    if (dir.isEmbedded()) {
+      return folders(dir).salvage();
+    }
+    Cluster cluster = dir.cluster();
+    List<String> unlisted;
+    try (Stream<Path> all = Files.list(dir.root())) {
+      unlisted =
+          all.filter(one ->
+                  Files.isDirectory(one.resolve(SegmentFolder.OF_NODE))
+                      || Files.isDirectory(one.resolve("log")))
+              .map(one -> one.getFileName().toString())
+              .filter(name -> cluster.nodes().stream().noneMatch(node -> node.name().equals(name)))
+              .toList();
+    }
+    Map<String, Disk> disks = listedFolders(dir);
+    unlisted.forEach(name -> disks.put(name, read(dir.data(name))));
+    StoppedSource folders = StoppedSource.of(host(), cluster, disks);
+    List<String> strangers = unlisted.stream().filter(name -> !folders.hasNode(name)).toList();
+    for (String name : strangers) {
+      Console.note(dir.data(name) + " is left out, since the cluster has no node of that name");
+      disks.remove(name);
+    }
+    return (strangers.isEmpty() ? folders : StoppedSource.of(host(), cluster, disks)).salvage();
+  }
+
+  private Map<String, Disk> listedFolders(ClusterDir dir) {
+    Map<String, Disk> disks = new TreeMap<>();
     dir.nodes(Role.STORAGE).forEach(node -> disks.put(node.name(), read(dir.data(node.name()))));
-    return StoppedSource.of(host(), dir.cluster(), disks);
+    return disks;
   }
 
   /** Opens a backup, which another process may be adding to. */
