@@ -21,6 +21,17 @@ Letting the deletion retract hidden refs was rejected: the north would change so
 
 A group that sets refs to entities that another group writes must read one of their attributes. A ref that was stored earlier, or whose target has since moved, still takes an admin to delete that target. That part is open, and `GuardedWritesTest.aRefFromBeforeAMoveBlocksNoDeletion` shows it.
 
+## The ref that a move leaves behind
+
+A northern claim refers to a claim that an admin has since moved south. The south deletes its claim. Three things can become of the ref:
+
+- It is retracted. Then the south has changed a northern record, which no rule lets it write.
+- It stays. Then `db/retractEntity` has reported success and left a ref to an entity with no facts, which it promises never to do.
+- The deletion is refused, and changes nothing.
+
+The move cannot prevent the case either. It would have to be refused, though admins may move any claim, and a change of policy leaves the same refs behind with no move at all.
+Only the refusal breaks no promise, and the manual has always said that such a deletion is `forbidden`.
+
 ## Tests
 
 `GuardedWritesTest.aClaimMovesBetweenTwoRulesThatAllowTheSame`, `anAdminMovesANoteUnlessThatShowsHerWhatIsWithheld` and `noRefFromAnotherRegionBlocksADeletion`.
