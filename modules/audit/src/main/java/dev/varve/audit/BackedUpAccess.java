@@ -13,7 +13,8 @@ import java.util.stream.Stream;
  * What a backup keeps of who may come in. It has no secret, and nothing that accepts one. It only
  * grows, since a salvaged or recovered cluster may have forgotten what an earlier backup heard.
  *
- * @param list the revocations, the readmissions of people, and each provider's name and issuer
+ * @param list the revocations, the readmissions of people, each provider's name and issuer, and
+ *     whether rights are required
  * @param replacements the certificates that were issued in place of revoked ones
  */
 public record BackedUpAccess(AccessList list, List<String> replacements) {
@@ -34,7 +35,9 @@ public record BackedUpAccess(AccessList list, List<String> replacements) {
         all.tokens().stream().filter(PROVIDER).map(line -> line.replaceFirst(" \\w+$", NO_HASH));
     return new BackedUpAccess(
         new AccessList(
-            all.tokens().stream().filter(READMISSION).toList(),
+            all.tokens().stream()
+                .filter(READMISSION.or(AccessList.RIGHTS_REQUIRED::equals))
+                .toList(),
             Stream.concat(all.revokedTokens().stream(), providers).distinct().toList(),
             all.revokedCertificates()),
         new String(refs.apply(AccessList.REPLACEMENTS_REF).bytes(), StandardCharsets.UTF_8)

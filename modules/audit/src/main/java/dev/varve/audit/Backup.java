@@ -23,7 +23,9 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.segments.SegmentFolder;
 import dev.varve.storage.Block;
+import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
+import dev.varve.storage.access.AccessList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -362,10 +364,15 @@ public final class Backup {
               found.journal(),
               found.tables().stream().filter(table -> !unread.containsKey(table)).toList());
         });
-    BackedUpAccess now = BackedUpAccess.of(urgent::newest);
+    RefReader.Ref list = urgent.newest(AccessList.REF);
+    BackedUpAccess now =
+        BackedUpAccess.of(name -> name.equals(AccessList.REF) ? list : urgent.newest(name));
     return revocations.save(
         held().map(held -> BackedUpAccess.of(held::ref).merge(now)).orElse(now),
-        plusInherited(tail)
+        plusInherited(
+                list.version() == 0
+                    ? tail
+                    : tail.withRef(BackupContents.TELLS_OF_RIGHTS, new byte[0]))
             .plusRefusals(source, pieces, refused)
             .withRef(
                 BackupContents.UNREAD_REFUSALS, String.join("; ", unread.values()).getBytes(UTF_8)),

@@ -38,6 +38,9 @@ record BackupContents(
   /** This ref has the reason why some of the cluster's refused keys could not be copied, if any. */
   static final String UNREAD_REFUSALS = "unread-refusals";
 
+  /** This ref says that the access list shows whether rights were ever enabled. */
+  static final String TELLS_OF_RIGHTS = "access-tells-of-rights";
+
   /** Returns what a catalog alone holds. */
   static BackupContents of(Catalog catalog) {
     return new BackupContents(

@@ -1,5 +1,7 @@
 package dev.varve.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.varve.index.log.Stretch;
 import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.refusal.RefusalRefs;
@@ -18,6 +20,7 @@ import dev.varve.storage.LogTail;
 import dev.varve.storage.SegmentId;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -129,8 +132,8 @@ public final class BackupSource extends DatabaseSource {
   }
 
   /**
-   * Returns this backup without its damaged indexes and log. Its catalog ends before the first of
-   * them, and its log at the first transaction that no sound piece has.
+   * Returns this backup without its damaged indexes, log and tables of refused keys. Its catalog
+   * ends before the first of them, and its log at the first transaction that no sound piece has.
    */
   public BackupSource soundPart() {
     Catalog whole = contents.catalog();
@@ -150,7 +153,18 @@ public final class BackupSource extends DatabaseSource {
     Map<String, byte[]> refs = new TreeMap<>(contents.refs());
     refs.put(Catalog.REF, cut.encode());
     Position start = cut.root().indexed().max(Position.start(acknowledged().live()));
-    BackupContents sound = new BackupContents(refs, cut.log(), start, contents.refusals());
+    List<KeyTable> tables = refusalTables();
+    Optional<String> unread =
+        tables.stream().flatMap(table -> damageIn(table::segments).stream()).findFirst();
+    if (unread.isPresent()) {
+      refs.put(BackupContents.UNREAD_REFUSALS, unread.get().getBytes(UTF_8));
+      // Those of earlier manifests may have the same keys.
+      tables =
+          UnlistedLog.wholeTables(new LinkedHashSet<>(pieces.list())).stream()
+              .filter(table -> damageIn(table::segments).isEmpty())
+              .toList();
+    }
+    BackupContents sound = new BackupContents(refs, cut.log(), start, tables);
     Set<SegmentId.Job> shared = UnlistedLog.jobsUpTo(contents.end().t(), pieces.store);
     shared.addAll(contents.jobs());
     UnlistedLog rest = UnlistedLog.after(sound, host, pieces, shared);
@@ -163,7 +177,7 @@ public final class BackupSource extends DatabaseSource {
         sound,
         pieces,
         manifestDamage,
-        new UnlistedLog(rest.chain(), later.refusals(), gap),
+        new UnlistedLog(rest.chain(), List.of(), gap),
         revocations);
   }
 

@@ -2,13 +2,20 @@ package dev.varve.audit;
 
 import dev.varve.db.rights.RightsSchema;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
+import dev.varve.model.Values;
+import dev.varve.model.text.Edn;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /**
  * What a log does to rights after some transaction. Policies and withholdings are facts, so a
@@ -19,6 +26,8 @@ final class LaterRights {
 
   private final long forkT;
   private final Map<Keyword, Long> ids = new ConcurrentHashMap<>();
+
+  private final Set<Keyword> laterIdents = ConcurrentHashMap.newKeySet();
 
   /** Assertions less retractions, of facts that have the shape of rules or of a withholding. */
   private final Map<Fact, Integer> balances = new ConcurrentHashMap<>();
@@ -34,8 +43,13 @@ final class LaterRights {
         continue;
       }
       Object v = at.value();
-      if (at.a() == BuiltIns.IDENT && v instanceof Keyword ident && RightsSchema.defines(ident)) {
-        ids.put(ident, at.e());
+      if (at.a() == BuiltIns.IDENT && v instanceof Keyword ident) {
+        if (RightsSchema.defines(ident)) {
+          ids.put(ident, at.e());
+        }
+        if (frame.t() > forkT && at.added()) {
+          laterIdents.add(ident);
+        }
       } else if (frame.t() > forkT && (at.a() == at.e() || v instanceof List<?>)) {
         balances.merge(
             new Fact(at.e(), at.a(), v), at.added() ? 1 : -1, (a, b) -> a + b == 0 ? null : a + b);
@@ -48,7 +62,7 @@ final class LaterRights {
   }
 
   /** Returns the operations, in EDN, that hide at the fork what the log's end hides. */
-  List<String> undone() {
+  List<String> undone(LongFunction<Frame> frames) {
     long rules = ids.getOrDefault(RightsSchema.RULES, Ids.NONE);
     long withheld = ids.getOrDefault(RightsSchema.WITHHELD, Ids.NONE);
     List<String> operations = new ArrayList<>();
@@ -59,9 +73,43 @@ final class LaterRights {
           && fact.a == withheld
           && fact.v instanceof List<?> mark
           && (Long) mark.get(2) <= forkT) {
-        operations.add("[:db/withhold %s %s %s]".formatted(mark.get(0), mark.get(1), mark.get(2)));
+        operations.add(withholding(mark, frames.apply((Long) mark.get(2))));
       }
     });
     return operations.stream().sorted().toList();
+  }
+
+  /** It gives the value only if the transaction asserted several. */
+  private static String withholding(List<?> mark, Frame frame) {
+    List<Object> values =
+        frame.datoms().stream()
+            .filter(one ->
+                one.added() && mark.get(0).equals(one.e()) && mark.get(1).equals((long) one.a()))
+            .map(Datom::v)
+            .sorted(Values::compare)
+            .toList();
+    String value =
+        values.size() > 1 ? " " + Edn.print(values.get(((Long) mark.get(3)).intValue())) : "";
+    return "[:db/withhold %s %s %s%s]".formatted(mark.get(0), mark.get(1), mark.get(2), value);
+  }
+
+  /** Says how to make what those operations name, and the fork lacks. */
+  List<String> stepsBefore() {
+    long rules = ids.getOrDefault(RightsSchema.RULES, Ids.NONE);
+    Set<String> words = new HashSet<>();
+    balances.forEach((fact, balance) -> {
+      if (balance > 0 && fact.a == rules) {
+        words.addAll(List.of(fact.v.toString().split("[\\s,:\"\\[\\]{}]+", -1)));
+      }
+    });
+    return Stream.concat(
+            Stream.of("run \"varve rights enable\"")
+                .filter(_ -> laterIdents.contains(RightsSchema.RULES)),
+            laterIdents.stream()
+                .map(Keyword::text)
+                .filter(words::contains)
+                .sorted()
+                .map(name -> "define :" + name))
+        .toList();
   }
 }

@@ -22,6 +22,7 @@ import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentStore;
+import dev.varve.storage.access.AccessList;
 import dev.varve.storage.segment.SegmentClient;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,7 +74,12 @@ public final class Restore {
     point
         .backup
         .disagreements()
-        .forEach(damage -> progress.accept("The backup has all that is needed, though " + damage));
+        .forEach(damage ->
+            progress.accept(
+                (point.backup.losses().contains(damage)
+                        ? "Going on, though "
+                        : "The backup has all that is needed, though ")
+                    + damage));
     if (!problems.isEmpty()) {
       throw VarveException.corrupt(
           "the backup is damaged, and nothing was restored:\n  " + String.join("\n  ", problems));
@@ -93,12 +99,21 @@ public final class Restore {
 
   /** Returns the changes of the policy and the withholdings that it undoes, as operations. */
   public List<String> undoneRights() {
-    return rights.undone();
+    return rights.undone(t -> backup.host.await(backup.stored.log(t - 1, 1)).frames().getFirst());
+  }
+
+  /** Returns what an operator must do in the new database before those can be saved. */
+  public List<String> stepsBeforeRights() {
+    return rights.stepsBefore();
   }
 
   /** Tells whether log that it could not read may have changed rights too. */
   public boolean mayUndoMoreRights() {
-    return hadRights() && backup.gap().isPresent();
+    boolean neverHadAny =
+        !hadRights()
+            && backup.contents.refs().containsKey(BackupContents.TELLS_OF_RIGHTS)
+            && !backup.access().list().tokens().contains(AccessList.RIGHTS_REQUIRED);
+    return !neverHadAny && backup.gap().isPresent();
   }
 
   /** Tells whether the database comes back importing. */

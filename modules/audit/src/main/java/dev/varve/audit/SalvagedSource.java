@@ -8,6 +8,7 @@ import dev.varve.index.root.Catalog;
 import dev.varve.index.run.RunRef;
 import dev.varve.model.Instants;
 import dev.varve.model.Position;
+import dev.varve.quorum.JournalRemains;
 import dev.varve.quorum.StoppedLog;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.Block;
@@ -40,9 +41,14 @@ public final class SalvagedSource extends DatabaseSource {
   private final RefusalRefs.Snapshot refusals;
   private final List<String> risks;
 
-  static SalvagedSource of(StoppedSource folders, StoppedLog log) {
+  static SalvagedSource of(StoppedSource folders, StoppedLog log, JournalRemains remains) {
     Catalog whole = folders.catalog();
     List<String> risks = new ArrayList<>(folders.losses());
+    if (folders.host.await(log.peek(Catalog.REF)).version() == 0) {
+      risks.add(
+          "No folder has the newest catalog, so this is taken for database %s after %d restores and recoveries. Any others are forgotten, and the dates that they lost will not be lost-history"
+              .formatted(whole.root().database().id(), whole.root().database().forks().size()));
+    }
     long sealedT =
         whole.log().stretches().stream()
             .takeWhile(stretch -> isWhole(folders, stretch::segments, "Some sealed log", risks))
@@ -63,6 +69,7 @@ public final class SalvagedSource extends DatabaseSource {
       folders.holders().stream()
           .flatMap(holder -> Stream.ofNullable(holder.tail()))
           .forEach(tail -> chain.follow(tail, certain.t()));
+      chain.follow(remains, remains.lastT());
       chain.followSegments();
     }
     chain.settle(certain);

@@ -1,8 +1,11 @@
 package dev.varve.audit;
 
+import dev.varve.index.root.Catalog;
+import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
+import dev.varve.quorum.JournalRemains;
 import dev.varve.quorum.LogFiles;
 import dev.varve.quorum.StoppedLog;
 import dev.varve.runtime.Cluster;
@@ -11,6 +14,7 @@ import dev.varve.runtime.Host;
 import dev.varve.segments.SegmentFolder;
 import dev.varve.storage.Block;
 import dev.varve.storage.LogTail;
+import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.segment.Keepers;
 import dev.varve.storage.tail.Group;
@@ -20,7 +24,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The folders of a cluster's storage nodes, none of which is running. They are only read. */
@@ -65,7 +71,17 @@ public final class StoppedSource extends DatabaseSource {
   /** Takes the disks of the storage nodes, by name. */
   public static StoppedSource of(Host host, Cluster cluster, Map<String, ? extends Disk> disks)
       throws IOException {
-    StoppedLog log = new StoppedLog(cluster, disks);
+    return of(host, cluster, disks, new StoppedLog(cluster, disks));
+  }
+
+  /** As {@link #of}, for folders that are to be {@link #salvage salvaged} whatever they lack. */
+  public static StoppedSource ofSurvivors(
+      Host host, Cluster cluster, Map<String, ? extends Disk> disks) throws IOException {
+    return of(host, cluster, disks, new StoppedLog(cluster, disks, true));
+  }
+
+  private static StoppedSource of(
+      Host host, Cluster cluster, Map<String, ? extends Disk> disks, StoppedLog log) {
     List<Folder> folders = new ArrayList<>();
     disks.forEach((name, disk) ->
         folders.add(
@@ -75,15 +91,20 @@ public final class StoppedSource extends DatabaseSource {
                 new SegmentFolder(disk, SegmentFolder.OF_NODE, cluster.database()),
                 log)));
     return new StoppedSource(
-        host, log, folders, cluster, Keepers.of(cluster, host.await(log.peek(Keepers.REF))));
+        host, log, log, folders, cluster, Keepers.of(cluster, host.await(log.peek(Keepers.REF))));
   }
 
   private StoppedSource(
-      Host host, StoppedLog log, List<Folder> folders, Cluster cluster, Keepers keepers) {
+      Host host,
+      StoppedLog log,
+      RefReader refs,
+      List<Folder> folders,
+      Cluster cluster,
+      Keepers keepers) {
     super(
         host,
         log,
-        log,
+        refs,
         (requests, priority) ->
             host.spawn(() ->
                 requests.stream()
@@ -121,8 +142,27 @@ public final class StoppedSource extends DatabaseSource {
   }
 
   /** Returns what can be saved of these folders, though more may have been acknowledged. */
-  public SalvagedSource salvage() {
-    return SalvagedSource.of(this, log);
+  public SalvagedSource salvage() throws IOException {
+    JournalRemains remains = log.remains();
+    RefReader refs =
+        name ->
+            CompletableFuture.completedFuture(
+                Stream.<RefReader>of(log, remains)
+                    .map(reader -> host.await(reader.peek(name)))
+                    .filter(ref -> ref.version() > 0)
+                    .findFirst()
+                    .orElseGet(() -> whenLost(name)));
+    return SalvagedSource.of(
+        new StoppedSource(host, log, refs, folders, cluster, keepers), log, remains);
+  }
+
+  /** The log can be found without a catalog. */
+  private RefReader.Ref whenLost(String ref) {
+    boolean importing = log.lastT() > 0 && !log.certain().live();
+    return ref.equals(Catalog.REF)
+        ? new RefReader.Ref(
+            1, Catalog.empty(new DatabaseInfo(cluster.database()), importing).encode())
+        : new RefReader.Ref(0, new byte[0]);
   }
 
   @Override

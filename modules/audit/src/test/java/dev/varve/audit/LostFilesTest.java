@@ -20,8 +20,10 @@ import dev.varve.storage.Refs;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.access.AccessList;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -225,6 +227,65 @@ class LostFilesTest {
     });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDamagedTableOfRefusedKeysCostsNoTransaction(boolean listed) {
+    Map<String, byte[]> earlier = backUp();
+    refuseAndRevoke();
+    long t = rig.write(2).t();
+    backUp();
+    SegmentId table = open().refusalTables().getFirst().segments().getFirst();
+    files.put(BackupPieces.FOLDER + "/" + SegmentFolder.fileName(table), new byte[100]);
+    if (!listed) {
+      loseManifestsSince(earlier);
+    }
+
+    assertThatThrownBy(() -> Restore.checked(RestorePoint.latest(open()), _ -> {}))
+        .hasMessageContaining(SegmentFolder.fileName(table));
+    BackupSource part = open().soundPart();
+    assertThat(restore(RestorePoint.asOf(part, t), "child-").peer().db().t()).isEqualTo(t);
+    assertThat(Rig.problems(part)).singleElement().asString().contains("refused keys");
+  }
+
+  @Test
+  void aBadByteInASurvivorsJournalCostsOnlyATransactionThatItAloneHad() throws IOException {
+    rig.settle();
+    rig.host("storage-1").powerLoss(); // The log is still sealed, but no longer trimmed.
+    refuseAndRevoke();
+    rig.write(3);
+    rig.settle();
+    rig.stop(Role.INDEXER);
+    long sealedT = rig.catalog().log().lastT();
+    long t = rig.write(3).t();
+    rig.world.runFor(Duration.ofSeconds(2));
+    rig.stop(Role.STORAGE, Role.TRANSACTOR);
+    rig.world.disk("storage-1").wipe();
+    rig.world.disk("storage-2").wipe();
+    SimDisk disk = rig.world.disk("storage-3");
+    SimDisk.Image sound = disk.copy();
+    String journal =
+        Collections.max(
+            sound.files().keySet().stream().filter(name -> name.matches("log/\\d+")).toList());
+    String text = new String(sound.files().get(journal), StandardCharsets.ISO_8859_1);
+    Map<List<String>, Long> ends =
+        Map.of(
+            List.of("VCAT"), t,
+            List.of("note " + (sealedT - 1)), t,
+            List.of("note " + sealedT, "VCAT"), t,
+            List.of("note " + (sealedT - 1), "note " + (t - 1)), t - 2);
+
+    for (Map.Entry<List<String>, Long> each : ends.entrySet()) {
+      disk.restore(sound);
+      each.getKey().forEach(mark -> disk.flipByte(journal, text.lastIndexOf(mark)));
+      assertThat(salvageWithout(_ -> false)).as("%s", each).isEqualTo(each.getValue());
+    }
+    sound.files().keySet().removeIf(name -> name.startsWith("log/"));
+    disk.restore(sound);
+    Map<String, Disk> left = Map.of("storage-3", rig.world.host("storage-3", Role.ADMIN).disk());
+    assertThat(salvage(StoppedSource.ofSurvivors(rig.admin, rig.cluster, left).salvage()))
+        .isEqualTo(sealedT);
+  }
+
   @Test
   void aStoreThatFailsIsWaitedForAndNeverCalledDamaged() {
     rig.settle();
@@ -320,6 +381,10 @@ class LostFilesTest {
                   }
                 })
             .salvage();
+    return salvage(survivor);
+  }
+
+  private long salvage(SalvagedSource survivor) {
     files.clear();
     long t = Backup.run(survivor, store, _ -> {}).end().t();
     assertThat(survivor.risks()).last().asString().contains("after t = " + t + " ");

@@ -97,6 +97,11 @@ final class Replay {
     return new Replay(disk, cluster, false).run(LogConfig.defaults());
   }
 
+  /** As {@link #untouched}, and takes a sector that cannot be read for damage. */
+  static Result salvaged(Disk disk, Cluster cluster) throws IOException {
+    return new Replay(disk, cluster, true).run(LogConfig.defaults());
+  }
+
   /** Finds the group in what can be read of a journal as it lies. */
   static Membership membership(Disk disk, Cluster cluster) throws IOException {
     Replay replay = new Replay(disk, cluster, true);

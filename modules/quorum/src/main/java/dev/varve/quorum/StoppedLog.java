@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -57,20 +58,32 @@ public final class StoppedLog implements LogTail, RefReader {
 
   /** Takes the disks of the storage nodes, by name. */
   public StoppedLog(Cluster cluster, Map<String, ? extends Disk> disks) throws IOException {
+    this(cluster, disks, false);
+  }
+
+  /** For a salvage, it does without sectors that cannot be read, and even without any log. */
+  public StoppedLog(Cluster cluster, Map<String, ? extends Disk> disks, boolean salvage)
+      throws IOException {
     Group newest = Group.founding(cluster);
     for (Map.Entry<String, ? extends Disk> node : disks.entrySet()) {
-      Replay.Result held = Replay.untouched(node.getValue(), cluster);
+      Replay.Result held =
+          salvage
+              ? Replay.salvaged(node.getValue(), cluster)
+              : Replay.untouched(node.getValue(), cluster);
       members.put(node.getKey(), new Member(node.getValue(), held));
       newest =
           held.state().group().generation() > newest.generation() ? held.state().group() : newest;
     }
     group = newest;
+    Optional<Member> empty =
+        members.values().stream().filter(one -> salvage && one.held.files().isEmpty()).findFirst();
     members
         .entrySet()
         .removeIf(m -> !group.includes(m.getKey()) || m.getValue().held.files().isEmpty());
     longest =
         members.values().stream()
             .max(Comparator.comparing(member -> member.chain().mark(), Mark.ORDER))
+            .or(() -> empty)
             .orElseThrow(() -> VarveException.corrupt("no storage node's folder holds a log"));
   }
 
@@ -107,6 +120,12 @@ public final class StoppedLog implements LogTail, RefReader {
     Member member = Objects.requireNonNull(members.get(name));
     return (afterT, maxBytes) ->
         member.read(afterT, maxBytes, member.chain().committed().position());
+  }
+
+  /** Reads the members' journals again, for what damage has cut off. */
+  public JournalRemains remains() throws IOException {
+    return new JournalRemains(
+        members.values().stream().map(Member::disk).toList(), group.recoveries() > 0);
   }
 
   /** Returns the end of the greatest log, committed or not. */

@@ -150,6 +150,7 @@ public final class RestoreCommand implements Callable<Integer> {
           "These changes of rights came later, and are not restored:\n["
               + String.join("\n ", undone)
               + "]");
+      restore.stepsBeforeRights().forEach(step -> Console.note("Before you save them, " + step));
     }
     if (restore.mayUndoMoreRights()) {
       Console.note("Rights may have changed in the later log that cannot be read.");

@@ -94,13 +94,14 @@ public final class Sources implements AutoCloseable {
     }
     Map<String, Disk> disks = listedFolders(dir);
     unlisted.forEach(name -> disks.put(name, read(dir.data(name))));
-    StoppedSource folders = StoppedSource.of(host(), cluster, disks);
+    StoppedSource folders = StoppedSource.ofSurvivors(host(), cluster, disks);
     List<String> strangers = unlisted.stream().filter(name -> !folders.hasNode(name)).toList();
     for (String name : strangers) {
       Console.note(dir.data(name) + " is left out, since the cluster has no node of that name");
       disks.remove(name);
     }
-    return (strangers.isEmpty() ? folders : StoppedSource.of(host(), cluster, disks)).salvage();
+    return (strangers.isEmpty() ? folders : StoppedSource.ofSurvivors(host(), cluster, disks))
+        .salvage();
   }
 
   private Map<String, Disk> listedFolders(ClusterDir dir) {

@@ -69,14 +69,18 @@ public record Catalog(Root root, SealedLog log, long liveT, Lease lease, Tombsto
   /** Makes the empty root. It is safe to call again, and then changes nothing. */
   public static CompletableFuture<Unit> create(
       Refs refs, DatabaseInfo database, boolean importing) {
+    return empty(database, importing).create(refs);
+  }
+
+  /** Returns that of a database which has no transactions. */
+  public static Catalog empty(DatabaseInfo database, boolean importing) {
     Root root = new Root(database, 1, Position.start(!importing), List.of());
     return new Catalog(
-            root,
-            SealedLog.EMPTY,
-            importing ? Long.MAX_VALUE : 0,
-            new Lease(0, "", 0),
-            Tombstones.NONE)
-        .create(refs);
+        root,
+        SealedLog.EMPTY,
+        importing ? Long.MAX_VALUE : 0,
+        new Lease(0, "", 0),
+        Tombstones.NONE);
   }
 
   /** Stores this as a database's first catalog, unless that database already has one. */
