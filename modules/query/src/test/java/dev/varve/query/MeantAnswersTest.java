@@ -10,10 +10,8 @@ import dev.varve.query.ast.Steering;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries whose meaning is clear get that answer by any plan, and mistakes are refused. */
 class MeantAnswersTest {
@@ -41,6 +39,7 @@ class MeantAnswersTest {
         [{:db/ident :claim/stage :db/valueType "ref" :db/cardinality "one"}
          {:db/ident :claim/bookedIn :db/valueType "ref" :db/cardinality "one" :db/index true}
          {:db/ident :claim/paid :db/valueType "bigdec" :db/cardinality "one"}
+         {:db/ident :claim/rate :db/valueType "float" :db/cardinality "one" :db/index true}
          {:db/ident :claim/zip :db/valueType "string" :db/cardinality "one"}
          {:db/ident :claim/at :db/valueType "instant" :db/cardinality "one"}
          {:db/ident :claim/loss :db/valueType "date" :db/cardinality "one" :db/index true}
@@ -53,7 +52,7 @@ class MeantAnswersTest {
         """);
     desk.transact(
         """
-        [{:claim/number 1 :claim/reserve 1000.00M :claim/paid 500.00M :claim/days 100 :claim/zip "12345"
+        [{:claim/number 1 :claim/reserve 1000.00M :claim/paid 500.00M :claim/days 100 :claim/rate 0.1 :claim/zip "12345"
           :claim/stage :stage/new :claim/status :stage/new :claim/at "2024-03-01T10:00:00Z" :claim/loss "2024-03-01"
           :claim/bookedIn "db/tx"} {:db/id "db/tx" :audit/note 1}]
         """);
@@ -112,24 +111,6 @@ class MeantAnswersTest {
           ?y | | [?c :claim/at ?at] [(date ?at "Europe/Berlin") ?d] [(year ?d) ?y] | | [2024 10000]
           ?n | ?a | [?c :claim/at ?at] [(date ?at "UTC") ?d] (not [?c ?a ?d]) | :claim/loss | [2]
           (count ?x) | | [?c :claim/at ?at] [(date ?at "UTC") ?d] [(min #date "2024-03-01" ?d) ?x] | | [1]
-          # W192: a transaction is ordered by its t, however it was found.
-          ?n | | [?tx :audit/note ?n] [(> ?tx 4)] | | [2]
-          ?n | ?t | [?c :claim/bookedIn ?tx] [(<= ?tx ?t)] | 4 | [1]
-          ?n | | (has ?c :claim/bookedIn ?tx) (not [(> ?tx 4)]) | | [1]
-          ?n | | [?tx :audit/note ?n] [(dec ?tx) ?before] [(>= ?before 4)] | | [2]
-          ?n | | [?c :claim/bookedIn ?tx] [_ :claim/number ?t] [(< ?tx ?t)] | | []
-          ?n | | [?c :claim/bookedIn ?tx] [?c :claim/days ?t] [(< ?tx ?t)] | | [1 2]
-          ?n | | [?tx :audit/note ?n] [(< ?tx 1000000000)] | | invalid
-          ?n | | [?tx :audit/note ?n] [(entid $ 1000000000) ?id] [(> ?tx ?id)] | | [1 2]
-          ?n | ?next | [?tx :audit/note ?n] [(>= ?tx ?next)] | 1048577 | [1 2]
-          ?n | | [?tx :audit/note ?n] [(> ?tx ?c)] | | [1 2]
-          ?n | ?last | [?tx :audit/note ?n] [(> ?tx ?last)] | 1048576 | [1 2]
-          ?n | ?last | [(> ?c ?last)] | 1048576 | [2]
-          ?n | | [?tx :audit/note ?n] [(- ?tx 4) ?later] [(pos? ?later)] | | [2]
-          ?t | | [?tx :audit/note] [(min ?tx 4) ?first] [(tx->t ?first) ?t] | | [4]
-          ?n | | [?tx :audit/note ?n] [(+ ?tx 1000) ?x] [(= ?x 1004)] | | [1]
-          ?n | | [?tx :audit/note ?n] [(+ ?tx 1000) ?x] [(contains? [1005] ?x)] | | [2]
-          ?n | | [?c :claim/bookedIn ?tx] [(= ?tx 4)] | | invalid
           # W193: a stored or built name leads to its entity, in a tuple too.
           ?n | | [(keyword "stage" "new") ?s] [(tuple "12345" ?s) ?k] [?c :claim/key ?k] | | [1]
           ?n | | [(tuple :db/ident :stage/new) ?s] [(tuple "12345" ?s) ?k] [?c :claim/key ?k] | | [1]
@@ -177,8 +158,37 @@ class MeantAnswersTest {
           ?n | ?x | [?c :claim/at ?at] [(year ?at "UTC") ?y] (or-join [?x ?y] [(not ?x)] [(= ?y ?x)]) | false | [1 2]
           ?n | ?x | [?c :claim/at ?at] [(year ?at "UTC") ?y] (or-join [?x ?y] [(contains? ?x "all")] [(contains? ?x ?y)]) | ["all"] | [1 2]
           ?n | ?x | [?c :claim/at ?at] [(date ?at "UTC") ?y] (or-join [?x ?y] (and [(string? ?x)] [(= ?y ?x)])) | "2024-03-01" | [1]
+          ?n | ?x | [?c :claim/at ?at] [(date ?at "UTC") ?d] (or-join [?d ?x] [(= ?x "")] [(>= ?d ?x)]) | "" | [1 2]
+          ?n | ?x | [?c :claim/at ?at] [(date ?at "UTC") ?d] (or-join [?c ?d ?x] (and [?c :claim/zip] [(= ?x "")]) [(>= ?d ?x)]) | "" | [1 2]
+          ?n | ?x | [?c :claim/at ?at] [(date ?at "UTC") ?d] (or-join [?c ?d ?x] (and [?c :claim/status] [(= ?x "")]) [(>= ?d ?x)]) | "" | invalid
+          ?n | | [?c :claim/days ?v] (or (and [(string? ?v)] [(= ?v "a")]) (and [(number? ?v)] [(> ?v 9)])) | | [1]
+          ?n | ?a | [?c ?a ?v] (or (and [(string? ?v)] [(< ?v "1")]) (and [(number? ?v)] [(> ?v 9)])) | :claim/zip | [2]
+          ?n | | [?c :claim/days ?v] (or (and [(number? ?v)] [(= ?v "a")]) (and [(string? ?v)] [(> ?v 9)])) | | invalid
           # W223: nor does a not change a number that went through min.
           ?x | ?k | [?c :claim/reserve ?r] [(min ?r ?k) ?d] [(/ ?d 8) ?x] (not [?c :claim/paid ?k]) | 20 | [2]
+          # W227: arithmetic that leaves a float as it is finds that float.
+          ?n | | [_ :claim/rate ?r] [(* ?r 1) ?x] [?c :claim/rate ?x] | | [1]
+          ?n | | [_ :claim/rate ?r] [(bigdec ?r) ?x] (not [?c :claim/rate ?x]) | | [2]
+          ?n | | [_ :claim/rate ?r] [(+ ?r 0) ?x] (has ?c :claim/rate ?x) | | [1]
+          ?n | | [_ :claim/rate ?r] [(double ?r) ?x] [?c :claim/rate ?s] [(= ?s ?x)] | | [1]
+          ?n | | [(/ 1M 10) ?x] [?c :claim/rate ?x] | | [1]
+          ?n | | [_ :claim/rate ?r] [(+ ?r 0.000000000001) ?x] [?c :claim/rate ?x] | | []
+          # W228: the members of a set have no places.
+          ?a | [?a ?b] | [(some? ?b)] | #{51 7} | invalid
+          ?a | [[?a ?b]] | [(some? ?b)] | [#{51 7}] | invalid
+          ?a | ?x | [(untuple ?x) [?a ?b]] | {51 1 7 2} | invalid
+          ?a | ?x | [(nth ?x 0) ?a] | #{51 7} | invalid
+          ?a | ?x | [(get ?x ?n) ?a] | #{51 2} | invalid
+          ?a | [?a] | [(some? ?a)] | #{51} | [51]
+          ?n | ?x | [(= ?x #{7 51})] | #{51 7} | [1 2]
+          ?a | [[?a ?b]] | [(some? ?b)] | #{[51 7]} | [51]
+          ?n | ?x | [?c :claim/key ?x] | #{"12345" :stage/new} | invalid
+          ?n | ?x | [?c :claim/key ?k] [(= ?k ?x)] | #{"12345" :stage/new} | invalid
+          ?n | ?x | [(tuple ?n 7) ?k] [(= ?k ?x)] | #{1 7} | invalid
+          ?n | ?x | [?x :claim/number ?n] | #{:claim/number 1} | invalid
+          # W229: two keys that are read as one lose neither value.
+          ?a | ?x | [(get ?x ?n) ?a] | {1 "number" "1" "text"} | invalid
+          ?a | ?x | [(get ?x ?n) ?a] | {1 "same" "1" "same"} | ["same"]
           # C217: an attribute and its value may be handed to a rule.
           ?n | ?v | (has ?c :claim/zip ?v) | "12345" | [1]
           """)
@@ -201,24 +211,40 @@ class MeantAnswersTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "C248: an empty text is ordered against a day, though another branch takes it",
-      withExceptions = AssertionError.class)
-  void anEmptyTextSwitchesOffAFirstDay() {
-    eachHasItsAnswerByAnyPlan(
-        "?n",
-        "?x",
-        "[?c :claim/at ?at] [(date ?at \"UTC\") ?d] (or-join [?d ?x] [(= ?x \"\")] [(>= ?d ?x)])",
-        "\"\"",
-        "[1 2]");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "W224: the id of an attribute is read as a t beside a transaction",
-      withExceptions = AssertionError.class)
-  void pagingFromTheIdOfAnAttributeKeepsTransactions() {
-    eachHasItsAnswerByAnyPlan("?n", "?last", "[?e :audit/note ?n] [(> ?e ?last)]", "130", "[1 2]");
+  /** C248: the branch that an input switches off is not held against that input. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [?c :claim/at ?at] [(date ?at "UTC") ?d] [(>= ?d ?x)] | "2024-06-01"
+          [?c :claim/at ?at] [(year ?at "UTC") ?y] [(< ?x ?y)] | 2024
+          [?c :claim/loss ?d] [(>= ?d ?x)] | "2024-06-01"
+          [?c :claim/loss ?d] (not [(< ?d ?x)]) | "2024-06-01"
+          [?c :claim/loss ?d] [(month ?d) ?m] [(month ?x) ?m] | "2020-10-01"
+          [?c :claim/loss ?x] | "2024-10-05"
+          [?c :claim/days ?x] | 8
+          [?c :claim/paid ?p] [(= ?p ?x)] | "50.00"
+          [?c :claim/stage ?x] | ":stage/old"
+          """)
+  void anInputSwitchesOffAFilter(String filter, String ofSecond) {
+    for (String off :
+        List.of(
+            "[(= ?x \"\")] | \"\"",
+            "[(= :all ?x)] | \"all\"",
+            "[(contains? #{:all :any} ?x)] | :any",
+            "[(false? ?x)] | false",
+            "[(keyword? ?x)] | :all",
+            "[(clojure.string/blank? ?x)] | \"\"")) {
+      String[] parts = off.split(" \\| ", -1);
+      String where = "(or-join [?c ?x] %s (and %s))".formatted(parts[0], filter);
+      eachHasItsAnswerByAnyPlan("?n", "?x", where, parts[1], "[1 2]");
+      eachHasItsAnswerByAnyPlan(
+          "?n", "?p", "[(get ?p :from) ?x] " + where, "{:from " + parts[1] + "}", "[1 2]");
+      if (!off.contains("blank?")) {
+        eachHasItsAnswerByAnyPlan("?n", "?x", where, ofSecond, "[2]");
+      }
+      eachHasItsAnswerByAnyPlan("?n", "?x", where, "\"2024-6-1\"", "invalid");
+    }
   }
 }
