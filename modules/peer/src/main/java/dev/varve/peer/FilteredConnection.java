@@ -14,6 +14,7 @@ import dev.varve.api.Subscription;
 import dev.varve.api.Transaction;
 import dev.varve.db.Db;
 import dev.varve.db.changes.HistoryQuery;
+import dev.varve.db.memory.Allowance;
 import dev.varve.db.rights.Rights;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
@@ -110,7 +111,12 @@ public final class FilteredConnection implements Connection {
   public Iterable<Transaction> log(@Nullable UUID database, long fromT, long toT) {
     Iterable<Transaction> all = whole.log(database, fromT, toT);
     PeerDatabase view = anyView();
-    return () -> new FilteredLog(all.iterator(), view::rights, limit());
+    return () -> new FilteredLog(all.iterator(), view::rights, view::longAllowance, limit());
+  }
+
+  /** Opens a share of the memory of reads, for what a caller keeps of the log. */
+  public Allowance allowance() {
+    return anyView().longAllowance();
   }
 
   @Override

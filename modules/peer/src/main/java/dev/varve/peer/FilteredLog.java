@@ -1,14 +1,13 @@
 package dev.varve.peer;
 
-import dev.varve.api.Fact;
-import dev.varve.api.Provenance;
 import dev.varve.api.Transaction;
 import dev.varve.db.Batches;
+import dev.varve.db.memory.Allowance;
 import dev.varve.db.rights.Rights;
-import dev.varve.model.Datom;
+import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -21,16 +20,21 @@ import org.jspecify.annotations.Nullable;
 final class FilteredLog implements Iterator<Transaction> {
   private final Iterator<Transaction> whole;
   private final Supplier<@Nullable Rights> newestRights;
+  private final Supplier<Allowance> allowances;
   private final TimeLimit time;
   private @Nullable Transaction due;
   private @Nullable Rights judge;
   private int judged;
-  private List<Fact> shown = new ArrayList<>();
+  private BitSet hidden = new BitSet();
 
   FilteredLog(
-      Iterator<Transaction> whole, Supplier<@Nullable Rights> newestRights, TimeLimit time) {
+      Iterator<Transaction> whole,
+      Supplier<@Nullable Rights> newestRights,
+      Supplier<Allowance> allowances,
+      TimeLimit time) {
     this.whole = whole;
     this.newestRights = newestRights;
+    this.allowances = allowances;
     this.time = time;
   }
 
@@ -43,12 +47,15 @@ final class FilteredLog implements Iterator<Transaction> {
   public Transaction next() {
     return time.read(() -> {
       due = due == null ? whole.next() : due;
-      Rights rights = newestRights.get();
-      Transaction next = rights == null ? due : filtered(due, rights);
-      due = null;
-      judge = null;
-      shown = new ArrayList<>();
-      return next;
+      try (Allowance memory = allowances.get()) {
+        // It is kept through the waits for rights and for owners.
+        memory.hold().need(((LoggedFacts) due.facts()).frame().bytes().length);
+        Rights rights = newestRights.get();
+        Transaction next = rights == null ? due : filtered(due, rights);
+        due = null;
+        judge = null;
+        return next;
+      }
     });
   }
 
@@ -57,30 +64,40 @@ final class FilteredLog implements Iterator<Transaction> {
     if (rights != judge) {
       judge = rights;
       judged = 0;
-      shown.clear();
+      hidden = new BitSet();
     }
-    long t = transaction.t();
-    List<Fact> facts = transaction.facts();
-    for (; judged < facts.size(); judged++) {
-      if (judged % Batches.SIZE == 0) {
-        List<Fact> batch = facts.subList(judged, Math.min(facts.size(), judged + Batches.SIZE));
-        rights.prefetch(batch.stream().map(Fact::e).filter(Ids::isOrdinary).toList());
+    LoggedFacts facts = (LoggedFacts) transaction.facts();
+    Frame.Cursor ahead = pastJudged(facts.frame());
+    Frame.Cursor at = pastJudged(facts.frame());
+    for (int first = judged; at.next(); judged++) {
+      if ((judged - first) % Batches.SIZE == 0) {
+        rights.prefetch(nextEntities(ahead));
       }
-      if (rights.shows(datomOf(facts.get(judged), rights))) {
-        shown.add(facts.get(judged));
-      }
+      hidden.set(judged, !rights.shows(at.datom()));
     }
-    List<Datom> own =
-        shown.stream()
-            .filter(fact -> fact.e() == Ids.transaction(t))
-            .map(fact -> datomOf(fact, rights))
-            .toList();
+    if (hidden.isEmpty()) {
+      return transaction;
+    }
+    LoggedFacts shown = facts.without(hidden);
     return new Transaction(
-        t, Provenance.of(t, own), Collections.unmodifiableList(shown), transaction.database());
+        transaction.t(), shown.provenance(), shown.compact(), transaction.database());
   }
 
-  private static Datom datomOf(Fact fact, Rights rights) {
-    int a = (int) rights.schema().entity(fact.a());
-    return new Datom(fact.e(), a, fact.v(), fact.t(), fact.added());
+  private Frame.Cursor pastJudged(Frame frame) {
+    Frame.Cursor cursor = frame.cursor();
+    for (int place = 0; place < judged; place++) {
+      cursor.next();
+    }
+    return cursor;
+  }
+
+  private static List<Long> nextEntities(Frame.Cursor cursor) {
+    List<Long> entities = new ArrayList<>();
+    for (int i = 0; i < Batches.SIZE && cursor.next(); i++) {
+      if (Ids.isOrdinary(cursor.e())) {
+        entities.add(cursor.e());
+      }
+    }
+    return entities;
   }
 }

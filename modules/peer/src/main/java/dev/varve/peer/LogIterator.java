@@ -1,22 +1,15 @@
 package dev.varve.peer;
 
-import dev.varve.api.Provenance;
 import dev.varve.api.Transaction;
-import dev.varve.index.root.StoredDatabase;
-import dev.varve.model.Batch;
-import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
-import dev.varve.model.Ids;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
-import dev.varve.runtime.flow.WeightedSemaphore;
 import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -38,8 +31,7 @@ final class LogIterator implements Iterator<Transaction> {
   private static final Duration TIME_FOR_A_TRY = Duration.ofMillis(250);
 
   private final Host host;
-  private final StoredDatabase stored;
-  private final WeightedSemaphore fetches;
+  private final LogFetcher fetcher;
   private final UUID database;
   private final Schema schema;
   private final long lastT;
@@ -52,20 +44,14 @@ final class LogIterator implements Iterator<Transaction> {
   private int readBytes = FIRST_READ_BYTES;
 
   /** Outlasts a step that runs out of time, so that asking again does not start it afresh. */
-  private SoftReference<@Nullable CompletableFuture<Batch>> reading = new SoftReference<>(null);
+  private SoftReference<@Nullable CompletableFuture<List<Frame>>> reading =
+      new SoftReference<>(null);
 
   /** Takes a schema that is as new as {@code lastT}. */
   LogIterator(
-      Host host,
-      StoredDatabase stored,
-      WeightedSemaphore fetches,
-      UUID database,
-      Schema schema,
-      long afterT,
-      long lastT) {
+      Host host, LogFetcher fetcher, UUID database, Schema schema, long afterT, long lastT) {
     this.host = host;
-    this.stored = stored;
-    this.fetches = fetches;
+    this.fetcher = fetcher;
     this.database = database;
     this.schema = schema;
     this.afterT = afterT;
@@ -80,8 +66,8 @@ final class LogIterator implements Iterator<Transaction> {
   @Override
   public Transaction next() {
     Frame frame = nextFrame();
-    return new Transaction(
-        frame.t(), provenance(frame), LoggedFacts.of(schema.asOf(frame.t()), frame), database);
+    LoggedFacts facts = LoggedFacts.of(schema.asOf(frame.t()), frame);
+    return new Transaction(frame.t(), facts.provenance(), facts, database);
   }
 
   Frame nextFrame() {
@@ -99,29 +85,8 @@ final class LogIterator implements Iterator<Transaction> {
     return frame;
   }
 
-  /** Waits its turn, since a fetch brings a whole transaction whatever its size. */
-  private CompletableFuture<Batch> start() {
-    CompletableFuture<Unit> turn = fetches.enter(1, givenBytes > 0 && givenBytes < PAGE_BYTES);
-    try {
-      host.await(turn);
-      CompletableFuture<Batch> read = stored.log(afterT, readBytes);
-      return read.whenComplete((unused, unused2) -> fetches.leave(1));
-    } catch (RuntimeException | Error e) {
-      if (!turn.cancel(false)) {
-        fetches.leave(1);
-      }
-      throw e;
-    }
-  }
-
-  private static Provenance provenance(Frame frame) {
-    List<Datom> own = new ArrayList<>();
-    for (Frame.Cursor cursor = frame.cursor(); cursor.next(); ) {
-      if (cursor.e() == Ids.transaction(frame.t())) {
-        own.add(cursor.datom());
-      }
-    }
-    return Provenance.of(frame.t(), own);
+  private CompletableFuture<List<Frame>> start() {
+    return fetcher.start(afterT, readBytes, givenBytes > 0 && givenBytes < PAGE_BYTES);
   }
 
   /**
@@ -131,13 +96,14 @@ final class LogIterator implements Iterator<Transaction> {
   private Deque<Frame> fetch() {
     Deque<Frame> frames = new ArrayDeque<>();
     while (frames.isEmpty()) {
-      CompletableFuture<Batch> read = Objects.requireNonNullElseGet(reading.get(), this::start);
+      CompletableFuture<List<Frame>> read =
+          Objects.requireNonNullElseGet(reading.get(), this::start);
       reading = new SoftReference<>(read);
       host.await(read.handle((unused, unused2) -> Unit.UNIT));
       reading.clear();
       String why = "no storage node that answers has transaction " + (afterT + 1);
       try {
-        frames.addAll(host.await(read).frames());
+        frames.addAll(host.await(read));
       } catch (VarveException e) {
         if (e.code() != ErrorCode.UNAVAILABLE) {
           throw e;

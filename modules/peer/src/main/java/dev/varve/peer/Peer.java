@@ -44,7 +44,6 @@ import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
-import dev.varve.runtime.flow.WeightedSemaphore;
 import dev.varve.storage.Backoff;
 import dev.varve.storage.SegmentReader;
 import dev.varve.storage.segment.SegmentClient;
@@ -68,7 +67,6 @@ public final class Peer implements Connection {
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
   private static final String RECOVERED =
       "the database has been recovered, and has a new identity: connect again";
-  private static final int MOST_LOG_FETCHES = 8;
   private static final Duration CONNECT_RETRY = Duration.ofMillis(100);
 
   /** How long a new peer spends catching up before it reads at whatever basis it has. */
@@ -83,7 +81,7 @@ public final class Peer implements Connection {
   private final TailClient tail;
   private final StoredReader stored;
   private final Exports exports;
-  private final WeightedSemaphore logFetches = new WeightedSemaphore(MOST_LOG_FETCHES);
+  private final LogFetcher logFetcher;
 
   private final Following follower;
   final Freshness freshness;
@@ -134,6 +132,7 @@ public final class Peer implements Connection {
     this.freshness = Freshness.start(host, tail, follower::position, lease);
     this.writer = new WriterClient(host, cluster, this::acknowledged, this::hasRightsEnabled);
     this.exports = new Exports(host, cluster, stored);
+    this.logFetcher = new LogFetcher(host, stored);
     this.bases = new Bases(host, info, numbering, follower, writer);
     this.viewers = new Viewers(host, follower, bases, policies, lease);
     this.shared =
@@ -284,8 +283,7 @@ public final class Peer implements Connection {
     return () ->
         new LogIterator(
             host,
-            stored,
-            logFetches,
+            logFetcher,
             numbering.forBookmarks(database),
             newest.schema(),
             afterT,
@@ -295,7 +293,7 @@ public final class Peer implements Connection {
   /** Reads a transaction that this peer has reached. */
   private Frame frame(long t) {
     Schema schema = follower.view().db().schema();
-    return new LogIterator(host, stored, logFetches, info.id(), schema, t - 1, t).nextFrame();
+    return new LogIterator(host, logFetcher, info.id(), schema, t - 1, t).nextFrame();
   }
 
   @Override

@@ -250,6 +250,12 @@ final class PeerDatabase implements Database {
     return rights() != null;
   }
 
+  Allowance longAllowance() {
+    Allowance memory = shared.bases().held().allowance();
+    memory.markLong();
+    return memory;
+  }
+
   /** Returns a view's rights, if there is a policy. It may block, or fail, to renew them. */
   @Nullable Rights rights() {
     ViewRights filter = shared.filter();

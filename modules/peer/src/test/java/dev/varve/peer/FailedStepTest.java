@@ -27,7 +27,6 @@ import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
-import dev.varve.runtime.flow.WeightedSemaphore;
 import dev.varve.simhost.SimWorld;
 import dev.varve.tx.rules.TxRules;
 import java.lang.reflect.InvocationHandler;
@@ -203,7 +202,7 @@ class FailedStepTest {
           }
         };
     return new LogIterator(
-        host, stored, new WeightedSemaphore(1), info.id(), live.schema(), t, frames.size());
+        host, new LogFetcher(host, stored), info.id(), live.schema(), t, frames.size());
   }
 
   private void assertWholeDespiteFailures(Supplier<Iterator<?>> open) {

@@ -9,6 +9,8 @@ import dev.varve.api.Fact;
 import dev.varve.api.HistoryRequest;
 import dev.varve.api.Sender;
 import dev.varve.api.Transaction;
+import dev.varve.db.memory.Allowance;
+import dev.varve.db.memory.Hold;
 import dev.varve.model.Attribute;
 import dev.varve.model.Bytes;
 import dev.varve.model.Coercion;
@@ -23,6 +25,7 @@ import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.peer.FilteredConnection;
+import dev.varve.peer.LoggedFacts;
 import dev.varve.peer.Peer;
 import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.server.auth.Caller;
@@ -57,6 +60,7 @@ import org.jspecify.annotations.Nullable;
 final class Api {
   private static final int LOG_PAGE_TRANSACTIONS = 1000;
   private static final long LOG_PAGE_BYTES = 4 << 20;
+  private static final long LOG_PAGE_HEAP_BYTES = 24 << 20;
   private static final long FACT_BYTES = 80;
   private static final long TOKEN_PACE_MS = 100;
 
@@ -268,7 +272,21 @@ final class Api {
         .build();
   }
 
+  /** A page counts as a read until it is encoded, and a long one until it has been sent. */
   Object log(Request request) {
+    Allowance memory = peer.allowance();
+    Object reply = null;
+    try {
+      reply = logPage(request, memory);
+      return reply;
+    } finally {
+      if (!(reply instanceof LongReply)) {
+        memory.close();
+      }
+    }
+  }
+
+  private Object logPage(Request request, Allowance memory) {
     Object from = request.moment("from");
     long limit = request.number("limit", 1, Long.MAX_VALUE, LOG_PAGE_TRANSACTIONS);
     Moments moments = new Moments(peer, request);
@@ -277,9 +295,16 @@ final class Api {
     // The caller's numbers were checked as the value was taken, and its t is this database's own.
     Iterator<Transaction> log = peer.log(peer.info().id(), next, db.t()).iterator();
     List<Transaction> page = new ArrayList<>();
+    Hold kept = memory.hold();
+    long heapBytes = 0;
     long bytes = 0;
-    while (next <= db.t() && page.size() < limit && bytes < LOG_PAGE_BYTES) {
+    while (next <= db.t()
+        && page.size() < limit
+        && bytes < LOG_PAGE_BYTES
+        && heapBytes < LOG_PAGE_HEAP_BYTES) {
       Transaction transaction = next(log, request);
+      heapBytes += LoggedFacts.heapBytes(transaction.facts());
+      kept.growTo(heapBytes);
       page.add(transaction);
       bytes += transaction.facts().stream().mapToLong(Api::roughBytes).sum();
       next = transaction.t() + 1;
@@ -301,7 +326,7 @@ final class Api {
             .withOptional("next", next <= db.t() ? next : null)
             .build();
     // A page ends with a whole transaction, which may have a million facts.
-    return bytes > 2 * LOG_PAGE_BYTES ? new LongReply(reply) : reply;
+    return bytes > 2 * LOG_PAGE_BYTES ? new LongReply(reply, memory::close) : reply;
   }
 
   /** A step of the log has the usual limit, and the request may have more. */

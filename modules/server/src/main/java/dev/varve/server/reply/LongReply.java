@@ -21,8 +21,8 @@ public record LongReply(
     implements AutoCloseable {
   private static final int PART_BYTES = 60 << 10;
 
-  public LongReply(Object data) {
-    this((format, out) -> format.write(data, out), null, () -> {});
+  public LongReply(Object data, Runnable release) {
+    this((format, out) -> format.write(data, out), null, release);
   }
 
   @Override
