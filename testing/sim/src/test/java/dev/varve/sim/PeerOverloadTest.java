@@ -107,6 +107,37 @@ class PeerOverloadTest {
   }
 
   @Test
+  void slowReadsThatWaitInNoQueueAreNotRefusedWhenTheyDouble() {
+    Stage.play(
+        1,
+        () -> Setup.plain(1),
+        stage -> {
+          Load load = new Load(stage);
+          load.moveRelayAway();
+          List<CompletableFuture<Result>> reads = load.offer(USUAL, 21);
+          reads.addAll(load.offer(2 * USUAL, 5));
+          assertThat(load.results(reads).stream().filter(r -> !r.isAnswered()).count()).isZero();
+        });
+  }
+
+  @Test
+  void refusalsEndAlthoughReadsHaveMeanwhileGrownSlowAndComeInBursts() {
+    onNarrowLink(load -> {
+      List<CompletableFuture<Result>> overload = load.offer(3 * load.capacity(), 5);
+      load.stage.network.limit("p1", Integer.MAX_VALUE);
+      load.moveRelayAway();
+      List<CompletableFuture<Result>> reads = new ArrayList<>();
+      for (int burst = 0; burst < 60; burst++) {
+        reads.addAll(load.atOnce(40));
+        load.stage.world.runFor(Duration.ofMillis(100));
+      }
+      assertThat(load.results(overload)).anyMatch(r -> r.failure == ErrorCode.OVERLOADED);
+      assertThat(load.results(reads.subList(reads.size() / 2, reads.size())))
+          .allMatch(Result::isAnswered);
+    });
+  }
+
+  @Test
   void aClaimDoesNotWaitBehindReports() {
     onNarrowLink(load -> {
       List<CompletableFuture<Result>> reports = new ArrayList<>();
@@ -271,6 +302,11 @@ class PeerOverloadTest {
       this.stage = stage;
       host = stage.restart("p1").host();
       stage.world.runFor(Duration.ofMillis(200));
+    }
+
+    void moveRelayAway() {
+      stage.network.distance(
+          (from, to) -> Duration.ofMillis(from.equals("r1") && to.equals("p1") ? 30 : 0));
     }
 
     /** Returns the reads a second that a crowd gets. */

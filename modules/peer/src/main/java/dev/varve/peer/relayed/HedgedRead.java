@@ -268,7 +268,7 @@ final class HedgedRead<T> implements Relays.Via {
               () -> isWorthWaiting(to, place));
       relays.heard(to);
       shared.relayAnsweredNs = sentNs;
-      turn.answered(sentNs, to.roundTripNs());
+      turn.answered(sentNs);
       return reply;
     }
 
@@ -299,7 +299,7 @@ final class HedgedRead<T> implements Relays.Via {
           return second;
         } else if (to.isCold() && direct != null && isWary() && shared.limiter.hasRoomInStorage()) {
           throw new NoRelay();
-        } else if (shared.limiter.passesRefusalOn()) {
+        } else if (shared.limiter.isShedding()) {
           throw failure;
         }
       } else if (!backoff.left().isPositive()) {

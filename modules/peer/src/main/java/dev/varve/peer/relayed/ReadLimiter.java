@@ -66,11 +66,17 @@ public final class ReadLimiter {
   private int waiting;
   private long queued;
 
+  /** Turns that have been asked for and not closed. */
+  private int open;
+
+  /** Of those, the ones that were given back early. */
+  private int overtaken;
+
   private ReadLimiter(Host host) {
     this.host = host;
     startNs = host.nowNs();
     reads = host.metrics().counter("peer_reads", "Reads that the application has begun");
-    congestion = new Congestion(host.nowNs(), reads::sum, finished::sum);
+    congestion = new Congestion(host.nowNs(), new Counts());
     refusals = host.metrics().counter("peer_reads_shed", "Reads refused at once as overload");
     host.metrics().gauge("peer_reads_queued", "Reads that wait for a turn to fetch", this::waiting);
   }
@@ -90,12 +96,10 @@ public final class ReadLimiter {
     Verdict verdict = congestion.isShedding() ? judge() : Verdict.ADMITTED;
     if (verdict == Verdict.REFUSED) {
       throw shed();
-    } else if (verdict == Verdict.ONLY_IF_CACHED) {
-      return withoutWaiting(read);
     }
     admitted.increment();
     try {
-      return read.get();
+      return verdict == Verdict.ONLY_IF_CACHED ? withoutWaiting(read) : read.get();
     } finally {
       finished.increment();
     }
@@ -114,20 +118,9 @@ public final class ReadLimiter {
     return VarveException.shed("this peer is asked for more reads than it can make: try again");
   }
 
-  /** Notes a relay's refusal, and tells whether to pass it on. */
-  synchronized boolean passesRefusalOn() {
-    congestion.refusedByRelay();
-    return congestion.isShedding();
-  }
-
   private synchronized Verdict judge() {
-    long nowNs = host.nowNs();
-    congestion.advance(nowNs, this::underWay);
-    return congestion.judge(nowNs, underWay());
-  }
-
-  private long underWay() {
-    return admitted.sum() - finished.sum();
+    congestion.advance(host.nowNs());
+    return congestion.judge();
   }
 
   /** Blocks until it is a call's turn. */
@@ -177,14 +170,18 @@ public final class ReadLimiter {
   private void releaseOvertaken(long sentNs, List<Turn> next) {
     for (Lane lane : lanes) {
       while (!lane.held.isEmpty() && sentNs - lane.held.getFirst().sinceNs > OVERTAKEN_NS) {
-        release(lane.held.getFirst(), next);
+        Turn turn = lane.held.getFirst();
+        turn.isOvertaken = true;
+        overtaken++;
+        release(turn, next);
       }
     }
   }
 
   private synchronized void join(Turn turn, long leftNs) {
     Lane lane = turn.lane;
-    congestion.advance(turn.sinceNs, this::underWay);
+    congestion.advance(turn.sinceNs);
+    open++;
     if (lane.held.size() < lane.width) {
       hold(turn);
       turn.granted.complete(Unit.UNIT);
@@ -230,11 +227,40 @@ public final class ReadLimiter {
     return waiting;
   }
 
+  /** Is asked only under the limiter's lock. */
+  private final class Counts implements Congestion.Reads {
+    @Override
+    public long asked() {
+      return reads.sum();
+    }
+
+    @Override
+    public long refused() {
+      return refusals.sum();
+    }
+
+    @Override
+    public long finished() {
+      return finished.sum();
+    }
+
+    @Override
+    public long queued() {
+      return Math.max(waiting, admitted.sum() - finished() - overtaken);
+    }
+
+    @Override
+    public long computing() {
+      return admitted.sum() - finished() - open;
+    }
+  }
+
   /** One fetch's place in its lane. */
   final class Turn implements AutoCloseable {
     private final Lane lane;
     private final CompletableFuture<Unit> granted = new CompletableFuture<>();
-    private long sinceNs = host.nowNs();
+    private final long askedNs = host.nowNs();
+    private long sinceNs = askedNs;
     private long dueNs;
     private long number = -1;
     private volatile boolean holds;
@@ -242,7 +268,7 @@ public final class ReadLimiter {
     private boolean answered;
     private boolean byRelay;
     private long sentNs;
-    private long delayNs;
+    private boolean isOvertaken;
 
     private Turn(Lane lane) {
       this.lane = lane;
@@ -257,11 +283,10 @@ public final class ReadLimiter {
     }
 
     /** Notes a relay's answer to the call that was sent at some moment. */
-    void answered(long callSentNs, long roundTripNs) {
+    void answered(long callSentNs) {
       answered = true;
       byRelay = true;
       sentNs = callSentNs;
-      delayNs = host.nowNs() - callSentNs - roundTripNs;
     }
 
     void answeredByStorage() {
@@ -274,14 +299,13 @@ public final class ReadLimiter {
       List<Turn> next = new ArrayList<>();
       synchronized (ReadLimiter.this) {
         release(this, next);
+        open--;
+        overtaken -= isOvertaken ? 1 : 0;
         if (answered) {
-          congestion.answered();
+          congestion.answered(sinceNs - askedNs, host.nowNs() - sinceNs);
         }
         if (byRelay) {
           releaseOvertaken(sentNs, next);
-        }
-        if (byRelay && lane == claims) {
-          congestion.claimTook(delayNs);
         }
       }
       wake(next);
