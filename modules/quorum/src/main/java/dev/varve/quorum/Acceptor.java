@@ -27,6 +27,7 @@ import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailProtocol;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -299,6 +300,9 @@ final class Acceptor {
   }
 
   TailProtocol.Peeked peek(String name) {
+    if (store.damage().isFormer()) {
+      return new TailProtocol.Peeked(store.group(), null, false);
+    }
     Register register = store.refs().get(name);
     Value chosen = store.refs().value(register.chosenId());
     boolean set = chosen.version() > 0;
@@ -311,6 +315,9 @@ final class Acceptor {
   TailProtocol.Glanced glance(TailProtocol.Glance asked) {
     // Its answer would count toward those of every member.
     requireKnownGroup();
+    if (store.damage().isFormer()) {
+      return new TailProtocol.Glanced(store.group(), 0, null, false);
+    }
     Value chosen = store.refs().value(store.refs().get(asked.name()).chosenId());
     return new TailProtocol.Glanced(
         store.group(),
@@ -371,14 +378,15 @@ final class Acceptor {
   Report report() {
     CompletableFuture<VarveException> failed = store.journal().failed();
     String hang = store.hangs() ? waitingForDisk().getMessage() : null;
+    boolean hidden = store.damage().isFormer();
     return new Report(
         standing.stamp(),
         store.promised(),
-        chain.mark(),
-        chain.committed(),
-        store.trimmedT(),
-        store.refs().snapshot(),
-        store.damage(),
+        hidden ? Mark.ORIGIN : chain.mark(),
+        hidden ? Mark.ORIGIN : chain.committed(),
+        hidden ? 0 : store.trimmedT(),
+        hidden ? Map.of() : store.refs().snapshot(),
+        hidden ? store.damage().forgottenVotes().with(Damage.FORMER) : store.damage(),
         standing.tookOver(),
         writer(),
         host.wallMicros(),

@@ -14,6 +14,10 @@ record Damage(List<String> parts, Mark reached, long committedT) {
   static final String LOG = "the log";
   static final String PROMISES = "the promises";
   static final String EVERYTHING = "its whole log";
+
+  /** No loss, but a journal that is shown to nobody: see {@link Standing}. */
+  static final String FORMER = "the present group's log";
+
   static final Damage NONE = new Damage(List.of(), Mark.ORIGIN, 0);
 
   /** That of a member that began on an empty disk, and has not voted since. */
@@ -23,14 +27,31 @@ record Damage(List<String> parts, Mark reached, long committedT) {
     return parts.contains(EVERYTHING);
   }
 
+  boolean isFormer() {
+    return parts.contains(FORMER);
+  }
+
+  /** Returns the damage that outlives a journal's content: votes that may have been forgotten. */
+  Damage forgottenVotes() {
+    return new Damage(
+        parts.stream().filter(List.of(PROMISES, EVERYTHING)::contains).toList(), Mark.ORIGIN, 0);
+  }
+
   /** Returns the parts that bad bytes have cost a member whose log ends at a mark. */
   List<String> spoilt(Mark mark) {
-    return missing(mark).stream().filter(part -> !part.equals(EVERYTHING)).toList();
+    return missing(mark).stream()
+        .filter(part -> !part.equals(EVERYTHING) && !part.equals(FORMER))
+        .toList();
   }
 
   Damage with(String part) {
     return new Damage(
         Stream.concat(parts.stream(), Stream.of(part)).distinct().toList(), reached, committedT);
+  }
+
+  Damage without(String part) {
+    return new Damage(
+        parts.stream().filter(kept -> !kept.equals(part)).toList(), reached, committedT);
   }
 
   /** Returns the parts that are still missing for a member whose log ends at a mark. */

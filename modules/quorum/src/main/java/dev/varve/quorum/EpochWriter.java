@@ -93,7 +93,11 @@ final class EpochWriter implements LogWriter {
   private final Map<String, Link> links = new TreeMap<>();
   private final Map<String, Ack> acks = new TreeMap<>();
   private final List<Call> unconfirmed = new ArrayList<>();
-  private Group group;
+  private volatile Group group;
+
+  /** The latest group that a member has named without fencing this writer. */
+  private Group named;
+
   private Mark last;
   private volatile @Nullable Mark committed;
   private Position told = Position.start(false);
@@ -105,7 +109,8 @@ final class EpochWriter implements LogWriter {
   private boolean announcementIsDue;
 
   /** Takes over a log that ends at a mark. Nothing is committed until the first append is. */
-  EpochWriter(Electorate electorate, Claim claim, Mark recovered, LongConsumer onFenced) {
+  EpochWriter(
+      Electorate electorate, Group group, Claim claim, Mark recovered, LongConsumer onFenced) {
     this.electorate = electorate;
     this.host = electorate.host();
     this.config = electorate.config();
@@ -114,7 +119,8 @@ final class EpochWriter implements LogWriter {
     this.start = recovered.position();
     this.onFenced = onFenced;
     this.commitTime = host.metrics().timer("log_commit", "Time from an append to its commit");
-    this.group = electorate.view().group();
+    this.group = group;
+    this.named = group;
     this.last = new Mark(claim.epoch(), start, recovered.hash());
     loop.every(config.tick(), this::tick);
   }
@@ -224,11 +230,21 @@ final class EpochWriter implements LogWriter {
    */
   private void announceLastCommit() {
     Beat beat = new Beat(claim, committed, false);
-    electorate.view().group().everyone().forEach(m -> electorate.call(m, Protocol.BEAT, beat));
+    group.everyone().forEach(m -> electorate.call(m, Protocol.BEAT, beat));
+  }
+
+  /**
+   * Tells whether this writer may be a former group's. It then stays away from the later members,
+   * among whom its epoch may be another writer's, until its own have fenced it or named their
+   * group.
+   */
+  private boolean isLeftBehind(Group latest) {
+    return latest.hasLeftBehind(named);
   }
 
   private Collection<Link> links() {
-    Group newest = electorate.view().group();
+    Group latest = electorate.view().group();
+    Group newest = isLeftBehind(latest) ? group : latest;
     if (links.isEmpty() || newest.generation() != group.generation()) {
       group = newest;
       links.keySet().removeIf(node -> !group.includes(node));
@@ -295,6 +311,8 @@ final class EpochWriter implements LogWriter {
       end(
           new VarveException(
               ErrorCode.FENCED, "epoch " + vote.promised() + " has replaced epoch " + epoch()));
+    } else if (vote.stamp().group().generation() > named.generation()) {
+      named = vote.stamp().group();
     }
     return !ended.isDone();
   }
@@ -385,7 +403,7 @@ final class EpochWriter implements LogWriter {
 
   /** One round serves all who asked before it began. */
   private void confirmAll() {
-    if (confirming || unconfirmed.isEmpty()) {
+    if (confirming || unconfirmed.isEmpty() || isLeftBehind(electorate.view().group())) {
       return;
     }
     confirming = true;

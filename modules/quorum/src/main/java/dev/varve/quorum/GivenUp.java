@@ -28,6 +28,22 @@ final class GivenUp {
     disk.syncDirectory(JournalFormat.DIRECTORY);
   }
 
+  /** Leaves the journal with only a state. Until that is in place, the last file stays. */
+  static void allBut(Disk disk, Entry.State state) throws IOException {
+    List<Long> files = JournalFormat.files(disk);
+    if (files.isEmpty()) {
+      return;
+    }
+    ByteWriter content = new ByteWriter();
+    JournalFormat.write(content, files.getLast(), 0, 1, state);
+    disk.replace(JournalFormat.path(files.getLast()) + COPY, content.toArray());
+    for (long file : files) {
+      moveAside(disk, JournalFormat.path(file));
+      disk.syncDirectory(JournalFormat.DIRECTORY);
+    }
+    finish(disk);
+  }
+
   /** Replaces each file that has an unreadable sector with a copy of what can be read. */
   static void unreadable(Disk disk) throws IOException {
     List<Long> files = JournalFormat.files(disk);

@@ -94,13 +94,12 @@ final class Gossip {
   /** After a pause, calls may come before the next tick. */
   private void forgetSilent() {
     long nowNs = host.nowNs();
-    heard
-        .values()
-        .removeIf(last -> nowNs - last.atNs > silentNs() || predatesRecovery(last.report));
+    heard.values().removeIf(last -> nowNs - last.atNs > silentNs() || isOutdated(last.report));
   }
 
-  private boolean predatesRecovery(Report report) {
-    return report.stamp().group().recoveries() < store.group().recoveries();
+  private boolean isOutdated(Report report) {
+    Group theirs = report.stamp().group();
+    return theirs.recoveries() < store.group().recoveries() || store.group().hasLeftBehind(theirs);
   }
 
   private void askOutsider(Member node, long nowNs) {
@@ -171,7 +170,7 @@ final class Gossip {
         reports.put(last.from, last.report);
       }
     });
-    if (!store.hasFailed() && !store.isBackedUp()) {
+    if (!store.hasFailed() && !store.isBackedUp() && !store.damage().isFormer()) {
       catchUp.consider(reports);
     }
   }
@@ -188,7 +187,7 @@ final class Gossip {
           askedNs.remove(member.name(), nowNs);
           if (report == null
               || !report.stamp().node().equals(member.name())
-              || predatesRecovery(report)) {
+              || isOutdated(report)) {
             heard.remove(member.name());
           } else if (store.hasFailed()) {
             trimmedElsewhereT = Math.max(trimmedElsewhereT, report.trimmedT());

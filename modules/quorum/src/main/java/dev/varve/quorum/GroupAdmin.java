@@ -209,6 +209,9 @@ final class GroupAdmin {
     } else if (!lost.isEmpty()) {
       state = State.DAMAGED;
       detail = "bad bytes in " + String.join(", ", lost);
+    } else if (report.damage().isFormer()) {
+      state = emptied.contains(node.name) ? State.DAMAGED : state;
+      detail = RestartRule.WHY_FORMER;
     } else if (emptied.contains(node.name)) {
       state = State.DAMAGED;
       detail = "it began on an empty folder, and too few others know what was saved";

@@ -29,7 +29,7 @@ final class GrowthGuard {
     if (!outcome.won() || votes.stream().anyMatch(this::hasPassed)) {
       return outcome;
     }
-    Group group = votes.getFirst().group();
+    Group group = outcome.group();
     Predicate<String> voted = name -> votes.stream().anyMatch(vote -> vote.node().equals(name));
     Host host = electorate.host();
     if (!host.await(

@@ -224,15 +224,19 @@ final class Journal {
     sizes.put(number, size);
   }
 
-  /** Fails, and renames every file, so that the journal is opened again empty. */
-  void setAside(String cause) {
+  /** Fails, and renames every file, so that the journal is opened again empty, or with a state. */
+  void setAside(String cause, Entry.@Nullable State kept) {
     if (failed.isDone()) {
       return;
     }
     fail(cause);
     diskLoop.execute(() -> {
       try {
-        GivenUp.everything(host.disk());
+        if (kept == null) {
+          GivenUp.everything(host.disk());
+        } else {
+          GivenUp.allBut(host.disk(), kept);
+        }
       } catch (IOException e) {
         LOG.warn("{} cannot set its log aside, and will try again", host.name(), e);
       }

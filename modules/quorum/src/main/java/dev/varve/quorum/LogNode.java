@@ -108,6 +108,10 @@ public final class LogNode implements AutoCloseable {
     AccessVersion access = AccessVersion.of(host);
     serveLater(TailProtocol.READ, (a, read) -> a.reader().read(read).thenCompose(access::release));
     serveNow(Growth.KNOWN, (a, _) -> Outsiders.namesKnownTo(view, a.store()));
+    host.network()
+        .serve(
+            TailProtocol.RAN_APART,
+            (_, generation) -> CompletableFuture.completedFuture(view.ranApart(generation)));
     serveNow(Protocol.BEAT, Acceptor::beat);
     serveNow(Protocol.COPY_REF, Acceptor::copyRef);
     serveNow(Protocol.PROBE, (a, _) -> report(a));

@@ -57,6 +57,10 @@ final class LogReader {
     Group group = store.group();
     Position committed = chain.committed().position();
     long afterT = request.afterT();
+    if (store.damage().isFormer()) {
+      return CompletableFuture.completedFuture(
+          new TailProtocol.Frames(group, Batch.watermark(Mark.ORIGIN.position())));
+    }
     if (afterT < store.trimmedT()) {
       return CompletableFuture.completedFuture(new TailProtocol.Frames(group, null));
     }

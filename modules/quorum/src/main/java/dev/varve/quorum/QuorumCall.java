@@ -60,7 +60,13 @@ final class QuorumCall<R extends Stamped> {
    * @param replies all that came
    * @param absences why other members did not vote
    */
-  record Outcome<R>(boolean won, List<R> ayes, List<R> replies, List<String> absences) {
+  record Outcome<R extends Stamped>(
+      boolean won, List<R> ayes, List<R> replies, List<String> absences) {
+    /** Returns the group in which it was won. */
+    Group group() {
+      return ayes.getFirst().stamp().group();
+    }
+
     VarveException unavailable(String what) {
       return new VarveException(
           ErrorCode.UNAVAILABLE,

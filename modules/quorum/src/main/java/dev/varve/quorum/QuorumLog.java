@@ -125,7 +125,8 @@ final class QuorumLog implements LogStore {
     }
     electorate.view().requireSameEra();
     Mark recovered = promises.ayes().stream().map(Vote::mark).reduce(Mark.ORIGIN, Mark::max);
-    EpochWriter writer = new EpochWriter(electorate, claim, recovered, this::noteObstacle);
+    EpochWriter writer =
+        new EpochWriter(electorate, promises.group(), claim, recovered, this::noteObstacle);
     try {
       host.await(writer.append(Batch.watermark(writer.start())));
       // This round tells a quorum of the commit, so that tail reads find it.

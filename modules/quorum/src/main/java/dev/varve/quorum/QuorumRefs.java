@@ -13,8 +13,10 @@ import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +29,19 @@ final class QuorumRefs implements Refs {
   /** How one ballot ended. */
   private record Round(@Nullable Value chosen, Outcome<RefVote> outcome) {}
 
+  private record Written(long version, long id) {}
+
   private final Electorate electorate;
   private final GrowthGuard guard;
   private final Host host;
   private final RefReader reader;
   private final AtomicLong highestRound = new AtomicLong();
+
+  /**
+   * What this client last set each ref to. If that was in a former group, the ref may have the same
+   * version with another value.
+   */
+  private final Map<String, Written> written = new ConcurrentHashMap<>();
 
   QuorumRefs(Electorate electorate, GrowthGuard guard, RefReader reader) {
     this.guard = guard;
@@ -58,6 +68,11 @@ final class QuorumRefs implements Refs {
   @Override
   public long recoveries() {
     return electorate.view().group().recoveries();
+  }
+
+  @Override
+  public long generation() {
+    return electorate.view().group().generation();
   }
 
   /**
@@ -97,9 +112,11 @@ final class QuorumRefs implements Refs {
 
   private boolean swap(String name, long expectedVersion, byte[] bytes) {
     Set<Long> proposed = new HashSet<>();
+    Written own = written.get(name);
     UnaryOperator<Value> swap =
         current -> {
-          if (current.version() != expectedVersion) {
+          if (current.version() != expectedVersion
+              || (own != null && own.version == expectedVersion && own.id != current.id())) {
             return current;
           }
           long id = host.random().nextLong(1, Long.MAX_VALUE);
@@ -115,6 +132,11 @@ final class QuorumRefs implements Refs {
     if (!proposed.isEmpty() && chosen.version() - expectedVersion > chosen.lineage().length) {
       throw new VarveException(
           ErrorCode.UNKNOWN_OUTCOME, name + " has changed too often to tell who changed it first");
+    }
+    if (proposed.contains(chosen.id())) {
+      written.put(name, new Written(chosen.version(), chosen.id()));
+    } else {
+      written.remove(name);
     }
     return Arrays.stream(chosen.lineage()).anyMatch(proposed::contains);
   }
@@ -134,7 +156,7 @@ final class QuorumRefs implements Refs {
   private Round propose(String name, UnaryOperator<Value> change) {
     Ballot ballot = new Ballot(highestRound.incrementAndGet(), host.random().nextLong());
     Outcome<RefVote> outcome = ask(new Protocol.Prepare(name, ballot));
-    if (outcome.won()) {
+    if (outcome.won() && !electorate.view().group().hasLeftBehind(outcome.group())) {
       Value value = change.apply(latest(outcome).accepted());
       outcome = ask(new Protocol.Accept(name, ballot, value));
       if (outcome.won()) {

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class RestartRule {
   static final String WHY_BLANK =
       "every member is on an empty folder. A new cluster waits for varve create or varve restore. Otherwise, are their disks mounted?";
+  static final String WHY_FORMER =
+      "its log is from before a change of the group, so it waits for a member that votes";
 
   private final Map<String, Report> owed = new TreeMap<>();
   private final Map<String, Report> latest = new TreeMap<>();
@@ -117,6 +119,9 @@ final class RestartRule {
         lostBy.computeIfAbsent(part, _ -> new TreeSet<>()).add(report.stamp().node());
       }
     }
+    if (reports.stream().anyMatch(RestartRule::isWitness)) {
+      lostBy.remove(Damage.FORMER);
+    }
     // Lost promises include the votes on every ref.
     Set<String> forgetful = new TreeSet<>(lostBy.getOrDefault(Damage.PROMISES, Set.of()));
     forgetful.addAll(lostBy.getOrDefault(Damage.EVERYTHING, Set.of()));
@@ -125,7 +130,17 @@ final class RestartRule {
             lost -> Group.isMajority(members, n -> lost.contains(n) || forgetful.contains(n)));
   }
 
-  /** Names the members that keep the rule from being met by having begun empty. */
+  /** Most members take a change over. If none is a witness, a hidden journal is an old disk's. */
+  private static boolean isWitness(Report report) {
+    return !report.damage().isFormer() && !report.damage().beganEmpty();
+  }
+
+  boolean findsNoWitness(Group group) {
+    return unheard(group.everyone()).isEmpty()
+        && latest.values().stream().noneMatch(RestartRule::isWitness);
+  }
+
+  /** Names the members that keep the rule from being met by having nothing to show. */
   List<String> emptied(Group group) {
     return emptied(group, latest.values());
   }
@@ -136,7 +151,7 @@ final class RestartRule {
         !isBlank(reports)
             && (haveLost(group.members(), reports, mark) || haveLost(group.next(), reports, mark));
     return reports.stream()
-        .filter(report -> stuck && report.damage().beganEmpty())
+        .filter(report -> stuck && !isWitness(report))
         .map(report -> report.stamp().node())
         .toList();
   }

@@ -34,6 +34,11 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Members that start together meet the rule among themselves, though their disks may all be from
  * before the group grew. So until one hears from a voter, it must hear from the {@link Outsiders}.
+ *
+ * <p>If they know of none, that former group runs, and its epochs and ballots may outrank the true
+ * ones. So nobody listens to a member that a change has left behind. When it learns of the change,
+ * it hides its journal, unless the later group knows every start that went into it. It sets the
+ * journal aside once it hears from a voter. That is no lost disk, since no quorum has rested on it.
  */
 final class Standing {
   private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
@@ -67,6 +72,10 @@ final class Standing {
   private final Set<String> cleared = new HashSet<>();
   private RestartRule rule = new RestartRule();
   private long incarnation;
+
+  /** The last incarnation that may have voted with this journal. */
+  private long lastVoter;
+
   private long generation;
   private long explainAtNs;
   private boolean recovered;
@@ -87,6 +96,7 @@ final class Standing {
     this.host = host;
     this.view = view;
     this.store = store;
+    this.lastVoter = store.incarnations().getOrDefault(host.name(), LEFT);
     if (seat == null) {
       reincarnate();
     } else {
@@ -122,8 +132,21 @@ final class Standing {
 
   void absorb(Stamp stamp) {
     if (hasMissedRecovery(stamp)) {
-      store.journal().setAside("its log is from before a recovery, and may hold what was given up");
+      store
+          .journal()
+          .setAside("its log is from before a recovery, and may hold what was given up", null);
       return;
+    }
+    if (store.group().hasLeftBehind(stamp.group())) {
+      return;
+    }
+    boolean hides = mayHaveForked(stamp);
+    if (hides) {
+      store.hide();
+      long known = stamp.incarnationOf(host.name());
+      if (isAlone() || (known > LEFT && known != lastVoter)) {
+        view.noteRanApart(store.group());
+      }
     }
     // No change is agreed without a lone member, so one that it is told of is one that it forgot.
     boolean forgot = isAlone() && stamp.group().generation() > store.group().generation();
@@ -134,13 +157,29 @@ final class Standing {
     store.learnIncarnations(stamp.incarnations());
     if (stamp.incarnationOf(host.name()) == NEWCOMER
         && !store.group().includes(host.name())
-        && store.damage().beganEmpty()) {
+        && store.damage().beganEmpty()
+        && !store.damage().isFormer()) {
       store.healed();
     }
-    if (forgot || reduced || stamp().incarnationOf(host.name()) > incarnation) {
+    if (hides || forgot || reduced || stamp().incarnationOf(host.name()) > incarnation) {
       reincarnate();
       groupConfirmed = reduced && store.group().beginsRecovery();
     }
+  }
+
+  /** A former group can only have run in incarnations that the later one has never heard of. */
+  private boolean mayHaveForked(Stamp later) {
+    if (!later.group().hasLeftBehind(store.group())
+        || !store.group().includes(host.name())
+        || !holdsAnything()) {
+      return false;
+    }
+    Map<String, Long> known = new TreeMap<>(store.incarnations());
+    known.put(host.name(), lastVoter);
+    return isAlone()
+        || store.group().everyone().stream()
+            .map(Member::name)
+            .anyMatch(node -> later.incarnationOf(node) != known.getOrDefault(node, LEFT));
   }
 
   /**
@@ -194,7 +233,11 @@ final class Standing {
     return heard.recoveries() > store.group().recoveries()
         && (stamp.voting() || !heard.beginsRecovery())
         && heard.includes(host.name())
-        && (store.chain().mark().t() > 0 || !store.refs().snapshot().isEmpty());
+        && holdsAnything();
+  }
+
+  private boolean holdsAnything() {
+    return store.chain().mark().t() > 0 || !store.refs().snapshot().isEmpty();
   }
 
   private boolean isAlone() {
@@ -210,6 +253,19 @@ final class Standing {
           .forEach((name, ref) -> store.put(name, store.refs().get(name).promise(ref.promised())));
       rule.hear(report);
       groupConfirmed |= report.stamp().voting();
+      if (store.damage().isFormer()) {
+        settleHiddenJournal(report.stamp());
+      }
+    }
+  }
+
+  private void settleHiddenJournal(Stamp heard) {
+    if (heard.voting() && heard.group().generation() == generation) {
+      store.beginAfresh();
+    } else if (store.group().beginsRecovery() && rule.findsNoWitness(store.group())) {
+      LOG.warn(
+          "{} offers a log from before a change, since no member has a later one", host.name());
+      store.showAgain();
     }
   }
 
@@ -245,7 +301,7 @@ final class Standing {
     if (joinsAt == generation) {
       rule.welcome(host.name());
     }
-    if (mayHaveGrown() || !rule.isMet(store, waived)) {
+    if (store.damage().isFormer() || mayHaveGrown() || !rule.isMet(store, waived)) {
       explainWait();
       return;
     }
@@ -257,6 +313,7 @@ final class Standing {
     boolean wasVoting = recovered;
     recovered = true;
     ruleMet = true;
+    lastVoter = incarnation;
     store.healed();
     Group group = store.group();
     if (group.beginsRecovery() && !group.isChanging()) {
@@ -281,10 +338,14 @@ final class Standing {
     if (rule.isBlank()) {
       return RestartRule.WHY_BLANK;
     }
+    if (store.damage().isFormer()) {
+      return RestartRule.WHY_FORMER;
+    }
     List<String> emptied = rule.emptied(store.group());
     return emptied.isEmpty()
         ? "it is catching up, from t = " + store.chain().mark().t()
-        : emptied + " began on empty folders, and may have held more. Are their disks mounted?";
+        : emptied
+            + " began on empty or old folders, and may have held more. Are their disks mounted?";
   }
 
   private boolean isCatchingUp() {

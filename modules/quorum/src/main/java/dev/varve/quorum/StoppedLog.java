@@ -16,7 +16,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -52,6 +54,7 @@ public final class StoppedLog implements LogTail, RefReader {
   }
 
   private final Map<String, Member> members = new TreeMap<>();
+  private final Set<String> former = new TreeSet<>();
   private final Group group;
   private final Member longest;
 
@@ -68,6 +71,15 @@ public final class StoppedLog implements LogTail, RefReader {
     members
         .entrySet()
         .removeIf(m -> !group.includes(m.getKey()) || m.getValue().held.files().isEmpty());
+    members.forEach((name, member) -> {
+      if (member.held.damage().isFormer() || group.hasLeftBehind(member.held.state().group())) {
+        former.add(name);
+      }
+    });
+    // A former group's log may outrank the true one, and is of use only if no other is left.
+    if (former.size() < members.size()) {
+      members.keySet().removeAll(former);
+    }
     longest =
         members.values().stream()
             .max(Comparator.comparing(member -> member.chain().mark(), Mark.ORDER))
@@ -81,6 +93,9 @@ public final class StoppedLog implements LogTail, RefReader {
   /** Says what a member is known to have lost. */
   public List<String> lost(String name) {
     Member member = members.get(name);
+    if (former.contains(name)) {
+      return member == null ? List.of() : List.of(Damage.FORMER);
+    }
     return member == null
         ? Damage.EMPTY.parts()
         : member.held.damage().missing(member.chain().mark());

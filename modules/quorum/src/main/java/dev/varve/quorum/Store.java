@@ -16,8 +16,8 @@ import java.util.function.Predicate;
 
 /** An acceptor's lasting state. Each change shows at once, and is durable a sync later. */
 final class Store {
-  /** Keeps clear of any epoch that only a node that was given up had heard of. */
-  private static final long EPOCHS_SKIPPED_ON_RECOVERY = 1000;
+  /** Keeps clear of epochs and ballots that only a lost node or a former group had heard of. */
+  private static final long ROUNDS_SKIPPED = 1000;
 
   private static final int TICKS_UNTIL_QUIET = 3;
   private static final int TICKS_BETWEEN_CHECKS = 4;
@@ -124,7 +124,7 @@ final class Store {
   void adopt(Group heard) {
     if (heard.generation() > group.generation()) {
       if (heard.recoveries() > group.recoveries()) {
-        promised += EPOCHS_SKIPPED_ON_RECOVERY;
+        promised += ROUNDS_SKIPPED;
         // A trim that waits for transactions would take those that get their numbers.
         trimmedT = chain.base().t();
       }
@@ -167,6 +167,9 @@ final class Store {
   }
 
   void trim(long t) {
+    if (damage.isFormer()) {
+      return;
+    }
     boolean further = t > trimmedT;
     trimmedT = Math.max(trimmedT, t);
     if (chain.trim(trimmedT) || further) {
@@ -206,6 +209,40 @@ final class Store {
   void forgot() {
     damage = damage.with(Damage.PROMISES);
     saveState();
+  }
+
+  /** Marks the journal as a former group's, and fences that group's writer. */
+  void hide() {
+    damage = damage.with(Damage.FORMER);
+    promised += ROUNDS_SKIPPED;
+    saveState();
+  }
+
+  void showAgain() {
+    damage = damage.without(Damage.FORMER);
+    saveState();
+  }
+
+  /**
+   * Sets a hidden journal aside. What stays is a member that has voted for nothing yet, and refuses
+   * the former group's late calls.
+   */
+  void beginAfresh() {
+    Map<String, Register> promises = refs.snapshot();
+    promises.replaceAll((_, ref) ->
+        Register.EMPTY.promise(new Registers.Ballot(ref.promised().round() + ROUNDS_SKIPPED, 0)));
+    journal.setAside(
+        "its log, which ends at t = %d, is from before a change of the group. It is kept as *.given-up"
+            .formatted(chain.mark().t()),
+        new Entry.State(
+            database,
+            group,
+            incarnations,
+            promised,
+            Mark.ORIGIN,
+            0,
+            promises,
+            damage.forgottenVotes()));
   }
 
   void healed() {

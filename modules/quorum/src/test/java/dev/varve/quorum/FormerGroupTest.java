@@ -4,20 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Disk;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimDisk;
+import dev.varve.simhost.SimHost;
 import dev.varve.storage.LogWriter;
 import dev.varve.storage.access.AccessList;
+import dev.varve.storage.tail.Group;
+import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailClient;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All of a former group, a minority of the present one, come back on disks from before it grew. */
 class FormerGroupTest {
@@ -161,9 +167,6 @@ class FormerGroupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "L42: the epochs and ballots of a former group are copied over the true ones",
-      withExceptions = AssertionError.class)
   void whatTheyDidWithClientsAsOldAsThemselvesOutranksNothing() {
     for (int founders = 1; founders <= 3; founders++) {
       runBesideOldClients(founders, 1);
@@ -189,5 +192,146 @@ class FormerGroupTest {
     assertThat(rig.cluster.nodes()).allMatch(node -> rig.votes(node.name()));
     assertThat(rig.writer("c").start().t()).isEqualTo(5);
     assertThat(Rig.text(rig.await(rig.admin().refs().read("r")))).isEqualTo("1:true");
+  }
+
+  /** Returns the client of a former group that has taken transactions 3 to 9 of its own. */
+  private static QuorumClient fork(Grown grown) {
+    Rig rig = grown.rig;
+    rig.await(rig.admin().refs().compareAndSet("r", 0, Rig.bytes("true")));
+    rig.write(grown.writer, 3, 5);
+    grown.later.forEach(name -> rig.host(name).powerLoss());
+    grown.putBack(_ -> true);
+    var old =
+        new QuorumClient(
+            rig.world.host("old", Role.ADMIN), rig.fileOf(grown.old.size()), Rig.SMALL);
+    rig.await(old.refs().compareAndSet("r", 0, Rig.bytes("forked")));
+    LogWriter writer = rig.await(old.log().acquire("old", true));
+    LongStream.rangeClosed(3, 9).forEach(t -> rig.await(writer.append(Rig.batch(t, "forked"))));
+    rig.await(old.log().trim(4));
+    return old;
+  }
+
+  private static List<String> givenUp(Rig rig, String name) {
+    return rig.world.disk(name).copy().files().entrySet().stream()
+        .filter(file -> file.getKey().endsWith(".given-up"))
+        .map(file -> new String(file.getValue(), StandardCharsets.ISO_8859_1))
+        .toList();
+  }
+
+  @Test
+  void neitherLogIsLostWhenPowerFailsAtAnyStepOfTheirMeeting() {
+    String last = new String(Rig.frame(9, 9, "forked").bytes(), StandardCharsets.ISO_8859_1);
+    boolean over = false;
+    for (int steps = 0; !over; steps += 5) {
+      Grown grown = Grown.from(1, 1);
+      Rig rig = grown.rig;
+      fork(grown);
+      grown.later.forEach(rig::start);
+      long cutAt = rig.world.steps() + steps;
+      rig.world.runUntil(() -> rig.world.steps() >= cutAt);
+      over = steps > 400 && !givenUp(rig, "s1").isEmpty();
+      rig.cluster.nodes().forEach(node -> rig.host(node.name()).powerLoss());
+      rig.start("s1", rig.fileOf(1));
+      rig.run(500);
+      grown.later.forEach(rig::start);
+      rig.run(3000);
+      assertThat(rig.cluster.nodes()).allMatch(node -> rig.votes(node.name()));
+      assertThat(rig.writer("c").start().t()).isEqualTo(5);
+      assertThat(rig.read(0)).hasSize(5).containsOnly("x");
+      assertThat(givenUp(rig, "s1")).anyMatch(file -> file.contains(last));
+    }
+  }
+
+  @Test
+  void theirClientDoesNotOverwriteARefThatHasTheVersionOfItsOwn() {
+    Grown grown = Grown.from(1, 1);
+    Rig rig = grown.rig;
+    QuorumClient old = fork(grown);
+    grown.later.forEach(rig::start);
+    rig.run(3000);
+    assertThat(rig.await(old.refs().compareAndSet("r", 1, Rig.bytes("forked")))).isFalse();
+    assertThat(Rig.text(rig.await(old.refs().read("r")))).isEqualTo("1:true");
+    assertThat(rig.await(old.refs().compareAndSet("r", 1, Rig.bytes("next")))).isTrue();
+  }
+
+  @Test
+  void theirWriterStaysAwayFromTheLaterMembers() {
+    Grown grown = Grown.from(1, 1);
+    Rig rig = grown.rig;
+    LogWriter present = rig.writer("b");
+    rig.write(present, 3, 5);
+    Group group = rig.await(rig.admin().steadyGroup());
+    rig.world.network().partition(List.of("s1"), List.of("s2", "s3", "b"));
+    grown.putBack(_ -> true);
+    SimHost host = rig.world.host("old", Role.ADMIN);
+    LogWriter old =
+        rig.await(new QuorumClient(host, rig.fileOf(1), Rig.SMALL).log().acquire("old", true));
+    assertThat(old.epoch()).isEqualTo(present.epoch());
+    GroupView.of(host, rig.cluster).learn(group);
+    assertThat(rig.failure(old.append(Rig.batch(3, "forked")))).isNull();
+    rig.run(100);
+    rig.host("s1").kill();
+    assertThat(rig.failure(old.append(Rig.batch(4, "nowhere")))).isNotNull();
+  }
+
+  @Test
+  void theStoppedDisksGiveThePresentGroupsLog() throws IOException {
+    Grown grown = Grown.from(1, 1);
+    Rig rig = grown.rig;
+    fork(grown);
+    Map<String, Disk> disks = new TreeMap<>();
+    rig.cluster.nodes().forEach(node -> disks.put(node.name(), rig.world.host(node).disk()));
+    StoppedLog log = new StoppedLog(rig.cluster, disks);
+    assertThat(log.lastT()).isEqualTo(5);
+    assertThat(Rig.text(log.peek("r").join())).isEqualTo("1:true");
+  }
+
+  /** Returns a group of three that was one of four while s3 was down. */
+  private static Rig missAChange() {
+    Rig rig = Rig.of(4);
+    LogWriter writer = rig.writer("a");
+    rig.write(writer, 1, 2);
+    rig.run(500);
+    rig.host("s3").kill();
+    rig.await(rig.admin().changeGroup(rig.members("s1", "s2", "s3")));
+    rig.write(writer, 3, 5);
+    rig.host("a").kill();
+    return rig;
+  }
+
+  @Test
+  void aMemberThatMerelyMissedAChangeKeepsItsJournal() {
+    Rig rig = missAChange();
+    rig.start("s3");
+    rig.run(500);
+    assertThat(rig.votes("s3")).isTrue();
+    assertThat(givenUp(rig, "s3")).isEmpty();
+  }
+
+  @Test
+  void oneThatCannotTellIsNoLostDisk() {
+    Rig rig = missAChange();
+    rig.startEmpty("s2");
+    rig.run(500);
+    rig.start("s3");
+    rig.run(3000);
+    assertThat(givenUp(rig, "s3")).isNotEmpty();
+    assertThat(List.of("s1", "s2", "s3")).allMatch(rig::votes);
+    assertThat(rig.writer("b").start().t()).isEqualTo(5);
+  }
+
+  @Test
+  void itsJournalIsKeptForARecoveryIfAllTheOthersAreLost() {
+    Rig rig = missAChange();
+    List.of("s1", "s2").forEach(rig::startEmpty);
+    rig.run(500);
+    rig.host("s4").kill();
+    rig.start("s3");
+    rig.run(3000);
+    assertThat(List.of("s1", "s2", "s3")).noneMatch(rig::votes);
+    assertThat(givenUp(rig, "s3")).isEmpty();
+    rig.await(rig.admin().recoverWithout("s1"));
+    rig.run(3000);
+    assertThat(rig.writer("b").start().t()).isGreaterThanOrEqualTo(2);
   }
 }

@@ -60,6 +60,13 @@ public final class Era {
     }
   }
 
+  /** Ends this era for one host, which may hold what a former log group told it. */
+  public void startAfresh() {
+    if (number >= 0) {
+      next.complete(new Era(number));
+    }
+  }
+
   public boolean hasPassed() {
     return next.isDone();
   }

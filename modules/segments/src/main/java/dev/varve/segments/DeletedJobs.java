@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * Forgetting one is safe: readers then ask every keeper, and the indexer deletes it again.
  *
  * <pre>
- * file = magic:i32 version:u8 database:uuid jobs [era doubted keepers] crc32c:i32
+ * file = magic:i32 version:u8 database:uuid jobs [era doubted keepers [generation:i64]] crc32c:i32
  * </pre>
  *
  * <p>The file also marks the directory as one database's, so that a node started on another's
@@ -50,10 +50,11 @@ final class DeletedJobs {
   private final UUID database;
   private final LinkedHashSet<SegmentId.Job> jobs = new LinkedHashSet<>();
 
-  /** Those that were deleted in an earlier era, and that the recovered catalog may list. */
+  /** Those that were deleted in an earlier era or generation, and that the catalog may list. */
   private final Set<SegmentId.Job> doubted = new LinkedHashSet<>();
 
   private long era;
+  private long generation;
   private RefReader.Ref keepers = RefReader.Ref.ABSENT;
 
   DeletedJobs(Disk disk, UUID database) {
@@ -81,12 +82,20 @@ final class DeletedJobs {
     return era;
   }
 
-  /** Doubts every deletion so far if an era is new. Tells whether it was. */
-  synchronized boolean enter(long begun) {
-    if (begun <= era) {
+  synchronized boolean isNews(long heardEra, long heardGeneration) {
+    return heardEra > era || heardGeneration > generation;
+  }
+
+  /**
+   * Doubts every deletion so far if the log group's era or generation is new, and tells whether it
+   * was. In an earlier generation, the deletion may have been a former group's.
+   */
+  synchronized boolean enter(long heardEra, long heardGeneration) {
+    if (!isNews(heardEra, heardGeneration)) {
       return false;
     }
-    era = begun;
+    era = Math.max(era, heardEra);
+    generation = Math.max(generation, heardGeneration);
     doubted.addAll(jobs);
     return true;
   }
@@ -136,11 +145,12 @@ final class DeletedJobs {
     }
     addAll(content.jobs);
     if (in.remaining() > 0) {
-      restore(SETTING.read(in));
+      restore(SETTING.read(in), in.remaining() > 0 ? in.readLong() : 0);
     }
   }
 
-  private synchronized void restore(Setting setting) {
+  private synchronized void restore(Setting setting, long savedGeneration) {
+    generation = savedGeneration;
     era = setting.era;
     doubted.addAll(setting.doubted);
     keepers = new RefReader.Ref(setting.keepersVersion, setting.keepers);
@@ -180,6 +190,7 @@ final class DeletedJobs {
       CONTENT.write(out, new Content(database, List.copyOf(jobs)));
       SETTING.write(
           out, new Setting(era, List.copyOf(doubted), keepers.version(), keepers.bytes()));
+      out.writeLong(generation);
     }
     try {
       disk.replace(PATH, out.writeInt(crc(out.buffer(), out.size())).toArray());

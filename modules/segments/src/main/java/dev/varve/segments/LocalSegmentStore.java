@@ -249,19 +249,19 @@ final class LocalSegmentStore implements AutoCloseable {
     return deleted.era();
   }
 
-  CompletableFuture<Unit> enter(long era) {
-    if (era <= era()) {
+  CompletableFuture<Unit> enter(long era, long generation) {
+    if (!deleted.isNews(era, generation)) {
       return Unit.done();
     }
     return onLoop(() -> {
-      if (deleted.enter(era)) {
+      if (deleted.enter(era, generation)) {
         deleted.save();
       }
       return Unit.UNIT;
     });
   }
 
-  /** Tells whether a segment was deleted only before a recovery, which may have brought it back. */
+  /** Tells whether a segment was deleted only before a recovery or a change of the log group. */
   boolean doubts(SegmentId id) {
     return deleted.isDoubted(id.job());
   }

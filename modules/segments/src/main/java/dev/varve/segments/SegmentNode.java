@@ -203,9 +203,9 @@ public final class SegmentNode implements AutoCloseable {
     return lists.read(held, seenVersion).thenCompose(this::adopt);
   }
 
-  /** Takes in the era that the log group's replies have shown. */
+  /** Takes in the era and the generation that the log group's replies have shown. */
   private CompletableFuture<Unit> followEra() {
-    return localStore.enter(Group.eraAfter(refs.recoveries()));
+    return localStore.enter(Group.eraAfter(refs.recoveries()), refs.generation());
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.segment.Keepers;
+import dev.varve.storage.segment.SegmentProtocol;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,22 @@ class LostListTest {
     List.of("n3", "n4", "n5").forEach(name -> w.admin.add(name, SegmentWorld.address(name)));
     settle();
 
+    w.checkPlacement();
+  }
+
+  @Test
+  void aDeletionThatAFormerLogGroupMadeDoesNotSpread() {
+    List.of("s1", "s2").forEach(name -> w.hosts.get(name).kill());
+    var jobs = new SegmentProtocol.Jobs(List.of(ids.get(1).job()));
+    w.world.await(
+        w.indexer
+            .network()
+            .call(SegmentWorld.address("s0"), SegmentProtocol.DELETE, jobs, Duration.ofSeconds(5)));
+    w.refs.changeGroup();
+    restartKeepers();
+    settle();
+
+    w.check(w.client, ids.get(1));
     w.checkPlacement();
   }
 }

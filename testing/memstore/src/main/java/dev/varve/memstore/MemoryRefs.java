@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Refs in a map. */
 public final class MemoryRefs implements Refs {
+  private volatile long generation;
   private final Map<String, Ref> refs = new HashMap<>();
 
   @Override
@@ -32,5 +33,14 @@ public final class MemoryRefs implements Refs {
       refs.put(name, new Ref(expectedVersion + 1, bytes.clone()));
     }
     return CompletableFuture.completedFuture(current);
+  }
+
+  @Override
+  public long generation() {
+    return generation;
+  }
+
+  public void changeGroup() {
+    generation = 2;
   }
 }

@@ -2,11 +2,18 @@ package dev.varve.sim;
 
 import dev.varve.audit.CommitCheck;
 import dev.varve.audit.RedundancyCheck;
+import dev.varve.model.TxRequest;
+import dev.varve.peer.Peer;
+import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
 import dev.varve.segments.KeeperAdmin;
 import dev.varve.simhost.SimDisk;
+import dev.varve.simhost.SimHost;
+import dev.varve.simhost.SimNetwork;
 import dev.varve.storage.tail.Group;
+import dev.varve.storage.tail.TailProtocol;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,16 +21,19 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One seed of a cluster that grows under load. Its first members then come back on disks from an
- * earlier membership, and an operator stops whatever {@code can-lose} allows beside a sick disk or
- * a cut link.
+ * One seed of a cluster that grows under load. A minority then comes back on disks from an earlier
+ * membership, and an operator stops whatever {@code can-lose} allows beside a sick disk or a cut
+ * link.
  */
 public final class GrowthSimulation implements LongFunction<Outcome> {
   private static final Logger LOG = LoggerFactory.getLogger(GrowthSimulation.class);
@@ -51,31 +61,23 @@ public final class GrowthSimulation implements LongFunction<Outcome> {
         random -> Setup.growing(Chance.among(random, 1, 1, 2, 2, 3)),
         trial -> {
           trial.startLoad();
-          putBack(trial, grow(trial));
+          goBack(trial, grow(trial));
           takeAway(trial, Chance.among(trial.rig.world.random(), List.of(Ailment.values())));
         });
   }
 
-  /** Makes the founders a minority, and returns their disks from some step of the way. */
-  private static Map<String, Copy> grow(Trial trial) {
+  /** Makes the founders a minority. Returns all storage before each step, and in mid-change. */
+  private static List<Map<String, Copy>> grow(Trial trial) {
     Rig rig = trial.rig;
     RandomGenerator random = rig.world.random();
     Cluster cluster = rig.setup.cluster();
-    List<Cluster.Node> founders = cluster.nodes().stream().filter(Cluster.Node::log).toList();
     List<Cluster.Node> unlisted = new ArrayList<>(cluster.nodes(Role.STORAGE));
-    unlisted.removeAll(founders);
+    unlisted.removeIf(Cluster.Node::log);
     KeeperAdmin keepers = new KeeperAdmin(rig.admin, cluster, rig.quorum.refs());
-    Map<String, Copy> copies = new TreeMap<>();
+    List<Map<String, Copy>> steps = new ArrayList<>();
     while (!unlisted.isEmpty()) {
       rig.world.runFor(Chance.upTo(random, 500));
-      if (copies.isEmpty() || random.nextInt(8) == 0) {
-        Cluster file =
-            new Cluster(
-                cluster.database(),
-                cluster.nodes().stream().filter(node -> !unlisted.contains(node)).toList());
-        founders.forEach(
-            node -> copies.put(node.name(), new Copy(rig.world.disk(node.name()).copy(), file)));
-      }
+      steps.add(copyAllBut(rig, unlisted));
       boolean joinsLog = unlisted.size() > Setup.LATER_KEEPERS;
       Cluster.Node node = unlisted.removeFirst();
       Group.Member member = new Group.Member(node.name(), node.address());
@@ -84,17 +86,135 @@ public final class GrowthSimulation implements LongFunction<Outcome> {
         keepers.add(node.name(), node.address());
       }
       if (joinsLog) {
-        rig.world.await(rig.quorum.exchangeMembers(null, member));
+        CompletableFuture<Group> change = rig.quorum.exchangeMembers(null, member);
+        rig.world.runUntil(() -> change.isDone() || rig.figure(node.name(), "log_member") == 1);
+        steps.add(copyAllBut(rig, unlisted));
+        rig.world.await(change);
       }
     }
     trial.recovery.demand();
+    return steps;
+  }
+
+  private static Map<String, Copy> copyAllBut(Rig rig, List<Cluster.Node> unlisted) {
+    Cluster cluster = rig.setup.cluster();
+    Cluster file =
+        new Cluster(
+            cluster.database(),
+            cluster.nodes().stream().filter(node -> !unlisted.contains(node)).toList());
+    Map<String, Copy> copies = new TreeMap<>();
+    file.nodes(Role.STORAGE)
+        .forEach(
+            node -> copies.put(node.name(), new Copy(rig.world.disk(node.name()).copy(), file)));
     return copies;
+  }
+
+  private static void goBack(Trial trial, List<Map<String, Copy>> steps) {
+    Rig rig = trial.rig;
+    RandomGenerator random = rig.world.random();
+    rig.world.runFor(Chance.upTo(random, 1000));
+    switch (random.nextInt(6)) {
+      case 0, 1 -> putBack(trial, founders(rig, steps.getFirst()));
+      case 2 -> putBack(trial, founders(rig, Chance.among(random, steps)));
+      case 3 -> putBack(trial, anyMinority(rig, steps));
+      default -> runApart(trial, founders(rig, steps.getFirst()));
+    }
+  }
+
+  private static Map<String, Copy> founders(Rig rig, Map<String, Copy> step) {
+    Map<String, Copy> copies = new TreeMap<>(step);
+    copies.keySet().removeIf(name -> !rig.setup.cluster().node(name).log());
+    return copies;
+  }
+
+  /** Each is from a step of its own. Only one keeper may lose segments, so the rest lose logs. */
+  private static Map<String, Copy> anyMinority(Rig rig, List<Map<String, Copy>> steps) {
+    RandomGenerator random = rig.world.random();
+    rig.referee.count("old disks of several memberships");
+    List<String> members = new ArrayList<>(steps.getLast().keySet());
+    Collections.shuffle(members, random);
+    Map<String, Copy> copies = new TreeMap<>();
+    for (String name : members.subList(0, members.size() / 2)) {
+      Copy old =
+          Chance.among(
+              random, steps.stream().flatMap(step -> Stream.ofNullable(step.get(name))).toList());
+      Map<String, byte[]> files = new TreeMap<>(old.disk.files());
+      if (!copies.isEmpty()) {
+        files.keySet().removeIf(path -> !path.startsWith("log/"));
+        Map<String, byte[]> present = new TreeMap<>(rig.world.disk(name).copy().files());
+        present.keySet().removeIf(path -> path.startsWith("log/"));
+        files.putAll(present);
+      }
+      copies.put(name, new Copy(new SimDisk.Image(files), old.file));
+    }
+    return copies;
+  }
+
+  /**
+   * The founders run with a transactor, an indexer and a peer as old as themselves, which write,
+   * merge and delete. They may lose power again while they learn better.
+   */
+  private static void runApart(Trial trial, Map<String, Copy> copies) {
+    Rig rig = trial.rig;
+    RandomGenerator random = rig.world.random();
+    LOG.info("{} run from old images", copies.keySet());
+    Cluster file = copies.values().iterator().next().file;
+    List<String> clients = List.of("t1", "i1");
+    Set<String> apart = new TreeSet<>(copies.keySet());
+    apart.addAll(clients);
+    SimHost caller = rig.world.host("old-peer", Role.PEER);
+    apart.add(caller.name());
+    List<String> storage = trial.operator.storage();
+    Predicate<SimNetwork.Message> crosses = m -> apart.contains(m.from()) != apart.contains(m.to());
+    clients.forEach(rig::powerLoss);
+    (random.nextBoolean() ? copies.keySet() : storage).forEach(rig::powerLoss);
+    rig.ledger.disown(apart);
+    try (var _ = rig.world.network().drop(crosses)) {
+      rig.world.runFor(Duration.ofMillis(100));
+      copies.forEach((name, copy) -> rig.world.disk(name).restore(copy.disk));
+      Stream.concat(copies.keySet().stream(), clients.stream()).forEach(n -> rig.start(n, file));
+      rig.world.await(
+          rig.spawn(
+              caller,
+              () -> {
+                Peer peer = Peer.start(caller, file, rig.setup.peer());
+                for (int writes = Chance.among(random, 0, 3, 60); writes > 0; writes--) {
+                  peer.transact(TxRequest.of(Claims.setReserve(0, -writes)));
+                  caller.await(caller.delay(Duration.ofMillis(50)));
+                }
+              }));
+      rig.referee.count("former group ran");
+      rig.world.runFor(Chance.upTo(random, 8000));
+      caller.kill();
+      clients.forEach(name -> rig.host(name).kill());
+    }
+    storage.stream().filter(name -> !rig.host(name).alive()).forEach(rig::start);
+    for (int cuts = random.nextInt(4); cuts > 0; cuts--) {
+      rig.world.runFor(Chance.upTo(random, 300));
+      String name = Chance.among(random, List.copyOf(copies.keySet()));
+      rig.powerLoss(name);
+      rig.start(name, file);
+    }
+    trial.recovery.await(
+        "the founders to hear of the present group",
+        () -> copies.keySet().stream().allMatch(name -> generationOn(rig, name) > 0));
+    rig.ledger.disown(Set.of());
+    clients.forEach(rig::start);
+    trial.recovery.demand();
+  }
+
+  private static long generationOn(Rig rig, String name) {
+    Address address = rig.setup.cluster().node(name).address();
+    TailProtocol.Peek any = new TailProtocol.Peek("");
+    return rig.world
+        .await(rig.admin.network().call(address, TailProtocol.PEEK, any, Duration.ofSeconds(1)))
+        .group()
+        .generation();
   }
 
   private static void putBack(Trial trial, Map<String, Copy> copies) {
     Rig rig = trial.rig;
     RandomGenerator random = rig.world.random();
-    rig.world.runFor(Chance.upTo(random, 1000));
     List<String> others =
         trial.operator.storage().stream().filter(name -> !copies.containsKey(name)).toList();
     boolean othersRun = random.nextBoolean();

@@ -49,6 +49,7 @@ final class Ledger {
   private final Map<String, Map<Long, Frame>> proposed = new HashMap<>();
   private final NavigableMap<Long, Frame> frames = new TreeMap<>();
   private final Map<Long, Long> settledAfter = new HashMap<>();
+  private Set<String> disowned = Set.of();
   private long unbrokenT;
   private long shownT;
   private long proposedT;
@@ -88,6 +89,11 @@ final class Ledger {
     return frames.get(t);
   }
 
+  /** Names the processes of a former group that runs by itself. What they say is no history. */
+  void disown(Set<String> names) {
+    disowned = names;
+  }
+
   int epochs() {
     return claimOfEpoch.size();
   }
@@ -121,7 +127,7 @@ final class Ledger {
   }
 
   private void appended(SimNetwork.Message message, Object append, @Nullable Object reply) {
-    if (reply != null) {
+    if (reply != null || disowned.contains(message.from())) {
       return;
     }
     Object claim = Parts.get(append, "beat.claim", Object.class);
@@ -138,6 +144,9 @@ final class Ledger {
 
   private void answered(SimNetwork.Message message, Object request, @Nullable Object reply) {
     String by = message.from();
+    if (disowned.contains(by)) {
+      return;
+    }
     switch (reply) {
       case null -> {}
       case Position position -> shown(position, by);

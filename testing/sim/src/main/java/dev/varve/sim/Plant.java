@@ -21,6 +21,8 @@ public enum Plant {
   WRITING_TO_A_FORMER_GROUP,
   /** Nobody asks that of a group of two or more. */
   GUARDING_ONLY_A_LONE_MEMBER,
+  /** A member of a former group that ran by itself brings its journal into the present one. */
+  KEEPING_A_FORMER_JOURNAL,
   /** The check behind can-lose takes any answer for proof of a disk. */
   BELIEVING_A_HUNG_MEMBER,
   /** The keepers are never told of the zones. */
@@ -72,6 +74,8 @@ public enum Plant {
                               MethodTypeDesc.ofDescriptor("()Z"))
                           .i2l()
                           .lmul()));
+      case KEEPING_A_FORMER_JOURNAL ->
+          List.of(new Patch("dev.varve.quorum.Standing", "Store.hide", (code, _) -> code.pop()));
       case BELIEVING_A_HUNG_MEMBER ->
           List.of(
               new Patch(

@@ -18,13 +18,21 @@ class GrowingClusterTest {
     assertThat(outcomes).filteredOn(outcome -> outcome.broken() != null).isEmpty();
     assertThat(outcomes.stream().flatMap(outcome -> outcome.coverage().keySet().stream()))
         .contains(
-            "old disks", "old disks and files", "hung disk", "full disk", "cut link", "taken away");
+            "old disks",
+            "old disks of several memberships",
+            "former group ran",
+            "old disks and files",
+            "hung disk",
+            "full disk",
+            "cut link",
+            "taken away");
   }
 
   @ParameterizedTest
   @CsvSource({
     "WRITING_TO_A_FORMER_GROUP,false",
     "GUARDING_ONLY_A_LONE_MEMBER,false",
+    "KEEPING_A_FORMER_JOURNAL,false",
     "BELIEVING_A_HUNG_MEMBER,true"
   })
   void isCaught(Plant plant, boolean onlyStalls) {

@@ -254,7 +254,8 @@ public class RunNode implements Callable<Integer> {
         start();
         era = era.next().join();
         log()
-            .info("The log has been recovered, so this node drops what it holds and starts afresh");
+            .info(
+                "Some of the log may have been given up, so this node drops what it holds and starts afresh");
         closeParts();
       }
     } finally {

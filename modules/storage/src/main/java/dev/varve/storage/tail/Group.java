@@ -52,6 +52,17 @@ public record Group(long generation, List<Member> members, List<Member> next) {
     return generation >>> 32;
   }
 
+  /**
+   * Tells whether a change of members has begun and ended since an earlier group, with no recovery
+   * between. This one then took over all that was committed, and has had no vote from a member that
+   * is still in the earlier.
+   */
+  public boolean hasLeftBehind(Group earlier) {
+    long steadyAt = generation - (isChanging() ? 1 : 0);
+    long earlierSteadyAt = earlier.generation + (earlier.isChanging() ? 1 : 0);
+    return recoveries() == earlier.recoveries() && steadyAt >= earlierSteadyAt + 2;
+  }
+
   /** Returns the number of the {@link dev.varve.runtime.Era} that the last recovery began. */
   public long era() {
     return eraAfter(recoveries());

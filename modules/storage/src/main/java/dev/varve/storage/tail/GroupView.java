@@ -1,5 +1,7 @@
 package dev.varve.storage.tail;
 
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -12,17 +14,25 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** The newest group that a node has heard of. Every reply names its sender's. Thread-safe. */
 public final class GroupView {
   private static final Duration INQUIRY_PACE = Duration.ofSeconds(1);
   private static final Duration INQUIRY_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(1);
 
   private final Host host;
   private final Cluster cluster;
   private final AtomicReference<Group> group;
 
   private final AtomicLong nextInquiryNs;
+
+  /** The last group whose word this node has taken. */
+  private volatile @Nullable Group believed;
+
+  private volatile CompletableFuture<Unit> beliefChecked = Unit.done();
+  private volatile long ranApartIn = -1;
 
   private GroupView(Host host, Cluster cluster) {
     this.host = host;
@@ -54,13 +64,59 @@ public final class GroupView {
   }
 
   public void learn(Group heard) {
+    checkBelief(heard);
     group.updateAndGet(known -> heard.generation() > known.generation() ? heard : known);
     host.network().era().hear(heard.era());
   }
 
-  /** Throws unless what the group has just said belongs with what this node holds. */
+  /** Notes that this node has taken a group's word for some of the log or a ref. */
+  void believe(Group source) {
+    believed = source;
+  }
+
+  /** A node that has believed a former group holds what the log never had, and starts afresh. */
+  private void checkBelief(Group heard) {
+    Group earlier = believed;
+    if (earlier == null || !heard.hasLeftBehind(earlier)) {
+      return;
+    }
+    CompletableFuture<Unit> checked = new CompletableFuture<>();
+    beliefChecked = checked;
+    believed = null;
+    for (Group.Member member : earlier.everyone()) {
+      host.network()
+          .call(address(member), TailProtocol.RAN_APART, earlier.generation(), INQUIRY_TIMEOUT)
+          .whenComplete((ranApart, failure) -> {
+            if (Boolean.TRUE.equals(ranApart)) {
+              host.network().era().startAfresh();
+            }
+            if (failure == null || TailProtocol.RAN_APART.isNotServed(failure)) {
+              checked.complete(Unit.UNIT);
+            }
+          });
+    }
+    host.schedule(CHECK_TIMEOUT, () -> checked.complete(Unit.UNIT));
+  }
+
+  /** Notes that this node has been a member of a group whose generation had already passed. */
+  public void noteRanApart(Group former) {
+    ranApartIn = former.generation();
+  }
+
+  public boolean ranApart(long generation) {
+    return ranApartIn == generation;
+  }
+
+  /** Throws unless what the group has just said belongs with what this node holds. May block. */
   public void requireSameEra() {
+    CompletableFuture<Unit> checked = beliefChecked;
+    if (!checked.isDone()) {
+      host.await(checked);
+    }
     host.network().era().require(group().era(), "the log group");
+    if (host.network().era().hasPassed()) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, host.network().era().closed(host.name()));
+    }
   }
 
   /** Asks the transactors and indexers, in case every storage node known here has been replaced. */

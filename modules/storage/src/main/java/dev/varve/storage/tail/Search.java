@@ -88,6 +88,8 @@ final class Search<Q, R extends Answer> {
         failures.add(member.name() + ": it is not a member");
       } else if (answer != null && isAcrossARecovery(answer)) {
         failures.add(member.name() + ": it or this node has missed a recovery");
+      } else if (answer != null && isOfFormerGroup(answer)) {
+        failures.add(member.name() + ": it has missed a change of the group");
       } else if (answer != null) {
         if (answers.isEmpty()) {
           favourite.set(member);
@@ -103,6 +105,7 @@ final class Search<Q, R extends Answer> {
         && answer != null
         && answer.suffices()
         && answer.group().generation() == view.group().generation()) {
+      view.believe(answer.group());
       finish();
     }
     if (result.isDone()) {
@@ -125,6 +128,10 @@ final class Search<Q, R extends Answer> {
         || !host.network().era().admits(answer.group().era());
   }
 
+  private boolean isOfFormerGroup(Answer answer) {
+    return view.group().hasLeftBehind(answer.group());
+  }
+
   private synchronized boolean allAnswered() {
     return answers.size() + failures.size() == asked.size();
   }
@@ -133,7 +140,10 @@ final class Search<Q, R extends Answer> {
     List<R> found;
     String causes;
     synchronized (this) {
-      found = answers.values().stream().filter(answer -> !isAcrossARecovery(answer)).toList();
+      found =
+          answers.values().stream()
+              .filter(answer -> !isAcrossARecovery(answer) && !isOfFormerGroup(answer))
+              .toList();
       causes = String.join("; ", failures.stream().sorted().toList());
     }
     if (found.isEmpty()) {
