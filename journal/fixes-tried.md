@@ -46,8 +46,8 @@ Seen:
 By reading:
 
 - W221: a parent's put that is held up past a recovery and the child's first backup is still followed. A refused backup after `recover` may write `forks/`. A second recovery may evade the check.
-- The log's scrub never reads stored refs. `Backup.plusRefs` ships no log while one table of refused keys has no copy.
-- `restore --as-of` of an importing database may refuse a corrected date. `recover` exits with 0 while writes still wait.
+- `Backup.plusRefs` ships no log while one table of refused keys has no copy.
+- `restore --as-of` of an importing database may refuse a corrected date.
 - `token revoke` ignores a failed first merge. A killed `rekey` leaves halves that do not match. `--salvage` ignores a folder that the cluster file does not list.
 - Deleting an earlier extract, as the manual advises after a withholding, loses unchanged rows for those who read all extracts together.
 - An admin's upsert of a region onto a note can hide it from both regions.

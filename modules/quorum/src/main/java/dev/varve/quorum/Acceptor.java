@@ -66,6 +66,7 @@ final class Acceptor {
   private final MedianClock clock;
   private final Lease lease;
   private final LogReader reader;
+  private final StateScrubber scrubber;
   private final Gossip gossip;
   private final Queue<Early> early =
       new PriorityQueue<>(Comparator.comparing(e -> e.append.record().mark(), Mark.ORDER));
@@ -87,6 +88,7 @@ final class Acceptor {
 
     this.lease = new Lease(config.lease(), host.nowNs());
     this.reader = new LogReader(host, loop, store);
+    this.scrubber = new StateScrubber(host, loop, store);
     this.gossip =
         new Gossip(
             new Parts(host, loop, config, view, store, standing, clock), this::poll, this::copied);
@@ -118,6 +120,7 @@ final class Acceptor {
     if (!store.hasFailed()) {
       store.tick();
       reader.scrub();
+      scrubber.tick();
       if (standing.isVoting()) {
         store.finishPurge(gossip::isCurrent);
       }

@@ -82,6 +82,30 @@ final class JournalFormat {
   }
 
   /**
+   * Checks some entries of a file from an offset, and returns where they end.
+   *
+   * @param size how much of the file has been written
+   * @throws IOException if the first is not sound
+   */
+  static int checkFrom(Salvage.Source source, long file, int offset, int size, int usualBytes)
+      throws IOException {
+    byte[] bytes = source.read(offset, Math.min(usualBytes, size - offset));
+    ByteBuffer view = ByteBuffer.wrap(bytes);
+    if (view.getInt(24) == headerCrc(bytes, 0, file, offset)
+        && HEADER + view.getInt(4) > bytes.length) {
+      bytes = source.read(offset, HEADER + view.getInt(4));
+    }
+    int end = offset;
+    for (Found found : scan(file, offset, bytes)) {
+      end = found.place().offset() == end ? found.place().end() : end;
+    }
+    if (end == offset) {
+      throw new IOException("the entry at byte " + offset + " fails its checksum");
+    }
+    return end;
+  }
+
+  /**
    * Adds an entry to bytes that will be written together, at an offset up to which all is synced.
    */
   static Place write(ByteWriter out, long file, int synced, long states, Entry entry) {

@@ -311,6 +311,11 @@ final class Store {
     }
   }
 
+  /** Returns the one file that has the state and every ref. */
+  long newestFile() {
+    return files.getLast();
+  }
+
   private void rollIfFull() {
     if (journal.fileSize() - checkpointBytes > config.fileBytes()) {
       checkpoint();
@@ -318,7 +323,7 @@ final class Store {
   }
 
   /** Opens a file with all but the records, so that older files are needed only for those. */
-  private void checkpoint() {
+  void checkpoint() {
     files.add(journal.roll());
     refs.values().forEach(value -> journal.append(new Entry.Stored(value)));
     saveState();
