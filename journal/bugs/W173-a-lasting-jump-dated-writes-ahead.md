@@ -12,7 +12,7 @@ Two steps need nobody: one that undoes a step back, and one to a time that most 
 
 **Rejected, by reasoning.** Comparing the clock with the log's last instant: a cluster that was off for a month would not start unattended.
 
-**Limit.** Clocks that are fast from the boot of most members cannot be told from a long shutdown. A step of under five minutes is still followed after a minute.
+**Limit.** Clocks that are fast from the boot of most members cannot be told from a long shutdown. Smaller steps are [W237](W237-small-steps-of-the-clocks.md).
 
 **Tests.** The last two of `SteadyClockTest`, and `ClockTest.aWriterStopsWhileItHasLongDoubtedItsClock`, in `quorum`.
 

@@ -52,7 +52,7 @@ public final class Nodes {
       Host host, Cluster cluster, Role role, NodeConfig config, RevokedTokens tokens) {
     Fitness.serve(host, cluster, role);
     if (role == Role.STORAGE || role == Role.TRANSACTOR) {
-      ClockWatch.start(host, cluster, config.log());
+      ClockWatch.start(host, cluster, role, config.log());
     }
     return switch (role) {
       case STORAGE -> storage(host, cluster, config);

@@ -90,7 +90,8 @@ class ClockTest {
     Rig group = Rig.of(3);
     QuorumClient client = group.client("a", Role.TRANSACTOR);
     AtomicReference<ClockDoubt.Jump> doubted =
-        new AtomicReference<>(new ClockDoubt.Jump(Instant.EPOCH, Duration.ofMinutes(4)));
+        new AtomicReference<>(
+            new ClockDoubt.Jump(Instant.EPOCH, Duration.ofDays(1), Duration.ofMinutes(4)));
     ClockDoubt clock =
         group
             .host("a")
@@ -104,6 +105,9 @@ class ClockTest {
                       }
 
                       @Override
+                      public void doubt(Duration lead) {}
+
+                      @Override
                       public void accept() {
                         doubted.set(null);
                       }
@@ -111,7 +115,7 @@ class ClockTest {
     LogWriter first = group.await(client.log().acquire("a", true));
     group.write(first, 1, 1);
 
-    doubted.set(new ClockDoubt.Jump(Instant.EPOCH, Duration.ofMinutes(5)));
+    doubted.set(new ClockDoubt.Jump(Instant.EPOCH, Duration.ofDays(1), Duration.ofMinutes(5)));
     assertThat(group.await(first.ended())).hasMessageContaining("clock");
     assertThat(group.failure(client.log().acquire("a", true))).isEqualTo(ErrorCode.UNAVAILABLE);
     clock.accept();

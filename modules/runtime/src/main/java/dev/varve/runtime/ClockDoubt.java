@@ -19,19 +19,30 @@ public interface ClockDoubt {
 
         @Override
         public void accept() {}
+
+        @Override
+        public void doubt(Duration lead) {}
       };
 
   /**
-   * A large step ahead that the machine's timers did not count.
+   * A step ahead that the machine's timers did not count.
    *
    * @param shown what the machine's clock says now
+   * @param lead how much of the step has yet to be followed
    */
-  record Jump(Instant shown, Duration lasted) {
+  record Jump(Instant shown, Duration lead, Duration lasted) {
+    /** A node never follows a step past this by itself. */
+    public static final Duration LARGE = Duration.ofMinutes(5);
+
     private static final Duration GRACE = Duration.ofMinutes(5);
+
+    public boolean isLarge() {
+      return lead.compareTo(LARGE) > 0;
+    }
 
     /** Tells whether writes must stop. If the clock is right, the timer dates them far behind. */
     public boolean stopsWrites() {
-      return lasted.compareTo(GRACE) >= 0;
+      return isLarge() && lasted.compareTo(GRACE) >= 0;
     }
 
     public String describe() {
@@ -50,4 +61,7 @@ public interface ClockDoubt {
 
   /** Follows the machine's clock from here. */
   void accept();
+
+  /** Takes the machine's clock to have just stepped ahead by so much. */
+  void doubt(Duration lead);
 }

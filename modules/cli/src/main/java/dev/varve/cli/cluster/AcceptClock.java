@@ -19,7 +19,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "accept-clock",
     description =
-        "Let nodes follow a large jump ahead of their clocks, as far as this machine's clock. Instants never go back, so be sure that it is right.")
+        "Let nodes follow a jump ahead of their clocks, as far as this machine's clock. Instants never go back, so be sure that it is right.")
 public final class AcceptClock implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 

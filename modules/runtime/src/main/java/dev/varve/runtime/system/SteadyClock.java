@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A wall clock that follows a step forward only once it has lasted, since instants never go back.
  * Meanwhile it runs on by the timer. The machine's sleep is no such step. A clock that dates
- * transactions never follows a large step by itself. Thread-safe.
+ * transactions never follows a large step by itself, and a smaller one only at a hundredth of the
+ * speed of time. Thread-safe.
  */
 public final class SteadyClock implements InstantSource, ClockDoubt {
   public static final InstantSource SYSTEM = system(false);
@@ -32,7 +33,7 @@ public final class SteadyClock implements InstantSource, ClockDoubt {
 
   private static final Duration SMALL_STEP = Duration.ofSeconds(1);
   private static final Duration PROBATION = Duration.ofMinutes(1);
-  private static final Duration LARGE_STEP = Duration.ofMinutes(5);
+  private static final int TIME_TO_CATCH_UP = 100;
 
   /**
    * What the wall clock is trusted to have shown when the timer, and the uptime, were zero.
@@ -102,7 +103,6 @@ public final class SteadyClock implements InstantSource, ClockDoubt {
     return clock;
   }
 
-  /** A step that is shorter than the probation does less harm than waiting for it would. */
   void resume(String line, String bootId) {
     String[] fields = line.split(" ", -1);
     if (fields.length < 4 || !fields[0].equals(bootId)) {
@@ -114,7 +114,7 @@ public final class SteadyClock implements InstantSource, ClockDoubt {
     timerZero = afterSleep.isAfter(timerZero) ? afterSleep : timerZero;
     Duration setBack = fields.length > 4 ? Duration.parse(fields[4]) : Duration.ZERO;
     trust =
-        trust.timerZero.isAfter(timerZero.plus(PROBATION))
+        trust.timerZero.isAfter(timerZero.plus(dates ? SMALL_STEP : PROBATION))
             ? new Trust(
                 timerZero,
                 boot,
@@ -154,10 +154,13 @@ public final class SteadyClock implements InstantSource, ClockDoubt {
     return Files.readString(BOOT_ID).strip();
   }
 
-  /** Blocks until a jump has ended or is followed. Throws if a large one outlasts the probation. */
+  /** Blocks until a large jump has ended or is followed. Throws if it outlasts the probation. */
   public void awaitTrust(Host host) {
     while (!isNear(wall.instant(), instant())) {
       Jump jump = jump();
+      if (jump != null && !jump.isLarge()) {
+        return;
+      }
       if (jump != null && jump.lasted().compareTo(PROBATION) >= 0) {
         throw new VarveException(
             ErrorCode.UNAVAILABLE, "the database cannot be opened: " + jump.describe());
@@ -171,8 +174,9 @@ public final class SteadyClock implements InstantSource, ClockDoubt {
     Instant steady = instant();
     Trust last = trust;
     Instant shown = wall.instant();
-    return last.doubtedAt != null && isLarge(shown, steady, last)
-        ? new Jump(shown, timer.get().minus(last.doubtedAt))
+    Duration elapsed = timer.get();
+    return last.doubtedAt != null && isPast(SMALL_STEP, shown, last.timerZero.plus(elapsed), last)
+        ? new Jump(shown, Duration.between(steady, shown), elapsed.minus(last.doubtedAt))
         : null;
   }
 
@@ -181,8 +185,14 @@ public final class SteadyClock implements InstantSource, ClockDoubt {
     trust = believed();
   }
 
-  private boolean isLarge(Instant shown, Instant expected, Trust last) {
-    return dates && shown.isAfter(expected.plus(last.setBack).plus(LARGE_STEP));
+  @Override
+  public void doubt(Duration lead) {
+    Trust last = trust;
+    trust = new Trust(last.timerZero.minus(lead), last.boot.minus(lead), null, last.setBack);
+  }
+
+  private boolean isPast(Duration step, Instant shown, Instant expected, Trust last) {
+    return dates && shown.isAfter(expected.plus(last.setBack).plus(step));
   }
 
   private static Duration behind(Instant one, Instant other) {
@@ -213,9 +223,14 @@ public final class SteadyClock implements InstantSource, ClockDoubt {
     }
     Duration doubtedAt = last.doubtedAt == null ? elapsed : last.doubtedAt;
     boolean ahead = now.isAfter(expected);
+    Duration overdue = elapsed.minus(doubtedAt).minus(PROBATION);
+    Instant furthest =
+        overdue.isNegative() || isPast(Jump.LARGE, now, expected, last)
+            ? expected
+            : expected.plus(last.setBack).plus(overdue.dividedBy(TIME_TO_CATCH_UP));
     if (isNear(now, expected)
         || (ahead && isNear(now, afterSleep))
-        || (elapsed.minus(doubtedAt).compareTo(PROBATION) >= 0 && !isLarge(now, expected, last))) {
+        || (!overdue.isNegative() && !(dates && now.isAfter(furthest.plus(SMALL_STEP))))) {
       trust =
           new Trust(
               now.minus(elapsed), now.minus(up), null, behind(now, expected.plus(last.setBack)));
@@ -228,7 +243,7 @@ public final class SteadyClock implements InstantSource, ClockDoubt {
             .warn("The clock has jumped ahead to {}, and is not followed for now", now);
       }
     }
-    return ahead ? expected : now;
+    return ahead ? furthest : now;
   }
 
   private static boolean isNear(Instant one, Instant other) {

@@ -8,6 +8,8 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SteadyClockTest {
   private static final Duration YEAR = Duration.ofDays(365);
@@ -120,13 +122,50 @@ class SteadyClockTest {
   }
 
   @Test
-  void aSmallStepAndTheEndOfALongStepBackNeedNobody() {
+  void theEndOfALongStepBackNeedsNobody() {
     SteadyClock dating = dating();
-    for (Duration step : List.of(YEAR.negated(), Duration.ZERO, Duration.ofMinutes(2))) {
+    for (Duration step : List.of(YEAR.negated(), Duration.ZERO)) {
       error = step;
       assertThat(dating.jump()).isNull();
       awake = awake.plusMinutes(1);
       assertThat(dating.instant()).isEqualTo(truth().plus(error));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 30, 120, 299})
+  void aSmallerStepThatPassesDatesNothingAheadThoughTheNodeRestarts(int seconds) {
+    SteadyClock first = dating();
+    error = Duration.ofSeconds(seconds);
+    assertThat(first.instant()).isEqualTo(truth());
+    awake = awake.plusSeconds(150);
+    SteadyClock second = dating();
+    second.resume(first.line("boot"), "boot");
+    assertThat(List.of(first.instant(), second.instant()))
+        .allSatisfy(shown -> assertThat(shown).isBetween(truth(), truth().plusSeconds(1)));
+  }
+
+  @Test
+  void smallerStepsAddUpToALargeOne() {
+    SteadyClock dating = dating();
+    for (int step = 0; step < 100; step++) {
+      error = error.plusMinutes(4);
+      dating.jump();
+      awake = awake.plusSeconds(61);
+      assertThat(dating.instant()).isBetween(truth(), truth().plusSeconds(1));
+    }
+    assertThat(dating.jump().stopsWrites()).isTrue();
+  }
+
+  @Test
+  void aSmallerStepThatStaysIsCaughtUpWithAndStopsNoWrite() {
+    SteadyClock dating = dating();
+    error = Duration.ofMinutes(2);
+    for (int minute = 0; minute <= 200; minute++) {
+      assertThat(dating.jump() == null || !dating.jump().stopsWrites()).isTrue();
+      awake = awake.plusMinutes(1);
+    }
+    assertThat(dating.instant()).isEqualTo(truth().plus(error));
+    assertThat(dating.jump()).isNull();
   }
 }
