@@ -157,8 +157,15 @@ final class Gossip {
       for (Member member : store.group().everyone()) {
         host.network()
             .call(view.address(member), Protocol.PROBE, Unit.UNIT, config.patience())
-            .thenAcceptAsync(report -> store.adopt(report.stamp().group()), loop);
+            .thenAcceptAsync(report -> keepTrackOf(report.stamp().group()), loop);
       }
+    }
+  }
+
+  /** The members may yet lose a recovery that has only begun. */
+  private void keepTrackOf(Group heard) {
+    if (!heard.beginsRecovery()) {
+      store.adopt(heard);
     }
   }
 

@@ -14,7 +14,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator gives up s1, which alone holds transactions 2 to 6 and is only frozen. */
 class RecoveryTest {
@@ -181,9 +180,6 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C251: a client waits for a recovery that no member saved",
-      withExceptions = AssertionError.class)
   void aClientThatHeardOfAnUnsavedRecoveryGoesOnOnceTheMemberIsBack() {
     QuorumClient client = recoverUnsaved();
     rig.host("s1").resume();

@@ -67,6 +67,13 @@ public final class Era {
     }
   }
 
+  /** Takes in that the recovery which began this era was saved by nobody. */
+  public void returnTo(long earlier) {
+    if (earlier < number) {
+      next.complete(new Era(earlier));
+    }
+  }
+
   public boolean hasPassed() {
     return next.isDone();
   }

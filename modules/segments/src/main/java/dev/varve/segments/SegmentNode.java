@@ -191,7 +191,8 @@ public final class SegmentNode implements AutoCloseable {
   private CompletableFuture<Unit> peekKeepers(Keepers held) {
     return refs.peek(Keepers.REF)
         .thenApply(ref -> Keepers.of(cluster, ref))
-        .thenCompose(seen -> ListReader.follows(seen, held) ? adopt(seen) : confirmKeepers(0));
+        .thenCompose(
+            seen -> ListReader.follows(seen, held) ? adopt(seen, false) : confirmKeepers(0));
   }
 
   private CompletableFuture<Unit> confirmKeepers(long seenVersion) {
@@ -200,12 +201,16 @@ public final class SegmentNode implements AutoCloseable {
     if (held == null && remembered.version() > 0) {
       held = Keepers.of(cluster, remembered);
     }
-    return lists.read(held, seenVersion).thenCompose(this::adopt);
+    return lists.read(held, seenVersion).thenCompose(found -> adopt(found, true));
   }
 
   /** Takes in the era and the generation that the log group's replies have shown. */
-  private CompletableFuture<Unit> followEra() {
-    return localStore.enter(Group.eraAfter(refs.recoveries()), refs.generation());
+  private CompletableFuture<Unit> followEra(boolean byQuorum) {
+    long generation = refs.generation();
+    // The members may yet lose a recovery that has only begun, and this node could never go back.
+    return !byQuorum && Group.beginsRecovery(generation)
+        ? Unit.done()
+        : localStore.enter(Group.eraAfter(refs.recoveries()), generation);
   }
 
   /**
@@ -215,17 +220,18 @@ public final class SegmentNode implements AutoCloseable {
    */
   private CompletableFuture<Unit> delete(Network.Caller caller, Jobs request) {
     localStore.requireAnsweringDisk();
+    boolean byQuorum = request.jobs().stream().anyMatch(SegmentId.Job::isIrreplaceable);
     CompletableFuture<?> eraHeard =
-        request.jobs().stream().anyMatch(SegmentId.Job::isIrreplaceable)
+        byQuorum
             ? refs.read(Keepers.REF)
             : refs.peek(Keepers.REF).exceptionally(_ -> RefReader.Ref.ABSENT);
     return eraHeard
-        .thenCompose(_ -> followEra())
+        .thenCompose(_ -> followEra(byQuorum))
         .thenCompose(_ -> localStore.delete(request.jobs(), caller::hasMissed));
   }
 
-  private CompletableFuture<Unit> adopt(Keepers keepers) {
-    return followEra().thenCompose(_ -> adoptIfNewer(keepers));
+  private CompletableFuture<Unit> adopt(Keepers keepers, boolean byQuorum) {
+    return followEra(byQuorum).thenCompose(_ -> adoptIfNewer(keepers));
   }
 
   private CompletableFuture<Unit> adoptIfNewer(Keepers keepers) {

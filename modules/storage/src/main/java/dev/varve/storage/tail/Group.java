@@ -96,7 +96,11 @@ public record Group(long generation, List<Member> members, List<Member> next) {
 
   /** Tells whether this is still the very generation with which a recovery began. */
   public boolean beginsRecovery() {
-    return recoveries() > 0 && generation % (1 << 24) == 0;
+    return beginsRecovery(generation);
+  }
+
+  public static boolean beginsRecovery(long generation) {
+    return generation >>> 32 > 0 && generation % (1 << 24) == 0;
   }
 
   /** Tells whether one node is the whole group. */

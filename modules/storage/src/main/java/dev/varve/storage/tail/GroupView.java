@@ -27,6 +27,7 @@ public final class GroupView {
   private final AtomicReference<Group> group;
 
   private final AtomicLong nextInquiryNs;
+  private final AtomicLong nextLookBackNs;
 
   /** The last group whose word this node has taken. */
   private volatile @Nullable Group believed;
@@ -37,6 +38,7 @@ public final class GroupView {
   private GroupView(Host host, Cluster cluster) {
     this.host = host;
     this.nextInquiryNs = new AtomicLong(host.nowNs());
+    this.nextLookBackNs = new AtomicLong(host.nowNs());
     this.cluster = cluster;
     this.group = new AtomicReference<>(Group.founding(cluster));
   }
@@ -67,6 +69,47 @@ public final class GroupView {
     checkBelief(heard);
     group.updateAndGet(known -> heard.generation() > known.generation() ? heard : known);
     host.network().era().hear(heard.era());
+    if (mayOutliveARecovery(heard) && isDue(nextLookBackNs)) {
+      returnIfAllVote(heard);
+    }
+  }
+
+  /** Tells whether a group is from before a recovery that this node has never seen finished. */
+  private boolean mayOutliveARecovery(Group earlier) {
+    Group known = group();
+    return known.era() > earlier.era()
+        ? known.beginsRecovery()
+            && known.everyone().stream().allMatch(member -> earlier.includes(member.name()))
+        : known.generation() == earlier.generation()
+            && host.network().era().number() > earlier.era();
+  }
+
+  /** A member that has saved a recovery never votes in an earlier group, so then none has. */
+  private void returnIfAllVote(Group earlier) {
+    TailProtocol.Glance any = new TailProtocol.Glance("", 0);
+    List<CompletableFuture<Boolean>> votes =
+        earlier.everyone().stream()
+            .map(member ->
+                host.network()
+                    .call(address(member), TailProtocol.GLANCE, any, CHECK_TIMEOUT)
+                    .thenApply(answer ->
+                        answer.suffices() && answer.group().generation() == earlier.generation()))
+            .toList();
+    Unit.all(votes)
+        .thenRun(() -> {
+          Group known = group();
+          if (votes.stream().allMatch(CompletableFuture::join)
+              && mayOutliveARecovery(earlier)
+              && (known.era() == earlier.era() || group.compareAndSet(known, earlier))) {
+            host.network().era().returnTo(earlier.era());
+          }
+        });
+  }
+
+  private boolean isDue(AtomicLong nextNs) {
+    long dueNs = nextNs.get();
+    long nowNs = host.nowNs();
+    return nowNs - dueNs >= 0 && nextNs.compareAndSet(dueNs, nowNs + INQUIRY_PACE.toNanos());
   }
 
   /** Notes that this node has taken a group's word for some of the log or a ref. */
@@ -121,9 +164,7 @@ public final class GroupView {
 
   /** Asks the transactors and indexers, in case every storage node known here has been replaced. */
   public void inquire() {
-    long dueNs = nextInquiryNs.get();
-    long nowNs = host.nowNs();
-    if (nowNs - dueNs >= 0 && nextInquiryNs.compareAndSet(dueNs, nowNs + INQUIRY_PACE.toNanos())) {
+    if (isDue(nextInquiryNs)) {
       for (Cluster.Node node : cluster.nodes()) {
         if ((node.role() == Role.TRANSACTOR || node.role() == Role.INDEXER)
             && !node.name().equals(host.name())) {
