@@ -1,11 +1,15 @@
-# C252: with a very large schema, a new indexer must open old runs
+# C252: with a very large schema, a new indexer had to open old runs
 
-Open. Admitted in the manual, and listed by a model that read it.
+Admitted in the manual, and listed by a model that read it.
 
-**How it shows.** The schema has over 512 KiB, and an indexer starts while no copy of an old run can be read. It flushes nothing, so writes stop in the end. That takes the loss of three copies, which is past the stated counts.
+**How it showed.** The schema had over 512 KiB, and an indexer started while no copy of an old run could be read. It flushed nothing, so writes stopped in the end.
 
-**Cause.** The copy of the schema is in a ref, and log members hold refs in memory.
+**Cause.** The copy of the schema is in a ref, and stopped growing, since log members hold refs in memory.
 
-**Remedy, not tried.** Copy only the attributes, which is all that a flush should need, or spread the copy over several refs.
+**Fix.** An indexer needs no names, so the copy has none but those of types, and no limit of its own. The limit of 65,536 definitions bounds it.
 
-**Test.** `RebuildTest.anIndexerThatHasJustStartedNeedsNoOldRunForALargeSchema`, which is expected to fail.
+**Rejected, by reasoning.** Several refs: names may take 32 MiB, which members would write into each file of their journals. Keeping only attributes' names: any ident may become an attribute later.
+
+**Cost.** The copy has new refs, so the first upgraded indexer opens every run once. The old refs stay.
+
+**Test.** `RebuildTest.anIndexerThatHasJustStartedNeedsNoOldRunForALargeSchema`.

@@ -22,29 +22,25 @@ import java.util.UUID;
  * database's identity, and so voids them.
  */
 final class SchemaSnapshot {
-  /** Every fact that shapes the schema, up to a transaction. */
+  /**
+   * The facts that lay out indexes, up to a transaction. Log members hold refs in memory, so it has
+   * no names, and the limit on definitions bounds it.
+   */
   private record Facts(UUID database, long t, List<Datom> datoms) {}
 
-  /** No transaction in ({@code afterT}, {@code lastT}] changed the schema. */
+  /** No transaction in ({@code afterT}, {@code lastT}] had such a fact. */
   private record Unchanged(UUID database, long afterT, long lastT) {}
 
-  private static final String FACTS_REF = "varve/indexer/schema";
-  private static final String UNCHANGED_REF = "varve/indexer/schema-unchanged";
+  private static final String FACTS_REF = "varve/indexer/layout";
+  private static final String UNCHANGED_REF = "varve/indexer/layout-unchanged";
   private static final Codec<Facts> FACTS = Codec.of(Facts.class);
   private static final Codec<Unchanged> UNCHANGED = Codec.of(Unchanged.class);
-
-  /** Log members hold refs in memory, and copy them into each file of their journals. */
-  private static final int MOST_BYTES = 512 << 10;
-
-  /** No more can fit, so no more are gathered. */
-  private static final int MOST_FACTS = MOST_BYTES / 4;
 
   private final Host host;
   private final Refs refs;
   private final RunOpener opener;
   private Facts facts;
   private long knownT;
-  private boolean tooLarge;
 
   /** Reads the copy, and hands it to the opener. */
   SchemaSnapshot(Host host, Refs refs, RunOpener opener, UUID database) {
@@ -56,20 +52,20 @@ final class SchemaSnapshot {
     facts = found.database.equals(database) ? found : none;
     Unchanged since = read(UNCHANGED_REF, UNCHANGED, new Unchanged(database, 0, 0));
     knownT = since.database.equals(database) && since.afterT == facts.t ? since.lastT : facts.t;
-    opener.assumeSchema(Schema.BUILT_IN.with(facts.datoms), knownT);
+    opener.assumeSchema(Schema.ABRIDGED.with(facts.datoms), knownT);
   }
 
   /** Brings the copy up to a root that has been published. */
   void follow(Root root) {
     long t = root.indexed().t();
-    if (tooLarge || t <= knownT) {
+    if (t <= knownT) {
       return;
     }
     List<Datom> datoms = new ArrayList<>(facts.datoms);
     for (RunRef run : root.runs()) {
       if (run.lastT() > knownT) {
         for (Datom datom : host.await(opener.schemaDatoms(run))) {
-          if (datom.t() > knownT && datoms.size() < MOST_FACTS) {
+          if (datom.t() > knownT && Schema.layOutIndexes(datom)) {
             datoms.add(datom);
           }
         }
@@ -79,9 +75,7 @@ final class SchemaSnapshot {
       set(UNCHANGED_REF, UNCHANGED.encode(new Unchanged(facts.database, facts.t, t)));
     } else {
       Facts grown = new Facts(facts.database, t, datoms);
-      byte[] bytes = FACTS.encode(grown);
-      tooLarge = datoms.size() == MOST_FACTS || bytes.length > MOST_BYTES;
-      if (tooLarge || !set(FACTS_REF, bytes)) {
+      if (!set(FACTS_REF, FACTS.encode(grown))) {
         return;
       }
       facts = grown;

@@ -10,6 +10,7 @@ import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Keyword;
 import dev.varve.model.Position;
+import dev.varve.model.ValueType;
 import dev.varve.simhost.SimHost;
 import dev.varve.storage.SegmentId;
 import java.time.Duration;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Segments that lose every copy. */
 class RebuildTest {
@@ -247,9 +247,6 @@ class RebuildTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C252: the copy of the schema stops at 512 KiB",
-      withExceptions = AssertionError.class)
   void anIndexerThatHasJustStartedNeedsNoOldRunForALargeSchema() {
     Rig rig = new Rig(1, false);
     Rig.Node active = rig.start("a");
@@ -274,5 +271,24 @@ class RebuildTest {
     rig.write(5);
     rig.world.runFor(Duration.ofSeconds(60));
     assertThat(rig.catalog().root().indexed().t()).isEqualTo(7);
+
+    // Names that this indexer has never seen are retracted, or become those of attributes.
+    long first = Rig.AMOUNT + 1;
+    long second = Rig.AMOUNT + 2;
+    List<Datom> changes =
+        List.of(
+            new Datom(first, BuiltIns.VALUE_TYPE, BuiltIns.typeId(ValueType.LONG), 8, true),
+            new Datom(first, BuiltIns.CARDINALITY, BuiltIns.CARDINALITY_ONE, 8, true),
+            new Datom(second, BuiltIns.VALUE_TYPE, BuiltIns.typeId(ValueType.TUPLE), 8, true),
+            new Datom(second, BuiltIns.TUPLE_ATTRS, List.of(idents.get(0).v()), 8, true),
+            new Datom(Rig.AMOUNT + 3, BuiltIns.IDENT, idents.get(2).v(), 8, false),
+            new Datom(Rig.AMOUNT + 3, (int) first, 1L, 8, true));
+    micros = rig.position.settledMicros() + 10;
+    rig.position = new Position(8, micros, true);
+    rig.writer
+        .append(new Batch(List.of(Frame.of(8, micros, changes, Map.of(), 0)), rig.position))
+        .join();
+    rig.world.runFor(Duration.ofSeconds(20));
+    assertThat(rig.catalog().root().indexed().t()).isEqualTo(8);
   }
 }

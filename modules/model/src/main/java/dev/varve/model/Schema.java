@@ -19,7 +19,16 @@ import org.jspecify.annotations.Nullable;
 public class Schema {
   /** The schema at t = 0. */
   public static final Schema BUILT_IN =
-      new SchemaFold(-1, Idents.NONE, Definitions.NONE, new Size(0, 0, 0)).fold(BuiltIns.DATOMS);
+      new SchemaFold(-1, Idents.NONE, Definitions.NONE, new Size(0, 0, 0), false)
+          .fold(BuiltIns.DATOMS);
+
+  /**
+   * As {@link #BUILT_IN}, for a schema that may be given only the facts that {@link
+   * #layOutIndexes}. An attribute that then lacks a name or its sources has a made-up name and
+   * none.
+   */
+  public static final Schema ABRIDGED =
+      new Schema(BUILT_IN.idents, BUILT_IN.definitions, BUILT_IN.size, true);
 
   private static final int KEPT_VERSIONS = 256;
   private static final int DEFINITION_BYTES = 400;
@@ -47,9 +56,11 @@ public class Schema {
   private final AtomicReferenceArray<@Nullable Schema> versions;
 
   private final boolean newest;
+  private final boolean abridged;
   private volatile @Nullable List<Attribute> attributes;
 
-  Schema(Idents idents, Definitions definitions, Size size) {
+  Schema(Idents idents, Definitions definitions, Size size, boolean abridged) {
+    this.abridged = abridged;
     this.t = lastChange(idents, definitions, Long.MAX_VALUE);
     this.idents = idents;
     this.definitions = definitions;
@@ -68,8 +79,16 @@ public class Schema {
     this.idents = later.idents;
     this.definitions = later.definitions;
     this.size = later.size;
+    this.abridged = later.abridged;
     this.versions = later.versions;
     this.newest = false;
+  }
+
+  /** Tells whether a fact that shapes the schema is needed to index others. Names are not. */
+  public static boolean layOutIndexes(Datom fact) {
+    return fact.a() == BuiltIns.IDENT
+        ? ValueType.named(fact.v()) != null
+        : fact.a() != BuiltIns.TUPLE_ATTRS;
   }
 
   /** Returns the last transaction that changed this schema. */
@@ -106,7 +125,8 @@ public class Schema {
                 t,
                 newest ? idents : idents.upTo(t),
                 newest ? definitions : definitions.upTo(t),
-                size)
+                size,
+                abridged)
             .fold(datoms);
       }
     }
@@ -126,7 +146,7 @@ public class Schema {
         || earlier.idents.heapBytes() < SHARED_BYTES) {
       return this;
     }
-    return new Schema(earlier.idents.plusAfter(earlier.t, idents), definitions, size);
+    return new Schema(earlier.idents.plusAfter(earlier.t, idents), definitions, size, abridged);
   }
 
   /** Returns the size of the history that this holds. An earlier version holds the later too. */

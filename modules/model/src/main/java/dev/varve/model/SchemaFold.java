@@ -19,6 +19,7 @@ import org.pcollections.TreePVector;
  */
 final class SchemaFold {
   private final long afterT;
+  private final boolean abridged;
   private final List<Naming> unpacked = new ArrayList<>();
   private Idents idents;
   private Definitions definitions;
@@ -29,7 +30,9 @@ final class SchemaFold {
   /** The changes to attributes, by transaction and then by attribute. */
   private final Map<Long, Map<Long, List<Datom>>> changes = new TreeMap<>();
 
-  SchemaFold(long afterT, Idents idents, Definitions definitions, Schema.Size size) {
+  SchemaFold(
+      long afterT, Idents idents, Definitions definitions, Schema.Size size, boolean abridged) {
+    this.abridged = abridged;
     this.afterT = afterT;
     this.idents = idents;
     this.definitions = definitions;
@@ -62,7 +65,8 @@ final class SchemaFold {
       }
     }
     changes.forEach(this::define);
-    return new Schema(idents, definitions, new Schema.Size(identFacts, definitionCount, nameBytes));
+    return new Schema(
+        idents, definitions, new Schema.Size(identFacts, definitionCount, nameBytes), abridged);
   }
 
   private void take(Datom datom) {
@@ -119,7 +123,7 @@ final class SchemaFold {
                 : Attribute.Uniqueness.VALUE;
     boolean many = Objects.equals(facts.get(BuiltIns.CARDINALITY), BuiltIns.CARDINALITY_MANY);
     Definition before = definitions.get(e, t);
-    List<Long> sources = named(facts.get(BuiltIns.TUPLE_ATTRS), t);
+    List<Long> sources = abridged ? List.of() : named(facts.get(BuiltIns.TUPLE_ATTRS), t);
     List<ValueType> slots = new ArrayList<>();
     for (long source : sources) {
       Definition known = definitions.get(source, t);
@@ -132,7 +136,9 @@ final class SchemaFold {
     boolean component = Objects.equals(facts.get(BuiltIns.IS_COMPONENT), true);
     PVector<Long> flips =
         before == null ? TreePVector.empty() : TreePVector.from(before.attribute.componentFlips());
-    Keyword ident = Objects.requireNonNull(idents.ident(e, t));
+    Keyword given = idents.ident(e, t);
+    Keyword ident =
+        given == null && abridged ? new Keyword("attribute/id" + e) : Objects.requireNonNull(given);
     return new Attribute(
         Math.toIntExact(e),
         before != null && before.attribute.ident().equals(ident) ? before.attribute.ident() : ident,
