@@ -307,21 +307,12 @@ public class RunNode implements Callable<Integer> {
     }
     findAddresses(cluster, self);
     Address httpAddress = Objects.requireNonNull(http);
-    Path dataDir = dataDir(self);
+    DirectoryDisk disk = openDisk(self);
     ClusterDir beside = new ClusterDir(file.resolveSibling("."));
     TokenFile tokenFile = tokens != null ? new TokenFile(tokens) : beside.tokens();
 
     Revocations revoked = Revocations.awaitingCluster(file);
-    Host host =
-        keep(
-            SystemHost.start(
-                self,
-                cluster,
-                listen,
-                dataDir == null ? null : DirectoryDisk.forWriting(dataDir),
-                credentials,
-                revoked,
-                era));
+    Host host = keep(SystemHost.start(self, cluster, listen, disk, credentials, revoked, era));
     host.metrics()
         .gauge(
             "keeper_list_format",
@@ -347,9 +338,7 @@ public class RunNode implements Callable<Integer> {
     if (role != Role.PEER) {
       NodeConfig config =
           configure(
-              dataDir == null || role == Role.INDEXER
-                  ? NodeConfig.defaults()
-                  : NodeConfig.withDisk());
+              disk == null || role == Role.INDEXER ? NodeConfig.defaults() : NodeConfig.withDisk());
       keep(
           Nodes.start(
               host,
@@ -365,7 +354,7 @@ public class RunNode implements Callable<Integer> {
         new Survey(
             new Client(beside, cluster, new Trust(credentials::authority, () -> revoked)),
             () -> beside.unretired(ClusterFile.read(file)));
-    if (role == Role.INDEXER && dataDir == null) {
+    if (role == Role.INDEXER && disk == null) {
       Notary.abstain(host);
     } else if (role == Role.INDEXER) {
       Path key = pemFile.resolveSibling(KeyFiles.SECRET);
@@ -455,6 +444,21 @@ public class RunNode implements Callable<Integer> {
               + self
               + ": give "
               + (role == Role.RELAY ? "--listen and --http" : "--http"));
+    }
+  }
+
+  /** A relay or a transactor keeps only caches there, so a broken disk does not stop it. */
+  private @Nullable DirectoryDisk openDisk(String self) {
+    Path folder = dataDir(self);
+    try {
+      return folder == null ? null : DirectoryDisk.forWriting(folder);
+    } catch (VarveException e) {
+      if ((role != Role.RELAY && role != Role.TRANSACTOR)
+          || !(e.getCause() instanceof IOException)) {
+        throw e;
+      }
+      log().warn("{} goes without its disk until it is restarted: {}", self, e.getMessage());
+      return null;
     }
   }
 
