@@ -190,4 +190,23 @@ class RecoverTest {
       assertThat(new ProcessBuilder("sh", "-c", line).start().waitFor()).isZero();
     }
   }
+
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void itFailsWhileWritesStillWait(@TempDir Path home) throws Exception {
+    Shell varve = new Shell(home);
+    try {
+      varve.ok("up --port 0 --storage 5 --transactors 1 --peers 1");
+      varve.ok("down");
+      for (String node : List.of("storage-3", "storage-4", "storage-5")) {
+        varve.ok("start", node);
+      }
+      Shell.Result first = varve.run("recover", "--without", "storage-1");
+      assertThat(first.err()).contains("still wait for storage-2");
+      assertThat(first.status()).isNotZero();
+      assertThat(varve.ok("recover", "--without", "storage-2").out()).contains("goes on from");
+    } finally {
+      varve.run("down");
+    }
+  }
 }

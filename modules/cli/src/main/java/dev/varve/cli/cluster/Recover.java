@@ -83,9 +83,7 @@ public final class Recover implements Callable<Integer> {
           return 0;
         }
         reportGivenUp(before);
-        if (!awaitQuorum(admin)) {
-          return 0;
-        }
+        awaitQuorum(admin);
       }
       // A member on an old disk may lack revocations that this directory has.
       PassingFaults.patiently(host, () -> AccessSync.merge(dir, host));
@@ -97,11 +95,11 @@ public final class Recover implements Callable<Integer> {
     }
   }
 
-  /** Returns false if the members wait for another that is gone or damaged. */
-  private static boolean awaitQuorum(Members.Admin admin) {
+  /** Throws if the members wait for another that is gone or damaged. */
+  private static void awaitQuorum(Members.Admin admin) {
     BooleanSupplier votes = () -> admin.host().await(admin.quorum().status()).hasQuorum();
     if (within(PATIENCE_WITH_TROUBLE, admin.host(), votes)) {
-      return true;
+      return;
     }
     List<String> troubled =
         admin.log().nodes().stream()
@@ -111,18 +109,17 @@ public final class Recover implements Callable<Integer> {
             .map(LogStatus.Node::name)
             .toList();
     if (!troubled.isEmpty()) {
-      Console.note(
-          "Writes still wait for "
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "writes still wait for "
               + String.join(", ", troubled)
-              + ". Run \"varve recover\" again, without one of them or once they are back.");
-      return false;
+              + ". Run \"varve recover\" again, without one of them or once they are back");
     }
     if (!within(PATIENCE, admin.host(), votes)) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE,
           "the members do not vote yet, and their logs say why. Run this again to finish");
     }
-    return true;
   }
 
   /** The nodes that were running start afresh as soon as they hear of the recovery. */
