@@ -14,7 +14,7 @@ That day ends in the year 10000 in UTC. The console passed on advice that is mea
 
 ## Fix
 
-A span of time ends at the last instant that can be stored, and starts no earlier than the first. The console gives advice of its own, an example of a value, or a link to the first page. If a cold start fails and one of its ports is in use, `up` places the nodes again, twice at most.
+A span of time ends at the last instant that can be stored, and starts no earlier than the first. The console gives advice of its own, an example of a value, or a link to the first page. If a cold start fails and one of its ports is in use, `up` places the nodes again, twice at most. So it does for the new peers of a running cluster, and `restore` for the storage nodes of a new directory.
 
 ## Cost
 
@@ -23,7 +23,3 @@ None.
 ## Tests
 
 The last two tests of `truth.test.js`, the restore in `browser.test.js`, and `TakenPortTest`.
-
-## What is left
-
-`varve up` on a running cluster, and `varve restore`, still fail if a port that they chose is taken before its node starts. Neither chooses again. `TakenPortTest.upMovesARunningClustersNewPeerWhosePortIsTaken` shows it for `up`, and is expected to fail. No test shows it for `restore`.

@@ -1,9 +1,13 @@
-# W225: `create` from an early image makes a second database with the same identity
+# W225: `create` from an early image made a second database with the same identity
 
-Open. Admitted in the manual, and listed by a model that read it.
+Admitted in the manual, and listed by a model that read it.
 
-**Cause.** `init` draws the identity, and `create` takes it from the cluster file. With an image of the operator's directory from between the two, and every node emptied, `create` reads the same bytes as the first time.
+**Cause.** `init` draws an identity, and `create`, `up` and `restore` took it from the cluster file. With an image of the operator's directory from between the two, and every node emptied, they read the same bytes as the first time.
 
-**Remedy, not tried.** Draw it in `create`. Certificates' greetings, the signing key and backups take it from the cluster file, so each must then learn the drawn one, as after a `recover`.
+**Fix.** A database shares its cluster's identity only if the process that makes it has itself drawn that. Otherwise it draws its own, and is like a recovered one: the cluster file, keys and segments keep the cluster's identity, and replies and checkpoints give the database's. Nothing was lost, so requests need not name it.
 
-**Test.** `CreateTest.aSecondCreationOnEmptiedNodesHasAnotherIdentity`, which is expected to fail.
+**Rejected, by reasoning.** Drawing the cluster's identity again: the hosts have the file and the key by then. Reserving half of the identity's bits for `create`: a directory that 0.5.0 initialised for a later restore would stay exposed.
+
+**Cost.** After `init`, the `db` of `/health` and of the cluster file is not the database's. The catalog records the step as a fork at t = -1. A node of 0.5.0 would take that for a restore, so a new cluster needs this release throughout.
+
+**Tests.** `CreateTest.aSecondCreationOnEmptiedNodesHasAnotherIdentity`, and `testing/checks/twice_from_one_image.py` for all three commands.

@@ -108,7 +108,18 @@ public final class Restore {
 
   /** Takes a host with an operator's credentials, and returns the new database's identity. */
   public DatabaseInfo into(Host admin, Cluster cluster, Consumer<String> progress) {
-    if (parent.id().equals(cluster.database()) || parent.forkFrom(cluster.database()) != null) {
+    return into(admin, cluster, false, progress);
+  }
+
+  /**
+   * As that.
+   *
+   * @param isNew whether this process drew the cluster's identity. Only then does the database
+   *     share it
+   */
+  public DatabaseInfo into(Host admin, Cluster cluster, boolean isNew, Consumer<String> progress) {
+    if (parent.id().equals(cluster.database())
+        || parent.lineage().stream().anyMatch(step -> step.parent().equals(cluster.database()))) {
       throw VarveException.invalid("a restore needs a cluster with a new identity");
     }
     QuorumClient quorum = new QuorumClient(admin, cluster, LogConfig.defaults());
@@ -123,8 +134,9 @@ public final class Restore {
     Catalog catalog =
         putSegments(admin, new SegmentClient(admin, cluster, quorum.refs()), progress);
     long restoredMicros = patiently(admin, () -> fillLog(admin, quorum, catalog.log().lastT()));
-    DatabaseInfo database =
+    DatabaseInfo shared =
         parent.upTo(point.end).restoredAs(cluster.database(), point.end, restoredMicros);
+    DatabaseInfo database = isNew ? shared : shared.drawn(admin.secrets());
     set(admin, quorum.refs(), IdRanges.REF, inheritance.ranges(admin.random()).encode());
     listRefusals(admin, quorum.refs());
     Root root = catalog.root();
@@ -136,8 +148,7 @@ public final class Restore {
             catalog.liveT(),
             catalog.lease(),
             catalog.tombstones());
-    patiently(admin, () -> admin.await(restored.create(quorum.refs())));
-    return database;
+    return patiently(admin, () -> admin.await(restored.create(quorum.refs())));
   }
 
   private void listRefusals(Host admin, Refs refs) {

@@ -220,11 +220,11 @@ public final class Verifier {
    * name is not cut off at a recovery, since releases up to 0.4.0 went on signing under it.
    */
   private static long sharedWith(String origin, DatabaseInfo database) {
-    for (DatabaseInfo lineage : List.of(database.stored(), database)) {
-      if (origin.equals(Checkpoint.origin(lineage))) {
+    for (DatabaseInfo identity : List.of(database.stored(), database)) {
+      if (origin.equals(Checkpoint.origin(identity))) {
         return Long.MAX_VALUE;
       }
-      List<DatabaseInfo.Fork> forks = lineage.forks();
+      List<DatabaseInfo.Fork> forks = identity.lineage();
       for (int i = 0; i < forks.size(); i++) {
         DatabaseInfo ancestor = new DatabaseInfo(forks.get(i).parent(), forks.subList(0, i));
         if (origin.equals(Checkpoint.origin(ancestor))) {

@@ -42,7 +42,7 @@ final class Rehearse implements Callable<Integer> {
     for (Cluster.Node node : nodes) {
       RunNode.of(node, dir).start();
       if (node.role() == Role.STORAGE) {
-        Deploy.create(dir);
+        Deploy.create(dir, true);
       }
     }
     Client client = new Client(dir);

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TakenPortTest {
   @Test
@@ -40,41 +39,57 @@ class TakenPortTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C234: only a cold start chooses its ports again",
-      withExceptions = AssertionError.class)
   void upMovesARunningClustersNewPeerWhosePortIsTaken(@TempDir Path home) throws Exception {
     Shell varve = new Shell(home);
+    try {
+      varve.ok("up --port 0 --storage 1 --transactors 1 --peers 1");
+      succeedsThoughAPortIsTaken(varve, home, "up --peers 2", Role.PEER);
+    } finally {
+      varve.run("down");
+    }
+  }
+
+  @Test
+  void restoreMovesAStorageNodeWhosePortIsTaken(@TempDir Path home) throws Exception {
+    Shell varve = new Shell(home);
+    try {
+      varve.ok("up --port 0 --storage 1 --transactors 1 --peers 1");
+      varve.ok("backup --to b");
+      varve.ok("down");
+      Files.move(home.resolve("db"), home.resolve("lost"));
+      succeedsThoughAPortIsTaken(
+          varve, home, "restore --from b --port 0 --storage 1", Role.STORAGE);
+    } finally {
+      varve.run("down");
+    }
+  }
+
+  private static void succeedsThoughAPortIsTaken(Shell varve, Path home, String command, Role role)
+      throws Exception {
     ClusterDir dir = new ClusterDir(home.resolve("db"));
     Path gate = Files.createDirectory(home.resolve("gate"));
     Path paused = gate.resolve("paused");
     Path notes = home.resolve("notes");
     try (ServerSocket other = new ServerSocket()) {
-      Shell.Result cold = varve.run("up --port 0 --storage 1 --transactors 1 --peers 1");
-      if (cold.status() != 0) {
-        throw new IllegalStateException(cold.err());
-      }
       // A node's JVM makes this file and waits until it is gone. Without the folder, none waits.
       varve.export(
           Map.of(
               "VARVE_JAVA_OPTS",
               "-XX:+UnlockDiagnosticVMOptions -XX:+PauseAtStartup -XX:PauseAtStartupFile=../gate/paused"));
-      Process up = varve.builder("up --peers 2").redirectError(notes.toFile()).start();
+      Process up = varve.builder(command).redirectError(notes.toFile()).start();
       try {
         while (!Files.exists(paused)) {
           if (up.waitFor(Duration.ofMillis(20))) {
             throw new IllegalStateException(Files.readString(notes));
           }
         }
-        int chosen = dir.nodes(Role.PEER).getLast().http().port();
+        int chosen = dir.nodes(role).getLast().http().port();
         other.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), chosen));
       } finally {
         Files.move(gate, home.resolve("opened"));
         up.waitFor();
       }
       assertThat(up.exitValue()).as("%s", Files.readString(notes)).isZero();
-    } finally {
-      varve.run("down");
     }
   }
 }

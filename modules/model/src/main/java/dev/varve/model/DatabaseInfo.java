@@ -3,16 +3,20 @@ package dev.varve.model;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The identity of a database.
  *
- * @param forks the restores and recoveries that it descends from, oldest first. The last one made
- *     it
+ * @param lineage every change of identity that led to it, oldest first. The last one made it. See
+ *     {@link #forks} for those that lost anything
  */
-public record DatabaseInfo(UUID id, List<Fork> forks) {
+public record DatabaseInfo(UUID id, List<Fork> lineage) {
+  /** The t of a step from a cluster's identity to that of the database which was put into it. */
+  private static final long DRAWN = -1;
+
   /**
    * Where a restored or recovered database left its parent. The parent's transactions after {@code
    * t}, and the dates after {@code settledMicros} up to {@code restoredMicros}, are lost, but for
@@ -25,9 +29,28 @@ public record DatabaseInfo(UUID id, List<Fork> forks) {
     this(id, List.of());
   }
 
+  /** Returns the restores and recoveries that it descends from, oldest first. */
+  public List<Fork> forks() {
+    return lineage.isEmpty() ? lineage : lineage.stream().filter(step -> step.t != DRAWN).toList();
+  }
+
+  /**
+   * Returns this database under an identity of its own, in place of its cluster's. An image of the
+   * cluster's files may have been used to make another.
+   */
+  public DatabaseInfo drawn(RandomGenerator random) {
+    long version4 = (random.nextLong() & ~0xF000L) | 0x4000L;
+    UUID own = new UUID(version4, Long.MIN_VALUE | (random.nextLong() >>> 2));
+    return after(new Fork(id, DRAWN, Position.NEVER, Position.NEVER), own);
+  }
+
+  private DatabaseInfo after(Fork step, UUID child) {
+    return new DatabaseInfo(child, Stream.concat(lineage.stream(), Stream.of(step)).toList());
+  }
+
   /** Returns where this history left an ancestor's, or null if that database is no ancestor. */
   public @Nullable Fork forkFrom(UUID ancestor) {
-    for (Fork fork : forks) {
+    for (Fork fork : forks()) {
       if (fork.parent.equals(ancestor)) {
         return fork;
       }
@@ -37,13 +60,12 @@ public record DatabaseInfo(UUID id, List<Fork> forks) {
 
   /** Returns the last date that a restore has lost, or {@link Position#NEVER}. */
   public long lastLostMicros() {
-    return forks.stream().mapToLong(Fork::restoredMicros).max().orElse(Position.NEVER);
+    return lineage.stream().mapToLong(Fork::restoredMicros).max().orElse(Position.NEVER);
   }
 
   /** Returns the identity of a database that is restored from a backup of this one. */
   public DatabaseInfo restoredAs(UUID child, Position backupEnd, long restoredMicros) {
-    Fork fork = new Fork(id, backupEnd.t(), backupEnd.settledMicros(), restoredMicros);
-    return new DatabaseInfo(child, Stream.concat(forks.stream(), Stream.of(fork)).toList());
+    return after(new Fork(id, backupEnd.t(), backupEnd.settledMicros(), restoredMicros), child);
   }
 
   /**
@@ -58,7 +80,7 @@ public record DatabaseInfo(UUID id, List<Fork> forks) {
   /** Returns this identity for a log that is cut short, perhaps even before an earlier fork. */
   public DatabaseInfo upTo(Position end) {
     List<Fork> kept =
-        forks.stream()
+        lineage.stream()
             .map(fork ->
                 new Fork(
                     fork.parent,
@@ -76,23 +98,23 @@ public record DatabaseInfo(UUID id, List<Fork> forks) {
 
   /**
    * Returns this identity as cluster files, segments and signatures have it. They know of restores,
-   * and not of recoveries.
+   * and not of recoveries or {@link #drawn} identities.
    */
   public DatabaseInfo stored() {
-    if (forks.isEmpty()) {
+    if (lineage.isEmpty()) {
       return this;
     }
-    Fork last = forks.getLast();
+    Fork last = lineage.getLast();
     DatabaseInfo parent =
-        new DatabaseInfo(last.parent, forks.subList(0, forks.size() - 1)).stored();
-    return isRecovered()
+        new DatabaseInfo(last.parent, lineage.subList(0, lineage.size() - 1)).stored();
+    return isRecovered() || last.t == DRAWN
         ? parent
         : parent.restoredAs(
             id, new Position(last.t, last.settledMicros, true), last.restoredMicros);
   }
 
   private boolean isRecovered() {
-    return !forks.isEmpty() && id.getMostSignificantBits() == heirOf(forks.getLast().parent);
+    return !lineage.isEmpty() && id.getMostSignificantBits() == heirOf(lineage.getLast().parent);
   }
 
   private static long heirOf(UUID parent) {

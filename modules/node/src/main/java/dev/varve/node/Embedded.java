@@ -123,7 +123,7 @@ public final class Embedded {
       Host storage = embedded.host(node(Role.STORAGE), draft);
       Cluster cluster = cluster(draft.resolve(CLUSTER_FILE));
       embedded.run(storage, cluster, Role.STORAGE, NodeConfig.embedded());
-      restored = restore.into(admin, cluster, _ -> {});
+      restored = restore.into(admin, cluster, true, _ -> {});
       KeyFiles.create(draft, cluster.database());
       markCreated(storage);
     } finally {
@@ -174,7 +174,7 @@ public final class Embedded {
     Cluster cluster = cluster(directory.resolve(CLUSTER_FILE));
     run(storage, cluster, Role.STORAGE, config);
     if (!Files.exists(directory.resolve(CREATED))) {
-      Nodes.create(host(node(Role.ADMIN), null), cluster, false);
+      Nodes.create(host(node(Role.ADMIN), null), cluster, false, null, !begun);
       try {
         if (!begun || !Files.exists(directory.resolve(KeyFiles.SECRET))) {
           KeyFiles.create(directory, cluster.database());

@@ -104,12 +104,19 @@ public final class Nodes {
    * database.
    */
   public static void create(Host admin, Cluster cluster, boolean importing) {
-    create(admin, cluster, importing, null);
+    create(admin, cluster, importing, null, false);
   }
 
-  /** As {@link #create(Host, Cluster, boolean)}, with an access list that holds from the start. */
-  public static void create(
-      Host admin, Cluster cluster, boolean importing, @Nullable AccessList access) {
+  /**
+   * As {@link #create(Host, Cluster, boolean)}, with an access list that holds from the start.
+   *
+   * @param isNew whether this process drew the cluster's identity. Only then does the database
+   *     share it
+   */
+  public static DatabaseInfo create(
+      Host admin, Cluster cluster, boolean importing, @Nullable AccessList access, boolean isNew) {
+    DatabaseInfo shared = new DatabaseInfo(cluster.database());
+    DatabaseInfo database = isNew ? shared : shared.drawn(admin.secrets());
     Refs refs = new QuorumClient(admin, cluster, LogConfig.defaults()).refs();
     long deadlineNs = admin.nowNs() + CREATE_TIMEOUT.toNanos();
     while (true) {
@@ -118,8 +125,7 @@ public final class Nodes {
         if (cluster.hasZones()) {
           new KeeperAdmin(admin, cluster, refs).applyZones();
         }
-        admin.await(Catalog.create(refs, new DatabaseInfo(cluster.database()), importing));
-        return;
+        return admin.await(Catalog.create(refs, database, importing));
       } catch (VarveException e) {
         if (e.code() == ErrorCode.INVALID
             || e.code() == ErrorCode.FORBIDDEN

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CreateTest {
   @Test
@@ -38,9 +37,6 @@ class CreateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "W225: the identity comes from the cluster file alone",
-      withExceptions = AssertionError.class)
   void aSecondCreationOnEmptiedNodesHasAnotherIdentity() {
     assertThat(createdIn(new SimWorld(1))).isNotEqualTo(createdIn(new SimWorld(2)));
   }

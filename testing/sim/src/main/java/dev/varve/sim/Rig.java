@@ -67,7 +67,7 @@ final class Rig {
   /** Starts everything, and waits until every peer can read. */
   void startAll() {
     setup.everyone().forEach(this::start);
-    Nodes.create(admin, setup.cluster(), setup.importing());
+    Nodes.create(admin, setup.cluster(), setup.importing(), null, true);
     world.runUntil(() -> clients.size() == setup.peers().size());
   }
 

@@ -99,14 +99,15 @@ public final class RestoreCommand implements Callable<Integer> {
         checkUnused(dir, plan.point);
         pin.set(plan.backup);
         dir.set(ClusterDir.RESTORING, plan.point.fingerprint());
-        if (!dir.exists()) {
+        boolean isNew = !dir.exists();
+        if (isNew) {
           Up up = new Up();
           up.port = port;
           up.storage = storage;
           up.initialise(dir, kept);
         }
         inheritAccess(dir, newest.access(), restore);
-        fill(dir, local, restore, newest.access());
+        fill(dir, local, restore, newest.access(), isNew);
       }
     }
     return 0;
@@ -221,7 +222,8 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /** Storage nodes on this machine run only for as long as it takes. */
-  private static void fill(ClusterDir dir, LocalNodes local, Restore restore, BackedUpAccess access)
+  private static void fill(
+      ClusterDir dir, LocalNodes local, Restore restore, BackedUpAccess access, boolean isNew)
       throws IOException, InterruptedException {
     List<Cluster.Node> stores = dir.nodes(Role.STORAGE);
     Client client = new Client(dir);
@@ -234,11 +236,18 @@ public final class RestoreCommand implements Callable<Integer> {
             .filter(node -> Server.isLoopback(node.address()))
             .toList();
     dir.set(STARTED, own.stream().map(Cluster.Node::name).collect(Collectors.joining(",")));
-    try (Host admin = dir.admin()) {
-      Up.check(dir, local.start(own, Up.PATIENCE, () -> client.firstUnhealthy(own)));
-      PassingFaults.patiently(
-          admin, () -> AccessSync.foundForRestore(dir, admin, access.replacements()));
-      report(dir, restore.into(admin, dir.cluster(), Console::note), restore.isImporting());
+    try {
+      if (isNew) {
+        Up.startNewStorage(dir, local);
+      } else {
+        Up.check(dir, local.start(own, Up.PATIENCE, () -> client.firstUnhealthy(own)));
+      }
+      try (Host admin = dir.admin()) {
+        PassingFaults.patiently(
+            admin, () -> AccessSync.foundForRestore(dir, admin, access.replacements()));
+        report(
+            dir, restore.into(admin, dir.cluster(), isNew, Console::note), restore.isImporting());
+      }
       dir.set(ClusterDir.CREATE_IMPORTING, null);
       dir.set(ClusterDir.RESTORING, null);
       new Copies(dir).markUsed();

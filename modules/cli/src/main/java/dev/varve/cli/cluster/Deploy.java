@@ -11,6 +11,7 @@ import dev.varve.cli.directory.Layout;
 import dev.varve.cli.directory.Ports;
 import dev.varve.cli.output.Console;
 import dev.varve.index.root.Catalog;
+import dev.varve.model.DatabaseInfo;
 import dev.varve.model.VarveException;
 import dev.varve.node.Nodes;
 import dev.varve.quorum.LogConfig;
@@ -20,6 +21,7 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.server.Server;
+import dev.varve.storage.RefReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,19 +45,24 @@ public final class Deploy {
   /**
    * Creates the database, once. Were it repeated, storage that had lost every disk would come back
    * as an empty database under the old identity.
+   *
+   * @param isNew whether this process has initialised the directory
    */
-  public static void create(ClusterDir dir) throws IOException {
+  public static DatabaseInfo create(ClusterDir dir, boolean isNew) throws IOException {
     dir.checkNotRestoring();
     Cluster cluster = dir.cluster();
     String importing = dir.setting(ClusterDir.CREATE_IMPORTING);
     if (importing == null) {
       throw VarveException.invalid("the database of " + dir.root() + " has already been created");
     }
+    DatabaseInfo database;
     try (Host host = dir.admin()) {
       Copies copies = new Copies(dir);
 
       if (copies.isOriginal()) {
-        Nodes.create(host, cluster, Boolean.parseBoolean(importing), new AccessFiles(dir).read());
+        database =
+            Nodes.create(
+                host, cluster, Boolean.parseBoolean(importing), new AccessFiles(dir).read(), isNew);
       } else {
         QuorumClient quorum = new QuorumClient(host, cluster, LogConfig.defaults());
         VarveException refusal = copies.notOriginal();
@@ -63,14 +70,17 @@ public final class Deploy {
             quorum.found(() -> {
               throw refusal;
             }));
-        if (host.await(quorum.refs().read(Catalog.REF)).version() == 0) {
+        RefReader.Ref catalog = host.await(quorum.refs().read(Catalog.REF));
+        if (catalog.version() == 0) {
           throw refusal;
         }
+        database = Catalog.decode(catalog).root().database();
       }
       AccessSync.merge(dir, host);
     }
     dir.set(ClusterDir.CREATE_IMPORTING, null);
     new Copies(dir).markUsed();
+    return database;
   }
 
   @Command(
@@ -222,8 +232,7 @@ public final class Deploy {
           .health(dir.nodes(Role.STORAGE)).stream()
               .filter(health -> health.node().log() && !health.isUp())
               .forEach(health -> Console.note("Waiting for storage: " + health.problem()));
-      create(dir);
-      Console.print("Created database " + dir.cluster().database());
+      Console.print("Created database " + create(dir, false).id());
       return 0;
     }
   }

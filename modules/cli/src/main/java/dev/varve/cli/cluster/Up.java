@@ -80,6 +80,8 @@ public final class Up implements Callable<Integer> {
       description = "Let a new database take past instants, until \"varve import --finish\".")
   boolean importing;
 
+  private boolean initialised;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterDir dir = dirOption.get();
@@ -129,19 +131,46 @@ public final class Up implements Callable<Integer> {
     try {
       start(dir, local);
     } catch (VarveException e) {
-      if (cold && e.code() != ErrorCode.NOT_READY) {
-        local.undo();
+      List<Cluster.Node> placed =
+          nodes.stream().filter(node -> cold || !before.nodes().contains(node)).toList();
+      if (!placed.isEmpty() && e.code() != ErrorCode.NOT_READY) {
+        local.undo(placed);
         dir.update(before.nodes());
-        if (placementsLeft > 1
-            && !nodes.stream()
-                .allMatch(node -> Ports.isFree(node.http()) && Ports.isFree(node.address()))) {
-          Console.note("Another program has taken a node's port, so that node gets another");
+        if (placementsLeft > 1 && notesTakenPort(placed)) {
           return placeAndStart(dir, local, placementsLeft - 1);
         }
       }
       throw e;
     }
     return cluster;
+  }
+
+  /** Starts the storage nodes of a directory that has just been initialised, and waits for them. */
+  public static void startNewStorage(ClusterDir dir, LocalNodes local)
+      throws IOException, InterruptedException {
+    for (int placementsLeft = PLACEMENTS; ; placementsLeft--) {
+      List<Cluster.Node> stores = dir.nodes(Role.STORAGE);
+      Client client = new Client(dir);
+      try {
+        check(dir, local.start(stores, PATIENCE, () -> client.firstUnhealthy(stores)));
+        return;
+      } catch (VarveException e) {
+        local.undo(stores);
+        if (placementsLeft == 1 || !notesTakenPort(stores)) {
+          throw e;
+        }
+        dir.update(kept(dir.nodes(), new Ports(stores.getFirst().http().port(), dir.nodes())));
+      }
+    }
+  }
+
+  private static boolean notesTakenPort(List<Cluster.Node> stopped) {
+    if (stopped.stream()
+        .allMatch(node -> Ports.isFree(node.http()) && Ports.isFree(node.address()))) {
+      return false;
+    }
+    Console.note("Another program has taken a node's port, so that node gets another");
+    return true;
   }
 
   /**
@@ -179,21 +208,21 @@ public final class Up implements Callable<Integer> {
                 : IntStream.rangeClosed(1, zones).mapToObj(n -> "zone-" + n).toList());
     Zones.checkFounders(nodes);
     dir.initialise(nodes, importing, kept);
+    initialised = true;
   }
 
   private int stores() {
     return storage == null ? 3 : storage;
   }
 
-  private static void start(ClusterDir dir, LocalNodes local)
-      throws IOException, InterruptedException {
+  private void start(ClusterDir dir, LocalNodes local) throws IOException, InterruptedException {
     Client client = new Client(dir);
     Console.note("Starting the nodes of " + dir.root());
     List<Cluster.Node> stores = dir.nodes(Role.STORAGE);
     List<Cluster.Node> all = dir.nodes();
     if (dir.setting(ClusterDir.CREATE_IMPORTING) != null) {
       check(dir, local.start(stores, PATIENCE, () -> client.firstUnhealthy(stores)));
-      Deploy.create(dir);
+      Deploy.create(dir, initialised);
     }
     check(dir, local.start(all, PATIENCE, () -> client.firstUnhealthy(all)));
     AccessSync access = new AccessSync(dir);

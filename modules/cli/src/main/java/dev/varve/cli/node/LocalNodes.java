@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,13 +99,14 @@ public final class LocalNodes implements AutoCloseable {
     }
   }
 
-  /** Stops the processes that {@link #start} started. */
-  public void undo() throws InterruptedException {
-    children.values().forEach(child -> child.process().destroyForcibly());
-    for (Child child : children.values()) {
+  /** Stops those of the nodes that {@link #start} started. */
+  public void undo(List<Cluster.Node> nodes) throws InterruptedException {
+    List<Child> started =
+        nodes.stream().flatMap(node -> Stream.ofNullable(children.remove(node.name()))).toList();
+    started.forEach(child -> child.process().destroyForcibly());
+    for (Child child : started) {
       child.process().waitFor(STOP_PATIENCE);
     }
-    children.clear();
   }
 
   /**

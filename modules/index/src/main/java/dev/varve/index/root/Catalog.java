@@ -12,7 +12,6 @@ import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.Codec;
 import dev.varve.model.merkle.Frontier;
-import dev.varve.runtime.Unit;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
 import dev.varve.storage.SegmentId;
@@ -67,7 +66,7 @@ public record Catalog(Root root, SealedLog log, long liveT, Lease lease, Tombsto
   }
 
   /** Makes the empty root. It is safe to call again, and then changes nothing. */
-  public static CompletableFuture<Unit> create(
+  public static CompletableFuture<DatabaseInfo> create(
       Refs refs, DatabaseInfo database, boolean importing) {
     Root root = new Root(database, 1, Position.start(!importing), List.of());
     return new Catalog(
@@ -79,16 +78,16 @@ public record Catalog(Root root, SealedLog log, long liveT, Lease lease, Tombsto
         .create(refs);
   }
 
-  /** Stores this as a database's first catalog, unless that database already has one. */
-  public CompletableFuture<Unit> create(Refs refs) {
+  /** Stores this as a database's first catalog, unless it has one, and returns its identity. */
+  public CompletableFuture<DatabaseInfo> create(Refs refs) {
     return refs.compareAndSet(REF, 0, encode())
         .thenCompose(unused -> refs.read(REF))
         .thenApply(ref -> {
           UUID found = decode(ref).root.database().stored().id();
-          if (!found.equals(root.database().id())) {
+          if (!found.equals(root.database().stored().id())) {
             throw VarveException.invalid("storage already holds the database " + found);
           }
-          return Unit.UNIT;
+          return decode(ref).root.database();
         });
   }
 
