@@ -12,10 +12,13 @@ import dev.varve.model.Values;
 import dev.varve.model.VarveException;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -58,7 +61,6 @@ final class EdnReader {
           .parseDefaulting(ChronoField.MONTH_OF_YEAR, 1)
           .parseDefaulting(ChronoField.DAY_OF_MONTH, 1)
           .parseDefaulting(ChronoField.HOUR_OF_DAY, 0)
-          .parseDefaulting(ChronoField.OFFSET_SECONDS, 0)
           .toFormatter(Locale.ROOT)
           .withResolverStyle(ResolverStyle.STRICT);
 
@@ -318,7 +320,17 @@ final class EdnReader {
 
   private static Instant inst(@Nullable Object body) {
     try {
-      return INST.parse((String) Coercion.to(ValueType.STRING, body), Instant::from);
+      String text = (String) Coercion.to(ValueType.STRING, body);
+      TemporalAccessor parsed = INST.parse(text);
+      if (parsed.isSupported(ChronoField.OFFSET_SECONDS)) {
+        return Instant.from(parsed);
+      }
+      if (text.contains("T")) {
+        throw VarveException.invalid(
+            Coercion.describe(body)
+                + " has no offset: end it with Z for UTC, or one such as +01:00");
+      }
+      return LocalDateTime.from(parsed).toInstant(ZoneOffset.UTC);
     } catch (DateTimeException e) {
       throw new VarveException(
           ErrorCode.INVALID, Coercion.describe(body) + " is not an RFC 3339 instant", e);

@@ -84,7 +84,7 @@ class EdnTest {
           """
           '#inst "2020"' | #inst "2020-01-01T00:00:00.000Z"
           '#inst "2020-02-03"' | #inst "2020-02-03T00:00:00.000Z"
-          '#inst "2020-02-03T04:05"' | #inst "2020-02-03T04:05:00.000Z"
+          '#inst "2020-02-03T04:05Z"' | #inst "2020-02-03T04:05:00.000Z"
           '#inst "2020-02-03T04:05:06.7-01:00"' | #inst "2020-02-03T05:05:06.700Z"
           '#:a{:b 1 :c/d 2 :_/e 3}' | {:a/b 1, :c/d 2, :e 3}
           [1 #_ #_ 2 3 4 #_5] ; six           | [1 4]
@@ -144,6 +144,13 @@ class EdnTest {
     List<Keyword> data = List.of(new Keyword(name), new Keyword("next"));
 
     assertThat(Edn.parse(Edn.print(data))).isEqualTo(data);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"04", "04:05", "04:05:06", "04:05:06.7"})
+  void aTimeOfDayNeedsItsOffset(String time) {
+    assertThatThrownBy(() -> Edn.parse("#inst \"2020-02-03T" + time + "\""))
+        .hasMessageContaining("has no offset");
   }
 
   @Test
