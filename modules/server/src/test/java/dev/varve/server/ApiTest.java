@@ -256,7 +256,7 @@ class ApiTest {
     assertThat(page.at("result", 1, "facts").toString())
         .contains("a=claim/number, v=C-0, t=2, added=true");
     assertThat(http.get("/v1/log?from=3&to=3").text()).doesNotContain("\"next\"");
-    assertThat(http.get("/v1/log?from=&to=").column("t")).hasSize((int) connection.db().t());
+    assertThat(http.get("/v1/log").column("t")).hasSize((int) connection.db().t());
     assertThat(http.get("/v1/log?from=" + (connection.db().t() + 1)).column("t")).isEmpty();
     assertThat(http.get("/v1/log?from=" + Long.MAX_VALUE).column("t")).isEmpty();
     assertThat(http.get("/v1/log?to=2000-01-01T00:00:00+01:00").at("t")).isEqualTo(0L);
@@ -267,6 +267,10 @@ class ApiTest {
             "from=-1",
             "from=1716163200000000000",
             "form=1",
+            "from=",
+            "to=",
+            "to",
+            "db=",
             "to=1&to=2",
             "to=99999999999999999999")) {
       assertThat(http.get("/v1/log?" + query).outcome()).as(query).isEqualTo("400 invalid");

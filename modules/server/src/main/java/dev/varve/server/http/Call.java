@@ -178,6 +178,10 @@ final class Call {
             if (values.size() > 1) {
               throw VarveException.invalid("the field " + name + " is given twice");
             }
+            if (values.getFirst().isEmpty()) {
+              throw VarveException.invalid(
+                  "the field " + name + " is empty: give it a value, or leave it out");
+            }
             fields.put(name, typed(values.getFirst()));
           });
     } catch (IllegalArgumentException e) {
@@ -186,9 +190,8 @@ final class Call {
     return fields;
   }
 
-  private static @Nullable Object typed(String text) {
+  private static Object typed(String text) {
     return switch (text) {
-      case "" -> null;
       case "true", "false" -> Boolean.valueOf(text);
       default -> text.matches("-?\\d+") ? (Object) Long.valueOf(text) : text;
     };
