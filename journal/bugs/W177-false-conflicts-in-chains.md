@@ -26,6 +26,26 @@ The tests of chains in `OneOfferTest`, and `RandomOffersTest`.
 
 It was [timed together with the other fixes](../cost-of-the-fixes.md).
 
-## What is left
+## After a call has ended
 
-A follower still gets a final `lookup` conflict if it is sent after its first timed out without reaching the writer, and before that one is sent again. The peer has forgotten the key by then, and the writer never saw it. `OneOfferTest.aFollowerSentBetweenItsFirstsTimeoutAndResendIsNotRefusedForGood` shows it, and is expected to fail.
+A follower still got its conflict if it was sent after its first had timed out on the way, since the peer had forgotten that key. The writer also forgot a key that it had sent back, once its caller's time was up.
+
+Neither goes by time now. A peer keeps each key that it gave up until a call with it gets a verdict, and its followers are `unavailable` unless it is saved. An inquiry settles nothing.
+Past 16,384 such keys the oldest go into a filter of 1 MiB, which can only err towards `unavailable`. The writer keeps a returned key until it comes again, within its term and its room of about 100,000 keys.
+Only a key that has been refused before is still let go at its caller's timeout, since that may be a late copy which nobody will send again.
+
+A reader feared that the writer holds a chain until a dead caller's timeout. It must, since it cannot tell a dead peer from one that is cut off. Sending the first again through any peer frees the chain at once.
+Links that named each other in a ring did wait for one another until they were all `unavailable`. They are now refused.
+
+Four tests of `OneOfferTest` failed before this: the one that had pinned it, the two named `aFirst...`, and `linksThatNameEachOtherAreRefused`.
+
+It costs a look-up for each named key. If the first was given up by one peer and then refused through another, the former calls its followers `unavailable` until it is sent the first again.
+
+## Why no more can be done across peers
+
+Take two runs. In one, nobody ever sends the key K. In the other, K is on its way: in a client's socket, or in another peer that is cut off. In both, a transaction that names K reaches the writer.
+The writer and that transaction's peer have had the same messages in both runs, for as long as the delay lasts, and no delay has a bound. So they answer alike.
+In the first run the lookup ref must get its conflict in finite time, as any does that finds nothing. So it gets it in the second too.
+
+That conflict is true: in the one order of requests the follower came first. Asking other peers would not help, since peers are not all listed and a cut-off one does not answer.
+Answering `unavailable` for every unsaved key would leave a mistyped key, or the follower of a request that was malformed, with no verdict for ever.

@@ -67,6 +67,11 @@ final class RefusalGuard {
     return true;
   }
 
+  /** Answers from memory, and so says no of a few keys that never were. */
+  boolean wasNeverRefused(String key) {
+    return refusals.rulesOut(Name.of(key));
+  }
+
   /** Tells the serial stage that judging an attempt now would need no {@link #lookUp}. */
   boolean isStillKnown(Attempt attempt) {
     String key = attempt.request.key();

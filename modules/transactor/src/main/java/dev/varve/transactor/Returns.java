@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +18,14 @@ final class Returns {
   /**
    * How an attempt was sent back.
    *
+   * @param first the key at the head of its chain
    * @param promptUntilNs until when those that name it may be sent again at once, with no rest
-   * @param untilNs when the first of its chain has been given up by its peer
+   * @param untilNs when the first is no longer waited for
    */
-  record Return(long promptUntilNs, long untilNs) {}
+  record Return(@Nullable String first, long promptUntilNs, long untilNs) {}
+
+  /** The wait for a key that has no verdict: until it is sent again. */
+  static final long ENDLESS_NS = Long.MAX_VALUE / 4;
 
   /** A peer rests for a second at most. */
   private static final long PATIENCE_NS = Duration.ofSeconds(3).toNanos();
@@ -36,11 +41,11 @@ final class Returns {
     this.clockNs = clockNs;
   }
 
-  /** Takes how much longer its caller waits, where that is known. */
-  Return now(boolean handedBack, long leftNs) {
+  /** Takes how long the key is to be waited for. */
+  Return now(@Nullable String key, boolean handedBack, long leftNs) {
     long nowNs = clockNs.getAsLong();
     return new Return(
-        handedBack ? nowNs + PATIENCE_NS : nowNs, nowNs + Math.max(PATIENCE_NS, leftNs));
+        key, handedBack ? nowNs + PATIENCE_NS : nowNs, nowNs + Math.max(PATIENCE_NS, leftNs));
   }
 
   /** Notes how a key's attempt was sent back, or with null that it was not. */
@@ -50,12 +55,12 @@ final class Returns {
     }
   }
 
-  /** Returns those of some keys that were sent back, and how. */
-  synchronized Map<String, Return> among(List<String> named) {
+  /** Returns those of some keys that were sent back, and how, unless they wait for the asker. */
+  synchronized Map<String, Return> among(List<String> named, @Nullable String asker) {
     Map<String, Return> returned = new LinkedHashMap<>();
     for (String key : named) {
       Return how = keys.get(key);
-      if (how != null && !isOver(how)) {
+      if (how != null && !isOver(how) && !Objects.equals(how.first, asker)) {
         returned.put(key, how);
       }
     }

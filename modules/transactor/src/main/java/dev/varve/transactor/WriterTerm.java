@@ -162,7 +162,8 @@ final class WriterTerm {
       Sending sending,
       CompletableFuture<?> cleared) {
     if (!tickets.isOwn(offer.ticket())) {
-      returns.note(offer.submit().encoded().key(), returns.now(true, sending.call().leftNs()));
+      String key = offer.submit().encoded().key();
+      returns.note(key, sentBack(key, true, sending));
       return CompletableFuture.completedFuture(new TxProtocol.Answer(tickets.issue(), null, null));
     }
     boolean isKeyless = offer.waitedNs() == TxProtocol.Offer.ONLY_CALL;
@@ -299,13 +300,20 @@ final class WriterTerm {
     if (attempt.follows != null) {
       return attempt.follows;
     }
-    TxProtocol.Call call = attempt.sending.call();
     boolean isResent =
         attempt.fate != Attempt.Fate.OVERTAKEN
             && (refusal.code() == ErrorCode.UNAVAILABLE
                 || refusal.code() == ErrorCode.UNKNOWN_OUTCOME
                 || refusal.code() == ErrorCode.OVERLOADED);
-    return isResent ? returns.now(attempt.fate == Attempt.Fate.HANDED_BACK, call.leftNs()) : null;
+    return isResent
+        ? sentBack(attempt.request.key(), attempt.fate == Attempt.Fate.HANDED_BACK, attempt.sending)
+        : null;
+  }
+
+  /** A key that has been refused may come as a late copy, which nobody will send again. */
+  private Returns.Return sentBack(@Nullable String key, boolean handedBack, Sending sending) {
+    boolean isOpen = key != null && guard.wasNeverRefused(key);
+    return returns.now(key, handedBack, isOpen ? Returns.ENDLESS_NS : sending.call().leftNs());
   }
 
   CompletableFuture<TxProtocol.Loaded> load(TxProtocol.Load call, Author author) {
@@ -597,7 +605,7 @@ final class WriterTerm {
 
   private void offerAfter(Attempt attempt, List<String> named) {
     attempt.sending.call().after().forEach(pending -> named.removeIf(pending.key()::equals));
-    attempt.returned = returns.among(named);
+    attempt.returned = returns.among(named, attempt.request.key());
     applier.offer(attempt);
   }
 

@@ -10,6 +10,7 @@ import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Role;
+import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.protocol.TxProtocol;
@@ -20,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request comes once, with all its rights, and its answer can be believed. */
 class OneOfferTest {
@@ -104,9 +104,6 @@ class OneOfferTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "W177: a peer forgets a key once its call has timed out",
-      withExceptions = AssertionError.class)
   void aFollowerSentBetweenItsFirstsTimeoutAndResendIsNotRefusedForGood() {
     SimNetwork.Trap cut = rig.world.network().drop(offers());
     String timedOut = rig.outcome(client.send(Sender.SELF, "0", "", Duration.ofSeconds(1)));
@@ -119,6 +116,55 @@ class OneOfferTest {
       throw new IllegalStateException("the first got " + timedOut + ", and then " + resent);
     }
     assertThat(rig.outcome(follower)).isIn("t=4", "unavailable", "unknown-outcome");
+  }
+
+  @Test
+  void aFirstThatWasGivenUpHoldsItsChainUntilItIsSavedOrRefused() {
+    SimNetwork.Trap cut = rig.world.network().drop(offers());
+    client.send(Sender.SELF, "good", "", Duration.ofSeconds(1));
+    client.send(Sender.SELF, "bad", after("never"), Duration.ofSeconds(1));
+    rig.run(120_000);
+    cut.close();
+    Sender http = Rig.sender(null, 0L);
+    assertThat(send(Rig.sender(null, -1L), "good", "")).isEqualTo("refused-before");
+    assertThat(send(http, "1", after("good"))).isEqualTo("unavailable");
+    assertThat(send(http, "2", after("1"))).isEqualTo("unavailable");
+    assertThat(send(http, "3", after("bad"))).isEqualTo("unavailable");
+
+    rig.world.await(rig.new Client(rig.world.host("far", Role.PEER)).send("good", ""));
+    assertThat(send(http, "1", after("good"))).isEqualTo("t=4");
+    assertThat(send(http, "2", after("1"))).isEqualTo("t=5");
+    assertThat(send(http, "bad", after("never"))).isEqualTo("lookup");
+    assertThat(send(http, "3", after("bad"))).isEqualTo("lookup");
+  }
+
+  @Test
+  void aFirstWhosePeerHasDiedHoldsItsChainUntilItIsSentAgainAndNoLonger() {
+    rig.world
+        .network()
+        .hold(SimNetwork.replies(TxProtocol.SEND.name()).and(reply -> reply.to().equals("far")));
+    rig.world
+        .network()
+        .hold(SimNetwork.replies(TxProtocol.TICKET.name()).and(reply -> reply.to().equals("far")));
+    SimHost far = rig.world.host("far", Role.PEER);
+    rig.new Client(far).send(Sender.SELF, "0", "", Duration.ofSeconds(5));
+    rig.run(1000);
+    far.kill();
+    rig.run(60_000);
+    assertThat(send(Rig.sender(null, 0L), "1", after("0"))).isIn("unavailable", "unknown-outcome");
+    assertThat(send(Sender.SELF, "0", "")).isEqualTo("t=3");
+    assertThat(send(Rig.sender(null, 0L), "1", after("0"))).isEqualTo("t=4");
+  }
+
+  @Test
+  void linksThatNameEachOtherAreRefused() {
+    List<CompletableFuture<TxResult>> ring =
+        IntStream.range(0, 3)
+            .mapToObj(i ->
+                rig.new Client(rig.world.host("far-" + i, Role.PEER))
+                    .send("" + i, after("" + (i + 1) % 3)))
+            .toList();
+    assertThat(ring).map(rig::outcome).containsOnly("lookup");
   }
 
   @Test

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -123,10 +122,12 @@ final class Chains {
         } else {
           state = Verdicts.isVerdict(VarveException.from(failure)) ? State.REFUSED : State.GIVEN_UP;
         }
-        List<Link> sameKey = Objects.requireNonNull(unanswered.get(key));
-        sameKey.remove(this);
-        if (sameKey.isEmpty()) {
-          unanswered.remove(key);
+        List<Link> sameKey = unanswered.get(key);
+        if (sameKey != null && sameKey.remove(this)) {
+          givenUp.note(key, state == State.GIVEN_UP);
+          if (sameKey.isEmpty()) {
+            unanswered.remove(key);
+          }
         }
         next = List.copyOf(followers);
         before.clear();
@@ -138,7 +139,13 @@ final class Chains {
 
   // Guarded by this, as are the fields of the links.
   private final Map<String, List<Link>> unanswered = new HashMap<>();
+  private final GivenUpKeys givenUp = new GivenUpKeys();
   private long offers;
+
+  /** Returns a link of no chain, for a request that cannot save its key or have it refused. */
+  Link inquiry(String key) {
+    return new Link(key, 0, () -> {});
+  }
 
   /**
    * Adds a write that has not left yet.
@@ -148,7 +155,14 @@ final class Chains {
   synchronized Link add(String key, long call, List<String> namedKeys, Runnable send) {
     Link link = new Link(key, call, send);
     for (String named : new LinkedHashSet<>(namedKeys)) {
-      link.before.addAll(unanswered.getOrDefault(named, List.of()));
+      List<Link> inFlight = unanswered.get(named);
+      if (inFlight != null) {
+        link.before.addAll(inFlight);
+      } else if (givenUp.contains(named)) {
+        Link ended = new Link(named, 0, () -> {});
+        ended.state = State.GIVEN_UP;
+        link.before.add(ended);
+      }
     }
     link.before.forEach(earlier -> earlier.followers.add(link));
     unanswered.computeIfAbsent(key, unused -> new ArrayList<>(1)).add(link);

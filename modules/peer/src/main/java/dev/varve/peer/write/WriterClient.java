@@ -158,8 +158,13 @@ public final class WriterClient implements AutoCloseable {
       this.submit = new TxProtocol.Submit(request.withKey(key), sender.client());
       this.exchange = new Exchange<>(host, search, WriterClient.this::send, key, timeout, this);
       this.link =
-          chains.add(
-              key, exchange.startNs, NamedKeys.in(request), () -> WriterClient.this.send(exchange));
+          Long.valueOf(TxProtocol.Relayed.INQUIRY).equals(sender.attempt())
+              ? chains.inquiry(key)
+              : chains.add(
+                  key,
+                  exchange.startNs,
+                  NamedKeys.in(request),
+                  () -> WriterClient.this.send(exchange));
     }
 
     CompletableFuture<TxResult> start() {
