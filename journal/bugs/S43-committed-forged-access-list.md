@@ -10,8 +10,18 @@ Found by a model that read what [W143](W143-signer-that-was-away.md) had left. p
 
 Signing each whole list was the first plan. But every merge takes in the cluster's lines, so the next `token list` would have signed the forgery. And as an unsigned line is always reported, a forger gains nothing by passing for release 0.5.0. A directory of that release signs all that it holds, once, before it takes in any more.
 
-**Left.** Nodes check no signature, so a forged token works until `verify` finds it and it is revoked. To refuse it, each node must know from outside the log that its cluster signs. The cluster file cannot say so, since 0.5.0 refuses a field that it does not know. A mark in the authority's certificate could, and was not tried. `verify` also misses the removal of a person's or a certificate's revocation, which the next merge puts back.
+Nodes then still checked no signature, so a forged token worked until `verify` found it. Now each accepts only lines that it has seen under a valid seal (`SealedLines`). It must know from outside the log that its cluster signs.
 
-**Cost.** A merge reads one more ref. A token that another copy of the directory added under 0.5.0 fails `verify` until that copy runs `token sync`.
+| Where that could be said | Outcome |
+| --- | --- |
+| The cluster file | 0.5.0 refuses a field that it does not know |
+| Nowhere: a node starts to check when it first sees a seal | A forger removes the seal and waits for a restart. An upgrade would also shut out tokens that another copy of the directory had yet to sign |
+| A name in the authority's certificate, which each node has with its own | Chosen. It is a URI, which needs no identifier of our own. `credentials --reissue` adds it to an older cluster, and refuses while a line is unsigned |
 
-**Test.** `ForgedAccessTest`, which now runs the real commands. Its `itsTokenIsRefused` is expected to fail.
+`--credentials-from` would have signed whatever the old directory had taken in, so a directory now notes which lines were unsigned.
+
+**Left.** A signature shows who wrote a line, and not that it is the newest. A forger who kept an earlier list and seal can put both back, and can drop a person's or a certificate's revocation. A node that starts after that accepts the holder, unless its own files or another running node tell it better, until the next merge. To stop that, honest members would have to refuse a value that drops a revocation. That was not tried.
+
+**Cost.** A merge reads one more ref, and so does a node when the list gains a line, or each second while one is unsigned. A token that another copy of the directory added under 0.5.0 fails `verify` until that copy runs `token sync`.
+
+**Test.** `ForgedAccessTest`, which now runs the real commands. Its `anEarlierListRevivesNoToken` is expected to fail.

@@ -1,10 +1,12 @@
 package dev.varve.audit;
 
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Instants;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
+import dev.varve.storage.access.LogClock;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -28,6 +30,7 @@ public final class ContinuousBackup {
 
   private final DatabaseSource source;
   private final Host host;
+  private final LogClock clock;
   private final Consumer<String> report;
   private final LongAdder failures;
   private final CompletableFuture<VarveException> ended = new CompletableFuture<>();
@@ -41,6 +44,7 @@ public final class ContinuousBackup {
   public ContinuousBackup(DatabaseSource source, Consumer<String> report) {
     this.source = source;
     this.host = source.host;
+    this.clock = LogClock.start(host, source.tail);
     this.report = report;
     failures = host.metrics().counter("backup_failures", "Steps that failed and were tried again");
     host.metrics().gauge("backup_t", "The last transaction in the backup", this::lastT);
@@ -61,7 +65,7 @@ public final class ContinuousBackup {
         "Copying the indexes",
         UPDATE_EVERY,
         () -> {
-          long startMicros = host.wallMicros();
+          long startMicros = nowMicros();
           Backup.Result result = backup.update(_ -> {});
           reached(result.end(), startMicros);
           result.replaced().forEach(damage -> report.accept("Copied again, because " + damage));
@@ -94,11 +98,11 @@ public final class ContinuousBackup {
   private Duration ship(Backup backup) {
     try {
       while (true) {
-        long startMicros = host.wallMicros();
+        long startMicros = nowMicros();
         Optional<Backup.Shipment> shipment = backup.shipLog();
         shipment.ifPresent(shipped -> reached(shipped.end(), startMicros));
         if (shipment.filter(Backup.Shipment::full).isEmpty()) {
-          return SHIP_EVERY.minusNanos(1000 * Math.max(0, host.wallMicros() - startMicros));
+          return SHIP_EVERY.minusNanos(1000 * Math.max(0, nowMicros() - startMicros));
         }
       }
     } finally {
@@ -146,12 +150,16 @@ public final class ContinuousBackup {
     }
   }
 
+  private long nowMicros() {
+    return Instants.toMicros(clock.instant());
+  }
+
   private synchronized double lastT() {
     return (double) t;
   }
 
   private synchronized double lagSeconds() {
-    return Math.max(0, host.wallMicros() - coveredMicros) / 1e6;
+    return Math.max(0, nowMicros() - coveredMicros) / 1e6;
   }
 
   private @Nullable String trouble() {

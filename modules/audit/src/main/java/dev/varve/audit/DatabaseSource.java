@@ -56,6 +56,7 @@ public abstract sealed class DatabaseSource
   private static final int MAX_ROUNDS = 50;
 
   final Host host;
+  final LogTail tail;
   final SegmentReader segments;
   final StoredReader stored;
   final RunOpener runs;
@@ -63,6 +64,7 @@ public abstract sealed class DatabaseSource
 
   DatabaseSource(Host host, LogTail tail, RefReader refs, SegmentReader segments) {
     this.host = host;
+    this.tail = tail;
     this.refs = refs;
     this.segments = segments;
     this.stored = new StoredReader(host, tail, refs, segments, RunConfig.defaults());

@@ -249,6 +249,18 @@ class BackupStoreTest {
   }
 
   @Test
+  void aSlowClockHidesNoLag() {
+    rig.admin.jumpClock(Duration.ofHours(-1));
+    follow(store);
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(lagSeconds()).isLessThan(3);
+    fail(1);
+    world.runFor(Duration.ofSeconds(40));
+    assertThat(lagSeconds()).isBetween(39.0, 43.0);
+    assertThat(rig.admin.metrics().troubles()).singleElement().asString().contains("not within");
+  }
+
+  @Test
   void followingBeginsOnceTheClusterAndTheStoreAreBack() {
     rig.stop(Role.STORAGE);
     fail(1);

@@ -13,8 +13,12 @@ import dev.varve.server.auth.Token;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
 import dev.varve.storage.access.AccessList;
+import dev.varve.storage.access.Seal;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -53,9 +57,6 @@ class ForgedAccessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S43: nodes do not check the signature",
-      withExceptions = AssertionError.class)
   void itsTokenIsRefused(@TempDir Path home) throws Exception {
     Shell varve = new Shell(home);
     ClusterDir dir = new ClusterDir(home.resolve("db"));
@@ -66,9 +67,64 @@ class ForgedAccessTest {
       varve.ok("token sync");
       Address peer = dir.nodes(Role.PEER).getFirst().http();
       assertThat(DisasterDrillTest.get(peer, "/v1/token", secret).statusCode()).isEqualTo(401);
+
+      DisasterDrillTest.copyOperatorsFiles(dir.root(), home.resolve("copy/db"));
+      String genuine =
+          new Shell(home.resolve("copy")).ok("token add", "genuine", "--role=read").out().strip();
+      assertThat(status(dir, genuine)).isEqualTo(200);
+      varve.ok("credentials admin", "--replace");
+      varve.ok("down", "peer-1");
+      varve.ok("start", "peer-1");
+      assertThat(List.of(status(dir, genuine), status(dir, secret))).containsExactly(200, 401);
+
+      varve.ok("backup", "--to=" + home.resolve("b"));
+      varve.ok("down");
+      varve = new Shell(Files.createDirectory(home.resolve("new")));
+      varve.ok("restore", "--from=../b", "--credentials-from=../db", "--port=0", "--storage=1");
+      ClusterDir child = new ClusterDir(home.resolve("new/db"));
+      varve.ok("up");
+      assertThat(List.of(status(child, genuine), status(child, secret))).containsExactly(200, 401);
     } finally {
       varve.run("down");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S43: an earlier list and its signature can be put back",
+      withExceptions = AssertionError.class)
+  void anEarlierListRevivesNoToken(@TempDir Path home) throws Exception {
+    Shell varve = new Shell(home);
+    ClusterDir dir = new ClusterDir(home.resolve("db"));
+    try {
+      varve.ok("up", "--port=0", "--storage=1", "--peers=1", "--transactors=1");
+      // The nodes' own files then know nothing of it, as on other machines.
+      DisasterDrillTest.copyOperatorsFiles(dir.root(), home.resolve("copy/db"));
+      Shell operator = new Shell(home.resolve("copy"));
+      String secret = operator.ok("token add", "leaked", "--role=read").out().strip();
+      try (Host host = dir.admin()) {
+        Refs refs = new QuorumClient(host, dir.cluster(), LogConfig.defaults()).refs();
+        Map<String, byte[]> earlier = new HashMap<>();
+        List.of(AccessList.REF, Seal.REF)
+            .forEach(name -> earlier.put(name, host.await(refs.read(name)).bytes()));
+        operator.ok("token revoke", "leaked");
+        earlier.forEach((name, bytes) ->
+            host.await(refs.compareAndSet(name, host.await(refs.read(name)).version(), bytes)));
+      }
+      // A running node forgets no revocation, and may pass it on.
+      varve.ok("down");
+      varve.ok("start", "storage-1");
+      varve.ok("start", "transactor-1");
+      varve.ok("start", "peer-1");
+      assertThat(status(dir, secret)).isEqualTo(401);
+    } finally {
+      varve.run("down");
+    }
+  }
+
+  private static int status(ClusterDir dir, String secret) throws Exception {
+    Address peer = dir.nodes(Role.PEER).getFirst().http();
+    return DisasterDrillTest.get(peer, "/v1/token", secret).statusCode();
   }
 
   private static void assertReported(Shell varve, String why) throws Exception {

@@ -2,6 +2,10 @@ package dev.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.cli.directory.ClusterDir;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Role;
+import dev.varve.server.auth.AcceptedTokens;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +50,20 @@ class OldDirectoryTest {
     Shell.Result salvage = copy.ok("backup", "--salvage", "--to=" + home.resolve("b"));
     assertThat(salvage.out()).contains("up to t = 1.");
     assertThat(salvage.err()).contains("stranger is left out");
+  }
+
+  @Test
+  void aFileThatIsHalfPutBackCallsNoTokenRevoked() throws Exception {
+    ClusterDir dir = new ClusterDir(home.resolve("db"));
+    Files.writeString(dir.revokedTokens().path(), "varve-");
+    Thread.sleep(AcceptedTokens.RELOAD);
+
+    Address peer = dir.nodes(Role.PEER).getFirst().http();
+    String secret = Files.readString(dir.adminToken()).strip();
+    assertThat(DisasterDrillTest.get(peer, "/v1/token", secret).statusCode()).isEqualTo(503);
+    Files.delete(dir.revokedTokens().path());
+    Thread.sleep(AcceptedTokens.RELOAD);
+    assertThat(DisasterDrillTest.get(peer, "/v1/token", secret).statusCode()).isEqualTo(200);
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.SmallFiles;
+import dev.varve.storage.access.Seal;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -238,7 +239,13 @@ public final class CertificateAuthority {
                   Extension.authorityKeyIdentifier,
                   false,
                   identifiers.createAuthorityKeyIdentifier(issuerKeys.getPublic()));
-      if (!hosts.isEmpty()) {
+      if (authority) {
+        builder.addExtension(
+            Extension.subjectAlternativeName,
+            false,
+            new GeneralNames(
+                new GeneralName(GeneralName.uniformResourceIdentifier, Seal.REQUIRED)));
+      } else if (!hosts.isEmpty()) {
         builder.addExtension(
             Extension.subjectAlternativeName,
             false,

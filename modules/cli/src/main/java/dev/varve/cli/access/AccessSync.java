@@ -63,10 +63,12 @@ public final class AccessSync {
     while (true) {
       RefReader.Ref ref = admin.await(refs.read(AccessList.REF));
       AccessList shared = AccessList.of(ref);
-      new AccessSeal(dir).publish(admin, refs, shared, shared.merge(files.read()));
+      boolean resealed =
+          new AccessSeal(dir).publish(admin, refs, shared, shared.merge(files.read()));
       AccessList own = files.extend(_ -> shared);
       AccessList merged = shared.merge(ref.version() == 0 ? own : files.vouchedFor(own));
-      boolean same = ref.version() > 0 && merged.equals(shared);
+      // Nodes confirm only the list's version, so a new seal raises that too.
+      boolean same = ref.version() > 0 && !resealed && merged.equals(shared);
       if (same || admin.await(refs.compareAndSet(AccessList.REF, ref.version(), merged.encode()))) {
         new RevocationList(dir).publish(admin, refs);
         Replacements replacements = new Replacements(dir, admin, refs);

@@ -1,6 +1,7 @@
 package dev.varve.cli.access;
 
 import dev.varve.cli.directory.AccessFiles;
+import dev.varve.cli.directory.AccessSeal;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.DirOption;
 import dev.varve.cli.directory.RevocationList;
@@ -9,9 +10,14 @@ import dev.varve.cli.output.Console;
 import dev.varve.model.VarveException;
 import dev.varve.node.CertificateAuthority;
 import dev.varve.node.KeyFiles;
+import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.storage.Refs;
+import dev.varve.storage.access.Seal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -70,6 +76,7 @@ public final class Secrets {
         throw VarveException.invalid("give a NAME, or else only --reissue");
       }
       if (reissue) {
+        prepareForSeals(dir);
         Console.print("Reissued " + Console.count(dir.resignCertificates(), "certificate"));
         Console.note(
             "Give HTTPS clients %s, and restart each node with its new file, in any order."
@@ -116,6 +123,27 @@ public final class Secrets {
         Console.note("Restart " + name + " with the new credentials.");
       }
       return 0;
+    }
+  }
+
+  /** Nodes with reissued credentials refuse unsigned tokens, which must not surprise anybody. */
+  private static void prepareForSeals(ClusterDir dir) {
+    if (Seal.isRequiredBy(Credentials.load(dir.credentials("authority")).authority())) {
+      return;
+    }
+    if (new AccessSync(dir).tryMerge().isPresent()) {
+      Console.note(
+          "Nodes with the new files accept only signed tokens. Once storage is up, run \"varve token sync\" in each copy of the directory that has added any.");
+      return;
+    }
+    try (Host admin = dir.admin()) {
+      Refs refs = new QuorumClient(admin, dir.cluster(), LogConfig.defaults()).refs();
+      List<String> problems = new AccessSeal(dir).problems(name -> admin.await(refs.read(name)));
+      if (!problems.isEmpty()) {
+        throw VarveException.invalid(
+            "nodes with reissued credentials accept only signed tokens, so nothing was reissued:\n  "
+                + String.join("\n  ", problems));
+      }
     }
   }
 

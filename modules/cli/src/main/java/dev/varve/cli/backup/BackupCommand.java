@@ -124,7 +124,12 @@ public final class BackupCommand implements Callable<Integer> {
   /** Serves the metrics as a node does. */
   private Server serve(ClusterDir from, Host admin, Address address) {
     Cluster cluster = from.cluster();
-    AccessWatch access = AccessWatch.start(admin, cluster, Revocations.beside(from.clusterFile()));
+    AccessWatch access =
+        AccessWatch.start(
+            admin,
+            cluster,
+            Revocations.beside(from.clusterFile()),
+            Credentials.load(from.credentials("admin")).authority());
     return Server.start(
         new Server.Node(
             "backup",

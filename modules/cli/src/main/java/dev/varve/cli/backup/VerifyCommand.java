@@ -11,6 +11,8 @@ import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.PublicKey;
 import dev.varve.node.KeyFiles;
+import dev.varve.runtime.Credentials;
+import dev.varve.storage.access.Seal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -100,6 +102,10 @@ public final class VerifyCommand implements Callable<Integer> {
       Console.note(
           "The access list is not checked, since that takes " + dir().credentials("admin"));
       return List.of();
+    }
+    if (!Seal.isRequiredBy(Credentials.load(dir().credentials("admin")).authority())) {
+      Console.note(
+          "Nodes do not yet refuse tokens that no admin has signed: run \"varve credentials --reissue\"");
     }
     return new AccessSeal(dir()).problems(source::newest);
   }

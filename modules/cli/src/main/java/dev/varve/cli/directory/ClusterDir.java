@@ -101,6 +101,11 @@ public record ClusterDir(Path root) {
     return new TokenFile(root.resolve("added-tokens"));
   }
 
+  /** Lists the lines that it took from the cluster, and that no admin had signed. */
+  TokenFile unsealedTokens() {
+    return new TokenFile(root.resolve("unsigned-tokens"));
+  }
+
   public Path data(String name) {
     return root.resolve(name);
   }

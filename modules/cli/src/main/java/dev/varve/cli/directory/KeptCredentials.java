@@ -7,6 +7,7 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.SmallFiles;
+import dev.varve.server.auth.Token;
 import dev.varve.storage.access.AccessList;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -61,9 +62,19 @@ public record KeptCredentials(ClusterDir from) {
   /** Fills a directory that is being made. */
   void copyTo(ClusterDir dir) throws IOException {
     CertificateAuthority authority = CertificateAuthority.load(from.credentials("authority"));
-    authority.save(dir.credentials("authority"));
+    authority.resigned().save(dir.credentials("authority"));
     AccessFiles access = new AccessFiles(dir);
-    AccessList kept = new AccessFiles(from).read();
+    AccessList all = new AccessFiles(from).read();
+    List<String> unsealed = from.unsealedTokens().read();
+    unsealed.stream()
+        .filter(all.tokens()::contains)
+        .forEach(line ->
+            Console.note(Token.parse(line).name() + " is not kept, since no admin had signed it"));
+    AccessList kept =
+        new AccessList(
+            all.tokens().stream().filter(line -> !unsealed.contains(line)).toList(),
+            all.revokedTokens(),
+            all.revokedCertificates());
     access.extend(_ -> kept);
     dir.addedTokens().write(kept.tokens());
     if (Files.exists(from.adminToken())) {

@@ -328,7 +328,7 @@ public class RunNode implements Callable<Integer> {
             () -> Keepers.ZONED_FORMAT);
     host.metrics().watch(functionTrouble);
     Cluster current = beside.withoutLeavers(cluster);
-    AccessWatch access = AccessWatch.start(host, current, revoked);
+    AccessWatch access = AccessWatch.start(host, current, revoked, credentials.authority());
     access.revoke(revokedEarlier.get());
     revokedEarlier = access::revocations;
     Authenticator authenticator =

@@ -24,7 +24,11 @@ public final class AcceptedTokens implements TokenSource {
   private static final Logger LOG = LoggerFactory.getLogger(AcceptedTokens.class);
 
   private record Copy(
-      long readNs, @Nullable AccessList shared, AccessList heard, TokenSource tokens) {}
+      long readNs,
+      @Nullable AccessList shared,
+      AccessList heard,
+      TokenSource tokens,
+      boolean unreadable) {}
 
   private final AccessWatch cluster;
   private final Duration lease;
@@ -38,7 +42,7 @@ public final class AcceptedTokens implements TokenSource {
     this.cluster = cluster;
     this.initial = initial;
     this.revoked = revoked;
-    this.copy = new Copy(System.nanoTime(), null, cluster.revocations(), read(null));
+    this.copy = new Copy(System.nanoTime(), null, cluster.revocations(), read(null), false);
   }
 
   @Override
@@ -48,6 +52,11 @@ public final class AcceptedTokens implements TokenSource {
       throw new VarveException(
           ErrorCode.NOT_READY,
           "this node is starting, and has not yet read the tokens from storage");
+    }
+    if (cluster.lacksSeal()) {
+      throw new VarveException(
+          ErrorCode.NOT_READY,
+          "this node has yet to find an admin's signature on the tokens. If that lasts, run \"varve token sync\"");
     }
     if (cluster.age().compareTo(lease) > 0) {
       throw new VarveException(
@@ -63,13 +72,18 @@ public final class AcceptedTokens implements TokenSource {
         || heard != current.heard()
         || nowNs - current.readNs() >= RELOAD.toNanos()) {
       try {
-        current = new Copy(nowNs, shared, heard, read(shared));
+        current = new Copy(nowNs, shared, heard, read(shared), false);
       } catch (RuntimeException e) {
         // The unreadable version may be the one that revokes a token.
         LOG.error("Refusing every token: {}", e.getMessage());
-        current = new Copy(nowNs, shared, heard, TokenSource.of(AccessList.EMPTY));
+        current = new Copy(nowNs, shared, heard, current.tokens(), true);
       }
       copy = current;
+    }
+    if (current.unreadable()) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "this node cannot read its files of tokens, so it cannot tell which have been revoked");
     }
     return current.tokens().get();
   }

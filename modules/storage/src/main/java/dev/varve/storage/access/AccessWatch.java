@@ -1,5 +1,6 @@
 package dev.varve.storage.access;
 
+import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Cluster;
@@ -11,6 +12,7 @@ import dev.varve.runtime.Unit;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.storage.tail.TailProtocol.Glanced;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,7 +70,10 @@ public final class AccessWatch implements RevokedTokens {
   private final Revocations revoked;
   private final AccessVersion access;
   private final CompletableFuture<Unit> answered = new CompletableFuture<>();
+  private final SealedLines sealed;
   private volatile @Nullable AccessList list;
+  private volatile @Nullable AccessList accepted;
+  private volatile boolean lacksSeal;
   private volatile long version;
   private volatile long recoveries;
   private volatile long currentNs;
@@ -82,7 +88,8 @@ public final class AccessWatch implements RevokedTokens {
 
   private final Rounds refreshes = new Rounds(this::glanceBriefly);
 
-  private AccessWatch(Host host, Cluster cluster, Revocations revoked) {
+  private AccessWatch(
+      Host host, Cluster cluster, Revocations revoked, @Nullable X509Certificate authority) {
     this.host = host;
     this.cluster = cluster;
     this.currentNs = host.nowNs();
@@ -90,13 +97,28 @@ public final class AccessWatch implements RevokedTokens {
     this.heardNs = currentNs - TAKES_HOLD.toNanos();
     this.tail = new TailClient(host, cluster);
     this.revoked = revoked;
+    this.sealed = new SealedLines(tail, cluster.database(), revoked, authority);
     this.access = AccessVersion.of(host);
   }
 
   /** Starts following, and adds each revoked certificate to those that the host refuses. */
   public static AccessWatch start(Host host, Cluster cluster, Revocations revoked) {
-    AccessWatch watch = new AccessWatch(host, cluster, revoked);
-    host.metrics()
+    return start(new AccessWatch(host, cluster, revoked, null));
+  }
+
+  /**
+   * The same for a node that accepts tokens. It checks the {@link Seal} if its authority says so.
+   */
+  public static AccessWatch start(
+      Host host, Cluster cluster, Revocations revoked, X509Certificate authority) {
+    return start(
+        new AccessWatch(host, cluster, revoked, Seal.isRequiredBy(authority) ? authority : null));
+  }
+
+  private static AccessWatch start(AccessWatch watch) {
+    watch
+        .host
+        .metrics()
         .gauge(
             "access_version",
             "The version of the tokens and revocations that this node has",
@@ -142,9 +164,14 @@ public final class AccessWatch implements RevokedTokens {
     return answered;
   }
 
-  /** Returns the newest list heard of, or null if there has been none. */
+  /** Returns the newest list heard of, less any unsealed lines, or null if there has been none. */
   public @Nullable AccessList list() {
-    return list;
+    return accepted;
+  }
+
+  /** Tells whether it has a list, and no valid signature to judge that by. */
+  public boolean lacksSeal() {
+    return lacksSeal;
   }
 
   @Override
@@ -159,7 +186,17 @@ public final class AccessWatch implements RevokedTokens {
 
   @Override
   public boolean isAdmin(AccessList current, String secret, Duration age) {
-    return adminCheck.isAdmin(current, secret, age);
+    Set<String> judged = Set.copyOf(Objects.requireNonNullElse(list, AccessList.EMPTY).tokens());
+    boolean isNew =
+        current.tokens().stream()
+            .anyMatch(line ->
+                !sealed.has(line) && !judged.contains(line) && !isRevoked(AccessList.hash(line)));
+    boolean isAdmin = adminCheck.isAdmin(sealed.filter(current), secret, age);
+    if (!isAdmin && (isNew || lacksSeal)) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, "the writer has yet to check the signature on the tokens");
+    }
+    return isAdmin;
   }
 
   @Override
@@ -218,10 +255,24 @@ public final class AccessWatch implements RevokedTokens {
     long askedMicros = host.wallMicros();
     long known = version;
     return tail.glance(AccessList.REF, known)
+        .thenCompose(answers -> checkSeal(answers).thenApply(unused -> answers))
         .thenAccept(answers -> {
           hear(answers, known, askedNs, askedMicros);
           listener.accept(answers, askedNs);
         });
+  }
+
+  /** Revocations come first, since they need no signature and may be of the signer. */
+  private CompletableFuture<Unit> checkSeal(List<Glanced> answers) {
+    List<AccessList> lists = new ArrayList<>();
+    answers.stream()
+        .flatMap(answer -> Stream.ofNullable(answer.newer()))
+        .forEach(ref -> lists.add(AccessList.of(ref)));
+    lists.forEach(this::revoke);
+    Stream.ofNullable(list).forEach(lists::add);
+    return lists.isEmpty()
+        ? Unit.done()
+        : sealed.lookUp(lists.stream().flatMap(one -> one.tokens().stream()).toList());
   }
 
   private void ask(Cluster.Node node) {
@@ -239,7 +290,7 @@ public final class AccessWatch implements RevokedTokens {
           if (failure != null) {
             LOG.debug("Cannot read the access list: {}", VarveException.from(failure).getMessage());
           }
-          host.schedule(answered.isDone() ? PACE : FIRST_PACE, this::ask);
+          host.schedule(answered.isDone() && !lacksSeal ? PACE : FIRST_PACE, this::ask);
         });
   }
 
@@ -281,7 +332,6 @@ public final class AccessWatch implements RevokedTokens {
       RefReader.Ref newer = answer.newer();
       if (newer != null && newer.version() > version) {
         AccessList heard = AccessList.of(newer);
-        revoke(heard);
         AccessList last = list;
         list =
             last == null
@@ -289,6 +339,13 @@ public final class AccessWatch implements RevokedTokens {
                 : heard.merge(new AccessList(List.of(), last.revokedTokens(), List.of()));
         version = newer.version();
       }
+    }
+    AccessList whole = list;
+    if (whole != null) {
+      boolean awaited = sealed.isAwaited();
+      AccessList genuine = sealed.filter(whole);
+      accepted = genuine.equals(accepted) ? accepted : genuine;
+      lacksSeal = awaited;
     }
     // This only rises, even when a recovery puts the ref back.
     access.hold(recoveries << Integer.SIZE | version);

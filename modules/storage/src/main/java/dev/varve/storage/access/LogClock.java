@@ -31,7 +31,11 @@ public final class LogClock implements InstantSource {
 
   /** Follows the log for as long as the host runs. */
   public static LogClock start(Host host, Cluster cluster) {
-    LogClock clock = new LogClock(host, new TailClient(host, cluster));
+    return start(host, new TailClient(host, cluster));
+  }
+
+  public static LogClock start(Host host, LogTail log) {
+    LogClock clock = new LogClock(host, log);
     clock.ask();
     return clock;
   }

@@ -1,0 +1,68 @@
+package dev.varve.storage.access;
+
+import dev.varve.runtime.Revocations;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.tail.TailClient;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The lines of the access list that one node has seen under a {@link Seal}. Thread-safe. */
+final class SealedLines {
+  private final TailClient tail;
+  private final UUID database;
+  private final Revocations revoked;
+  private final @Nullable X509Certificate authority;
+  private final Set<String> sealed = ConcurrentHashMap.newKeySet();
+  private volatile boolean awaited;
+
+  /** Takes no authority if every line is to count. */
+  SealedLines(
+      TailClient tail, UUID database, Revocations revoked, @Nullable X509Certificate authority) {
+    this.tail = tail;
+    this.database = database;
+    this.revoked = revoked;
+    this.authority = authority;
+    this.awaited = authority != null;
+    sealed.add(AccessList.RIGHTS_REQUIRED); // It lets nobody in.
+  }
+
+  /** Tells whether it needs a seal, and has never seen a valid one. */
+  boolean isAwaited() {
+    return awaited;
+  }
+
+  boolean has(String line) {
+    return authority == null || sealed.contains(line);
+  }
+
+  AccessList filter(AccessList list) {
+    return new AccessList(
+        list.tokens().stream().filter(this::has).toList(),
+        list.revokedTokens(),
+        list.revokedCertificates());
+  }
+
+  /** Asks the log group for the seal, unless it knows all these lines. It never fails. */
+  CompletableFuture<Unit> lookUp(List<String> lines) {
+    X509Certificate trusted = authority;
+    if (trusted == null || (!awaited && sealed.containsAll(lines))) {
+      return Unit.done();
+    }
+    return tail.glance(Seal.REF, 0)
+        .thenAccept(answers ->
+            answers.stream()
+                .flatMap(answer -> Stream.ofNullable(answer.newer()))
+                .flatMap(ref -> Seal.linesIn(ref, database, trusted, revoked::contains).stream())
+                .forEach(signed -> {
+                  sealed.addAll(signed);
+                  awaited = false;
+                }))
+        .handle((unused, unused2) -> Unit.UNIT);
+  }
+}
