@@ -298,7 +298,8 @@ final class Standing {
     if (!isCatchingUp() || !store.group().includes(host.name())) {
       return;
     }
-    if (joinsAt == generation) {
+    // The others may end the change before a newcomer has first voted.
+    if (joinsAt == generation || (!recovered && joinsAt >= 0 && joinsAt < generation)) {
       rule.welcome(host.name());
     }
     if (store.damage().isFormer() || mayHaveGrown() || !rule.isMet(store, waived)) {

@@ -231,4 +231,25 @@ class GroupChangeTest {
     assertThat(group.failure(fifth)).isEqualTo(ErrorCode.INVALID);
     assertThat(group.await(late.steadyGroup()).members()).hasSize(4);
   }
+
+  @Test
+  void writesOutlastAMemberThatIsLostAfterAChangeAndBeforeItsNewcomerVotes() {
+    Rig group = new Rig(1, 3, 1);
+    group.run(500);
+    LogWriter writer = group.writer("a");
+    group.write(writer, 1, 3);
+    try (var _ =
+        group
+            .world
+            .network()
+            .drop(
+                SimNetwork.requests("log.copy")
+                    .or(m -> m.from().equals("s4") && m.to().equals("s3")))) {
+      group.await(group.admin().changeGroup(group.members("s2", "s3", "s4")));
+      assertThat(group.votes("s4")).isFalse();
+      group.host("s3").kill();
+    }
+    group.run(6000);
+    assertThat(group.writer("b").start().t()).isEqualTo(3);
+  }
 }
