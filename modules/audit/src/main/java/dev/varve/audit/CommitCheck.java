@@ -37,8 +37,13 @@ public final class CommitCheck {
   private final QuorumClient quorum;
   private final SegmentClient segments;
 
-  /** What a node said. One of 0.5.0 cannot try its links, and is taken to reach everyone. */
-  private record Said(Fitness fitness, boolean isUpgraded) {}
+  /**
+   * What a node said. One of 0.5.0 cannot try its links, and is taken to reach everyone and to keep
+   * time.
+   *
+   * @param leadMicros how far its clock is ahead of this one
+   */
+  private record Said(Fitness fitness, boolean isUpgraded, long leadMicros) {}
 
   /** Takes a host with an operator's credentials. */
   public CommitCheck(Host admin, Cluster cluster) {
@@ -112,10 +117,11 @@ public final class CommitCheck {
                   Fitness.TRY,
                   onlyKeeps ? new Fitness.Targets(List.of()) : storage,
                   Fitness.TIMEOUT)
-              .thenApply(fitness -> Optional.of(new Said(fitness, true)))
+              .thenApply(fitness ->
+                  Optional.of(new Said(fitness, true, fitness.wallMicros() - host.wallMicros())))
               .exceptionally(failure ->
                   Fitness.TRY.isNotServed(failure)
-                      ? Optional.of(new Said(new Fitness(null, everyone), false))
+                      ? Optional.of(new Said(new Fitness(null, everyone, 0), false, 0))
                       : Optional.empty()));
     }
 
@@ -188,6 +194,10 @@ public final class CommitCheck {
             && log.writer() != null
             && isUpgraded(log.writer())) {
           causes.add(name + " runs an earlier release than the writer");
+        } else if (role == Role.TRANSACTOR
+            && !group.isQuorum(member -> members.contains(member) && takesDatesOf(name, member))) {
+          causes.add(
+              "the clock of " + name + " is too far ahead of those of the members that stay");
         } else {
           return Optional.empty();
         }
@@ -195,6 +205,13 @@ public final class CommitCheck {
       return causes.isEmpty()
           ? Optional.empty()
           : Optional.of("no " + role.label() + " could go on; " + String.join("; ", causes));
+    }
+
+    private boolean takesDatesOf(String writer, String member) {
+      return !isUpgraded(writer)
+          || !isUpgraded(member)
+          || said(writer).orElseThrow().leadMicros - said(member).orElseThrow().leadMicros
+              <= LogConfig.defaults().maxClockLead().toNanos() / 1000;
     }
 
     private boolean isUpgraded(String name) {

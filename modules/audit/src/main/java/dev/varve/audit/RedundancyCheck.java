@@ -12,10 +12,13 @@ import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.segments.SegmentFolder;
 import dev.varve.storage.SegmentId;
+import dev.varve.storage.fitness.Fitness;
 import dev.varve.storage.segment.Keepers;
 import dev.varve.storage.segment.Keepers.Keeper;
 import dev.varve.storage.segment.SegmentClient;
 import dev.varve.storage.segment.SegmentProtocol.Holding;
+import dev.varve.storage.tail.Group;
+import dev.varve.storage.tail.GroupView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -86,6 +89,7 @@ public final class RedundancyCheck {
       Keepers keepers = keepers();
       if (byZone) {
         ZoneCheck.disagreement(cluster, keepers).ifPresent(objections::add);
+        objections.addAll(ofUnlisted(keepers));
       }
       objections.addAll(ofSegments(keepers, going, Question.MAY_BE_WIPED, _ -> false));
       // Reading takes long, so it comes last. With copies to spare, runs can be made again.
@@ -96,6 +100,9 @@ public final class RedundancyCheck {
                 going,
                 Question.MAY_BE_WIPED,
                 id -> keepers.copies() <= 2 || id.job().isIrreplaceable()));
+      }
+      if (objections.isEmpty()) {
+        objections.addAll(ofTail(going));
       }
     } catch (VarveException e) {
       objections.add("the copies cannot be counted: " + e.getMessage());
@@ -122,6 +129,39 @@ public final class RedundancyCheck {
 
   private Keepers keepers() {
     return Keepers.of(cluster, host.await(quorum.refs().read(Keepers.REF)));
+  }
+
+  /** A node that the cluster file lacks may be in the zone that goes. */
+  private List<String> ofUnlisted(Keepers keepers) {
+    return Fitness.Targets.of(GroupView.of(host, cluster).group(), keepers).nodes().stream()
+        .map(Group.Member::name)
+        .distinct()
+        .filter(name -> cluster.nodes().stream().noneMatch(node -> node.name().equals(name)))
+        .map(
+            "the cluster file does not list %s, so it is an older copy: use the folder from which the cluster was last changed"
+                ::formatted)
+        .toList();
+  }
+
+  /** A quorum of the other members must read their journals, and find them sound. */
+  private List<String> ofTail(Set<String> going) {
+    LogStatus status = host.await(quorum.status());
+    Group group = status.group();
+    if (going.stream().noneMatch(group::includes)) {
+      return List.of();
+    }
+    List<String> staying =
+        status.nodes().stream()
+            .filter(node -> node.state() == LogStatus.State.VOTING && !going.contains(node.name()))
+            .map(LogStatus.Node::name)
+            .toList();
+    Map<String, String> unsound =
+        host.await(
+            quorum.unsoundJournals(
+                group.everyone().stream().filter(m -> staying.contains(m.name())).toList()));
+    return group.isQuorum(name -> staying.contains(name) && !unsound.containsKey(name))
+        ? List.of()
+        : List.of("too few of the other members have a sound log: " + unsound);
   }
 
   /** The other members must make a quorum that votes, and has everything committed so far. */

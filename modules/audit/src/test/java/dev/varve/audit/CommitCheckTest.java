@@ -1,6 +1,7 @@
 package dev.varve.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.segments.KeeperAdmin;
 import java.time.Duration;
@@ -67,5 +68,16 @@ class CommitCheckTest {
     rig.world.runFor(Duration.ofSeconds(20));
     assertThat(rig.host("indexer-2").metrics().troubles())
         .anyMatch(why -> why.contains("too few storage nodes"));
+  }
+
+  @Test
+  void aTransactorWhoseDatesTheMembersThatStayWouldRefuseIsNotCountedOn() {
+    rig.host("storage-2").jumpClock(Duration.ofMinutes(-1));
+    assertThat(objections("storage-2")).isEmpty();
+    assertThat(objections("storage-1")).singleElement().asString().contains("clock");
+    assertThatThrownBy(() -> rig.world.await(rig.quorum.exchangeMembers("storage-1", null)))
+        .hasMessageContaining("clock");
+    rig.host("transactor-1").jumpClock(Duration.ofSeconds(30));
+    assertThat(objections("storage-2")).singleElement().asString().contains("clock");
   }
 }

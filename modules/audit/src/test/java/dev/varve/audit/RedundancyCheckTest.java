@@ -3,10 +3,12 @@ package dev.varve.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.segments.KeeperAdmin;
 import dev.varve.segments.SegmentFolder;
+import dev.varve.simhost.SimDisk;
 import dev.varve.storage.SegmentId;
 import java.io.IOException;
 import java.time.Duration;
@@ -168,5 +170,35 @@ class RedundancyCheckTest {
     for (String other : List.of("storage-2", "storage-3")) {
       rig.world.disk(other).flipByte(path, rig.world.disk(other).files().get(path) - 1);
     }
+  }
+
+  @Test
+  void theOnlySoundCopyOfTheTailStays() {
+    rig.stop(Role.INDEXER);
+    rig.write(3);
+    for (String other : List.of("storage-2", "storage-3")) {
+      SimDisk disk = rig.world.disk(other);
+      disk.files()
+          .forEach((path, size) -> {
+            if (path.startsWith("log/")) {
+              disk.flipByteBelowCache(path, size / 2);
+            }
+          });
+    }
+    assertThatThrownBy(() -> rig.world.await(rig.quorum.exchangeMembers("storage-1", null)))
+        .hasMessageContaining("is damaged");
+    assertThat(objections("storage-1"))
+        .singleElement()
+        .asString()
+        .contains("storage-2", "is damaged");
+  }
+
+  @Test
+  void aFileThatLacksAMemberCannotSayWhatAZoneHolds() {
+    List<Cluster.Node> listed =
+        rig.cluster.nodes().stream().filter(node -> !node.name().equals("storage-3")).toList();
+    var older = new RedundancyCheck(rig.admin, new Cluster(rig.cluster.database(), listed));
+    assertThat(rig.world.run(() -> older.objectionsToZone("b")))
+        .anyMatch(why -> why.contains("does not list storage-3"));
   }
 }

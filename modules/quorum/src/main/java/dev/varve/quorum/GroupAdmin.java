@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupAdmin {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration INSPECT_TIMEOUT = Duration.ofMinutes(5);
 
   private record Probed(String name, @Nullable Report report, String failure) {}
 
@@ -168,6 +169,25 @@ final class GroupAdmin {
         .handle((report, _) -> report != null && report.stamp().voting());
   }
 
+  /** Has members read their journals, and returns what is wrong with those that are not sound. */
+  Map<String, String> unsoundJournals(List<Member> members) {
+    Map<String, CompletableFuture<List<String>>> reads = new TreeMap<>();
+    for (Member member : members) {
+      reads.put(
+          member.name(),
+          host.network()
+              .call(view.address(member), LogFiles.INSPECT, Unit.UNIT, INSPECT_TIMEOUT)
+              .thenApply(found ->
+                  found.files().stream()
+                      .filter(why -> why.startsWith(JournalFormat.DIRECTORY))
+                      .toList())
+              .exceptionally(e -> List.of(VarveException.from(e).getMessage())));
+    }
+    Map<String, String> unsound = new TreeMap<>();
+    reads.forEach((name, read) -> host.await(read).forEach(why -> unsound.putIfAbsent(name, why)));
+    return unsound;
+  }
+
   boolean hasRunSince(Map<String, Long> voters) {
     Predicate<Stamp> same =
         stamp -> Objects.equals(voters.get(stamp.node()), stamp.incarnationOf(stamp.node()));
@@ -179,16 +199,20 @@ final class GroupAdmin {
 
   long clockMicros() {
     Group group = view.group();
+    return reachedBy(group, probe(group.everyone()))
+        .orElseThrow(() -> new VarveException(ErrorCode.UNAVAILABLE, "too few log nodes answered"));
+  }
+
+  private static Optional<Long> reachedBy(Group group, List<Probed> probed) {
     Map<String, Long> clocks = new TreeMap<>();
-    for (Probed node : probe(group.everyone())) {
+    for (Probed node : probed) {
       if (node.report != null) {
         clocks.put(node.name, node.report.wallMicros());
       }
     }
     return clocks.values().stream()
         .filter(at -> group.isQuorum(name -> clocks.getOrDefault(name, Long.MIN_VALUE) >= at))
-        .max(Long::compare)
-        .orElseThrow(() -> new VarveException(ErrorCode.UNAVAILABLE, "too few log nodes answered"));
+        .max(Long::compare);
   }
 
   private static List<Report> reports(List<Probed> probed) {
@@ -356,6 +380,7 @@ final class GroupAdmin {
     }
     checkNoneHasLeft(from, next);
     checkCanTakeOver(from, next);
+    checkClocks(from, next);
     Map<Member, Stamp> newcomers = new LinkedHashMap<>();
     next.stream()
         .filter(m -> !from.includes(m.name()))
@@ -433,6 +458,33 @@ final class GroupAdmin {
         throw VarveException.invalid(
             node.name + " holds a log that a recovery may have given up: use a new node");
       }
+    }
+    if (!next.containsAll(from.members())) {
+      checkASoundCopyStays(next.stream().filter(m -> voting.contains(m.name())).toList());
+    }
+  }
+
+  /**
+   * The members that stay take over from memory. If none does, the newcomers read what they copy.
+   */
+  private void checkASoundCopyStays(List<Member> staying) {
+    Map<String, String> unsound = unsoundJournals(staying);
+    if (!staying.isEmpty() && unsound.size() == staying.size()) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "no member that stays has a sound log, so let them mend first: " + unsound);
+    }
+  }
+
+  private void checkClocks(Group from, List<Member> next) {
+    List<Probed> probed = probe(new Group(0, from.members(), next).everyone());
+    long now = reachedBy(from, probed).orElse(0L);
+    long then = reachedBy(new Group(0, next, List.of()), probed).orElse(now);
+    if (now - then > electorate.config().maxClockLead().toNanos() / 1000) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "the new group would refuse writes, since too many of its clocks are %d ms behind: set them first"
+              .formatted((now - then) / 1000));
     }
   }
 

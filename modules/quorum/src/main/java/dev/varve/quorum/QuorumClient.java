@@ -101,6 +101,11 @@ public final class QuorumClient {
     return admin.votesDurably(member);
   }
 
+  /** Has members read their journals from their devices, and says what is wrong with any. */
+  public CompletableFuture<Map<String, String>> unsoundJournals(List<Group.Member> members) {
+    return host.spawn(() -> admin.unsoundJournals(members));
+  }
+
   /** Returns the latest time that the clocks of a quorum have reached. */
   public CompletableFuture<Long> clockMicros() {
     return host.spawn(admin::clockMicros);

@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param diskTrouble why a storage node's disk takes no writes, or null
  * @param reached the storage nodes that answered it
+ * @param wallMicros its clock as it answered
  */
-public record Fitness(@Nullable String diskTrouble, List<String> reached) {
+public record Fitness(@Nullable String diskTrouble, List<String> reached, long wallMicros) {
   /** Has a node try its disk, and its links to these storage nodes. 0.5.0 lacks this call. */
   public static final Rpc<Targets, Fitness> TRY =
       Rpc.restricted("node.fitness", Targets.class, Fitness.class);
@@ -60,7 +61,10 @@ public record Fitness(@Nullable String diskTrouble, List<String> reached) {
             (unused, targets) ->
                 host.spawn(() -> {
                   CompletableFuture<List<String>> reached = reach(host, view, targets);
-                  return new Fitness(disk == null ? null : disk.troubleNow(), host.await(reached));
+                  return new Fitness(
+                      disk == null ? null : disk.troubleNow(),
+                      host.await(reached),
+                      host.wallMicros());
                 }));
     if (role == Role.TRANSACTOR || role == Role.INDEXER) {
       LinkWatch.start(host, cluster);
