@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.index.log.Stretch;
+import dev.varve.index.refusal.KeyTable;
+import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.run.RunRef;
 import dev.varve.model.ErrorCode;
@@ -14,11 +16,14 @@ import dev.varve.runtime.Disk;
 import dev.varve.runtime.Role;
 import dev.varve.segments.SegmentFolder;
 import dev.varve.simhost.SimDisk;
+import dev.varve.storage.Refs;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.access.AccessList;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +95,7 @@ class LostFilesTest {
   void logFromAfterARecoveryIsNotTakenForItsParents() {
     Map<String, byte[]> earlier = backUp();
     Position fork = open().acknowledged();
-    UnlistedLog.markForks(store, rig.catalog().root().database().recoveredAs(1, 0, fork, 0));
+    store.put(UnlistedLog.FORKS + "/" + rig.cluster.database() + "-" + fork.t(), new byte[0]);
     rig.write(2);
     backUp();
     loseManifestsSince(earlier);
@@ -119,6 +124,69 @@ class LostFilesTest {
     assertThat(open().access().list()).isEqualTo(revoked);
     Rig child = restore(RestorePoint.latest(open()), "child-");
     assertThat(BackupTest.sendEach(child, 1, 0)).allMatch(told -> told.contains("refused before"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void revocationsOutlastTheManifestsThatHadThem(boolean logFollows) {
+    Map<String, byte[]> earlier = backUp();
+    AccessList revoked = refuseAndRevoke();
+    if (logFollows) {
+      rig.write(2);
+    }
+    backUp();
+    loseManifestsSince(earlier);
+
+    assertThat(open().access().list()).isEqualTo(revoked);
+    assertThat(Rig.problems(open())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void revocationsThatHaveLostEveryCopyFailARestoreUntilItsEndIsNamed(boolean damaged) {
+    AccessList first = refuseAndRevoke();
+    Map<String, byte[]> earlier = backUp();
+    AccessList both = first.merge(new AccessList(List.of(), List.of("late read 2"), List.of()));
+    rig.world.await(rig.quorum.refs().compareAndSet(AccessList.REF, 1, both.encode()));
+    long t = rig.write(2).t();
+    List<String> copies = backUp().keySet().stream().filter(n -> n.endsWith(".access")).toList();
+    assertThat(copies).hasSize(1);
+    files.compute(copies.getFirst(), (_, _) -> damaged ? new byte[100] : null);
+    assertThat(Rig.problems(open())).singleElement().asString().contains(copies.getFirst());
+    assertThat(RestorePoint.latest(open()).end.t()).isEqualTo(t);
+    assertThat(open().access().list()).isEqualTo(both);
+
+    loseManifestsSince(earlier);
+    assertEndsEarly(t, "revocations");
+    backUp();
+    assertThat(Rig.problems(open())).isEmpty();
+    assertThat(open().access().list()).isEqualTo(both);
+  }
+
+  @Test
+  void logIsShippedWhileATableOfRefusedKeysHasNoCopy() {
+    backUp();
+    Backup backup = new Backup(rig.running(), store);
+    long t = rig.write(2).t();
+    rig.settle();
+    rig.stop(Role.TRANSACTOR);
+    listTables(List.of(KeyTable.plan(rig.world.random(), 1, KeyTable.KEYS_PER_PART)));
+    backup.shipLog();
+    assertEndsEarly(t, "refused keys");
+
+    listTables(List.of());
+    backup.shipLog();
+    assertThat(Rig.problems(open())).isEmpty();
+  }
+
+  private void listTables(List<KeyTable> tables) {
+    Refs refs = rig.quorum.refs();
+    String name = RefusalRefs.TABLES.name();
+    byte[] value =
+        RefusalRefs.TABLES.encode(
+            0, new RefusalRefs.Tables(0, refs.recoveries(), tables, List.of()));
+    long version = rig.world.await(refs.read(name)).version();
+    assertThat(rig.world.await(refs.compareAndSet(name, version, value))).isTrue();
   }
 
   @Test
@@ -157,6 +225,65 @@ class LostFilesTest {
       assertThat(child.peer().transact("[]").t()).isEqualTo(t + 1);
       child.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
     });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDamagedTableOfRefusedKeysCostsNoTransaction(boolean listed) {
+    Map<String, byte[]> earlier = backUp();
+    refuseAndRevoke();
+    long t = rig.write(2).t();
+    backUp();
+    SegmentId table = open().refusalTables().getFirst().segments().getFirst();
+    files.put(BackupPieces.FOLDER + "/" + SegmentFolder.fileName(table), new byte[100]);
+    if (!listed) {
+      loseManifestsSince(earlier);
+    }
+
+    assertThatThrownBy(() -> Restore.checked(RestorePoint.latest(open()), _ -> {}))
+        .hasMessageContaining(SegmentFolder.fileName(table));
+    BackupSource part = open().soundPart();
+    assertThat(restore(RestorePoint.asOf(part, t), "child-").peer().db().t()).isEqualTo(t);
+    assertThat(Rig.problems(part)).singleElement().asString().contains("refused keys");
+  }
+
+  @Test
+  void aBadByteInASurvivorsJournalCostsOnlyATransactionThatItAloneHad() throws IOException {
+    rig.settle();
+    rig.host("storage-1").powerLoss(); // The log is still sealed, but no longer trimmed.
+    refuseAndRevoke();
+    rig.write(3);
+    rig.settle();
+    rig.stop(Role.INDEXER);
+    long sealedT = rig.catalog().log().lastT();
+    long t = rig.write(3).t();
+    rig.world.runFor(Duration.ofSeconds(2));
+    rig.stop(Role.STORAGE, Role.TRANSACTOR);
+    rig.world.disk("storage-1").wipe();
+    rig.world.disk("storage-2").wipe();
+    SimDisk disk = rig.world.disk("storage-3");
+    SimDisk.Image sound = disk.copy();
+    String journal =
+        Collections.max(
+            sound.files().keySet().stream().filter(name -> name.matches("log/\\d+")).toList());
+    String text = new String(sound.files().get(journal), StandardCharsets.ISO_8859_1);
+    Map<List<String>, Long> ends =
+        Map.of(
+            List.of("VCAT"), t,
+            List.of("note " + (sealedT - 1)), t,
+            List.of("note " + sealedT, "VCAT"), t,
+            List.of("note " + (sealedT - 1), "note " + (t - 1)), t - 2);
+
+    for (Map.Entry<List<String>, Long> each : ends.entrySet()) {
+      disk.restore(sound);
+      each.getKey().forEach(mark -> disk.flipByte(journal, text.lastIndexOf(mark)));
+      assertThat(salvageWithout(_ -> false)).as("%s", each).isEqualTo(each.getValue());
+    }
+    sound.files().keySet().removeIf(name -> name.startsWith("log/"));
+    disk.restore(sound);
+    Map<String, Disk> left = Map.of("storage-3", rig.world.host("storage-3", Role.ADMIN).disk());
+    assertThat(salvage(StoppedSource.ofSurvivors(rig.admin, rig.cluster, left).salvage()))
+        .isEqualTo(sealedT);
   }
 
   @Test
@@ -254,6 +381,10 @@ class LostFilesTest {
                   }
                 })
             .salvage();
+    return salvage(survivor);
+  }
+
+  private long salvage(SalvagedSource survivor) {
     files.clear();
     long t = Backup.run(survivor, store, _ -> {}).end().t();
     assertThat(survivor.risks()).last().asString().contains("after t = " + t + " ");

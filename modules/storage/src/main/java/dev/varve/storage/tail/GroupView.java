@@ -1,5 +1,7 @@
 package dev.varve.storage.tail;
 
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -12,21 +14,31 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** The newest group that a node has heard of. Every reply names its sender's. Thread-safe. */
 public final class GroupView {
   private static final Duration INQUIRY_PACE = Duration.ofSeconds(1);
   private static final Duration INQUIRY_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(1);
 
   private final Host host;
   private final Cluster cluster;
   private final AtomicReference<Group> group;
 
   private final AtomicLong nextInquiryNs;
+  private final AtomicLong nextLookBackNs;
+
+  /** The last group whose word this node has taken. */
+  private volatile @Nullable Group believed;
+
+  private volatile CompletableFuture<Unit> beliefChecked = Unit.done();
+  private volatile long ranApartIn = -1;
 
   private GroupView(Host host, Cluster cluster) {
     this.host = host;
     this.nextInquiryNs = new AtomicLong(host.nowNs());
+    this.nextLookBackNs = new AtomicLong(host.nowNs());
     this.cluster = cluster;
     this.group = new AtomicReference<>(Group.founding(cluster));
   }
@@ -54,20 +66,105 @@ public final class GroupView {
   }
 
   public void learn(Group heard) {
+    checkBelief(heard);
     group.updateAndGet(known -> heard.generation() > known.generation() ? heard : known);
     host.network().era().hear(heard.era());
+    if (mayOutliveARecovery(heard) && isDue(nextLookBackNs)) {
+      returnIfAllVote(heard);
+    }
   }
 
-  /** Throws unless what the group has just said belongs with what this node holds. */
+  /** Tells whether a group is from before a recovery that this node has never seen finished. */
+  private boolean mayOutliveARecovery(Group earlier) {
+    Group known = group();
+    return known.era() > earlier.era()
+        ? known.beginsRecovery()
+            && known.everyone().stream().allMatch(member -> earlier.includes(member.name()))
+        : known.generation() == earlier.generation()
+            && host.network().era().number() > earlier.era();
+  }
+
+  /** A member that has saved a recovery never votes in an earlier group, so then none has. */
+  private void returnIfAllVote(Group earlier) {
+    TailProtocol.Glance any = new TailProtocol.Glance("", 0);
+    List<CompletableFuture<Boolean>> votes =
+        earlier.everyone().stream()
+            .map(member ->
+                host.network()
+                    .call(address(member), TailProtocol.GLANCE, any, CHECK_TIMEOUT)
+                    .thenApply(answer ->
+                        answer.suffices() && answer.group().generation() == earlier.generation()))
+            .toList();
+    Unit.all(votes)
+        .thenRun(() -> {
+          Group known = group();
+          if (votes.stream().allMatch(CompletableFuture::join)
+              && mayOutliveARecovery(earlier)
+              && (known.era() == earlier.era() || group.compareAndSet(known, earlier))) {
+            host.network().era().returnTo(earlier.era());
+          }
+        });
+  }
+
+  private boolean isDue(AtomicLong nextNs) {
+    long dueNs = nextNs.get();
+    long nowNs = host.nowNs();
+    return nowNs - dueNs >= 0 && nextNs.compareAndSet(dueNs, nowNs + INQUIRY_PACE.toNanos());
+  }
+
+  /** Notes that this node has taken a group's word for some of the log or a ref. */
+  void believe(Group source) {
+    believed = source;
+  }
+
+  /** A node that has believed a former group holds what the log never had, and starts afresh. */
+  private void checkBelief(Group heard) {
+    Group earlier = believed;
+    if (earlier == null || !heard.hasLeftBehind(earlier)) {
+      return;
+    }
+    CompletableFuture<Unit> checked = new CompletableFuture<>();
+    beliefChecked = checked;
+    believed = null;
+    for (Group.Member member : earlier.everyone()) {
+      host.network()
+          .call(address(member), TailProtocol.RAN_APART, earlier.generation(), INQUIRY_TIMEOUT)
+          .whenComplete((ranApart, failure) -> {
+            if (Boolean.TRUE.equals(ranApart)) {
+              host.network().era().startAfresh();
+            }
+            if (failure == null || TailProtocol.RAN_APART.isNotServed(failure)) {
+              checked.complete(Unit.UNIT);
+            }
+          });
+    }
+    host.schedule(CHECK_TIMEOUT, () -> checked.complete(Unit.UNIT));
+  }
+
+  /** Notes that this node has been a member of a group whose generation had already passed. */
+  public void noteRanApart(Group former) {
+    ranApartIn = former.generation();
+  }
+
+  public boolean ranApart(long generation) {
+    return ranApartIn == generation;
+  }
+
+  /** Throws unless what the group has just said belongs with what this node holds. May block. */
   public void requireSameEra() {
+    CompletableFuture<Unit> checked = beliefChecked;
+    if (!checked.isDone()) {
+      host.await(checked);
+    }
     host.network().era().require(group().era(), "the log group");
+    if (host.network().era().hasPassed()) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, host.network().era().closed(host.name()));
+    }
   }
 
   /** Asks the transactors and indexers, in case every storage node known here has been replaced. */
   public void inquire() {
-    long dueNs = nextInquiryNs.get();
-    long nowNs = host.nowNs();
-    if (nowNs - dueNs >= 0 && nextInquiryNs.compareAndSet(dueNs, nowNs + INQUIRY_PACE.toNanos())) {
+    if (isDue(nextInquiryNs)) {
       for (Cluster.Node node : cluster.nodes()) {
         if ((node.role() == Role.TRANSACTOR || node.role() == Role.INDEXER)
             && !node.name().equals(host.name())) {
