@@ -6,12 +6,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.management.ThreadMXBean;
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
+import dev.varve.index.run.RunConfig;
+import dev.varve.index.run.Runs;
+import dev.varve.index.run.read.RunOpener;
 import dev.varve.index.text.TextSearch;
+import dev.varve.model.Ids;
+import dev.varve.model.Scan;
+import dev.varve.model.VarveException;
 import dev.varve.query.ast.Steering;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +84,33 @@ class CountedWorkTest {
 
     assertThatThrownBy(() -> Desk.ask(relays, early, query)).hasMessageContaining("not a short");
     assertThat(Desk.ask(datalog, early, query).toList()).hasSize(1);
+  }
+
+  /** C277: other reads may wait for that fetch, and must not fail with this one. */
+  @Test
+  void aFetchIsNotStoppedByTheQueryThatBeganIt() {
+    desk.transact(
+        "[{:claim/number 1 :claim/tags " + IntStream.range(0, 200).boxed().toList() + "}]");
+    desk.index();
+    Runs runs =
+        desk.host.await(
+            new RunOpener(desk.host, desk.segments, RunConfig.defaults()).open(desk.runs));
+    List<Runs.Read> claim =
+        List.of(new Runs.Read(Scan.entity(Ids.of(1, 0), Scan.ANY), 0, runs.indexedT(), false));
+    Supplier<Integer> fetch =
+        () -> desk.host.await(runs.fetch(claim, 1000)).getFirst().datoms().size();
+    LongConsumer spent =
+        unused -> {
+          throw new IllegalStateException("this query may do no more work");
+        };
+
+    // Once its blocks are cached, a fetch runs on the caller's thread.
+    for (int i = 0; i < 3; i++) {
+      assertThat(
+              desk.host.limited(
+                  Duration.ofMinutes(1), () -> VarveException.invalid("late"), spent, fetch))
+          .isEqualTo(201);
+    }
   }
 
   @Test

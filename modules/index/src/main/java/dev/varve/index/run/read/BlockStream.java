@@ -60,6 +60,9 @@ public final class BlockStream {
   /** Hears of large blocks that only a reply shows, before they are fetched again. */
   @Nullable LongConsumer room;
 
+  /** Whether one caller scans it. A fetch that others may share is no one caller's work. */
+  boolean isScanned;
+
   private @Nullable Map<Extent, LargeBlocks> largeInRun;
   private boolean isPutOff;
 
@@ -253,12 +256,9 @@ public final class BlockStream {
     };
   }
 
-  /**
-   * Counts a scan's rows here, below every filter. A fetch that others share is no one caller's
-   * work.
-   */
+  /** Counts a scan's rows here, below every filter. */
   private @Nullable Block nextAfter(DatomRows passed) {
-    if (room != null) {
+    if (isScanned) {
       fetcher.host.countWork(passed.size);
     }
     return next();

@@ -43,7 +43,10 @@ public final class ReadPlan {
     LargeBlocks.Tally tally = new LargeBlocks.Tally();
     streams.forEach(tally::add);
     tally.report(room);
-    streams.forEach(stream -> stream.room = room);
+    for (BlockStream stream : streams) {
+      stream.room = room;
+      stream.isScanned = true;
+    }
     start(BlockStream.FIRST_READ_BYTES);
     return cursor;
   }
