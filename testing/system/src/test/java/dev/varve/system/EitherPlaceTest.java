@@ -44,7 +44,15 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class EitherPlaceTest {
   /** The checksum of the generated queries' answers, for each {@link QueryProtocol#ENGINE}. */
   private static final List<Long> ANSWERS =
-      List.of(922711633L, 922711633L, 725086546L, 725086546L, 725086546L, 725086546L, 725086546L);
+      List.of(
+          922711633L,
+          922711633L,
+          725086546L,
+          725086546L,
+          725086546L,
+          725086546L,
+          725086546L,
+          725086546L);
 
   private static final int CLAIMS = 40;
   private static final String SCHEMA =

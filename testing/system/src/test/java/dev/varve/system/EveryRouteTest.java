@@ -29,7 +29,19 @@ import org.junit.jupiter.api.Test;
 class EveryRouteTest {
   /** The checksum of all outcomes, for each {@link QueryProtocol#ENGINE}. Never change an entry. */
   private static final Map<Integer, Long> OUTCOMES =
-      Map.of(3, 3367440460L, 4, 3367440460L, 5, 3367440460L, 6, 3367440460L, 7, 3367440460L);
+      Map.of(
+          3,
+          3367440460L,
+          4,
+          3367440460L,
+          5,
+          3367440460L,
+          6,
+          3367440460L,
+          7,
+          3367440460L,
+          8,
+          187579958L);
 
   private static final String INVALID = "invalid";
   private static final Set<String> NUMBERS =
@@ -120,7 +132,12 @@ class EveryRouteTest {
           string | str 1 2 | subs "012" 1 | name "12" | re-pattern "12" | .trim " 12" | .replace "1-2" "-" "" | clojure.string/trim "12 "
           string | clojure.string/lower-case "12" | clojure.string/upper-case "12" | clojure.string/join [1 2] | re-find "12" "123" | re-matches "12" "12"
           boolean | < 1 2 | = 1 1 | != 1 2 | not false | some? 1 | pos? 1 | boolean 1 | contains? [1] 1 | .matches "a" "a" | missing? $ ?c :c/above
-          keyword | keyword "stage" "new"
+          boolean | not= 1 2 | == 1 1.0 | <= 1 1 | > 2 1 | >= 1 1 | nil? nil | true? true | false? false | string? "a" | keyword? :a | number? 1
+          boolean | int? 1 | integer? 1N | boolean? false | inst? #inst "2024-03-01T00:00:00Z" | uuid? #uuid "00000000-0000-0000-0000-000000000001"
+          boolean | empty? "" | zero? 0 | neg? -1 | even? 2 | odd? 1 | clojure.string/blank? " " | .equalsIgnoreCase "a" "A"
+          boolean | clojure.string/starts-with? "ab" "a" | clojure.string/ends-with? "ab" "b" | clojure.string/includes? "ab" "b"
+          long | tx->t 4503599627370508
+          keyword | keyword "stage" "new" | ident $ :stage/new
           ref | entid $ :stage/new
           date | date "2024-03-01" | date "2024-03-01T10:00:00Z" "UTC"
           """);

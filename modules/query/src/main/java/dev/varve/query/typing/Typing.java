@@ -271,7 +271,8 @@ record Typing(TypeGraph graph, Node node, Origin origin, Mode mode) implements C
           made.role() != Type.Role.OPERAND
               && (spelled(made, raw) != null
                   || (made.listed() && raw instanceof Collection)
-                  || made.role() != Type.Role.VALUE);
+                  || made.mayBeTransaction()
+                  || made.mayBeEntity());
       case Picked unused -> origin != Origin.PICKED;
       case Other(Object constant, Type.Misfit allowed) ->
           (allowed == Type.Misfit.ANY
@@ -298,7 +299,7 @@ record Typing(TypeGraph graph, Node node, Origin origin, Mode mode) implements C
       }
       Type type = one.type();
       if (type instanceof Computed made
-          && made.role() == Type.Role.VALUE
+          && made.role() != Type.Role.OPERAND
           && one.direct()
           && misfit == null
           && !mayEqual(raw, made)) {
