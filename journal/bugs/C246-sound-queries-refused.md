@@ -21,12 +21,12 @@ So is an `or` that must run before the input is known, unless that suits all its
 ## What was tried or rejected
 
 A case whose types never meet could count as empty. But inside a `not` it would have to hold, and the manual calls such a meeting a mistake.
-The first version gave some wrong answers, since the cases ran into [W239](W239-names-lost-in-rules.md).
+The first version gave some wrong answers, since the cases ran into [W239](W239-names-lost-in-rules.md). What is left of that still made four of 7,449 answers wrong, so a query that could run into it is not divided. That took back about 170 right ones.
 
 ## Test
 
 `AnyRouteTest` no longer counts refusals. Its model says which queries are mistakes: those in which, on some way through the branches, a value meets a clause that can never have its type.
-Of its 780 queries, 21 are sound and refused. They are listed one by one, and `onlyMistakesAreRefused` is expected to fail. [The comparison](../queries-compared.md) has the counts of a longer run.
+Of its 780 queries, 42 are sound and refused. They are listed one by one, and `onlyMistakesAreRefused` is expected to fail. [The comparison](../queries-compared.md) has the counts of a longer run.
 
 `TypeCheckerTest.theCasesOfAQueryMakeOneAnswer` has aggregates, pulls, pages and streams. `GivenValuesTest` has its deleted cases again. Those that joined a stored long or text with a keyword assert the refusal, or have a sound twin.
 The one with a tuple is expected to fail. The round trip of a `Given` through a scratch file stays out, since that class is gone.

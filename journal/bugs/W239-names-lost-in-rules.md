@@ -23,7 +23,8 @@ Each is a place where the checker chose how to hold a variable from only some of
 
 It asks all of them (`TypeGraph.givesInput`, `Holdings.findName`, `BodyChecker.passedEntity`). Where no one way serves, it says so, and the query is divided into cases or refused.
 
-Still open: an entity that only a variable attribute or a branch has found matches no keyword that names it, in a data pattern inside a `not`. One that a plain pattern found does. Five of the last 7,500 queries differ from the test's model in this way.
+Still open: an entity that only a variable attribute or a branch has found matches no keyword that names it, in a data pattern inside a `not`. One that a plain pattern found does. One of the last 7,449 queries differs from the test's model in this way.
+`AnyRouteTest` draws its plans and its queries from one stream, which does not have that query. With a stream for each, seed 3 has it and fails, so a change to the planner may bring up such a query too.
 
 ## What was tried or rejected
 

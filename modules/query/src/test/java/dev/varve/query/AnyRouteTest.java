@@ -43,11 +43,11 @@ class AnyRouteTest {
   private static final Map<Long, List<Integer>> STILL_REFUSED =
       Map.of(
           1L,
-          List.of(51, 52, 57, 63, 119, 215, 246),
+          List.of(3, 8, 9, 52, 63, 117, 122, 127, 174, 238, 250, 257),
           2L,
-          List.of(10, 15, 23, 81, 135, 158),
+          List.of(10, 15, 23, 26, 48, 49, 83, 85, 101, 102, 125, 140, 168, 188, 214, 228, 255),
           3L,
-          List.of(29, 93, 107, 128, 145, 150, 206, 238));
+          List.of(29, 95, 97, 124, 138, 140, 150, 154, 161, 172, 183, 185, 223));
 
   /** What each written value means in each attribute that it fits. A ref is given as its ident. */
   private static final Map<String, Map<String, String>> READINGS =

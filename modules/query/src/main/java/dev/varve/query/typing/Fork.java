@@ -49,6 +49,9 @@ public record Fork(
         continue;
       }
       fork.noteInputs(schema.graph, query.flat(), context.budget());
+      if (fork.mayMissNames(schema.graph, query, context.budget())) {
+        return null;
+      }
       if (fork.givesInput()) {
         if (!fork.hasTuples()) {
           return fork;
@@ -102,6 +105,28 @@ public record Fork(
         }
       }
     }
+  }
+
+  /**
+   * Inside a {@code not}, an entity that a variable attribute has found matches no keyword that
+   * names it. Such a case could keep a row wrongly, so its query stays refused.
+   */
+  private boolean mayMissNames(TypeGraph graph, Program query, Budget budget) {
+    for (Term term : inputs.keySet()) {
+      TypeGraph.Node node = graph.node(query.flat(), term);
+      if (graph.meetsAny(node, Type.AnyFact.class::isInstance, budget)
+          && (graph.meetsGivenAttribute(node, budget)
+              || (graph.meetsAny(node, Type::isEntity, budget)
+                  && graph.meetsAny(
+                      node, type -> type.valueType() == ValueType.KEYWORD, budget)))) {
+        return Stream.concat(
+                Stream.of(query.flat()),
+                query.rules().stream().flatMap(rule -> rule.bodies.stream()))
+            .flatMap(body -> body.clauses().stream())
+            .anyMatch(one -> one instanceof Clause.Use use && use.negated());
+      }
+    }
+    return false;
   }
 
   /** The slots of a given tuple would not take their types from another case. */
