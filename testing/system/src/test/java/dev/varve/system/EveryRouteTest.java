@@ -41,6 +41,8 @@ class EveryRouteTest {
           7,
           3367440460L,
           8,
+          187579958L,
+          9,
           187579958L);
 
   private static final String INVALID = "invalid";

@@ -2,6 +2,7 @@ package dev.varve.query.value;
 
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.text.UnicodeSet;
+import dev.varve.model.VarveException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -63,6 +64,10 @@ final class PinnedClasses {
       return (token.equals("\\B") ? "(?:(?<=W)(?=W)|(?<!W)(?!W))" : "(?:(?<=W)(?!W)|(?<!W)(?=W))")
           .replace("W", pinned("\\w", flags));
     }
+    if (token.startsWith("\\N{")) {
+      int named = Character.codePointOf(token.substring(3, token.length() - 1));
+      requireOlder(token, new UnicodeSet().add(named));
+    }
     UnicodeSet set = property(token, flags);
     return set == null ? token : spelled(set);
   }
@@ -82,6 +87,7 @@ final class PinnedClasses {
       return null;
     }
     UnicodeSet set = named(name, flags.contains("i"));
+    requireOlder(token, set);
     return Character.isUpperCase(token.charAt(1)) ? set.complement() : set;
   }
 
@@ -160,6 +166,8 @@ final class PinnedClasses {
   }
 
   private static final class NewerLetters {
+    static final UnicodeSet ALL = new UnicodeSet(NEWER).freeze();
+    static final UnicodeSet ASSIGNED = new UnicodeSet("[" + NEWER + "-[:Cn:]]").freeze();
     static final UnicodeSet ALL_CASED = new UnicodeSet("[:Changes_When_Casemapped:]").freeze();
     static final UnicodeSet CASED =
         new UnicodeSet("[" + NEWER + "&[:Changes_When_Casemapped:]]").freeze();
@@ -168,6 +176,13 @@ final class PinnedClasses {
     static final UnicodeSet MARKS = new UnicodeSet("[[" + NEWER + "&[:Mn:]]\\U0001171E]").freeze();
     static final UnicodeSet JOINERS =
         new UnicodeSet("[[" + NEWER + "-[:Cn:]][:InCB=Linker:]]").freeze();
+  }
+
+  /** Java 21 cannot compile the name of a newer script, block or character, so none may. */
+  private static void requireOlder(String token, UnicodeSet set) {
+    if (NewerLetters.ALL.containsAll(set) && NewerLetters.ASSIGNED.containsSome(set)) {
+      throw VarveException.invalid(token + " is newer than Unicode 15.0: write its code points");
+    }
   }
 
   private static UnicodeSet named(String name, boolean ignoresCase) {

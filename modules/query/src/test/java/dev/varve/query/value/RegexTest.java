@@ -100,6 +100,15 @@ class RegexTest {
     }
   }
 
+  /** Garay came with Unicode 16, so Java 21 cannot compile these, and Java 25 can. */
+  @Test
+  void aNameThatOnlySomeJdksKnowIsRefusedByAll() {
+    for (String regex : List.of("\\p{IsGaray}", "[a\\P{InGaray}]", "\\N{GARAY DIGIT ZERO}")) {
+      assertThatThrownBy(() -> Regex.compile(regex)).hasMessageContaining("Unicode 15.0");
+    }
+    assertThat(Regex.compile("\\N{DIGIT ZERO}\\p{Cn}?").pattern().matcher("0").matches()).isTrue();
+  }
+
   /** U+A7CE and its small letter came with Unicode 17, which neither Java 21 nor 25 knows. */
   @Test
   void aNewLetterIsReadByThePinnedTables() {

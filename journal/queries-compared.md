@@ -1,0 +1,39 @@
+# The fixed queries beside 0.5.0, Datomic and Java 21
+
+## Method
+
+The model that made the later fixes recorded the transactions and queries of the tests' generators, and replayed them through the Java API on an embedded database of each build.
+Outcomes were compared as EDN text. Queries whose arguments EDN cannot hold were left out.
+
+## Beside 0.5.0 (e433ccbf)
+
+| Queries | `EveryRouteTest` | `AnySpellingTest`, `AnyOrderTest`, `AnyPlanTest` | `AnyRouteTest`, 2,500 rounds a seed |
+| --- | --- | --- | --- |
+| Same answer | 17,818 | 5,353 | 2,598 |
+| Refused by both | 21,196 | 113 | 3,493 |
+| Newly answered | 577 | 0 | 835 |
+| Another answer | 446 | 0 | 3 |
+| Newly refused | 25,684 | 0 | 520 |
+
+The middle column was taken before the last edits for W239, C218 and W243, and the first before the last edit for C246.
+
+In the first column, each changed answer was empty, and now has the plain pattern's row. Of the new refusals, 25,612 had been empty answers. The other 72 had taken the number 12 for the text `"12"` in a tuple.
+They were not read one by one. The test requires the plain pattern to refuse the same value.
+
+In the last column, the test's model agrees with every new or changed answer. One unchanged answer is wrong ([W239](bugs/W239-names-lost-in-rules.md)).
+The model calls 519 of the new refusals mistakes, and a few of those were read. The other is of a sound query that 0.5.0 answered rightly. It and 419 that both refuse are what is left of [C246](bugs/C246-sound-queries-refused.md).
+
+No generator orders an entity against a number. [W224](bugs/W224-paging-by-id-loses-transactions.md) refuses that on purpose, also where 0.5.0 was right.
+
+## Beside Datomic
+
+`bin/compare-datomic 8000 1 2` compared 9,517 queries and 1,135 transactions, and found no mismatch.
+
+## Java 21 and 25, peer and relay
+
+Four Java peers read one real cluster: on each JDK, one with the relay and one without. They asked the 25,539 queries of the first column that are answered, or are every seventh,
+and gave the embedded build's outcomes, messages included. Those queries have indexed and plain attributes.
+
+They also ran case and seven regular expressions over every code point from U+0020 to U+1FFFF, and agreed. Two patterns with names from Unicode 16 were answered only on Java 25 ([W246](bugs/W246-names-by-java-version.md)).
+
+A relay still declines such queries from a peer on another Java. A peer may run on any later JDK, and only these two have been compared.
