@@ -272,7 +272,9 @@ public final class Backup {
     sweeper.sweep(listed.readable(), needed, manifests.expire());
 
     if (Math.max(goal.t(), catalog.log().lastT()) > heldT) {
-      inTurn(() -> publishRefs(Objects.requireNonNull(published)));
+      inTurn(() ->
+          publishRefs(
+              Objects.requireNonNull(published), goal.live() || catalog.root().indexed().live()));
     }
     // New log is stored in order, so that an interruption leaves no gap.
     List<SegmentId> newLog =
@@ -329,20 +331,25 @@ public final class Backup {
       more =
           !batch.frames().isEmpty() && bytes < SHIPPED_BYTES && end.settledMicros() < startMicros;
     }
-    BackupTail current = frames.isEmpty() ? plusRefs(tail) : publishRefs(tail);
+    BackupTail current = frames.isEmpty() ? plusRefs(tail) : publishRefs(tail, end.live());
     return new Shipment(
         publish(current.plusLog(this::ownStretch, end, frames::forEach)), bytes >= SHIPPED_BYTES);
   }
 
-  /** Log counts as soon as it is stored, so what was refused or revoked before it goes first. */
-  private BackupTail publishRefs(BackupTail tail) {
+  /**
+   * Log counts as soon as it is stored, so the refusals, revocations and end of an import before it
+   * go first.
+   */
+  private BackupTail publishRefs(BackupTail tail, boolean live) {
     BackupContents before = tail.contents();
     if (!before.catalog().root().database().equals(database)) {
       return tail; // An ancestor's manifest is followed by none of this one's log.
     }
-    BackupTail current = plusRefs(tail);
+    Position end = new Position(before.end().t(), before.end().settledMicros(), live);
+    BackupTail current = plusRefs(tail.plusLog(this::ownStretch, end, _ -> {}));
     BackupContents after = current.contents();
     if (!after.refusals().equals(before.refusals())
+        || !after.end().equals(before.end())
         || after.unreadRefusals().isPresent() != before.unreadRefusals().isPresent()
         || !BackedUpAccess.of(after::ref).equals(BackedUpAccess.of(before::ref))) {
       publish(current);

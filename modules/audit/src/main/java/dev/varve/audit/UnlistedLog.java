@@ -66,13 +66,19 @@ record UnlistedLog(LogChain chain, List<KeyTable> refusals, @Nullable String gap
   /**
    * Blocks.
    *
-   * @param shared the jobs of its ancestors that are known to be of the manifest's history
+   * @param shared further jobs that are known to be of the manifest's history, whoever stored them
    */
   static UnlistedLog after(
       BackupContents listed, Host host, BackupPieces pieces, Set<SegmentId.Job> shared) {
     ObjectStore store = pieces.store;
     LogChain chain = listed.chain(host, pieces);
     BackupPieces.Listing first = pieces.listing();
+    boolean forked = hasForked(listed, store);
+    if (forked && !shared.isEmpty()) {
+      chain.survey(first.readable().stream().filter(id -> shared.contains(id.job())).toList());
+      chain.followSegments();
+      return new UnlistedLog(chain, List.of(), null);
+    }
     Set<SegmentId> unlisted = ofItsHistory(listed, first, shared);
     Set<SegmentId.Job> earlier = listed.jobs();
     unlisted.removeIf(id -> earlier.contains(id.job()));
@@ -83,7 +89,7 @@ record UnlistedLog(LogChain chain, List<KeyTable> refusals, @Nullable String gap
     chain.survey(unlisted);
     long seenT = chain.lastSeenT();
     String ofAChild = "log from after a recovery, whose manifest it lacks";
-    if (seenT > listed.end().t() && hasForked(listed, store)) {
+    if (seenT > listed.end().t() && forked) {
       return new UnlistedLog(chain, List.of(), gap(chain, ofAChild));
     }
     chain.followSegments();

@@ -296,7 +296,7 @@ class BackupTest {
         Basis.NEWEST.asOf(right.plusSeconds(1)));
   }
 
-  private static void goLive(Rig rig) {
+  static void goLive(Rig rig) {
     Address writer = rig.cluster.nodes(Role.TRANSACTOR).getFirst().address();
     rig.world.await(
         rig.admin.network().call(writer, TxProtocol.GO_LIVE, Unit.UNIT, Duration.ofMinutes(1)));

@@ -9,6 +9,7 @@ import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.run.RunRef;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Instants;
 import dev.varve.model.Position;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
@@ -22,6 +23,7 @@ import dev.varve.storage.access.AccessList;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -101,6 +103,38 @@ class LostFilesTest {
     loseManifestsSince(earlier);
 
     assertEndsEarly(fork.t(), "after a recovery");
+
+    SegmentId index = open().segmentsOf(open().catalog().root().runs().getFirst()).getFirst();
+    files.remove(BackupPieces.FOLDER + "/" + SegmentFolder.fileName(index));
+    assertThat(open().soundPart().lastT()).isEqualTo(fork.t());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void liveLogIsNotStoredBeforeTheEndOfTheImport(boolean shipped) {
+    Rig parent = Rig.created(4, true);
+    parent.peer().transact("[]");
+    MemoryStore reader = new MemoryStore(parent.admin, files);
+    Backup.run(parent.running(), reader, _ -> {});
+    BackupTest.goLive(parent);
+    long t = parent.peer().transact("[]").t();
+    parent.settle();
+    MemoryStore killed = new MemoryStore(parent.admin, files);
+    killed.trouble =
+        what -> {
+          if (what.startsWith("put") && BackupSource.of(parent.admin, reader).lastT() == t) {
+            throw new VarveException(ErrorCode.UNAVAILABLE, "killed");
+          }
+        };
+    Backup backup = new Backup(parent.running(), killed);
+    assertThatThrownBy(shipped ? backup::shipLog : () -> backup.update(_ -> {}))
+        .hasMessage("killed");
+
+    Instant before = Instants.ofMicros(parent.admin.wallMicros());
+    RestorePoint point = RestorePoint.latest(BackupSource.of(parent.admin, reader));
+    TxResult next = Rig.restored(parent.world, point, "child-").peer().transact("[]");
+    assertThat(next.t()).isEqualTo(t + 1);
+    assertThat(next.instant()).isAfter(before);
   }
 
   @ParameterizedTest
