@@ -300,11 +300,12 @@ paths:
                         traceparent: { type: string, description: The call's W3C Trace Context header. }
                         request: { type: object, description: Its fields. One that is large or odd has only text. }
                         spelled: { type: string, description: The plain form of values with escapes or exponents. }
+                        foundMore: { type: boolean, description: The reply was too long to say what it showed. }
                         cut: { type: boolean, description: Only the start of the request was kept. }
                         t: { $ref: "#/components/schemas/T" }
                         error: { type: string }
-                        lost: { type: integer, description: How many reads could not be logged. }
-                        crashed: { type: boolean, description: The peer's last reads before it crashed may be missing. }
+                        lost: { type: integer, description: How many reads release 0.5.0 or earlier could not log. }
+                        crashed: { type: boolean, description: A peer of such a release crashed and may have lost its last reads. }
                   next: { $ref: "#/components/schemas/Instant" }
                   missing:
                     type: array

@@ -1,4 +1,4 @@
-# S72: four gaps in the log of reads (partly fixed)
+# S72: gaps in the log of reads
 
 **Found by** a model that listed what the manual admits. Each gap was then shown by a test.
 
@@ -7,8 +7,12 @@
 | A line that was damaged into other valid JSON passed for a true row | Each line has a CRC-32C. An old line is told by its second field, so a damaged checksum does not pass for none | `ReadLogTest.aDamagedLineIsReportedAndHidesNoOther` |
 | People shared 64 series of files, so one could push out another's rows | Each has a series | `SignInTest.onePersonCannotCrowdAnotherOutOfTheLogOfReads` |
 | A search missed a decimal, an instant or a UUID that a query spelled another way | Such a query's row has the plain forms | `ReadLogTest.aLiteralInAQueryIsFoundInAnySpelling` |
-| A peer that could not log looked healthy | Its health fails, so balancers and commands turn to other peers | `ReadLogTest.readsGoOnWhileItCannotBeWrittenAndTheGapIsLogged` |
+| A peer that could not log looked healthy | Its health fails, so balancers and commands turn to other peers | `ReadLogTest.nothingIsShownWhileItCannotBeWritten` |
+| A read was answered before its row was stored, so a failed disk or a kill lost rows | The reply, or a stream's first part, waits for the sync. If that fails, the read is `unavailable`. The count of lost rows is deleted | That test, `everyReadThatWasAnsweredHasARow` and `aRowIsInItsFileBeforeItsReadIsAnswered` |
+| A search by claim missed the queries that only found it | A row has hashes of the ids and identifying values that its reply showed. A reply that is too long for that matches every search | `ReadLogTest.aSearchFindsTheReadsThatOnlyFoundAClaim` |
 
-**Left.** A read is still answered before its row is stored, so a failed disk or a kill loses rows, and the log then says so. Closing that puts a synced write before every reply, and lets a full disk stop reads. It was not tried. `ReadLogTest.everyReadThatWasAnsweredHasARow` is expected to fail. A row also has only the request, and not what was found, and holders of certificates are not logged.
+The values themselves are not stored, since one may be withheld later. Running each logged query again at a search would be exact, but could take days, and the caller's rights may have changed.
 
-**Cost.** A checksum for each read, and more files where many people sign in. A search reads at least one file for each person.
+**Limit.** An answer with only amounts or counts identifies no claim. Holders of certificates read storage themselves, so no peer can log them.
+
+**Cost.** A checksum for each read, and more files where many people sign in. A search reads at least one file for each person. Every read over HTTP now waits for one or two syncs of the peer's disk, which it shares with all others, and a full disk stops that peer's reads.

@@ -77,7 +77,7 @@ async function search(params) {
       h(
         "p",
         { class: "notice" },
-        "These requests hold one of the values. A query or a pull may also have reached a record without naming it.",
+        "These requests or their answers hold one of the values, or were too long to tell. An answer that has only amounts or counts does not name its records.",
       ),
     missing.map((one) => problem(`Reads of ${one.peer} are missing: ${one.problem}`)),
     table("list reads", ["When", "Token", "Call", "Asked for", "Outcome", "Peer"], result, (read) =>

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,8 +27,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReadLogTest {
   @TempDir private Path dir;
@@ -114,9 +115,9 @@ class ReadLogTest {
   }
 
   @Test
-  void aLogThatWasNotClosedSaysOnceThatReadsMayBeMissing() throws IOException {
+  void aLogThatAnEarlierReleaseDidNotCloseSaysOnceThatReadsMayBeMissing() throws IOException {
     Path mark = dir.resolve("reads/.open");
-    assertThat(mark).exists();
+    assertThat(mark).as("a kill loses no row").doesNotExist();
     http.close();
     Files.createFile(mark);
     serve();
@@ -154,17 +155,32 @@ class ReadLogTest {
   }
 
   @Test
-  void readsGoOnWhileItCannotBeWrittenAndTheGapIsLogged() throws IOException {
+  @Timeout(120)
+  void nothingIsShownWhileItCannotBeWritten() throws Exception {
+    http.ok("transact", "{'data': [{'claim/number': 'C-1', 'claim/count': 7}]}");
     Path away = Files.move(dir.resolve("reads"), dir.resolve("away"));
-    pull("C-1");
-    pull("C-2");
-    assertThat(http.post("reads", "{}", admin).status()).isEqualTo(500);
+    String many = "{'query': '[:find ?n :where [(range 50000) [?n ...]]]', '%s': true}";
+    assertThat(
+            List.of(
+                http.post("pull", "{'entity': ['claim/number', 'C-1'], 'pattern': ['*']}"),
+                http.post("query", many.formatted("stream")),
+                http.post("query", many.formatted("csv")),
+                http.post("export", "{'entity': ['claim/number', 'C-1']}"),
+                http.post(
+                    "transact",
+                    "{'data': [['db/cas', ['claim/number', 'C-1'], 'claim/count', 0, 0]]}"),
+                http.post("reads", "{}", admin)))
+        .extracting(Answer::outcome)
+        .containsOnly("503 unavailable");
+    http.ok("transact", "{'data': [{'claim/number': 'C-2'}]}");
     assertThat(http.get("/health").text()).contains("reads are not being logged");
     Files.move(away, dir.resolve("reads"));
-    assertThat(http.ok("reads", "{'client': 'tester'}", admin).column("lost"))
-        .singleElement()
-        .isIn(2L, 3L);
-    assertThat(http.get("/health").status()).isEqualTo(200);
+    while (http.get("/health").status() != 200) {
+      Thread.sleep(10);
+    }
+    pull("C-2");
+    assertThat(http.ok("reads", "{'client': 'tester'}", admin).column("call"))
+        .containsExactly("/v1/pull");
   }
 
   @Test
@@ -226,9 +242,6 @@ class ReadLogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S72: a read is answered before its row is stored",
-      withExceptions = AssertionError.class)
   void everyReadThatWasAnsweredHasARow() throws IOException {
     Path away = Files.move(dir.resolve("reads"), dir.resolve("away"));
     Answer read = http.post("pull", "{'entity': 1, 'pattern': ['*']}");
@@ -237,6 +250,59 @@ class ReadLogTest {
     serve();
     assertThat(http.ok("reads", "{}", admin).column("call").contains("/v1/pull"))
         .isEqualTo(read.status() == 200);
+  }
+
+  @Test
+  void aSearchFindsTheReadsThatOnlyFoundAClaim() {
+    String claims =
+        "{'data': [{'db/id': 'c', 'claim/number': 'C-1', 'claim/count': 1, 'claim/notes': [{'note/body': 'Secret'}]},"
+            + " {'claim/number': 'C-2', 'claim/count': 2}]}";
+    Object id = http.ok("transact", claims).at("tempids", "c");
+    int readers = 0;
+    for (String find :
+        List.of(
+            "?c",
+            "?n",
+            "[?n ...]",
+            "?n .",
+            "(pull ?c [:claim/number])",
+            "(pull ?c [*])",
+            "(distinct ?n)")) {
+      for (String more :
+          List.of("", ", 'longsAsStrings': true", ", 'stream': true", ", 'csv': true")) {
+        for (int count : List.of(1, 2)) {
+          String client = "reader" + readers++;
+          String query =
+              "[:find %s :where [?c :claim/count %d] [?c :claim/number ?n]]".formatted(find, count);
+          String token = "Bearer " + http.addToken(client, Access.READ);
+          http.ok("query", "{'query': '" + query + "'" + more + "}", "Authorization", token);
+
+          String search = "{'client': '%s', 'mentions': ['C-1', %s]}".formatted(client, id);
+          assertThat(http.ok("reads", search, admin).column("foundMore"))
+              .as(query + more)
+              .isEqualTo(Collections.nCopies(2 - count, null));
+        }
+      }
+    }
+    http.get("/v1/log?from=2");
+    for (String more : List.of("", ", 'stream': true")) {
+      http.ok("query", "{'query': '[:find ?n :where [(range 20000) [?n ...]]]'" + more + "}");
+    }
+    assertThat(
+            http.ok("reads", "{'client': 'tester', 'mentions': ['C-1']}", admin)
+                .column("foundMore"))
+        .containsExactly(true, true, null);
+  }
+
+  @Test
+  void aRowIsInItsFileBeforeItsReadIsAnswered() throws IOException {
+    for (int i = 0; i < 20; i++) {
+      String query = "[:find ?c :where [?c :claim/count %d]]".formatted(i);
+      http.ok("query", "{'query': '%s', 'stream': %b}".formatted(query, i % 2 == 0));
+      assertThat(Files.readString(files().getLast())).contains(query);
+      pull("C-" + i);
+      assertThat(Files.readString(files().getLast())).contains("C-" + i);
+    }
   }
 
   @Test
@@ -293,16 +359,9 @@ class ReadLogTest {
   }
 
   @Test
-  void readsThatWereLostAreCountedOnceAcrossRestarts() throws IOException {
+  void readsThatAnEarlierReleaseLostAreCountedOnceAcrossRestarts() throws IOException {
     http.close();
-    Path obstacle = Files.createSymbolicLink(dir.resolve("reads/1-x.jsonl"), dir.resolve("none"));
-    for (int life = 0; life < 2; life++) {
-      serve();
-      pull("C-1");
-      pull("C-2");
-      http.close();
-    }
-    Files.delete(obstacle);
+    Files.createFile(dir.resolve("reads/.lost-4"));
     for (int life = 0; life < 2; life++) {
       serve();
       http.close();

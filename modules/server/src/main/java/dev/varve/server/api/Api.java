@@ -142,6 +142,7 @@ final class Api {
     Database saved = db(request, request.moment("asOf"));
     Database db = request.speculate(saved);
     Object result = db.pull(pattern, entity);
+    request.found().add(db, result);
     return reply(request, saved.t())
         .with("result", request.flag("longsAsStrings") ? Longs.inTree(db.schema(), result) : result)
         .build();
@@ -280,6 +281,7 @@ final class Api {
     long bytes = 0;
     while (next <= db.t() && page.size() < limit && bytes < LOG_PAGE_BYTES) {
       Transaction transaction = next(log, request);
+      transaction.facts().forEach(fact -> request.found().add(db, fact));
       page.add(transaction);
       bytes += transaction.facts().stream().mapToLong(Api::roughBytes).sum();
       next = transaction.t() + 1;
@@ -339,6 +341,9 @@ final class Api {
     if (entity == null && transactions.isEmpty() && since < 0) {
       throw VarveException.invalid("an export needs an entity, transactions or since");
     }
+    if (!transactions.isEmpty()) {
+      request.found().addMore();
+    }
     ExportRequest wanted =
         new ExportRequest(
             entity, transactions, since < 0 ? null : since, request.hash("sinceRoot"));
@@ -371,6 +376,7 @@ final class Api {
   }
 
   private static Reply row(Request request, Database db, Fact fact) {
+    request.found().add(db, fact);
     return Reply.of(
         fact, request.flag("longsAsStrings") ? Longs.inFact(db.schema(), fact) : fact.v());
   }

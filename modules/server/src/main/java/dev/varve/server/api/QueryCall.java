@@ -82,20 +82,24 @@ final class QueryCall {
             maxBytes);
     QueryResult result = stream ? view(db, request).stream(query) : view(db, request).query(query);
     if (csv) {
-      return new CsvReply(result, saved.t(), connection.info().id(), db.isFiltered());
+      return new CsvReply(
+          result,
+          item -> request.found().add(db, item),
+          saved.t(),
+          connection.info().id(),
+          db.isFiltered());
     }
 
     Function<@Nullable Object, @Nullable Object> written =
-        request.flag("longsAsStrings")
-            ? item -> Longs.inRow(db.schema(), result, item)
-            : item -> item;
+        item -> {
+          request.found().add(db, item);
+          return request.flag("longsAsStrings") ? Longs.inRow(db.schema(), result, item) : item;
+        };
     Iterable<@Nullable Object> rows =
-        !request.flag("longsAsStrings")
-            ? result
-            : () ->
-                StreamSupport.stream(result.spliterator(), false)
-                    .<@Nullable Object>map(written)
-                    .iterator();
+        () ->
+            StreamSupport.stream(result.spliterator(), false)
+                .<@Nullable Object>map(written)
+                .iterator();
     Reply reply = replyAt.apply(cursor == null ? saved.t() : result.t());
     if (!stream) {
       reply.with("result", result.isSingle() ? written.apply(result.value()) : rows);

@@ -3,6 +3,7 @@ package dev.varve.server.http;
 import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Unit;
 import dev.varve.server.auth.Caller;
 import dev.varve.server.format.Format;
 import dev.varve.server.route.Request;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One admitted request: its body as it arrives, and then its fields. */
@@ -126,6 +128,12 @@ final class Call {
   /** Returns the fields, if they have been read. */
   @Nullable Request request() {
     return request;
+  }
+
+  /** Completes once the reply may be sent. */
+  CompletableFuture<Unit> mayReply() {
+    Request known = request;
+    return known == null ? Unit.done() : known.mayReply();
   }
 
   private void countValue() {

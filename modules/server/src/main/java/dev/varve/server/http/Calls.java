@@ -16,6 +16,7 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
@@ -83,10 +84,13 @@ public final class Calls {
     return response;
   }
 
-  /** Starts a call whose body is complete. */
-  Thread start(Call call, Outlet outlet) {
+  /** Starts a call whose body is complete. Takes any reply that {@link #hurry} has made. */
+  Thread start(Call call, @Nullable Response ready, Outlet outlet) {
     Share share = Objects.requireNonNull(shares.get(call.route.kind()));
     if (!share.slots().tryAcquire()) {
+      if (ready != null) {
+        ready.body().close();
+      }
       throw new VarveException(
           ErrorCode.OVERLOADED,
           "this peer has " + config.maxCalls() + " such calls in progress: try again");
@@ -95,14 +99,29 @@ public final class Calls {
     return Thread.startVirtualThread(() -> {
       Response response;
       try {
-        response = run(call, startNs, outlet);
+        response = onceLogged(call, ready != null ? ready : run(call, startNs, outlet));
+      } catch (VarveException e) {
+        response = Response.error(call.replyFormat, e);
       } finally {
         call.release();
         share.slots().release();
       }
-      share.timer().accept(System.nanoTime() - startNs);
+      if (ready == null) {
+        share.timer().accept(System.nanoTime() - startNs);
+      }
       outlet.last(response);
     });
+  }
+
+  /** Holds a reply, or its first part, until the log of reads has its row. */
+  private static Response onceLogged(Call call, Response response) {
+    try {
+      call.mayReply().get();
+      return response;
+    } catch (ExecutionException | InterruptedException e) {
+      response.body().close();
+      throw VarveException.from(Objects.requireNonNullElse(e.getCause(), e));
+    }
   }
 
   void count(HttpResponseStatus status) {
@@ -164,8 +183,11 @@ public final class Calls {
 
   private Response sendParts(Call call, StreamedReply rows, Response first, Outlet outlet) {
     Response part = first;
+    if (!rows.hasEnded()) {
+      Objects.requireNonNull(call.request()).found().addMore();
+    }
     while (!rows.hasEnded()) {
-      outlet.part(part);
+      outlet.part(onceLogged(call, part));
       part = encode(call, rows);
     }
     return part;
@@ -176,7 +198,8 @@ public final class Calls {
       throw tooManyStreams();
     }
     try {
-      return reply.send(call.replyFormat, () -> buffer(call), outlet::part);
+      return reply.send(
+          call.replyFormat, () -> buffer(call), part -> outlet.part(onceLogged(call, part)));
     } finally {
       streams.release();
     }

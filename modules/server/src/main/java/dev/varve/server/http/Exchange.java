@@ -391,12 +391,12 @@ public final class Exchange extends ChannelInboundHandlerAdapter {
 
   private void run(ChannelHandlerContext context, Call call) {
     Response atOnce = calls.hurry(call);
-    if (atOnce != null) {
+    if (atOnce != null && call.mayReply().state() == Future.State.SUCCESS) {
       dropBody();
       send(context, atOnce, null);
       return;
     }
-    Thread thread = calls.start(call, new Delivery(context, call));
+    Thread thread = calls.start(call, atOnce, new Delivery(context, call));
     receiving = null;
     running = new Running(call, thread);
     watch(context, call, calls.config.grace());

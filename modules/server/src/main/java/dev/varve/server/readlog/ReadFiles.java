@@ -2,6 +2,7 @@ package dev.varve.server.readlog;
 
 import dev.varve.model.Instants;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -14,16 +15,19 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The folder of a {@link ReadLog}. One thread at a time may append, and any may read or sync.
+ * The folder of a {@link ReadLog}. One thread at a time may append or sync, and any may read.
  *
  * <p>Each client has a series of files, with its lines in order of time. A file's name is a number
  * of microseconds since 1970 that is no later than its first line, and then the client's name, if
@@ -34,7 +38,6 @@ import java.util.stream.Stream;
 public final class ReadFiles {
   private static final int LARGEST_FILE_BYTES = 8 << 20;
   private static final String SUFFIX = ".jsonl";
-  private static final String OPEN_MARK = ".open";
 
   /** One file. */
   public record Part(Path path, Instant start, String client) {
@@ -80,7 +83,7 @@ public final class ReadFiles {
   private final long maxBytes;
   private final long fileBytes;
   private final Map<String, Open> open = new HashMap<>();
-  private final Set<Path> unsynced = ConcurrentHashMap.newKeySet();
+  private final Set<Path> unsynced = new HashSet<>();
   private long bytesSinceTrim;
   private int clients;
 
@@ -99,6 +102,7 @@ public final class ReadFiles {
       file =
           new Open(
               folder.resolve(firstMicros + (client.isEmpty() ? "" : "-") + client + SUFFIX), 0);
+      unsynced.add(folder);
     }
     if (bytesSinceTrim >= fileBytes) {
       trim();
@@ -116,35 +120,38 @@ public final class ReadFiles {
   }
 
   /** Makes what has been appended, and the names in the folder, outlast a loss of power. */
-  void sync() throws IOException {
+  void sync(Executor others) throws IOException {
     List<Path> written = List.copyOf(unsynced);
+    unsynced.clear();
+    // The last is done on this thread, so that a lone file needs no other.
+    List<CompletableFuture<?>> syncs = new ArrayList<>();
     for (Path file : written) {
-      unsynced.remove(file);
-      force(file);
+      syncs.add(
+          CompletableFuture.runAsync(
+              () -> force(file), file.equals(written.getLast()) ? Runnable::run : others));
     }
-    if (!written.isEmpty()) {
-      force(folder);
+    try {
+      syncs.forEach(CompletableFuture::join);
+    } catch (CompletionException e) {
+      open.clear();
+      throw new IOException(e.getCause());
     }
   }
 
-  /** Marks the log as open, and tells whether it had been closed. */
-  boolean open() throws IOException {
-    boolean wasClosed = !Files.exists(folder.resolve(OPEN_MARK));
-    Files.write(folder.resolve(OPEN_MARK), new byte[0]);
-    force(folder);
-    return wasClosed;
+  /** Fails unless a file can be written and synced. */
+  void probe() throws IOException {
+    Path file = folder.resolve(".probe");
+    Files.write(file, new byte[1], StandardOpenOption.CREATE, StandardOpenOption.DSYNC);
+    Files.delete(file);
   }
 
-  void close() throws IOException {
-    sync();
-    Files.deleteIfExists(folder.resolve(OPEN_MARK));
-  }
-
-  private static void force(Path path) throws IOException {
+  private static void force(Path path) {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     } catch (NoSuchFileException _) {
       // It was the oldest, and has been deleted.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

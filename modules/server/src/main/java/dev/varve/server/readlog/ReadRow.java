@@ -7,7 +7,9 @@ import dev.varve.model.text.Edn;
 import dev.varve.server.format.Format;
 import dev.varve.server.format.Json;
 import dev.varve.server.format.Reply;
+import dev.varve.server.route.Found;
 import dev.varve.server.route.Request;
+import dev.varve.server.route.Spellings;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +18,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,8 @@ final class ReadRow {
   private static final int MAX_PARSED_HEAP_BYTES = 1 << 20;
   private static final int MAX_QUERY_LENGTH = 65_536;
   private static final String REQUEST = ",\"request\":";
+  private static final String FOUND = ",\"found\":\" ";
+  private static final String FOUND_MORE = ",\"foundMore\":true";
   private static final String SPELLED = ",\"spelled\":";
 
   /** An escape, a number with a suffix or an exponent, or what may have other {@link Spellings}. */
@@ -75,6 +80,38 @@ final class ReadRow {
     int request = line.indexOf(REQUEST);
     int spelled = line.lastIndexOf(SPELLED, request);
     return spelled >= 0 ? spelled : request;
+  }
+
+  /** Adds what a reply showed, unless that is nothing. */
+  static Reply withFound(Reply row, Found found) {
+    String hashes = " " + String.join(" ", found.hashes()) + " ";
+    return row.withOptional("found", hashes.isBlank() ? null : hashes)
+        .withOptional("foundMore", found.hasMore() ? true : null);
+  }
+
+  /** Tells whether a line's reply may have shown a value with any of these hashes. */
+  static boolean mayHaveFound(String line, Set<String> hashes) {
+    int sent = sentAt(line);
+    if (line.lastIndexOf(FOUND_MORE, sent) >= 0) {
+      return true;
+    }
+    int field = line.lastIndexOf(FOUND, sent);
+    for (int at = field + FOUND.length(); field >= 0 && line.charAt(at) != '"'; ) {
+      int end = line.indexOf(' ', at);
+      if (hashes.contains(line.substring(at, end))) {
+        return true;
+      }
+      at = end + 1;
+    }
+    return false;
+  }
+
+  /** Returns a line without its hashes, which only a search needs. */
+  static String withoutFound(String line) {
+    int field = line.lastIndexOf(FOUND, sentAt(line));
+    return field < 0
+        ? line
+        : line.substring(0, field) + line.substring(line.indexOf('"', field + FOUND.length()) + 1);
   }
 
   /** Reads a line. A request that is large, or that JSON cannot give back, comes as its text. */

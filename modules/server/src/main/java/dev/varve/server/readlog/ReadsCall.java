@@ -5,8 +5,10 @@ import dev.varve.model.VarveException;
 import dev.varve.server.auth.Access;
 import dev.varve.server.format.Format;
 import dev.varve.server.format.Reply;
+import dev.varve.server.route.Found;
 import dev.varve.server.route.Request;
 import dev.varve.server.route.Route;
+import dev.varve.server.route.Spellings;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -17,8 +19,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +113,10 @@ public record ReadsCall(ReadLog log, Others others) {
             .distinct()
             .map(ReadsCall::inJson)
             .toList();
+    Set<String> hashes =
+        given.stream()
+            .flatMap(one -> Found.hashesOf(Objects.requireNonNullElse(one, "")).stream())
+            .collect(Collectors.toSet());
     String byClient = client == null ? "" : "\"client\":\"" + inJson(client) + "\",\"call\":";
     return line -> {
       int from = ReadRow.sentAt(line);
@@ -118,6 +126,7 @@ public record ReadsCall(ReadLog log, Others others) {
               // A request that was cut short may have mentioned anything.
               && (mentions.isEmpty()
                   || line.endsWith(ReadRow.CUT)
+                  || ReadRow.mayHaveFound(line, hashes)
                   || mentions.stream().anyMatch(word -> has(line, from, word))));
     };
   }

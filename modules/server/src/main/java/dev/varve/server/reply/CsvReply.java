@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,12 +35,20 @@ public final class CsvReply implements StreamedReply {
   private static final char BYTE_ORDER_MARK = '\uFEFF';
 
   private final QueryResult result;
+  private final Consumer<@Nullable Object> shown;
   private final Iterator<@Nullable Object> rows;
   private final Map<String, String> headers;
   private final StringBuilder text = new StringBuilder().append(BYTE_ORDER_MARK);
   private boolean ended;
 
-  public CsvReply(QueryResult result, long t, UUID database, boolean isFiltered) {
+  /** Hands each row to {@code shown} as it is encoded. */
+  public CsvReply(
+      QueryResult result,
+      Consumer<@Nullable Object> shown,
+      long t,
+      UUID database,
+      boolean isFiltered) {
+    this.shown = shown;
     this.result = result;
     this.rows = result.iterator();
     this.headers =
@@ -64,6 +73,7 @@ public final class CsvReply implements StreamedReply {
   public void fill(ReplyBuffer part, Format format) {
     while (text.length() < PART_BYTES && rows.hasNext()) {
       Object row = rows.next();
+      shown.accept(row);
       if (result.hasRows() && row instanceof Map<?, ?> named) {
         row(named.values());
       } else if (result.hasRows() && row instanceof Collection<?> cells) {

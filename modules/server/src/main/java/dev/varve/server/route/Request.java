@@ -11,6 +11,7 @@ import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Hash;
 import dev.varve.query.Datalog;
+import dev.varve.runtime.Unit;
 import dev.varve.server.auth.Caller;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -41,6 +43,8 @@ public final class Request {
   private final long startNs;
   private final @Nullable String traceparent;
   private final Duration timeout;
+  private Found found = new Found();
+  private Supplier<CompletableFuture<Unit>> beforeReply = Unit::done;
 
   public Request(
       Route route,
@@ -68,6 +72,28 @@ public final class Request {
     this.timeout =
         Duration.ofMillis(number("timeoutMs", 0, MAX_TIMEOUT_MS, Basis.DEFAULT_TIMEOUT.toMillis()));
     flag("longsAsStrings");
+  }
+
+  /** Forgets what an attempt that was given up had found. */
+  public void startAgain() {
+    found = new Found();
+  }
+
+  /** Returns where to note what the reply shows. */
+  public Found found() {
+    return found;
+  }
+
+  /** Sets a step that must succeed before any of the reply is sent. */
+  public void beforeReply(Supplier<CompletableFuture<Unit>> step) {
+    beforeReply = step;
+  }
+
+  /** Begins that step, unless it has begun. */
+  public CompletableFuture<Unit> mayReply() {
+    CompletableFuture<Unit> done = Unit.done().thenCompose(_ -> beforeReply.get());
+    beforeReply = () -> done;
+    return done;
   }
 
   public static String name(@Nullable Object key) {

@@ -1,13 +1,14 @@
-package dev.varve.server.readlog;
+package dev.varve.server.route;
 
 import dev.varve.model.Instants;
 import dev.varve.model.VarveException;
 import java.math.BigDecimal;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.regex.Pattern;
 
 /** Gives one spelling to values that have several, so that a search of the read log finds all. */
-final class Spellings {
+public final class Spellings {
   private static final int MAX_LENGTH = 64;
   private static final Pattern DECIMAL = Pattern.compile("-?\\d+\\.\\d*0");
   private static final Pattern INSTANT = Pattern.compile("\\d{4}-\\d\\d-\\d\\d[Tt ]\\d\\d:.*");
@@ -16,7 +17,7 @@ final class Spellings {
   private Spellings() {}
 
   /** Returns any text but a decimal, an instant or a UUID as it is. */
-  static String usual(String text) {
+  public static String usual(String text) {
     if (text.length() > MAX_LENGTH
         || text.isEmpty()
         || (Character.digit(text.charAt(0), 16) < 0 && text.charAt(0) != '-')) {
