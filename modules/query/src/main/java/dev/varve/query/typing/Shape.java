@@ -9,6 +9,7 @@ import dev.varve.query.value.Nil;
 import dev.varve.query.value.Type;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,6 +39,8 @@ record Shape(
   enum Mark {
     ANYTHING,
     INPUT,
+    /** Its items may be those of a list, and not only of a set or a map. */
+    LIST,
     /** It has more inputs than are listed, but of no other type. */
     MORE_INPUTS,
     /** It may be the name of an entity that the query has read or built. */
@@ -76,6 +79,10 @@ record Shape(
   }
 
   static Shape listOf(Shape items) {
+    return setOf(items).with(Mark.LIST);
+  }
+
+  private static Shape setOf(Shape items) {
     return new Shape(Set.of(), Set.of(), Map.of(), items.asPart(), null, Set.of());
   }
 
@@ -105,6 +112,7 @@ record Shape(
               Set.of(Mark.INPUT));
       case List<?> slots when slots.size() <= MOST_SLOTS ->
           tuple(slots.stream().map(slot -> ofInput(slot, budget)).toList()).with(Mark.INPUT);
+      case Set<?> items -> setOf(ofInputs(items, budget)).with(Mark.INPUT);
       case Collection<?> items -> listOf(ofInputs(items, budget)).with(Mark.INPUT);
       case Object value ->
           new Shape(Set.of(), Set.of(value), Map.of(), null, null, Set.of(Mark.INPUT));
@@ -129,6 +137,14 @@ record Shape(
         && tuples.isEmpty()
         && items == null
         && !is(Mark.ANYTHING);
+  }
+
+  boolean isNever(Set<ValueType> others) {
+    return !isNothing()
+        && !is(Mark.ANYTHING)
+        && !is(Mark.INPUT)
+        && !is(Mark.CONVERTED)
+        && Collections.disjoint(types, others);
   }
 
   Shape with(Mark mark) {
