@@ -120,8 +120,18 @@ public interface Host extends AutoCloseable {
    */
   default <T extends @Nullable Object> T limited(
       Duration limit, Supplier<VarveException> late, LongConsumer steps, Supplier<T> work) {
-    long limitNs = Math.min(TimeUnit.NANOSECONDS.convert(limit), timeLeftNs());
-    return until(new Deadline(nowNs(), limitNs, late, steps), work);
+    long limitNs = TimeUnit.NANOSECONDS.convert(limit);
+    long nowNs = nowNs();
+    Deadline outer = deadline();
+    return until(
+        outer == null
+            ? new Deadline(nowNs, limitNs, late, steps)
+            : new Deadline(
+                outer.startNs(),
+                nowNs - outer.startNs() + Math.min(limitNs, outer.leftNs(nowNs)),
+                late,
+                steps),
+        work);
   }
 
   /** Tells the {@link #deadline} of some steps of work. */

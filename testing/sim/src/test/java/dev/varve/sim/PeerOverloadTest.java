@@ -244,7 +244,33 @@ class PeerOverloadTest {
   }
 
   @Test
-  void refusalsBringFewRetriesAndMoveNoPeerToStorage() {
+  void refusalsBringFewRetriesAndMoveNoPeerWhileStorageAnswers() {
+    whileRelaysRefuse(load -> {
+      List<CompletableFuture<Result>> reads = load.offer(USUAL, 6);
+      assertThat(load.results(reads)).allMatch(Result::isAnswered);
+      assertThat(load.figure("peer_relays_passed")).isZero();
+      // A number that nobody has takes two fetches, unless a relay answers the first.
+      assertThat(load.figure("peer_relay_calls")).isLessThan(1.3 * 2 * reads.size());
+    });
+  }
+
+  @Test
+  void refusalsBringFewRetriesAndArePassedOnWhileStorageIsSilent() {
+    whileRelaysRefuse(load -> {
+      try (var _ = load.stage.network.hold(Stage.from("p1", "segments.read"))) {
+        List<CompletableFuture<Result>> reads = load.offer(USUAL, 5);
+        assertThat(load.figure("peer_relays_passed")).isZero();
+        assertThat(load.figure("peer_relay_calls")).isLessThan(1.3 * reads.size());
+        reads.addAll(load.offer(USUAL, 2));
+        assertThat(load.results(load.offer(USUAL, 1)))
+            .as("once retries and storage have long been in vain")
+            .allMatch(r -> r.failure == ErrorCode.OVERLOADED && r.took.compareTo(PROMPT) <= 0);
+        load.results(reads);
+      }
+    });
+  }
+
+  private static void whileRelaysRefuse(Consumer<Load> race) {
     Stage.play(
         1,
         stage -> {
@@ -260,14 +286,8 @@ class PeerOverloadTest {
                       throw new VarveException(ErrorCode.OVERLOADED, "too much is under way");
                     });
           }
-          List<CompletableFuture<Result>> reads = load.offer(USUAL, 5);
-          assertThat(load.figure("peer_relays_passed")).isZero();
-          assertThat(load.figure("peer_relay_calls")).isLessThan(1.3 * reads.size());
-          assertThat(load.results(load.offer(USUAL, 1)))
-              .as("once retries have long been in vain")
-              .allMatch(r -> r.failure == ErrorCode.OVERLOADED && r.took.compareTo(PROMPT) <= 0);
+          race.accept(load);
           List.of("r1", "r2").forEach(stage.rig::start);
-          load.results(reads);
         });
   }
 

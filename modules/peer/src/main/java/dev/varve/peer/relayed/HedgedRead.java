@@ -5,6 +5,7 @@ import dev.varve.feed.RelayLoad;
 import dev.varve.feed.Timed;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Deadline;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Refusal;
 import dev.varve.runtime.RetryBudget;
@@ -25,17 +26,19 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One fetch through the relays, from its first call to its answer. A call that adds to the relays'
- * work is paid for from the {@link RetryBudget}.
+ * One fetch, from its first call to its answer. It tries its relay, then another, and then storage,
+ * at shares of its time. A call that adds to the relays' work is paid for from the {@link
+ * RetryBudget}, and the {@link ReadLimiter} bounds the reads of storage.
  *
  * <ul>
- *   <li>A call that is late has its relay pinged. If that is silent too, the call is hedged: sent
- *       to the second relay as well.
+ *   <li>A call that is late has its relay pinged. If that is silent too, the call is hedged at
+ *       once: sent to a second relay as well.
  *   <li>If the relay answers the ping, the call itself is slow, and would most likely be so
- *       anywhere. It is hedged only after seconds. Last of all it is tried in storage, unless the
- *       relay is busy.
+ *       anywhere. It is hedged after two fifths of its time.
  *   <li>A call that fails is sent to the next relay, and one that is refused to a relay with room,
  *       after a {@link Backoff}.
+ *   <li>Storage is asked once three fifths of the read's time have gone, or no relay is left to
+ *       try.
  * </ul>
  *
  * <p>The peer's own delay, by its {@link PauseDetector}, does not count towards these waits.
@@ -43,23 +46,19 @@ import org.jspecify.annotations.Nullable;
 final class HedgedRead<T> implements Relays.Via {
   private static final long LATE_NS = Duration.ofMillis(15).toNanos();
 
-  /** These leave a read of the default limit the time to be made again elsewhere. */
-  private static final long HEDGE_AFTER_NS = Duration.ofSeconds(2).toNanos();
+  /** A longer limit is shared out as if it were this one. */
+  private static final long LONGEST_LIMIT_NS = Basis.DEFAULT_TIMEOUT.toNanos();
 
-  private static final long STORAGE_AFTER_NS = Duration.ofSeconds(3).toNanos();
+  private static final double HEDGE_SHARE = 0.4;
+  private static final double STORAGE_SHARE = 0.6;
 
-  /** A read that has less than the default limit left asks storage sooner, but not before this. */
+  /** To open storage costs a peer more than a read with a very short limit is worth. */
   private static final long SOONEST_STORAGE_NS = Duration.ofSeconds(1).toNanos();
-
-  /** Takes the place of that wait for a while, once one has proved to be in vain. */
-  private static final long WARY_NS = Duration.ofMillis(50).toNanos();
-
-  private static final long WARY_FOR_NS = Duration.ofSeconds(5).toNanos();
 
   /** How long a call is left to finish at a relay from which the peer has gone back to another. */
   private static final long STRAGGLER_NS = Duration.ofMillis(500).toNanos();
 
-  private static final Duration PAUSE_WATCH = Duration.ofMillis(100);
+  private static final long PAUSE_WATCH_NS = Duration.ofMillis(100).toNanos();
 
   private static final Duration BUDGET_WATCH = Duration.ofMillis(200);
 
@@ -74,6 +73,8 @@ final class HedgedRead<T> implements Relays.Via {
           ErrorCode.NOT_READY,
           ErrorCode.TIMEOUT,
           ErrorCode.INTERNAL,
+          ErrorCode.CORRUPT,
+          ErrorCode.GONE,
           ErrorCode.UNAUTHORIZED);
 
   /** What a peer's reads have in common. */
@@ -86,18 +87,11 @@ final class HedgedRead<T> implements Relays.Via {
     private final LongAdder refusals;
     private final LongAdder hedges;
 
-    /** When storage last answered a read that no relay had. */
-    private volatile long storageWonNs;
-
-    private volatile long relayAnsweredNs;
-
     Shared(Host host, Relays relays) {
       this.host = host;
       this.relays = relays;
       budget = RetryBudget.of(host);
       limiter = ReadLimiter.of(host);
-      storageWonNs = host.nowNs() - WARY_FOR_NS;
-      relayAnsweredNs = storageWonNs;
       calls = host.metrics().counter("peer_relay_calls", "Calls that reads made to relays");
       refusals =
           host.metrics().counter("peer_relay_refusals", "Of those, the ones refused as overload");
@@ -116,7 +110,9 @@ final class HedgedRead<T> implements Relays.Via {
   private final Host host;
   private final Relays relays;
   private final @Nullable Supplier<T> direct;
+  private final @Nullable Deadline deadline;
   private volatile @Nullable CompletableFuture<T> fromStorage;
+  private volatile boolean ended;
 
   /** Takes the way to read without a relay, or null if the caller can do without an answer. */
   HedgedRead(Shared shared, @Nullable Supplier<T> direct) {
@@ -124,39 +120,100 @@ final class HedgedRead<T> implements Relays.Via {
     this.host = shared.host;
     this.relays = shared.relays;
     this.direct = direct;
+    this.deadline = host.deadline();
   }
 
-  /** Makes one call, or returns null where a read would turn to storage. */
+  /** Makes one call, or returns null if it fails or a read would turn to storage. */
   <Q> @Nullable T offer(Rpc<Timed<Q>, T> rpc, Q request) {
-    try {
-      return call(rpc, request);
+    Supplier<ReadLimiter.Turn> enter = () -> shared.limiter.enter(Timed.Priority.LIST);
+    try (ReadLimiter.Turn turn =
+        host.limited(Duration.ofNanos(untilStorageNs()), HedgedRead::late, enter)) {
+      return new Call<>(Timed.Priority.LIST, rpc, request, turn).make();
     } catch (NoRelay e) {
+      return null;
+    } catch (VarveException e) {
+      host.checkDeadline();
+      if (Thread.currentThread().isInterrupted()) {
+        throw e;
+      }
       return null;
     }
   }
 
   T make(Function<Relays.Via, T> relayed) {
-    while (true) {
-      try {
-        return relayed.apply(this);
-      } catch (NoRelay e) {
-        CompletableFuture<T> begun = fromStorage;
-        if (begun != null) {
-          return host.await(begun);
-        }
-        boolean noneInUse = relays.inUse() == null;
-        try (ReadLimiter.Turn turn = shared.limiter.enterStorage()) {
-          // A relay may have come back during the wait for a turn.
-          if (!noneInUse || relays.inUse() == null) {
-            T answer = Objects.requireNonNull(direct).get();
-            turn.answeredByStorage();
-            shared.storageWonNs = host.nowNs();
-            shared.budget.earn();
-            return answer;
+    try {
+      while (true) {
+        try {
+          return relayed.apply(this);
+        } catch (NoRelay e) {
+          CompletableFuture<T> begun = fromStorage;
+          if (begun != null && !begun.isCompletedExceptionally()) {
+            return host.await(begun);
+          }
+          boolean noneInUse = relays.inUse() == null;
+          try (ReadLimiter.Turn turn = shared.limiter.enterStorage()) {
+            // A relay may have come back during the wait for a turn.
+            if (!noneInUse || relays.inUse() == null) {
+              return readStorage(turn);
+            }
           }
         }
       }
+    } finally {
+      ended = true;
     }
+  }
+
+  /** Waits for another read's fetch, which may have more time than this read has. */
+  T join(CompletableFuture<T> other) {
+    long dueNs = host.nowNs() + untilStorageNs();
+    try {
+      while (!other.isDone()) {
+        long leftNs = dueNs + relays.pauses().ownDelayNs() - host.nowNs();
+        if (leftNs <= 0 && !isStarved()) {
+          CompletableFuture<T> own = askStorage();
+          host.await(CompletableFuture.anyOf(other, own.handle((unused, unused2) -> Unit.UNIT)));
+          if (succeeded(own)) {
+            return own.resultNow();
+          }
+        }
+        host.awaitAtMost(Duration.ofNanos(leftNs > 0 ? leftNs : PAUSE_WATCH_NS), other);
+      }
+      return host.await(other);
+    } finally {
+      ended = true;
+    }
+  }
+
+  private T readStorage(ReadLimiter.Turn turn) {
+    T answer = Objects.requireNonNull(direct).get();
+    turn.answeredByStorage();
+    shared.budget.earn();
+    return answer;
+  }
+
+  /** Starts to read storage beside the relays, unless that is being done or has succeeded. */
+  private synchronized CompletableFuture<T> askStorage() {
+    CompletableFuture<T> begun = fromStorage;
+    if (begun == null || begun.isCompletedExceptionally()) {
+      Supplier<T> read =
+          () -> {
+            try (ReadLimiter.Turn turn = shared.limiter.enterStorage()) {
+              if (ended) {
+                throw late();
+              }
+              return readStorage(turn);
+            }
+          };
+      begun = host.spawn(() -> deadline == null ? read.get() : host.until(forTask(deadline), read));
+      fromStorage = begun;
+    }
+    return begun;
+  }
+
+  /** The count of a read's work belongs to its own thread. */
+  private static Deadline forTask(Deadline own) {
+    return new Deadline(own.startNs(), own.limitNs(), own.late());
   }
 
   @Override
@@ -169,17 +226,24 @@ final class HedgedRead<T> implements Relays.Via {
     }
   }
 
-  private boolean isWary() {
-    return host.nowNs() - shared.storageWonNs < WARY_FOR_NS;
+  /**
+   * Returns how long the relays have from now. A read of many fetches gives them that only once.
+   */
+  private long untilStorageNs() {
+    long mostNs = (long) (STORAGE_SHARE * LONGEST_LIMIT_NS);
+    if (deadline == null) {
+      return mostNs;
+    }
+    long shareNs = Math.max(SOONEST_STORAGE_NS, (long) (STORAGE_SHARE * deadline.limitNs()));
+    return Math.clamp(shareNs - (host.nowNs() - deadline.startNs()), LATE_NS, mostNs);
   }
 
-  /**
-   * Storage often wins an early race with a relay that works, which must not prolong those races.
-   */
-  private void noteStorageWon() {
-    if (!isWary() || host.nowNs() - shared.relayAnsweredNs > SOONEST_STORAGE_NS) {
-      shared.storageWonNs = host.nowNs();
-    }
+  private boolean isStarved() {
+    return relays.pauses().ownDelayNs() > SOONEST_STORAGE_NS;
+  }
+
+  private static VarveException late() {
+    return new VarveException(ErrorCode.TIMEOUT, "a fetch got its turn too late");
   }
 
   private static boolean succeeded(@Nullable CompletableFuture<?> future) {
@@ -201,8 +265,15 @@ final class HedgedRead<T> implements Relays.Via {
     private final Q request;
     private final ReadLimiter.Turn turn;
     private final long startNs = host.nowNs();
-    private final long limitNs = Math.min(host.timeLeftNs(), Basis.DEFAULT_TIMEOUT.toNanos());
+    private final long hedgeAfterNs =
+        (long) (HEDGE_SHARE * Math.min(host.timeLeftNs(), LONGEST_LIMIT_NS));
+    private final long storageAfterNs = untilStorageNs();
     private final List<RelayLink> failed = new ArrayList<>();
+
+    /** The relays that have failed a hedge. Guarded by this. */
+    private final List<RelayLink> hedgedInVain = new ArrayList<>();
+
+    private boolean hedgeWasDue;
     private int failures;
     private int breaks;
     private boolean retried;
@@ -267,7 +338,6 @@ final class HedgedRead<T> implements Relays.Via {
               backoff.left(),
               () -> isWorthWaiting(to, place));
       relays.heard(to);
-      shared.relayAnsweredNs = sentNs;
       turn.answered(sentNs);
       return reply;
     }
@@ -287,7 +357,7 @@ final class HedgedRead<T> implements Relays.Via {
         throw failure;
       }
       boolean refused = failure.code() == ErrorCode.OVERLOADED;
-      if (succeeded(fromStorage) || (direct == null && isStorageDue(to))) {
+      if (succeeded(fromStorage) || (direct == null && isStorageDue())) {
         throw new NoRelay();
       }
       if (refused) {
@@ -297,10 +367,9 @@ final class HedgedRead<T> implements Relays.Via {
         if (to.isCold() && second != null && !second.isCold() && !failed.contains(second)) {
           failed.add(to);
           return second;
-        } else if (to.isCold() && direct != null && isWary() && shared.limiter.hasRoomInStorage()) {
-          throw new NoRelay();
-        } else if (shared.limiter.isShedding()) {
-          throw failure;
+        } else if (shared.limiter.isShedding()
+            || (to.isCold() && shared.limiter.hasRoomInStorage())) {
+          throw leaveRelays(failure);
         }
       } else if (!backoff.left().isPositive()) {
         return afterTimeOut(to, failure);
@@ -316,17 +385,23 @@ final class HedgedRead<T> implements Relays.Via {
       return next(to, refused);
     }
 
-    /** Only a read with a long limit gets here. Slow relays do not send it to storage. */
+    /** Returns what ends the tries of relays. Their failure stands only if storage is no use. */
+    private RuntimeException leaveRelays(VarveException failure) {
+      return fromStorage == null && shared.limiter.isStorageJammed() ? failure : new NoRelay();
+    }
+
+    /** Only a read with a long limit gets here. */
     private RelayLink afterTimeOut(RelayLink to, VarveException failure) {
       backoff = new Backoff(host);
-      if (relays.pauses().ownDelayNs() > SOONEST_STORAGE_NS) {
+      if (isStarved()) {
         // The relay has not had that time, since this peer was held up.
         return next(to, false);
       }
       failed.add(to);
       if (++failures >= Math.min(MOST_FAILURES, relays.size()) && relays.inUse() != null) {
-        throw new VarveException(
-            ErrorCode.TIMEOUT, "no relay answered in time: " + failure.getMessage(), failure);
+        throw leaveRelays(
+            new VarveException(
+                ErrorCode.TIMEOUT, "no relay answered in time: " + failure.getMessage(), failure));
       }
       return next(to, false);
     }
@@ -337,8 +412,6 @@ final class HedgedRead<T> implements Relays.Via {
         to.setBehind(true);
       } else if (failure.code() == ErrorCode.TIMEOUT && breaks++ == 0) {
         to.forgetClock();
-      } else if (failure.code() == ErrorCode.TIMEOUT) {
-        throw failure;
       } else if (failure.code() != ErrorCode.UNKNOWN_OUTCOME || breaks++ > 0) {
         failed.add(to);
         failures += Refusal.caused(failure) ? 0 : 1;
@@ -374,7 +447,7 @@ final class HedgedRead<T> implements Relays.Via {
     private void pause(RelayLink to, VarveException failure) {
       boolean isPaid = isInVain(failure);
       if (isPaid && !shared.budget.trySpend()) {
-        throw failure;
+        throw leaveRelays(failure);
       }
       CompletableFuture<Unit> over = backoff.after(failure);
       while (true) {
@@ -385,14 +458,16 @@ final class HedgedRead<T> implements Relays.Via {
           if (isHedgeAnswered()) {
             return;
           }
-          host.awaitAtMost(PAUSE_WATCH, over);
+          host.awaitAtMost(Duration.ofNanos(Math.min(PAUSE_WATCH_NS, storageAfterNs)), over);
         }
-        host.await(over);
+        if (over.isCompletedExceptionally()) {
+          throw leaveRelays(failure);
+        }
         if (isPaid || shared.budget.trySpend()) {
           retried = true;
           return;
         } else if (!backoff.left().isPositive() || isInVain(failure)) {
-          throw failure;
+          throw leaveRelays(failure);
         }
         over = host.delay(BUDGET_WATCH);
       }
@@ -420,11 +495,11 @@ final class HedgedRead<T> implements Relays.Via {
         ping.thenRun(() -> shared.limiter.overtake(nowNs));
       }
       hedgeIfDue(to, relaysDelayNs());
-      if (isStorageDue(to)) {
+      if (isStorageDue()) {
         if (direct == null) {
           return false;
         }
-        askStorage(direct);
+        askStorage();
       }
       return true;
     }
@@ -440,12 +515,20 @@ final class HedgedRead<T> implements Relays.Via {
     }
 
     private synchronized void hedgeIfDue(RelayLink from, long waitedNs) {
-      long dueNs = Math.min(HEDGE_AFTER_NS, limitNs / 2);
+      Hedge<R> last = hedge;
+      if (last != null && last.reply.isCompletedExceptionally()) {
+        hedgedInVain.add(last.to);
+        hedge = null;
+      }
+      boolean due = waitedNs >= hedgeAfterNs;
+      if (due && !hedgeWasDue) {
+        // A relay that failed an early hedge may have recovered by now.
+        hedgeWasDue = true;
+        hedgedInVain.clear();
+      }
       boolean silent = from.isSilent();
-      RelayLink to = hedge == null && (silent || waitedNs >= dueNs) ? relays.second(from) : null;
-      if (to != null
-          && (!(to.isBusy() || to.isBehind()) || waitedNs >= dueNs)
-          && shared.budget.trySpend()) {
+      RelayLink to = hedge == null && (silent || due) ? relays.second(from, hedgedInVain) : null;
+      if (to != null && (!(to.isBusy() || to.isBehind()) || due) && shared.budget.trySpend()) {
         shared.calls.increment();
         shared.hedges.increment();
         long sentNs = host.nowNs();
@@ -468,32 +551,12 @@ final class HedgedRead<T> implements Relays.Via {
       }
     }
 
-    private boolean isStorageDue(RelayLink to) {
+    /** A call that is still in an overloaded peer's own queue would be no quicker elsewhere. */
+    private boolean isStorageDue() {
       long waitedNs = relaysDelayNs();
-      if (isWary()) {
-        // The way to storage is open and warm, so it takes what a loading relay cannot.
-        return waitedNs >= WARY_NS && (behind || to.isIdle() || to.isCold());
-      }
-      long spentNs = Basis.DEFAULT_TIMEOUT.toNanos() - limitNs;
-      return waitedNs >= Math.max(SOONEST_STORAGE_NS, STORAGE_AFTER_NS - spentNs)
-          && (behind || to.isIdle());
-    }
-
-    private synchronized void askStorage(Supplier<T> read) {
-      if (fromStorage == null && shared.limiter.hasRoomInStorage() && shared.budget.trySpend()) {
-        fromStorage =
-            host.spawn(() -> {
-              try (ReadLimiter.Turn own = shared.limiter.enterStorage()) {
-                T answer = read.get();
-                own.answeredByStorage();
-                if (!turn.isClosed()) {
-                  noteStorageWon();
-                  shared.budget.refund();
-                }
-                return answer;
-              }
-            });
-      }
+      return waitedNs >= storageAfterNs
+          && (behind || !isStarved())
+          && (waitedNs >= SOONEST_STORAGE_NS || !turn.isHeld() || !shared.limiter.isShedding());
     }
   }
 }

@@ -11,15 +11,15 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Leaves a relay that answers but is cut off from the writer and the log. The position then stands
- * still although the log has moved on. The relay's own word that it lacks what the log had is the
- * proof, so a peer that is itself slow needs no more patience than any other.
+ * Leaves a relay that answers but does not keep up with the log. The position then fails to reach
+ * what the log had a while ago. The relay's own word that it lacks that is the proof, so a peer
+ * that is itself slow needs no more patience than any other.
  */
 final class LagDetector {
-  /** How long the position may stand still before the log is asked, and then the relays. */
+  /** How long the position may lag before the log is asked, and then the relays. */
   private static final long PERIOD_NS = Duration.ofMillis(600).toNanos();
 
-  /** How long it may stand still if no other relay does better. */
+  /** How long it may lag if no other relay does better. */
   private static final long PATIENCE_NS = Duration.ofMillis(2300).toNanos();
 
   /** The same, if the relay has the news and yet gets none out. */
@@ -38,6 +38,9 @@ final class LagDetector {
   private long checkedNs;
   private volatile long movedNs;
 
+  /** How far this peer's monotonic clock is ahead of the log's instants. */
+  private volatile long leadMicros = Long.MAX_VALUE;
+
   LagDetector(Host host, StoredDatabase stored, Relays relays) {
     this.host = host;
     this.stored = stored;
@@ -46,7 +49,7 @@ final class LagDetector {
     movedNs = checkedNs;
   }
 
-  /** Returns what the log had when a relay last stood still. A fit relay has it too. */
+  /** Returns what the log had when a relay last lagged. A fit relay has it too. */
   Position missed() {
     return missed;
   }
@@ -69,16 +72,16 @@ final class LagDetector {
 
   private void check(int place, Position now) {
     long nowNs = host.nowNs();
-    if (now.isAfter(lastSeen)
-        || place != lastPlace
-        || place == relays.size()
-        || relays.watchdog().isIdleSince(movedNs)) {
+    boolean excused =
+        place != lastPlace || place == relays.size() || relays.watchdog().isIdleSince(movedNs);
+    if (excused || (now.isAfter(lastSeen) && hasReachedLog(now))) {
       lastPlace = place;
       lastSeen = now;
       logged = null;
       movedNs = nowNs;
-      checkedNs = nowNs;
-    } else if (nowNs - checkedNs >= PERIOD_NS) {
+      checkedNs = excused || keepsPace(now) ? nowNs : checkedNs;
+    }
+    if (nowNs - checkedNs >= PERIOD_NS) {
       checkedNs = nowNs;
       Position end = logged;
       if (end != null) {
@@ -86,9 +89,33 @@ final class LagDetector {
         leaveIfBehind(place, end.isAfter(now));
       }
       if ((end == null || !end.isAfter(now)) && probe.isDone()) {
-        probe = stored.logEnd().thenAccept(position -> logged = position);
+        probe =
+            stored
+                .logEnd()
+                .thenAccept(position -> {
+                  leadMicros = leadMicros(position);
+                  logged = position;
+                });
       }
     }
+  }
+
+  /** During an import, relays are seconds behind by design, and any movement will do. */
+  private boolean hasReachedLog(Position now) {
+    Position end = logged;
+    return end == null || !now.live() || now.t() >= end.t();
+  }
+
+  /** Tells whether the position follows the clock, so that the log need not be asked. */
+  private boolean keepsPace(Position now) {
+    long ownMicros = leadMicros(now);
+    long leastMicros = Math.min(leadMicros, ownMicros);
+    leadMicros = leastMicros;
+    return !now.live() || ownMicros - leastMicros < PERIOD_NS / 1000;
+  }
+
+  private long leadMicros(Position position) {
+    return host.nowNs() / 1000 - position.settledMicros();
   }
 
   private void leaveIfBehind(int place, boolean peerIsBehind) {

@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Claims, lists, scans and the peer's own reads of storage each have a lane, so that none waits
  * behind another kind. A fetch that finds its lane full waits here, where it costs nobody else
- * anything. The earliest deadline goes first, so a read of several fetches queues only once. One
- * that a later call has overtaken is in no queue, but waits for something of its own, so it gives
- * its turn back.
+ * anything. The earliest deadline goes first, so a read of several fetches queues only once. A call
+ * that a later one has overtaken is in no queue, but waits for something of its own, so it gives
+ * its turn back. A read of storage never does.
  *
  * <p>A read is only ever refused as it begins, so no work is thrown away. {@link Congestion} says
  * when.
@@ -38,6 +38,8 @@ public final class ReadLimiter {
 
   private static final long LONGEST_LIMIT_NS = Duration.ofSeconds(10).toNanos();
 
+  private static final long JAMMED_NS = Duration.ofSeconds(3).toNanos();
+
   private static final class Lane {
     final int width;
     final Deque<Turn> held = new ArrayDeque<>();
@@ -45,6 +47,12 @@ public final class ReadLimiter {
         new TreeSet<>(
             Comparator.<Turn>comparingLong(turn -> turn.dueNs)
                 .thenComparingLong(turn -> turn.number));
+
+    /** Includes the fetches that have given their turns back. */
+    int inFlight;
+
+    /** When a fetch was last answered, or none was owed. */
+    long answeredNs;
 
     Lane(int width) {
       this.width = width;
@@ -56,7 +64,7 @@ public final class ReadLimiter {
   private final Lane lists = new Lane(16);
   private final Lane scans = new Lane(8);
   private final Lane storage = new Lane(32);
-  private final List<Lane> lanes = List.of(claims, lists, scans, storage);
+  private final List<Lane> relayed = List.of(claims, lists, scans);
   private final Congestion congestion;
   private final LongAdder reads;
   private final LongAdder refusals;
@@ -79,6 +87,11 @@ public final class ReadLimiter {
     congestion = new Congestion(host.nowNs(), new Counts());
     refusals = host.metrics().counter("peer_reads_shed", "Reads refused at once as overload");
     host.metrics().gauge("peer_reads_queued", "Reads that wait for a turn to fetch", this::waiting);
+    host.metrics()
+        .gauge(
+            "peer_reads_in_storage",
+            "Fetches that this peer is making without a relay",
+            this::inStorage);
   }
 
   /** Returns a peer's one limiter. */
@@ -155,7 +168,16 @@ public final class ReadLimiter {
   }
 
   synchronized boolean hasRoomInStorage() {
-    return storage.held.size() < storage.width / 4 && !congestion.isShedding();
+    return storage.held.size() < storage.width;
+  }
+
+  /** Tells whether storage has no room, and has given no answer for seconds. */
+  synchronized boolean isStorageJammed() {
+    return !hasRoomInStorage() && host.nowNs() - storage.answeredNs > JAMMED_NS;
+  }
+
+  private synchronized int inStorage() {
+    return storage.inFlight;
   }
 
   /** Notes that a relay has answered a call that was sent at some moment. */
@@ -168,7 +190,7 @@ public final class ReadLimiter {
   }
 
   private void releaseOvertaken(long sentNs, List<Turn> next) {
-    for (Lane lane : lanes) {
+    for (Lane lane : relayed) {
       while (!lane.held.isEmpty() && sentNs - lane.held.getFirst().sinceNs > OVERTAKEN_NS) {
         Turn turn = lane.held.getFirst();
         turn.isOvertaken = true;
@@ -182,6 +204,7 @@ public final class ReadLimiter {
     Lane lane = turn.lane;
     congestion.advance(turn.sinceNs);
     open++;
+    lane.answeredNs = lane.inFlight == 0 ? turn.sinceNs : lane.answeredNs;
     if (lane.held.size() < lane.width) {
       hold(turn);
       turn.granted.complete(Unit.UNIT);
@@ -195,6 +218,7 @@ public final class ReadLimiter {
 
   private void hold(Turn turn) {
     turn.lane.held.add(turn);
+    turn.lane.inFlight++;
     turn.holds = true;
   }
 
@@ -264,7 +288,6 @@ public final class ReadLimiter {
     private long dueNs;
     private long number = -1;
     private volatile boolean holds;
-    private volatile boolean closed;
     private boolean answered;
     private boolean byRelay;
     private long sentNs;
@@ -276,10 +299,6 @@ public final class ReadLimiter {
 
     boolean isHeld() {
       return holds;
-    }
-
-    boolean isClosed() {
-      return closed;
     }
 
     /** Notes a relay's answer to the call that was sent at some moment. */
@@ -295,13 +314,14 @@ public final class ReadLimiter {
 
     @Override
     public void close() {
-      closed = true;
       List<Turn> next = new ArrayList<>();
       synchronized (ReadLimiter.this) {
+        lane.inFlight -= holds || isOvertaken ? 1 : 0;
         release(this, next);
         open--;
         overtaken -= isOvertaken ? 1 : 0;
         if (answered) {
+          lane.answeredNs = host.nowNs();
           congestion.answered(sinceNs - askedNs, host.nowNs() - sinceNs);
         }
         if (byRelay) {

@@ -146,11 +146,6 @@ final class RelayLink {
     return queuedNs() > BUSY_NS;
   }
 
-  /** Tells whether it answers at once and has no queue, so that a long wait has another cause. */
-  boolean isIdle() {
-    return reachable && !isSilent() && !isBusy() && lastTripNs - roundTripNs < PROMPT_NS;
-  }
-
   /** Tells whether it lacked what the peer last asked it for. */
   boolean isBehind() {
     return behind;

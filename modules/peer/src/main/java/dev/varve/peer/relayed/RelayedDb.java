@@ -290,14 +290,14 @@ final class RelayedDb implements Backend {
     try {
       while (held.coversT() < t) {
         CompletableFuture<Held> other = underWay.putIfAbsent(key, own);
-        Held shared = other == null ? null : host.await(other);
+        Held shared =
+            other == null ? null : relays.join(other, () -> upTo(t, fetchDirectly(key, t)));
         if (shared != null && shared.coversT() > held.coversT()) {
           held = shared;
         }
         // One who lacks only the newest part goes on alone.
         if (shared == null || (shared.coversT() >= 0 && held.coversT() < t)) {
-          History history = fetchOne(key, held, t, false).history;
-          held = new Held(history, history.isGiant() ? Long.MAX_VALUE : t);
+          held = upTo(t, fetchOne(key, held, t, false).history);
         }
       }
       return held.history();
@@ -305,6 +305,10 @@ final class RelayedDb implements Backend {
       underWay.remove(key, own);
       own.complete(held.coversT() >= t ? held : Held.NOTHING);
     }
+  }
+
+  private static Held upTo(long t, History history) {
+    return new Held(history, history.isGiant() ? Long.MAX_VALUE : t);
   }
 
   /** Returns at least one of some histories, and perhaps others that were not asked for. */
@@ -333,7 +337,11 @@ final class RelayedDb implements Backend {
     Want want = want(key, held, t, null, holderWillDo);
     return relays.read(
         relay -> keepOne(ask(relay, List.of(want), t, null), want, held, t),
-        () -> new Fetched(key, Objects.requireNonNull(fetchDirectly(List.of(key), t).get(key))));
+        () -> new Fetched(key, fetchDirectly(key, t)));
+  }
+
+  private History fetchDirectly(Key key, long t) {
+    return Objects.requireNonNull(fetchDirectly(List.of(key), t).get(key));
   }
 
   private Map<Key, History> fetchDirectly(Collection<Key> keys, long t) {
@@ -428,8 +436,8 @@ final class RelayedDb implements Backend {
     CompletableFuture<Held> other = underWay.putIfAbsent(value, own);
     try {
       if (other != null) {
-        host.await(other);
-        return null;
+        Held read = relays.join(other, () -> upTo(t, fetchDirectly(value, t)));
+        return read.coversT() < t ? null : new Fetched(value, read.history());
       }
       return fetchOne(value, Held.NOTHING, t, true);
     } finally {

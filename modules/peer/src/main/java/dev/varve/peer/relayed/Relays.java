@@ -2,8 +2,10 @@ package dev.varve.peer.relayed;
 
 import dev.varve.feed.RelayLoad;
 import dev.varve.feed.RelayProtocol;
+import dev.varve.feed.RelayProtocol.Heard;
 import dev.varve.feed.RelayProtocol.Read;
 import dev.varve.feed.RelayProtocol.Reply;
+import dev.varve.feed.RelayProtocol.Wait;
 import dev.varve.feed.Timed;
 import dev.varve.model.Position;
 import dev.varve.peer.relayed.RelayLink.Distance;
@@ -16,6 +18,7 @@ import dev.varve.runtime.Rpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -57,6 +60,13 @@ final class Relays {
 
   /** How long the other relays get to answer, before the peer turns to storage. */
   private static final Duration ROLL_CALL = Duration.ofMillis(500);
+
+  private static final Read EMPTY_READ =
+      new Read(
+          new Heard(0, 0, new BitSet()).withoutNews(),
+          new Wait(Position.start(false), 0, false),
+          List.of(),
+          null);
 
   private final Host host;
   private final List<RelayLink> links = new ArrayList<>();
@@ -140,9 +150,14 @@ final class Relays {
 
   /** Returns the first other relay that answers, and a warm one if there is any. */
   @Nullable RelayLink second(RelayLink first) {
+    return second(first, List.of());
+  }
+
+  /** As {@link #second(RelayLink)}, passing over some more. */
+  @Nullable RelayLink second(RelayLink first, List<RelayLink> tried) {
     RelayLink cold = null;
     for (RelayLink link : order) {
-      if (link != first && link.answers()) {
+      if (link != first && link.answers() && !tried.contains(link)) {
         if (!link.isCold()) {
           return link;
         }
@@ -160,6 +175,11 @@ final class Relays {
    */
   <R> R read(Function<Via, R> relayed, Supplier<R> direct) {
     return Outlined.call(() -> new HedgedRead<>(reads, direct).make(relayed));
+  }
+
+  /** Waits for another read's fetch, and turns to storage when its own would. */
+  <R> R join(CompletableFuture<R> other, Supplier<R> direct) {
+    return new HedgedRead<>(reads, direct).join(other);
   }
 
   /** Makes a call that only saves work, or returns null while there is time to do without it. */
@@ -318,7 +338,14 @@ final class Relays {
   private void returnIfFit(RelayLink link, RelayLoad load, long waitedNs) {
     // A late answer, as after a pause, says only that the relay had what was new then.
     boolean fit = load.warm() && waitedNs < 2 * watchdog.patience().toNanos();
-    if (load.upToDate() && (fit || current == size())) {
+    if (load.upToDate() && current == size()) {
+      // Storage works, so it is left only for a relay that takes reads as well as probes.
+      Duration limit = watchdog.grace();
+      host.network()
+          .call(
+              link.address, Timed.READ, link.stamp(Timed.Priority.CLAIM, EMPTY_READ, limit), limit)
+          .thenRun(() -> returnTo(link.place));
+    } else if (load.upToDate() && fit) {
       returnTo(link.place);
     }
   }

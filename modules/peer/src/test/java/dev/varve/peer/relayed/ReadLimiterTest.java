@@ -7,7 +7,6 @@ import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReadLimiterTest {
   private final SimHost host = new SimWorld(1).host("peer", Role.PEER);
@@ -21,9 +20,6 @@ class ReadLimiterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C221: a relay's answer frees the turns of reads of storage",
-      withExceptions = AssertionError.class)
   void readsOfStorageKeepTheirTurnsWhileARelayAnswers() {
     beginReadsOfStorage();
     limiter.overtake(host.nowNs() + Duration.ofSeconds(1).toNanos());
