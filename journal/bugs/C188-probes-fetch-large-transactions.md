@@ -30,3 +30,15 @@ The question always goes to every member, as it already did while the log was id
 ## Tests
 
 `LagProbeTest`, in which the peer was sent a transaction before the fix, and `UnsentRepliesTest`. The first version of `LagProbeTest` passed without the fix. It failed once it also held the indexers back, so that the transactions stayed in the tail.
+
+## A second fix
+
+The first was not enough. `large_transactions_end_nodes.py` still ended a log member of 1 GB, on busy cores. It pauses the relay, so peers rightly turn to storage and fetch the transactions themselves.
+
+The budget counted a reply only once it was encoded and its connection's thread had come to it. Before that a member made four replies from the log at once, and a keeper more, each in up to six copies.
+That is by reading. No heap dump was taken.
+
+- `ReplyRoom` bounds by bytes the replies of 2 MiB or more that a node is making, from the log and from segments. It keeps the room until the reply is encoded. Small reads pass, and a member that is catching up goes first.
+- An encoded reply counts as unsent at once.
+
+A member of under 1.5 GB thus makes one of the largest replies at a time. The script then passed twice in two runs, while each idle peer fetched about 600 MiB. `ReplyRoomTest` has the rules.

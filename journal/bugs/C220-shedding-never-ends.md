@@ -25,3 +25,4 @@ Overload is refused later: at three times its capacity a peer starts after about
 
 `PeerOverloadTest.slowReadsThatWaitInNoQueueAreNotRefusedWhenTheyDouble` had 714 refusals before the fix. `refusalsEndAlthoughReadsHaveMeanwhileGrownSlowAndComeInBursts` is for the end of a real overload.
 The old code fails that one for another reason, since it shed nothing in a young peer's first five seconds. The class's other tests passed unchanged.
+`shedding_never_ends.py` now sees no refusal in any of its twelve windows.

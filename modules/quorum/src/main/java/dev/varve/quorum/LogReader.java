@@ -11,6 +11,7 @@ import dev.varve.quorum.JournalFormat.Place;
 import dev.varve.quorum.Protocol.Copy;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.ReplyRoom;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.TailProtocol;
@@ -22,6 +23,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,10 +67,10 @@ final class LogReader {
           new TailProtocol.Frames(group, Batch.watermark(committed)));
     }
     int maxBytes = Math.min(request.maxBytes(), TailProtocol.MAX_READ_BYTES);
-    return records(
+    return reply(
         afterT,
         chain.spans(afterT, committed.t(), maxBytes),
-        LogReader::load,
+        false,
         records -> new TailProtocol.Frames(group, batch(records, afterT, maxBytes, committed)));
   }
 
@@ -76,11 +78,22 @@ final class LogReader {
     Mark mark = chain.mark();
     Mark committed = chain.committed();
     Mark base = chain.base();
-    return records(
+    return reply(
         afterT,
         chain.spans(afterT, mark.t(), maxBytes),
-        LogReader::load,
+        true,
         records -> new Copy(mark, committed, base, records));
+  }
+
+  /** A large read waits for room before it takes a turn, so that small ones pass it. */
+  private <T> CompletableFuture<T> reply(
+      long afterT, List<Span> spans, boolean forMember, Function<List<LogRecord>, T> then) {
+    long bytes = spans.stream().mapToLong(span -> span.place().length()).sum();
+    Supplier<CompletableFuture<T>> read = () -> records(afterT, spans, LogReader::load, then);
+    return ReplyRoom.isNeededFor(bytes)
+        ? ReplyRoom.of(host)
+            .make(bytes, forMember, () -> Unit.done().thenComposeAsync(_ -> read.get(), loop))
+        : read.get();
   }
 
   /** Checks the next span, so that damage is healed before the other copies are needed. */

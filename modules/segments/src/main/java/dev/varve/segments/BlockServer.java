@@ -4,6 +4,8 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
+import dev.varve.runtime.ReplyRoom;
+import dev.varve.runtime.Unit;
 import dev.varve.segments.OpenSegments.Segment;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentReader;
@@ -104,6 +106,9 @@ final class BlockServer implements AutoCloseable {
     private int finished;
     private int budgetBytes;
 
+    /** Gives back the room of a large reply. */
+    private @Nullable CompletableFuture<Unit> served;
+
     Message(List<Range> ranges, boolean urgent) {
       this.ranges = ranges;
       this.urgent = urgent;
@@ -131,8 +136,35 @@ final class BlockServer implements AutoCloseable {
     }
 
     private void serveFromDisk(List<Lookup> waiting) {
-      waiting.subList(1, waiting.size()).forEach(Lookup::prefetch);
-      waiting.forEach(Lookup::serveFromDisk);
+      try {
+        waiting.subList(1, waiting.size()).forEach(Lookup::prefetch);
+        waiting.forEach(Lookup::serveFromDisk);
+      } finally {
+        if (served != null) {
+          served.complete(Unit.UNIT);
+        }
+      }
+    }
+
+    /** Blocks until there is room for a large block. The budget lets a message have only one. */
+    private boolean awaitRoom(int bytes) {
+      if (served != null || !ReplyRoom.isNeededFor(bytes)) {
+        return true;
+      }
+      CompletableFuture<Unit> entered = new CompletableFuture<>();
+      CompletableFuture<Unit> end = new CompletableFuture<>();
+      served = end;
+      CompletableFuture<Unit> made =
+          ReplyRoom.of(host)
+              .make(
+                  bytes,
+                  false,
+                  () -> {
+                    entered.complete(Unit.UNIT);
+                    return end;
+                  });
+      host.await(CompletableFuture.anyOf(entered, made.exceptionally(_ -> Unit.UNIT)));
+      return entered.isDone();
     }
 
     /** One range, which holds its segment from when it is located until it is answered. */
@@ -155,6 +187,9 @@ final class BlockServer implements AutoCloseable {
             return false;
           }
           Located at = locate(segment);
+          if (ReplyRoom.isNeededFor(at.bytes())) {
+            return false;
+          }
           byte[] blocks =
               at.bytes() == 0 ? NONE : segment.file.readIfCached(at.position(), at.bytes());
           if (blocks == null) {
@@ -178,8 +213,19 @@ final class BlockServer implements AutoCloseable {
           finish(absent());
           return;
         }
+        Located at;
         try {
-          Located at = located != null ? located : locate(localStore.open.open(id));
+          at = located != null ? located : locate(localStore.open.open(id));
+        } catch (IOException | VarveException e) {
+          finish(failed(e));
+          return;
+        }
+        if (!awaitRoom(at.bytes())) {
+          // Its caller asks again.
+          finish(checked(new Located(at.segment(), NO_BLOCKS, Outcome.CUT), NONE));
+          return;
+        }
+        try {
           finish(
               checked(
                   at, at.bytes() == 0 ? NONE : at.segment().file.read(at.position(), at.bytes())));

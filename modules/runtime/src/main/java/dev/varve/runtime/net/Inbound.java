@@ -71,15 +71,12 @@ final class Inbound extends Wire {
     dispatcher
         .dispatch(from, body.readString(), body.readRaw(body.remaining()))
         .thenAccept(outcome -> {
+          // It counts from here, since it may wait for the connection's thread too.
+          ChannelPromise sent = unsent.admit(channel, outcome.length);
           Runnable reply =
-              () -> {
-                if (from.isRevoked().getAsBoolean()) {
-                  // A call that has waited may have found facts from after the revocation.
-                  channel.close();
-                } else if (channel.isActive()) {
-                  reply(channel, id, outcome);
-                }
-              };
+              sent == null
+                  ? () -> reply(channel, from, id, dispatcher.droppedReply(), channel.voidPromise())
+                  : () -> reply(channel, from, id, outcome, sent);
           if (channel.eventLoop().inEventLoop()) {
             reply.run();
           } else {
@@ -88,13 +85,17 @@ final class Inbound extends Wire {
         });
   }
 
-  private void reply(Channel channel, long id, byte[] outcome) {
-    ByteWriter header = new ByteWriter(16).writeVarLong(id);
-    ChannelPromise sent = unsent.admit(channel, outcome.length);
-    if (sent == null) {
-      send(channel, header, dispatcher.droppedReply());
+  private void reply(
+      Channel channel, Network.Caller to, long id, byte[] outcome, ChannelPromise sent) {
+    boolean revoked = to.isRevoked().getAsBoolean();
+    if (revoked) {
+      // A call that has waited may have found facts from after the revocation.
+      channel.close();
+    }
+    if (!revoked && channel.isActive()) {
+      send(channel, new ByteWriter(16).writeVarLong(id), outcome, sent);
     } else {
-      send(channel, header, outcome, sent);
+      sent.cancel(false);
     }
   }
 
