@@ -97,7 +97,7 @@ class SystemSharedMemoryTest {
     String group = Files.readAttributes(root, PosixFileAttributes.class).group().getName();
     try (MappedFile file =
         MappedFile.Factory.in(memory).create(1, DATABASE, "relay", BYTES, group)) {
-      assertThat(mode(folder)).isEqualTo("rwxr-x---");
+      assertThat(mode(folder)).isEqualTo("rwx--x---");
       assertThat(mode(Path.of(file.handle().path()))).isEqualTo("rw-r-----");
     }
     assertThatThrownBy(() ->

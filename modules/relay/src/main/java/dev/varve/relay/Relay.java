@@ -154,7 +154,7 @@ public final class Relay implements AutoCloseable {
             root,
             db,
             feedConfig.forRelay(PACE, config.noveltyBytes()),
-            new Downstream(db, root.root().indexed()));
+            new Downstream(db, file, root.root().indexed()));
     UUID identity = CacheRestore.identity(host, root);
     FamilyLoader loader =
         new FamilyLoader(
@@ -207,9 +207,14 @@ public final class Relay implements AutoCloseable {
         call -> CompletableFuture.completedFuture(db.latest().estimate(call.request())));
     network.serve(
         CacheFile.OFFER,
-        (_, _) ->
-            CompletableFuture.completedFuture(
-                sharer == null ? new CacheFile.Offer(null, 0) : sharer.offer()));
+        (caller, _) -> {
+          // Without a group, only the user who holds the relay's own credentials can open it.
+          if (file != null && config.group() != null) {
+            file.tell(caller);
+          }
+          return CompletableFuture.completedFuture(
+              sharer == null ? new CacheFile.Offer(null, 0) : sharer.offer());
+        });
     network.serve(RelayLoad.ASK, (_, goal) -> gate.report(goal));
     gate.serve(Timed.OPEN, _ -> CompletableFuture.completedFuture(database));
     loader.start(() ->
@@ -240,7 +245,7 @@ public final class Relay implements AutoCloseable {
     }
   }
 
-  /** Starts afresh, with a new file, once this one is found damaged. */
+  /** Starts afresh, with a new file, once this one is found damaged or exposed. */
   private void watch(SharedCache file, Follower follower, RelayDb db) {
     host.schedule(
         WATCH_PACE,
@@ -248,12 +253,15 @@ public final class Relay implements AutoCloseable {
           if (isClosed()) {
             return;
           }
-          if (!file.isDamaged()) {
+          if (file.isExposed()) {
+            LOG.info("A reader of the cache has been revoked, so it starts afresh in a new file");
+          } else if (file.isDamaged()) {
+            LOG.warn(
+                "Something else has changed {}, so the cache starts afresh", file.offer().handle());
+          } else {
             watch(file, follower, db);
             return;
           }
-          LOG.warn(
-              "Something else has changed {}, so the cache starts afresh", file.offer().handle());
           follower
               .stop()
               .thenRun(() -> {
@@ -273,10 +281,12 @@ public final class Relay implements AutoCloseable {
   private final class Downstream implements Follower.Route {
     private final RelayTree tree = new RelayTree(host, cluster);
     private final RelayDb db;
+    private final @Nullable SharedCache file;
     private List<Address> servers = tree.servers();
     private Position position;
 
-    Downstream(RelayDb db, Position start) {
+    Downstream(RelayDb db, @Nullable SharedCache file, Position start) {
+      this.file = file;
       this.db = db;
       position = start;
     }
@@ -284,6 +294,11 @@ public final class Relay implements AutoCloseable {
     @Override
     public List<Address> servers() {
       return servers;
+    }
+
+    @Override
+    public boolean takesMore() {
+      return file == null || !file.isExposed();
     }
 
     @Override

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param saveAfter the fewest transactions between two saves of the cache, or 0 with no disk
  * @param group a group whose members may read the cache, besides the relay's own user. Peers that
  *     run as other users then read its file and need not call, a gain that was not measured alone.
- *     There is none by default, because members read facts with no credentials. Name one if the
- *     peers on the machine run as other users. See journal/shared-files.md
+ *     There is none by default, because a member who learns the file's name needs no credentials.
+ *     Name one if the peers on the machine run as other users. See journal/shared-files.md
  */
 public record RelayConfig(
     long cacheBytes,

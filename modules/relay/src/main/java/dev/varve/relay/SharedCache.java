@@ -9,11 +9,14 @@ import dev.varve.model.DatabaseInfo;
 import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
+import dev.varve.runtime.Network;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +37,7 @@ final class SharedCache implements AutoCloseable {
   final SharedNews news;
   private final MappedFile file;
   private final LongAdder refusals;
+  private final Set<Network.Caller> told = ConcurrentHashMap.newKeySet();
   private volatile boolean damaged;
 
   SharedCache(MappedFile file, LongSupplier accessVersion, Metrics metrics) {
@@ -74,7 +78,7 @@ final class SharedCache implements AutoCloseable {
         file.close();
         throw new IOException("there is no room for " + file.handle().path());
       }
-      LOG.info("Sharing the cache in {}", file.handle().path());
+      LOG.info("Sharing the cache in {}", folderOf(file));
       return new SharedCache(file, AccessVersion.of(host)::heard, host.metrics());
     } catch (IOException e) {
       LOG.warn(
@@ -82,6 +86,22 @@ final class SharedCache implements AutoCloseable {
           e.toString());
       return null;
     }
+  }
+
+  /** The file's own name lets a group read it, and so stays out of the log. */
+  private static String folderOf(MappedFile file) {
+    String path = file.handle().path();
+    return path.substring(0, path.lastIndexOf('/') + 1);
+  }
+
+  /** Notes a caller that is about to be told the file's name. */
+  void tell(Network.Caller caller) {
+    told.add(caller);
+  }
+
+  /** Tells whether somebody who knows its name has been revoked, so that it may take no more. */
+  boolean isExposed() {
+    return !told.isEmpty() && told.stream().anyMatch(caller -> caller.isRevoked().getAsBoolean());
   }
 
   CacheFile.Offer offer() {
@@ -94,7 +114,7 @@ final class SharedCache implements AutoCloseable {
       return file.memory().asSlice(offset, length);
     }
     if (refusals.sum() == 0) {
-      LOG.warn("The cache cannot grow, since the folder of {} is full", file.handle().path());
+      LOG.warn("The cache cannot grow, since {} is full", folderOf(file));
     }
     refusals.increment();
     return null;

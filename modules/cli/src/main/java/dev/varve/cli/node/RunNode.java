@@ -112,7 +112,7 @@ public class RunNode implements Callable<Integer> {
         names = "--cache-group",
         paramLabel = "GROUP",
         description =
-            "Let peers in this group read the cache's file. Its members need no credentials for that. Default: only the relay's user.")
+            "Let peers in this group read the cache's file. Default: only the relay's user.")
     private @Nullable String cacheGroup;
 
     Relay() {

@@ -74,7 +74,8 @@ public final class SystemSharedMemory implements SharedMemory {
         path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     try {
       if (group != null) {
-        grant(parent, group, "rwxr-x---");
+        // The group cannot list the folder, so only those who are told the name can open it.
+        grant(parent, group, "rwx--x---");
         grant(path, group, "rw-r-----");
       }
       return new Handle(path.toString(), user());

@@ -26,6 +26,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,14 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   static final int MAX_FRAME = Network.MAX_MESSAGE + MAX_HEADER;
   private static final int GATHERED_BYTES = 128 << 10;
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Makes the callers of all connections with one certificate equal. */
+  private record IsRevoked(Revocations known, BigInteger serial) implements BooleanSupplier {
+    @Override
+    public boolean getAsBoolean() {
+      return known.contains(serial);
+    }
+  }
 
   private final Greeting greeting;
   private final LongAdder sentBytes;
@@ -142,10 +151,9 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     Network.Caller holder = greeting.check(in, Credentials.holder(certificate(context)));
-    BigInteger shown = serial;
-    Revocations known = revoked;
     Network.Caller who =
-        new Network.Caller(holder.name(), holder.role(), holder.era(), () -> known.contains(shown));
+        new Network.Caller(
+            holder.name(), holder.role(), holder.era(), new IsRevoked(revoked, serial));
     greeted(context.channel(), who);
     other = who;
   }
