@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -227,6 +228,41 @@ class RelayLossTest {
       assertThat(stage.rig.figure("p1", "peer_relays_passed")).isEqualTo(2);
       relays.forEach(SimHost::resume);
     });
+  }
+
+  @Test
+  void aConnectionThatIsSlowToOpenCountsAsSilence() {
+    Stage.play(
+        1,
+        stage -> {
+          settle(stage).close();
+          AtomicBoolean polled = new AtomicBoolean();
+          for (String name : List.of("r1", "r2")) {
+            SimHost relay = stage.rig.host(name);
+            relay.network().serve(RelayLoad.ASK, (_, _) -> failToConnect(relay));
+            relay
+                .network()
+                .serve(
+                    RelayProtocol.READ,
+                    (caller, _) -> {
+                      polled.compareAndSet(false, caller.name().equals("p1"));
+                      return failToConnect(relay);
+                    });
+          }
+          stage.until(polled::get);
+          stage.world.runFor(Duration.ofMillis(1900));
+          assertThat(stage.rig.figure("p1", "peer_relays_passed")).isZero();
+          stage.world.runFor(Duration.ofSeconds(1));
+          assertThat(stage.rig.figure("p1", "peer_relays_passed")).isEqualTo(2);
+          List.of("r1", "r2").forEach(stage.rig::start);
+        });
+  }
+
+  private static <T> CompletableFuture<T> failToConnect(SimHost relay) {
+    return relay.within(
+        STARVED,
+        new CompletableFuture<>(),
+        () -> new VarveException(ErrorCode.UNAVAILABLE, "no connection came in time"));
   }
 
   @Test

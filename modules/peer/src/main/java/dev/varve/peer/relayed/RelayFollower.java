@@ -18,6 +18,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
+import dev.varve.runtime.Refusal;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -297,17 +298,26 @@ public final class RelayFollower implements Following {
       wanted.complete(Unit.UNIT);
     } else if (restNs <= 0 || !glance()) {
       Wait until = new Wait(justAfter(position()), restNs > 0 ? holdMs() : 0, wanted.isDone());
+      long sentNs = host.nowNs();
       try {
         poll(place, until, relays.watchdog().grace());
       } catch (VarveException e) {
         db.file.permit(false);
         // Silence is for the watchdog to judge.
-        if (e.code() != ErrorCode.UNKNOWN_OUTCOME) {
+        if (!isSilence(e, host.nowNs() - sentNs)) {
           relays.leave(place, String.valueOf(e.getMessage()));
         }
       }
     }
     direct.closeIfIdle();
+  }
+
+  /** A call that times out while its connection is being opened fails as unavailable. */
+  private static boolean isSilence(VarveException failure, long tookNs) {
+    return failure.code() == ErrorCode.UNKNOWN_OUTCOME
+        || (failure.code() == ErrorCode.UNAVAILABLE
+            && !Refusal.caused(failure)
+            && tookNs > LONGEST_REST_NS);
   }
 
   /**
