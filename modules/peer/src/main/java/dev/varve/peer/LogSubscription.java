@@ -37,6 +37,9 @@ final class LogSubscription implements Subscription {
   /** Bounded, since the listener may be waiting for a lock that the closing thread holds. */
   private static final Duration LISTENER_PATIENCE = Duration.ofSeconds(5);
 
+  /** A full heap can lose the news of a transaction. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
+
   private record Delivery(Thread thread, CompletableFuture<Unit> done) {}
 
   private final Host host;
@@ -91,7 +94,8 @@ final class LogSubscription implements Subscription {
       long afterT = deliveredT;
       waiting = follower.when(position -> position.t() > afterT);
       if (!closed) {
-        host.await(waiting);
+        host.awaitAtMost(LONGEST_WAIT, waiting);
+        waiting.complete(follower.position());
       }
       Iterable<Transaction> rest =
           patiently(() -> connection.log(connection.info().id(), afterT + 1, Long.MAX_VALUE));

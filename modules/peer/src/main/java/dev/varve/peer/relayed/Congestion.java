@@ -1,8 +1,6 @@
 package dev.varve.peer.relayed;
 
 import java.time.Duration;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Tells overload, which only refusals can end, from trouble that passes by itself. Not thread-safe.
@@ -41,8 +39,6 @@ final class Congestion {
     /** Counts those under way that are not fetching. */
     long computing();
   }
-
-  private static final Logger LOG = LoggerFactory.getLogger(Congestion.class);
 
   private static final long PERIOD_NS = Duration.ofMillis(250).toNanos();
   private static final long SLOW_NS = Duration.ofMillis(20).toNanos();
@@ -174,7 +170,6 @@ final class Congestion {
   }
 
   private void start() {
-    LOG.warn("More reads are asked for than can be made, so some are now refused");
     shedding = true;
     growthNs = 0;
     calmNs = 0;
@@ -195,7 +190,6 @@ final class Congestion {
   private void stopIfCalm(long lengthNs, boolean manyRefused) {
     calmNs = manyRefused ? lengthNs - PERIOD_NS : calmNs + lengthNs;
     if (calmNs >= CALM_NS && reads.queued() < CROWD) {
-      LOG.info("Reads are no longer refused");
       shedding = false;
     }
   }

@@ -121,7 +121,11 @@ final class Direct implements AutoCloseable {
     usedNs = host.nowNs();
     if (opening == null || opening.isCompletedExceptionally()) {
       opening =
-          stored.newest().thenCompose(AccessVersion.of(host)::release).thenApply(this::follow);
+          host.within(
+                  CATCH_UP_PATIENCE,
+                  stored.newest().thenCompose(AccessVersion.of(host)::release),
+                  () -> new VarveException(ErrorCode.UNAVAILABLE, "storage has given no root"))
+              .thenApply(this::follow);
     }
     return opening;
   }

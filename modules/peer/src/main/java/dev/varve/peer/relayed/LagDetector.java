@@ -25,6 +25,9 @@ final class LagDetector {
   /** The same, if the relay has the news and yet gets none out. */
   private static final long LONGEST_PATIENCE_NS = Duration.ofSeconds(3).toNanos();
 
+  /** A question to the log ends well before this, unless a full heap has lost its answer. */
+  private static final long LOST_NS = Duration.ofSeconds(30).toNanos();
+
   private static final Duration TICK = Duration.ofMillis(200);
 
   private final Host host;
@@ -36,6 +39,7 @@ final class LagDetector {
   private CompletableFuture<?> probe = Unit.done();
   private int lastPlace;
   private long checkedNs;
+  private long probedNs;
   private volatile long movedNs;
 
   /** How far this peer's monotonic clock is ahead of the log's instants. */
@@ -88,7 +92,8 @@ final class LagDetector {
         missed = missed.max(end);
         leaveIfBehind(place, end.isAfter(now));
       }
-      if ((end == null || !end.isAfter(now)) && probe.isDone()) {
+      if ((end == null || !end.isAfter(now)) && (probe.isDone() || nowNs - probedNs > LOST_NS)) {
+        probedNs = nowNs;
         probe =
             stored
                 .logEnd()

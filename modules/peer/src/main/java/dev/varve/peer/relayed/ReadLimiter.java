@@ -16,9 +16,12 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Bounds the fetches that a peer has in flight. Thread-safe.
@@ -33,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * when.
  */
 public final class ReadLimiter {
+  private static final Logger LOG = LoggerFactory.getLogger(ReadLimiter.class);
+
   /** Calls that were sent closer together than this may be answered in any order. */
   private static final long OVERTAKEN_NS = Duration.ofMillis(15).toNanos();
 
@@ -70,6 +75,7 @@ public final class ReadLimiter {
   private final LongAdder refusals;
   private final LongAdder admitted = new LongAdder();
   private final LongAdder finished = new LongAdder();
+  private final AtomicBoolean announced = new AtomicBoolean();
   private final long startNs;
   private int waiting;
   private long queued;
@@ -107,6 +113,7 @@ public final class ReadLimiter {
   public <T extends @Nullable Object> T admit(Supplier<T> read) {
     reads.increment();
     Verdict verdict = congestion.isShedding() ? judge() : Verdict.ADMITTED;
+    announce(congestion.isShedding());
     if (verdict == Verdict.REFUSED) {
       throw shed();
     }
@@ -123,6 +130,18 @@ public final class ReadLimiter {
       return host.limited(Duration.ZERO, this::shed, read);
     } catch (VarveException e) {
       throw e.code() == ErrorCode.TIMEOUT ? shed() : e;
+    }
+  }
+
+  /** Logs with no monitor held, which on Java 21 could deadlock with an application's logger. */
+  private void announce(boolean shedding) {
+    if (announced.get() == shedding || announced.getAndSet(shedding) == shedding) {
+      return;
+    }
+    if (shedding) {
+      LOG.warn("More reads are asked for than can be made, so some are now refused");
+    } else {
+      LOG.info("Reads are no longer refused");
     }
   }
 

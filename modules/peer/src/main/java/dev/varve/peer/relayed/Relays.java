@@ -15,6 +15,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Outlined;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
+import dev.varve.storage.Backoff;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -274,7 +275,11 @@ final class Relays {
   /** Leaves the relay at a place for its {@link #successor}, if it is the current one. Blocks. */
   void leave(int place, String why) {
     if (current == place) {
-      move(place, host.await(successor(place, true)), why);
+      CompletableFuture<Integer> next = successor(place, true);
+      host.awaitAtMost(Backoff.READ_TIMEOUT, next);
+      if (next.isDone()) {
+        move(place, host.await(next), why);
+      }
     }
   }
 
@@ -284,44 +289,58 @@ final class Relays {
     itsLoad.thenAccept(load -> {
       if (load.upToDate() && load.warm()) {
         move(
-            failing.place, answering.place, REST, "it failed a read that another answered: " + how);
+            failing.place,
+            answering.place,
+            REST,
+            "it failed a read that another answered: " + how,
+            () -> {});
       }
     });
   }
 
   /** Moves from a silent relay to one that answers, until the first is {@link #excuse excused}. */
-  synchronized void turn(int from, int to, String why) {
-    if (current == from) {
-      move(from, to, why);
-      suspect = from;
-    }
+  void turn(int from, int to, String why) {
+    move(from, to, Duration.ZERO, why, () -> suspect = from);
   }
 
   /** Takes note that a suspected relay has answered. */
-  synchronized void excuse(int place) {
+  void excuse(int place) {
     if (place == current) {
       watchdog.heard(false);
-    } else if (place == suspect) {
-      suspect = -1;
+    } else if (clearSuspicion(place)) {
       returnTo(place);
     }
   }
 
+  private synchronized boolean clearSuspicion(int place) {
+    boolean suspected = place == suspect;
+    suspect = suspected ? -1 : suspect;
+    return suspected;
+  }
+
   /** Puts another relay before the current one, which works, and moves there. */
-  synchronized void prefer(RelayLink from, RelayLink to, String why) {
-    if (current == from.place) {
-      List<RelayLink> preferred = new ArrayList<>(order);
-      preferred.remove(to);
-      preferred.add(preferred.indexOf(from), to);
-      order = preferred;
-      move(from.place, to.place, why);
+  void prefer(RelayLink from, RelayLink to, String why) {
+    Runnable reorder =
+        () -> {
+          List<RelayLink> preferred = new ArrayList<>(order);
+          preferred.remove(to);
+          preferred.add(preferred.indexOf(from), to);
+          order = preferred;
+        };
+    move(from.place, to.place, Duration.ZERO, why, reorder);
+  }
+
+  /** Keeps in touch with the relays, and probes an earlier one if that is due. For one thread. */
+  void probe() {
+    balancer.step(reads.calls.sum());
+    long nowNs = host.nowNs();
+    RelayLink link = dueForProbe(nowNs);
+    if (link != null) {
+      ask(link.place).thenAccept(load -> returnIfFit(link, load, host.nowNs() - nowNs));
     }
   }
 
-  /** Keeps in touch with the relays, and probes an earlier one if that is due. Does not block. */
-  synchronized void probe() {
-    balancer.step(reads.calls.sum());
-    long nowNs = host.nowNs();
+  private synchronized @Nullable RelayLink dueForProbe(long nowNs) {
     for (RelayLink link : order.subList(0, passed())) {
       if (nowNs - nextProbeNs[link.place] >= 0) {
         long absenceNs = current == size() ? 0 : nowNs - movedNs;
@@ -329,10 +348,10 @@ final class Relays {
             Math.clamp(
                 absenceNs / ABSENCE_PER_PACE, PROBE_PACE.toNanos(), SLOWEST_PROBE_PACE.toNanos());
         nextProbeNs[link.place] = nowNs + jitteredNs(current == size() ? paceNs / 4 : paceNs);
-        ask(link.place).thenAccept(load -> returnIfFit(link, load, host.nowNs() - nowNs));
-        return;
+        return link;
       }
     }
+    return null;
   }
 
   private void returnIfFit(RelayLink link, RelayLoad load, long waitedNs) {
@@ -350,27 +369,35 @@ final class Relays {
     }
   }
 
-  private synchronized void returnTo(int place) {
-    if (rank(place) < passed()) {
-      LOG.info("Reading through {} again", at(place).node());
+  private void returnTo(int place) {
+    synchronized (this) {
+      if (rank(place) >= passed()) {
+        return;
+      }
       settleOn(place);
     }
+    LOG.info("Reading through {} again", at(place).node());
   }
 
   void move(int from, int to, String why) {
-    move(from, to, Duration.ZERO, why);
+    move(from, to, Duration.ZERO, why, () -> {});
   }
 
-  private synchronized void move(int from, int to, Duration rest, String why) {
-    if (current == from) {
+  /** On Java 21, an application's logger could deadlock with readers that wait for this monitor. */
+  private void move(int from, int to, Duration rest, String why, Runnable inTheSameStep) {
+    synchronized (this) {
+      if (current != from) {
+        return;
+      }
       if (to == size()) {
         Arrays.fill(nextProbeNs, host.nowNs());
       }
       nextProbeNs[from] = host.nowNs() + jitteredNs(PROBE_PACE.plus(rest).toNanos());
       settleOn(to);
-      LOG.info(
-          "Leaving {} for {}: {}", at(from).node(), to < size() ? at(to).node() : "storage", why);
+      inTheSameStep.run();
     }
+    LOG.info(
+        "Leaving {} for {}: {}", at(from).node(), to < size() ? at(to).node() : "storage", why);
   }
 
   private void settleOn(int place) {

@@ -108,12 +108,15 @@ final class BlockingPool implements AutoCloseable {
     }
   }
 
-  private synchronized void opened(BlockingConnection connection, @Nullable Throwable failure) {
-    opening = false;
-    nextOpeningNs = host.nowNs() + PAUSE_NS;
-    if (failure == null) {
-      giveBack(connection);
-    } else {
+  private void opened(BlockingConnection connection, @Nullable Throwable failure) {
+    synchronized (this) {
+      opening = false;
+      nextOpeningNs = host.nowNs() + PAUSE_NS;
+      if (failure == null) {
+        giveBack(connection);
+      }
+    }
+    if (failure != null) {
       LOG.debug("Cannot open a connection for reads: {}", Wire.reason(failure));
     }
   }

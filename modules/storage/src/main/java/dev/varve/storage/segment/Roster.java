@@ -147,12 +147,16 @@ final class Roster {
       }
     }
 
-    private synchronized void failed(VarveException cause) {
-      if (!failed) {
+    private void failed(VarveException cause) {
+      boolean isNews;
+      synchronized (this) {
+        isNews = !failed;
+        silent = true;
+        failed = true;
+      }
+      if (isNews) {
         LOG.info("Segment keeper {} does not answer: {}", name, cause.getMessage());
       }
-      silent = true;
-      failed = true;
     }
 
     private synchronized boolean wasHeardSince(long thenNs) {
