@@ -50,7 +50,7 @@ final class Habits {
           habit != null && habit.call == call
               ? habit.reads
               : ofNames.getOrDefault(name, List.of())) {
-        Wire.Body answer = answers.to((Wire.Read) Wire.BODIES.decode(read));
+        Wire.Body answer = answers.toGuess((Wire.Read) Wire.BODIES.decode(read));
         byte[] encoded = Wire.BODIES.encode(answer);
         bytes += encoded.length;
         if (answer instanceof Wire.Failed || bytes > MOST_ANSWER_BYTES) {

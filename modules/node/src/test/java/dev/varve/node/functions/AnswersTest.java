@@ -19,20 +19,25 @@ import dev.varve.tx.functions.Extensions;
 import dev.varve.tx.functions.FunctionRunner;
 import dev.varve.tx.rules.TxRules;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class AnswersTest {
   private final TieredDb live =
       TieredDb.empty(new SimWorld(1).host("writer", Role.TRANSACTOR), DbConfig.defaults());
 
-  @Test
-  void aHiddenFactThatIsOnlyReadAheadForbidsNothing() {
+  private final int body;
+
+  AnswersTest() {
     commit("[{:db/ident :note/body :db/valueType :string :db/cardinality :one}]");
     commit("[{:note/body \"hail\"} {:note/body \"secret\"}]");
     commit("[[:db/enableRights]]");
-    commit("[[:db/withhold " + Ids.of(2, 0) + " :note/body 2]]");
-    int body = live.latest().attribute("note/body").id();
+    body = live.latest().attribute("note/body").id();
+  }
 
+  @Test
+  void aHiddenFactThatIsOnlyReadAheadForbidsNothing() {
+    withhold();
     assertThat(ask(new Wire.FactsOfEach(List.of(Ids.of(1, 0), Ids.of(2, 0)), body)))
         .contains("hail")
         .doesNotContain("secret");
@@ -43,13 +48,43 @@ class AnswersTest {
         .hasMessageContaining("the policy hides from abe");
   }
 
+  @Test
+  void norDoesOneThatOnlyTheLastRunRead() {
+    Habits habits = new Habits();
+    Wire.Request call = new Wire.Request(Wire.Kind.FUNCTION, "test", List.of());
+    Wire.Read read =
+        new Wire.Read(
+            List.of(), new Wire.OfDb(Wire.DbMethod.FACTS, List.of(Ids.of(2, 0), (long) body)));
+    Habits.Run last = habits.new Run(call, new Answers(live.latest()));
+    last.answer(read);
+    last.end();
+    assertThat(habits.new Run(call, new Answers(live.latest())).foresee()).hasSize(1);
+    withhold();
+
+    assertThat(run(answers -> habits.new Run(call, answers).foresee())).isEqualTo("[]");
+    assertThatThrownBy(() ->
+            run(answers -> {
+              Habits.Run next = habits.new Run(call, answers);
+              next.foresee();
+              return next.answer(read);
+            }))
+        .hasMessageContaining("the policy hides from abe");
+  }
+
+  private void withhold() {
+    commit("[[:db/withhold " + Ids.of(2, 0) + " :note/body 2]]");
+  }
+
   private String ask(Wire.Question question) {
+    return run(answers -> answers.to(new Wire.Read(List.of(), question)));
+  }
+
+  private String run(Function<Answers, Object> call) {
     Db whole = live.latest();
     Db strict = new PolicyCache().rights(whole, Viewer.of("abe")).strict(whole);
-    Wire.Read read = new Wire.Read(List.of(), question);
     return new FunctionRunner(new Extensions(_ -> {}), null)
         .run(calls ->
-            calls.guarded("test", Place.DATA, () -> new Answers(calls.watched(strict)).to(read)))
+            calls.guarded("test", Place.DATA, () -> call.apply(new Answers(calls.watched(strict)))))
         .toString();
   }
 
