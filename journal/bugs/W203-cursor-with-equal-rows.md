@@ -14,7 +14,7 @@ The cursor held a hash of the last row alone, and its equal neighbour had taken 
 
 ## Fix
 
-It holds a checksum of every row so far, which each page extends. A history's rows are distinct, so its cursor still holds only the last.
+It holds a checksum of every row so far, which each page extends. A history's cursor kept only the last, which was [W226](W226-history-cursor-after-a-move.md).
 
 ## Cost
 

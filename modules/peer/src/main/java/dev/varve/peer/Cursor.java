@@ -10,8 +10,6 @@ import dev.varve.model.Coercion;
 import dev.varve.model.Frame;
 import dev.varve.model.ValueCodec;
 import dev.varve.model.VarveException;
-import dev.varve.model.text.Edn;
-import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,13 +32,6 @@ record Cursor(long t, Matcher place, String speculation, @Nullable UUID database
   /** Writes a cursor, all but the identity. */
   static String bare(Db basis, String place) {
     return basis.t() + "-" + place + speculationOf(basis);
-  }
-
-  /** Returns the end of a place under a policy, by which the next page knows its rows. */
-  static String hashOf(@Nullable Object row) {
-    CRC32C sum = new CRC32C();
-    sum.update(Edn.print(row).getBytes(StandardCharsets.UTF_8));
-    return "-" + sum.getValue();
   }
 
   static VarveException rowsMoved() {

@@ -7,6 +7,7 @@ import dev.varve.db.Db;
 import dev.varve.db.Names;
 import dev.varve.db.ViewDb;
 import dev.varve.db.changes.Changes;
+import dev.varve.db.changes.EarlierRows;
 import dev.varve.db.changes.HistoryQuery;
 import dev.varve.feed.QueryProtocol;
 import dev.varve.model.Attribute;
@@ -23,67 +24,66 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Histories and diffs as rows that say who made each change. */
 final class Histories {
   /**
-   * A cursor's place is the transaction at which to go on, then the rows of it to skip, and under a
-   * policy a hash of the last of those.
+   * A cursor's place is the transaction at which to go on, and then the rows of it to skip. Under a
+   * policy, the first page's start and a checksum of all the rows so far follow.
    */
-  private static final Pattern PLACE = Pattern.compile("(\\d{1,18})-(\\d{1,9})(-\\d{1,10}|)");
+  private static final Pattern PLACE =
+      Pattern.compile("(\\d{1,18})-(\\d{1,9})(?:-(\\d{1,18})-(\\d{1,10}))?");
 
   private Histories() {}
 
   static HistoryRequest.Page page(PeerDatabase asked, HistoryRequest request) {
-    PeerDatabase basis = asked;
-    Changes.Start start = Changes.Start.at(request.fromT());
-    if (request.cursor() != null) {
-      Cursor cursor = Cursor.parse(request.cursor(), PLACE, "a history");
-      basis = asked.at(cursor);
-      start =
-          new Changes.Start(
-              Long.parseLong(cursor.place().group(1)), Integer.parseInt(cursor.place().group(2)));
-      String hash = cursor.place().group(3);
-      if (start.skipped() > 0 && (basis.isFiltered() || !hash.isEmpty())) {
-        requireSamePlace(basis.db(), request, start, hash);
-      }
+    if (request.cursor() == null) {
+      return page(asked, query(request, Changes.Start.at(request.fromT())), request.fromT(), 0);
     }
+    Cursor cursor = Cursor.parse(request.cursor(), PLACE, "a history");
+    Matcher place = cursor.place();
+    PeerDatabase basis = asked.at(cursor);
     HistoryQuery query =
-        new HistoryQuery(
-            request.entity(), request.attribute(), request.components(), start, request.limit());
+        query(
+            request,
+            new Changes.Start(Long.parseLong(place.group(1)), Integer.parseInt(place.group(2))));
+    boolean hasSum = place.group(3) != null;
+    long firstT = hasSum ? Long.parseLong(place.group(3)) : 0;
+    int given = hasSum ? (int) Long.parseLong(place.group(4)) : 0;
+    // Rights follow the newest facts, so rows can come and go even at a cursor's basis.
+    if (hasSum ? query.sumOfEarlier(basis.db(), firstT) != given : basis.isFiltered()) {
+      throw Cursor.rowsMoved();
+    }
+    return page(basis, query, firstT, given);
+  }
+
+  private static HistoryQuery query(HistoryRequest request, Changes.Start start) {
+    return new HistoryQuery(
+        request.entity(), request.attribute(), request.components(), start, request.limit());
+  }
+
+  private static HistoryRequest.Page page(
+      PeerDatabase basis, HistoryQuery query, long firstT, int sumOfEarlier) {
     HistoryQuery.Result<Provenance> result = fromRelay(basis, query);
     Db db = basis.db();
     if (result == null) {
       result = query.run(db, Provenance::of);
     }
+    List<Datom> rows = result.page().datoms();
     Changes.Start next = result.page().next();
-    String hash =
-        next != null && next.skipped() > 0 && basis.isFiltered() ? hashOfLast(result.page()) : "";
+    String sum =
+        next != null && basis.isFiltered()
+            ? "-" + firstT + "-" + Integer.toUnsignedString(sumOfEarlier + EarlierRows.sumOf(rows))
+            : "";
     return new HistoryRequest.Page(
         db.t(),
-        changes(db.schema(), result.page().datoms(), result.stamps()),
+        changes(db.schema(), rows, result.stamps()),
         next == null
             ? null
-            : basis.numbering().cursor(Cursor.bare(db, next.t() + "-" + next.skipped() + hash)));
-  }
-
-  /** Rights follow the newest facts, so rows can come and go even at a cursor's basis. */
-  private static void requireSamePlace(
-      Db db, HistoryRequest request, Changes.Start start, String hash) {
-    Changes.Start before = new Changes.Start(start.t(), start.skipped() - 1);
-    HistoryQuery last =
-        new HistoryQuery(request.entity(), request.attribute(), request.components(), before, 1);
-    if (!hashOfLast(last.run(db, Provenance::of).page()).equals(hash)) {
-      throw Cursor.rowsMoved();
-    }
-  }
-
-  private static String hashOfLast(Changes.Page page) {
-    Datom last = page.datoms().isEmpty() ? null : page.datoms().getLast();
-    return Cursor.hashOf(
-        last == null ? null : List.of(last.e(), (long) last.a(), last.v(), last.t(), last.added()));
+            : basis.numbering().cursor(Cursor.bare(db, next.t() + "-" + next.skipped() + sum)));
   }
 
   private static HistoryQuery.@Nullable Result<Provenance> fromRelay(

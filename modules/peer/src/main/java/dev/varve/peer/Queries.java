@@ -9,11 +9,13 @@ import dev.varve.feed.QueryProtocol;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.ValueCodec;
 import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
 import dev.varve.peer.relayed.RelayedQueries;
 import dev.varve.query.Answer;
 import dev.varve.query.Datalog;
 import dev.varve.query.ast.Steering;
 import dev.varve.runtime.Host;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -23,6 +25,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +56,11 @@ final class Queries {
     PeerDatabase main = cursor == null ? asked : asked.at(cursor);
     Supplier<List<@Nullable Object>> arguments = () -> arguments(datalog(), asked, cursor, query);
     String given = cursor == null || skip == 0 ? "" : cursor.place().group(2);
-    if (skip > 0 && (main.isFiltered() || !given.isEmpty())) {
-      requireSamePlace(query, skip, given, arguments.get());
+    if (skip > 0 && (isFiltered(main, query) || !given.isEmpty())) {
+      // Going to a later basis takes rights afresh, and the check must share them with the page.
+      List<@Nullable Object> judged = arguments.get();
+      requireSamePlace(query, skip, given, judged);
+      return here(main, query, skip, given, judged);
     }
     QueryResult relayed = inRelay(main, query, skip, arguments);
     return relayed != null ? relayed : here(main, query, skip, given, arguments.get());
@@ -133,10 +139,25 @@ final class Queries {
     return new Datalog.Limits(skip, query.limit(), query.timeout(), query.maxBytes());
   }
 
+  private static List<PeerDatabase> sources(PeerDatabase main, Query query) {
+    List<PeerDatabase> sources = new ArrayList<>();
+    sources.add(main);
+    for (Object arg : query.args()) {
+      if (arg instanceof PeerDatabase source) {
+        sources.add(source);
+      }
+    }
+    return sources;
+  }
+
+  private static boolean isFiltered(PeerDatabase main, Query query) {
+    return sources(main, query).stream().anyMatch(PeerDatabase::isFiltered);
+  }
+
   /** Rights follow the newest facts, so rows can come and go even at a cursor's basis. */
   private void requireSamePlace(
       Query query, long skip, String hash, List<@Nullable Object> arguments) {
-    Datalog.Limits given = new Datalog.Limits(0, skip, query.timeout(), query.maxBytes());
+    Datalog.Limits given = new Datalog.Limits(0, skip, query.timeout(), query.maxBytes(), true);
     Answer earlier = datalog().stream(query.query(), arguments, given);
     try {
       if (!hashOf("", earlier).equals(hash)) {
@@ -152,7 +173,9 @@ final class Queries {
     String[] hash = {before};
     rows.forEachUnpulled(row -> {
       host.checkDeadline();
-      hash[0] = Cursor.hashOf(List.of(hash[0], row));
+      CRC32C sum = new CRC32C();
+      sum.update(Edn.print(List.of(hash[0], row)).getBytes(StandardCharsets.UTF_8));
+      hash[0] = "-" + sum.getValue();
     });
     return hash[0];
   }
@@ -169,7 +192,8 @@ final class Queries {
         query,
         answer,
         answer.hasMore()
-            ? cursor(main, skip + answer.size(), main.isFiltered() ? hashOf(given, answer) : "")
+            ? cursor(
+                main, skip + answer.size(), isFiltered(main, query) ? hashOf(given, answer) : "")
             : null);
   }
 
@@ -223,15 +247,10 @@ final class Queries {
     private final @Nullable String next;
     private final Answer answer;
     private final boolean showsPlan;
-    private final List<PeerDatabase> sources = new ArrayList<>();
+    private final List<PeerDatabase> sources;
 
     Result(PeerDatabase db, Query query, Answer answer, @Nullable String next) {
-      sources.add(db);
-      for (Object arg : query.args()) {
-        if (arg instanceof PeerDatabase source) {
-          sources.add(source);
-        }
-      }
+      this.sources = sources(db, query);
       Rights rights = db.rights();
       this.showsPlan = rights == null || rights.readsAll();
       this.t = db.t();

@@ -66,8 +66,13 @@ public final class Datalog {
    *
    * @param skip rows to pass over, after the query's own {@code :offset}
    * @param rows the most rows, or fewer if the query has a lower {@code :limit}
+   * @param spansPages whether to go on past that {@code :limit}, as several pages would
    */
-  public record Limits(long skip, long rows, Duration timeout, long maxBytes) {}
+  public record Limits(long skip, long rows, Duration timeout, long maxBytes, boolean spansPages) {
+    public Limits(long skip, long rows, Duration timeout, long maxBytes) {
+      this(skip, rows, timeout, maxBytes, false);
+    }
+  }
 
   private record Text(String query, @Nullable String rules) {}
 
@@ -218,7 +223,7 @@ public final class Datalog {
   private Answer run(
       Program query, Arguments arguments, Limits limits, boolean streamed, Budget budget) {
     Context untyped = new Context(arguments.named(), budget, steering, Bodies.NONE);
-    Find find = query.find();
+    Find find = limits.spansPages() ? query.find().withoutLimit() : query.find();
     Map<Term, List<Object>> given = arguments.values();
     Checks.run(untyped, query, given);
     List<Answer.Puller> pullers = pullers(untyped, find);

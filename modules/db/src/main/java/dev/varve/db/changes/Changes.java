@@ -151,18 +151,23 @@ public final class Changes {
 
   private static ReadAhead.Rows walk(
       Db db, ReadAhead.Key page, OldestRows.@Nullable Floor floor, long wanted, long spareBytes) {
-    long fromT = page.startT();
     try (Allowance allowance = db.allowance()) {
       Batches batches = new Batches(db, allowance);
       Supplier<OldestRows> listeners =
-          () -> new OldestRows(page.a(), fromT, floor, wanted, spareBytes, allowance);
-      if (page.components()) {
-        return WholeHistory.read(batches, Map.of(page.e(), Periods.ALWAYS), listeners).sorted();
-      }
-      OldestRows heard = listeners.get();
-      batches.db.history(Scan.entity(page.e(), page.a()), fromT - 1).forEachRemaining(heard);
-      return heard.sorted();
+          () -> new OldestRows(page.a(), page.startT(), floor, wanted, spareBytes, allowance);
+      return hear(batches, page.e(), page.a(), page.components(), listeners).sorted();
     }
+  }
+
+  /** Returns a listener that has heard the rows of a history, and perhaps others. */
+  static <L extends WholeHistory.Listener> L hear(
+      Batches batches, long e, int a, boolean components, Supplier<L> listeners) {
+    if (components) {
+      return WholeHistory.read(batches, Map.of(e, Periods.ALWAYS), listeners);
+    }
+    L heard = listeners.get();
+    batches.db.history(Scan.entity(e, a), heard.firstT() - 1).forEachRemaining(heard);
+    return heard;
   }
 
   /**

@@ -36,11 +36,24 @@ public record HistoryQuery(
   }
 
   public Changes.Page page(Db db) {
+    Scan of = scan(db);
+    return of == null
+        ? new Changes.Page(List.of(), null)
+        : Changes.history(db, of.firstE(), of.a(), components, start, limit);
+  }
+
+  /** Returns the {@link EarlierRows checksum} of the rows from a transaction up to this page. */
+  public int sumOfEarlier(Db db, long firstT) {
+    Scan of = scan(db);
+    return of == null ? 0 : EarlierRows.sumOf(db, of.firstE(), of.a(), components, firstT, start);
+  }
+
+  private @Nullable Scan scan(Db db) {
     Attribute only = attribute == null ? null : db.attribute(attribute);
     long e = subject(db, entity);
     return e == Ids.NONE || (attribute != null && only == null)
-        ? new Changes.Page(List.of(), null)
-        : Changes.history(db, e, only == null ? Scan.ANY : only.id(), components, start, limit);
+        ? null
+        : Scan.entity(e, only == null ? Scan.ANY : only.id());
   }
 
   public static <S> Result<S> stamped(

@@ -42,6 +42,10 @@ public record Find(
   /** A position among the columns and then the {@code with} variables. */
   public record Order(int position, boolean descending) {}
 
+  public Find withoutLimit() {
+    return new Find(shape, columns, with, keys, order, offset, Long.MAX_VALUE);
+  }
+
   public boolean aggregates() {
     for (Column column : columns) {
       if (column instanceof Aggregated) {
