@@ -24,6 +24,6 @@ On a saturated keeper, short reads that miss the page cache give up to a quarter
 
 ## Test
 
-`RepairTest.aKeeperIsRefilledWhileShortReadsSaturateTheOthers` scripts those settings. The seed still runs in `SeedsTest`, but proves little, since every change gives it another course.
+`RepairTest.aKeeperIsRefilledWhileShortReadsSaturateTheOthers` scripts those settings. With the fix taken out, it failed on each of its three seeds. The seed still runs in `SeedsTest`, but proves little, since every change gives it another course.
 
 It was [timed together with the other fixes](../cost-of-the-fixes.md).

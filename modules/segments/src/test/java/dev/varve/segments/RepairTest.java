@@ -29,6 +29,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairTest {
   private static void flip(SegmentWorld w, String keeper, SegmentId id, int fromEnd) {
@@ -268,10 +270,11 @@ class RepairTest {
     w.checkPlacement();
   }
 
-  @Test
-  void aKeeperIsRefilledWhileShortReadsSaturateTheOthers() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aKeeperIsRefilledWhileShortReadsSaturateTheOthers(long seed) {
     SegmentWorld w =
-        new SegmentWorld(1, 3, SegmentConfig.defaults().withReads(2000, 1, 2048, 1 << 20));
+        new SegmentWorld(seed, 3, SegmentConfig.defaults().withReads(2000, 1, 2048, 1 << 20));
     w.hosts.get("s0").kill();
     List<SegmentId> ids = w.fill(20);
     List.of("s1", "s2").forEach(name -> w.world.disk(name).slow(500));

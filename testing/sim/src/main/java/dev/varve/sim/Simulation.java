@@ -35,7 +35,7 @@ public final class Simulation implements LongFunction<Outcome> {
     trial.recovery.demand();
   }
 
-  private void weather(Trial trial) {
+  void weather(Trial trial) {
     Rig rig = trial.rig;
     RandomGenerator random = rig.world.random();
     trial.startLoad();

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,24 @@ class SeedsTest {
           assertThat(outcome.broken()).isNull();
           assertThat(outcome.coverage().get("metric feed_jumps")).isPositive();
         });
+  }
+
+  @Test
+  void randomFaultsMakeAFollowerWithLittleRoomJump() {
+    Simulation storms = new Simulation(List.of());
+    List<Outcome> outcomes =
+        LongStream.rangeClosed(1, 4)
+            .parallel()
+            .mapToObj(seed -> Trial.run(seed, SeedsTest::cramped, storms::weather))
+            .toList();
+    assertThat(outcomes).filteredOn(outcome -> outcome.broken() != null).isEmpty();
+    assertThat(outcomes)
+        .anyMatch(outcome -> outcome.coverage().getOrDefault("metric feed_jumps", 0L) > 0);
+  }
+
+  private static Setup cramped(RandomGenerator random) {
+    Setup setup = Parts.with(Setup.random(random), "nodes.relay.noveltyBytes", 15_000L);
+    return Parts.with(setup, "peer.feed.maxNoveltyBytes", 15_000L);
   }
 
   /** Random faults seldom keep a follower from more facts than it has room for. This one does. */
