@@ -403,6 +403,18 @@ class CommandsTest {
 
   @Test
   @Order(4)
+  void anOptionThatALoneTransactionContradictsIsNotIgnored() throws Exception {
+    for (String field : List.of("key", "user", "reason")) {
+      Files.writeString(home.resolve("own.edn"), "{:data [] :" + field + " \"its-own\"}");
+      Result refused = varve.run("transact", "own.edn", "--" + field, "another");
+      assertThat(refused.status()).as(field).isEqualTo(1);
+      assertThat(refused.err()).contains("invalid", "its-own", "--" + field);
+    }
+    varve.ok("transact", "own.edn", "--reason", "its-own");
+  }
+
+  @Test
+  @Order(4)
   void aForbiddenTransactionCanBeMendedUnderItsKey() throws Exception {
     Files.writeString(home.resolve("mend.edn"), "[[:db/add :claim/reserve :db/index true]]");
     String admin = Files.readString(dir.adminToken());

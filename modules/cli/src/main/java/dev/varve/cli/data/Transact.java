@@ -41,10 +41,10 @@ public final class Transact implements Callable<Integer> {
           "The retry key. Of several transactions, those without keys get KEY/1, KEY/2 and so on.")
   private @Nullable String key;
 
-  @Option(names = "--user", description = "The end user to record.")
+  @Option(names = "--user", description = "The end user of transactions that name none.")
   private @Nullable String user;
 
-  @Option(names = "--reason", description = "The reason to record.")
+  @Option(names = "--reason", description = "The reason of transactions that give none.")
   private @Nullable String reason;
 
   /**
@@ -68,6 +68,13 @@ public final class Transact implements Callable<Integer> {
     List<Item> items = read();
     String runKey = key != null ? key : RunKeys.DRAWN + UUID.randomUUID();
     giveKeys(client, runKey, items);
+    if (items.size() == 1) {
+      Item lone = items.getFirst();
+      requireAgreement(
+          lone, "key", lone.isKeyless() || lone.key().startsWith(runKey + "/") ? null : key);
+      requireAgreement(lone, "user", user);
+      requireAgreement(lone, "reason", reason);
+    }
     for (int i = 0; i < items.size(); i++) {
       Map<String, @Nullable Object> fields = items.get(i).fields();
       boolean saved = false;
@@ -105,6 +112,17 @@ public final class Transact implements Callable<Integer> {
       }
     }
     return items;
+  }
+
+  /** Among several transactions an option serves those that lack its field. Here it has no use. */
+  private static void requireAgreement(Item lone, String field, @Nullable String option) {
+    Object own = lone.fields().get(field);
+    if (option != null && own != null && !option.equals(own)) {
+      throw VarveException.invalid(
+          "%s has the %s %s, and --%s gives %s: leave one of them out"
+              .formatted(
+                  lone.place(), field, Coercion.describe(own), field, Coercion.describe(option)));
+    }
   }
 
   private void giveKeys(Client client, String runKey, List<Item> items) {
