@@ -118,3 +118,9 @@ def test_a_bookmark_is_kept_as_text() -> None:
     assert str(Bookmark.parse(text)) == text
     with pytest.raises(ValueError, match="not a bookmark"):
         Bookmark.parse("7")
+
+
+def test_a_set_is_no_tuple(connection: Connection) -> None:
+    connection.transact([attribute("value/point", "tuple", tupleType="db.type/double")])
+    with pytest.raises(varve.InvalidError, match="a set has no order"):
+        connection.transact([{"value/point": {7.4, 51.5}}])

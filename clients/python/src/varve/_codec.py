@@ -92,7 +92,7 @@ def tag(value: object, bookmarks: list[Bookmark]) -> Any:
             return value
         case Set():
             # A transaction that is sent again must be the same, and a set's order differs between processes.
-            return sorted((tag(item, bookmarks) for item in value), key=encode)
+            return {"#set": sorted((tag(item, bookmarks) for item in value), key=encode)}
         case Iterator():
             return tag(_drain(value), bookmarks)
         case Iterable():

@@ -1,5 +1,6 @@
 package dev.varve.node.functions;
 
+import dev.varve.model.Bytes;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
@@ -160,9 +161,12 @@ public final class Worker {
   private Object apply(RemoteDb db, Wire.Request request) {
     Object argument = request.argument();
     return switch (request.kind()) {
-      case FUNCTION ->
-          EncodedRequest.of(TxRequest.of(find(functions, request).apply(db, (List<?>) argument)))
-              .body();
+      case FUNCTION -> {
+        Object given =
+            new EncodedRequest(null, ((Bytes) argument).toArray()).decode().data().getFirst();
+        yield EncodedRequest.of(TxRequest.of(find(functions, request).apply(db, (List<?>) given)))
+            .body();
+      }
       case ENTITY_PREDICATE -> find(entityPredicates, request).test(db, (Long) argument);
       case ATTRIBUTE_PREDICATE -> find(attributePredicates, request).test(argument);
       case PASSING_VALUES -> passing(find(attributePredicates, request), (List<?>) argument);

@@ -3,6 +3,7 @@ package dev.varve.node.functions;
 import dev.varve.db.Db;
 import dev.varve.model.Bytes;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.tx.EntityPredicate;
 import dev.varve.tx.Limits;
@@ -81,7 +82,7 @@ public final class Workers implements Isolation, AutoCloseable {
 
       @Override
       public List<?> apply(Db before, List<?> arguments) {
-        Bytes encoded = (Bytes) call(Wire.Kind.FUNCTION, name, before, arguments);
+        Bytes encoded = (Bytes) call(Wire.Kind.FUNCTION, name, before, pack(arguments));
         return new EncodedRequest(null, encoded.toArray()).decode().data();
       }
     };
@@ -183,6 +184,11 @@ public final class Workers implements Isolation, AutoCloseable {
           throw new VarveException(ErrorCode.OVERLOADED, "its process ended with status " + status);
       case Wire.Body outcome -> RemoteDb.valueIn(outcome);
     };
+  }
+
+  /** Encodes a function's arguments as a request, which tells a set from a list. */
+  static Bytes pack(List<?> arguments) {
+    return Bytes.copyOf(EncodedRequest.of(TxRequest.of(List.of(arguments))).body());
   }
 
   private Wire.Body run(Wire.Request request, @Nullable Db db) {

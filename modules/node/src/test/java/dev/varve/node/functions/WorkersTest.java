@@ -442,7 +442,8 @@ public class WorkersTest {
   }
 
   private static Wire.Request looping(Path runs) {
-    return new Wire.Request(Wire.Kind.FUNCTION, "test/probe", List.of("loop", runs.toString()));
+    return new Wire.Request(
+        Wire.Kind.FUNCTION, "test/probe", Workers.pack(List.of("loop", runs.toString())));
   }
 
   private static void awaitRuns(Path runs, int count) throws InterruptedException {

@@ -4,6 +4,7 @@ import dev.varve.model.Bytes;
 import dev.varve.model.Coercion;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
+import dev.varve.model.Unordered;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import java.math.BigDecimal;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class TypedJson {
   static final String MAP = "#map";
+
+  /** Is read, and never written. */
+  private static final String SET = "#set";
 
   private TypedJson() {}
 
@@ -54,6 +58,12 @@ final class TypedJson {
         return Collections.<String, @Nullable Object>singletonMap(key, entry.getLast());
       }
       throw VarveException.invalid(MAP + " takes a list of a string and a value");
+    }
+    if (tag.equals(SET)) {
+      if (content instanceof List<?> members) {
+        return new Unordered(members);
+      }
+      throw VarveException.invalid(SET + " takes a list");
     }
     ValueType type =
         switch (tag) {

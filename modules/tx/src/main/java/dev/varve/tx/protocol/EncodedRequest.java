@@ -6,6 +6,7 @@ import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
+import dev.varve.model.Unordered;
 import dev.varve.model.ValueCodec;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
@@ -22,6 +23,7 @@ import java.util.Comparator;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedCollection;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,12 @@ public record EncodedRequest(@Nullable String key, byte[] body) {
   private static final Comparator<Object> KEY_ORDER =
       Comparator.comparing(EncodedRequest::spelling).thenComparing(key -> key.getClass().getName());
 
+  /** What has been met on the way through a request. */
+  private static final class Tally {
+    int collections;
+    boolean hasSets;
+  }
+
   /** Encodes a request, or throws the invalid or too-large error that says why it cannot be. */
   public static EncodedRequest of(TxRequest request) {
     if (request.key() != null && request.key().isBlank()) {
@@ -48,21 +56,21 @@ public record EncodedRequest(@Nullable String key, byte[] body) {
     checkText("the user", request.user(), Limits.NAME_LENGTH);
     checkText("the reason", request.reason(), Limits.REASON_LENGTH);
     List<Object> data = new ArrayList<>(request.data().size());
-    int[] collections = {0};
+    Tally tally = new Tally();
     for (Object operation : request.data()) {
       try {
-        data.add(canonical(operation, 0, collections));
+        data.add(canonical(operation, 0, tally));
       } catch (VarveException e) {
         throw Place.DATA.at(data.size()).locate(e);
       }
     }
     byte[] body = CODEC.encode(new TxRequest(data, null, request.user(), request.reason()));
     Limits.check("the size of the request in bytes", body.length, Limits.TRANSACTION_BYTES);
-    return new EncodedRequest(request.key(), body);
+    return new EncodedRequest(request.key(), tally.hasSets ? SetMarks.prepend(data, body) : body);
   }
 
   public TxRequest decode() {
-    int start = Doubt.length(body);
+    int start = start();
     TxRequest request;
     try {
       request = CODEC.decode(start == 0 ? body : Arrays.copyOfRange(body, start, body.length));
@@ -73,8 +81,10 @@ public record EncodedRequest(@Nullable String key, byte[] body) {
           "the request does not parse: " + e.getMessage(),
           e);
     }
-    if (start > 0) {
+    if (Doubt.length(body) > 0) {
       Doubt.check(body, request);
+    } else if (start > 0) {
+      request = SetMarks.restore(body, request);
     }
     return request.withKey(key);
   }
@@ -83,8 +93,12 @@ public record EncodedRequest(@Nullable String key, byte[] body) {
    * Returns the digest of the data, user and reason, which the frame keeps to recognise a retry.
    */
   public long digest() {
-    int start = Doubt.length(body);
+    int start = start();
     return Hashing.xxh3_64().hashBytesToLong(body, start, body.length - start);
+  }
+
+  private int start() {
+    return Math.max(Doubt.length(body), SetMarks.length(body));
   }
 
   private static void checkText(String what, @Nullable String text, int limit) {
@@ -96,18 +110,18 @@ public record EncodedRequest(@Nullable String key, byte[] body) {
 
   /** Returns a piece of a request in the form in which it is encoded. */
   public static Object canonical(Object given) {
-    return canonical(given, 0, new int[1]);
+    return canonical(given, 0, new Tally());
   }
 
   @SuppressWarnings("JavaUtilDate") // Programs written for Datomic pass dates.
-  private static Object canonical(Object given, int depth, int[] collections) {
+  private static Object canonical(Object given, int depth, Tally tally) {
     Limits.check("the depth of nesting", depth, ValueCodec.MAX_DEPTH);
     return switch (given) {
       case String unused -> given;
       case Long unused -> given;
       case Keyword unused -> given;
       case Map<?, ?> map -> {
-        Limits.check("the number of lists and maps", ++collections[0], Limits.COLLECTIONS);
+        Limits.check("the number of lists and maps", ++tally.collections, Limits.COLLECTIONS);
         Map<Object, @Nullable Object> sorted = new TreeMap<>(KEY_ORDER);
         for (Map.Entry<?, ?> entry : map.entrySet()) {
           Object key = entry.getKey();
@@ -115,20 +129,25 @@ public record EncodedRequest(@Nullable String key, byte[] body) {
           if (!(key instanceof String || key instanceof Keyword || key instanceof Number)) {
             throw VarveException.invalid("the keys of a map must be attributes");
           }
-          sorted.put(key, value == null ? null : canonical(value, depth + 1, collections));
+          sorted.put(key, value == null ? null : canonical(value, depth + 1, tally));
         }
         yield sorted;
       }
       case Collection<?> items -> {
-        Limits.check("the number of lists and maps", ++collections[0], Limits.COLLECTIONS);
+        Limits.check("the number of lists and maps", ++tally.collections, Limits.COLLECTIONS);
         List<@Nullable Object> list = new ArrayList<>(items.size());
         for (Object item : items) {
-          list.add(item == null ? null : canonical(item, depth + 1, collections));
+          list.add(item == null ? null : canonical(item, depth + 1, tally));
         }
         if (items instanceof Set) {
           list.sort((a, b) -> Arrays.compare(encode(a), encode(b)));
         }
-        yield list;
+        boolean isSet =
+            items instanceof Set
+                || items instanceof Unordered
+                || !(items instanceof SequencedCollection);
+        tally.hasSets |= isSet;
+        yield isSet ? new Unordered(list) : list;
       }
       case Short unused -> ((Number) given).longValue();
       case Byte unused -> ((Number) given).longValue();

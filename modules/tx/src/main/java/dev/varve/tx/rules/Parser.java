@@ -11,6 +11,7 @@ import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
 import dev.varve.model.TimeZoneVersions;
 import dev.varve.model.TxRequest;
+import dev.varve.model.Unordered;
 import dev.varve.model.ValueType;
 import dev.varve.tx.GivenName;
 import dev.varve.tx.Limits;
@@ -95,6 +96,7 @@ final class Parser {
       Place place = parent.at(position++);
       switch (operation) {
         case Map<?, ?> map -> map(map, place);
+        case Unordered set -> throw ValueReader.noOrder(set, "an operation", place);
         case List<?> list when !list.isEmpty() -> list(list, place);
         case null, default ->
             throw place.invalid(

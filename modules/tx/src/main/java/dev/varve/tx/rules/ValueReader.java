@@ -11,6 +11,7 @@ import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
 import dev.varve.model.Symbol;
 import dev.varve.model.TempId;
+import dev.varve.model.Unordered;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.tx.GivenName;
@@ -97,7 +98,7 @@ final class ValueReader {
 
   /** Returns the attribute that the first of two items names. */
   @Nullable Attribute leadingAttribute(List<?> list) {
-    return list.size() != 2 || list.getFirst() instanceof Long
+    return list.size() != 2 || list instanceof Unordered || list.getFirst() instanceof Long
         ? null
         : findAttribute(list.getFirst());
   }
@@ -121,12 +122,19 @@ final class ValueReader {
       case TempId id ->
           tempid(
               (id.partition().endsWith("db.part/user") ? "" : id.partition()) + id.number(), place);
+      case Unordered set -> throw noOrder(set, "a lookup ref", place);
       case List<?> list when list.size() == 2 -> lookup(list.get(0), list.get(1), place);
       case null, default ->
           throw place.invalid(
               Coercion.describe(given)
                   + " is not an entity: give an id, a lookup ref, an ident or a tempid");
     };
+  }
+
+  static VarveException noOrder(Unordered set, String wanted, Place place) {
+    return place.invalid(
+        "a set has no order, so it cannot be %s: give a list. Its members are %s"
+            .formatted(wanted, Coercion.describe(set)));
   }
 
   Ref anonymous(Place place) {
@@ -138,6 +146,9 @@ final class ValueReader {
     if (given == null) {
       throw place.invalid(
           attribute.ident() + " cannot be null: leave it out, or use db/retract to remove it");
+    }
+    if (given instanceof Unordered set && attribute.type() == ValueType.TUPLE) {
+      throw noOrder(set, "a tuple of " + attribute.ident(), place);
     }
     Object spelled = attribute.id() <= BuiltIns.TUPLE_TYPES ? longName(attribute, given) : given;
     if (needsDateType(attribute, spelled)) {
