@@ -66,6 +66,7 @@ final class Answers {
     return switch (method) {
       case T -> new Wire.Value(db.t());
       case ATTRIBUTE -> attribute(db.attribute(given.getFirst()));
+      case ATTRIBUTE_EVER -> attribute(db.attributeEver(given.getFirst()));
       case ENTITY -> new Wire.Value(db.entity((Keyword) given.getFirst()));
       case RESOLVE -> new Wire.Value(db.resolve(given.getFirst()));
       case LOOKUP -> new Wire.Value(db.lookup((int) number(given, 0), given.getLast()));
@@ -89,6 +90,7 @@ final class Answers {
       case ATTRIBUTES -> new Wire.Attributes(schema.attributes());
       case ENTITY -> new Wire.Value(schema.entity((Keyword) given));
       case IDENT -> new Wire.Value(schema.ident((Long) given));
+      case NAMES -> new Wire.Value(schema.names((Long) given));
       case WAS_EVER_NAMED -> new Wire.Value(schema.wasEverNamed((Long) given));
     };
   }

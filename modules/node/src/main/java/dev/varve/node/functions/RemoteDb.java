@@ -94,6 +94,11 @@ final class RemoteDb implements Db {
   }
 
   @Override
+  public @Nullable Attribute attributeEver(Object name) {
+    return RemoteSchema.attributeIn(ask(DbMethod.ATTRIBUTE_EVER, name));
+  }
+
+  @Override
   public long entity(Keyword ident) {
     return (Long) valueIn(ask(DbMethod.ENTITY, ident));
   }

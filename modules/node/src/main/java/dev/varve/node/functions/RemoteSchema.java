@@ -5,11 +5,14 @@ import dev.varve.model.Datom;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
 import dev.varve.node.functions.Wire.SchemaMethod;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The schema of a {@link RemoteDb}, which may be too large to copy for a call. */
@@ -59,6 +62,14 @@ final class RemoteSchema extends Schema {
   @Override
   public @Nullable Keyword ident(long e) {
     return (Keyword) ((Wire.Value) ask(SchemaMethod.IDENT, e)).value();
+  }
+
+  @Override
+  public Set<Keyword> names(long e) {
+    List<?> names = (List<?>) RemoteDb.valueIn(ask(SchemaMethod.NAMES, e));
+    return names.stream()
+        .map(Keyword.class::cast)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   @Override

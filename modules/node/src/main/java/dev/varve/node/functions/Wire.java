@@ -122,6 +122,7 @@ final class Wire {
     ATTRIBUTE,
     ENTITY,
     RESOLVE,
+    ATTRIBUTE_EVER,
     LOOKUP,
     FACTS,
     ATTRIBUTES_OF,
@@ -137,6 +138,7 @@ final class Wire {
     ATTRIBUTES,
     ENTITY,
     IDENT,
+    NAMES,
     WAS_EVER_NAMED
   }
 

@@ -13,6 +13,7 @@ import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
+import dev.varve.model.Unordered;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import dev.varve.node.Embedded;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +38,8 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
@@ -67,6 +71,10 @@ public class WorkersTest {
                 "rows: " + Stream.generate(() -> new byte[1000]).limit(200_000).toList().size();
             case "creep" -> creep(Integer.parseInt((String) arguments.getLast()));
             case "nextDay" -> ((LocalDate) arguments.getLast()).plusDays(1).toString();
+            case "names" ->
+                new TreeSet<>(before.schema().names(before.resolve(":x/valid"))).toString();
+            case "ever" -> before.asOf(0).attributeEver("x/number").ident().toString();
+            case "set" -> String.valueOf(arguments.getLast() instanceof Unordered);
             case "copy" ->
                 (String)
                     before
@@ -257,6 +265,27 @@ public class WorkersTest {
             VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE))
         .hasMessageContaining("test/probe needs more than the 64 MiB");
     assertThat(bystander.join()).isEqualTo("again");
+  }
+
+  @Test
+  void aFunctionSeesNamesAndLaterAttributes() {
+    assertThat(call(apart, "names")).isEqualTo("[:x/valid]");
+    assertThat(call(apart, "ever")).isEqualTo(":x/number");
+  }
+
+  /** Any other would answer from the built-in schema. */
+  @Test
+  void aFunctionsSchemaInheritsOnlyWhatReadsNoNamesItself() {
+    assertThat(RemoteSchema.class.getMethods())
+        .filteredOn(method -> method.getDeclaringClass() == Schema.class)
+        .extracting(Method::getName)
+        .containsOnly("attribute", "attributeOf", "sharing", "heapBytes");
+  }
+
+  @Test
+  void aSetIsStillOneInAFunction() {
+    transact(apart, List.of(List.of("test/probe", "set", Set.of(1, 2))));
+    assertThat(apart.db().query("[:find ?d . :where [:x/out :db/doc ?d]]")).isEqualTo("true");
   }
 
   @Test
