@@ -235,7 +235,7 @@ public final class Importer {
             entries,
             bytes,
             host.nowNs(),
-            host.network().call(transactors.get(writer), TxProtocol.LOAD, load, CALL_LIMIT)));
+            host.network().callApart(transactors.get(writer), TxProtocol.LOAD, load, CALL_LIMIT)));
     return true;
   }
 
@@ -288,7 +288,7 @@ public final class Importer {
           awaitUnlessReplaced(
                   writer,
                   host.network()
-                      .call(transactors.get(writer), TxProtocol.AWAIT_LOAD, call, CALL_LIMIT))
+                      .callApart(transactors.get(writer), TxProtocol.AWAIT_LOAD, call, CALL_LIMIT))
               .loaded();
     }
     return loaded;

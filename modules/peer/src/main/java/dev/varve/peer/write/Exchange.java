@@ -119,7 +119,11 @@ final class Exchange<R> {
               () -> answer.completeExceptionally(outOfTime()));
     }
     answer.whenComplete((unused, unused2) -> stopTimers());
-    queue.accept(this);
+    try {
+      queue.accept(this);
+    } catch (RuntimeException | VirtualMachineError e) {
+      giveUp(e.toString());
+    }
     return answer;
   }
 
@@ -251,7 +255,7 @@ final class Exchange<R> {
               yield null;
             }
             case OVERLOADED -> mayBeSaved() ? null : failure;
-            case INTERNAL -> key == null ? failure : unknownOutcome();
+            case INTERNAL, CORRUPT, GONE, NOT_READY -> key == null ? failure : unknownOutcome();
             default -> mayBeSaved() ? unknownOutcome() : failure;
           };
       decided |= verdict != null;

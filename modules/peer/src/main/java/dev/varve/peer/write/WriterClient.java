@@ -7,6 +7,7 @@ import dev.varve.model.Position;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriterClient implements AutoCloseable {
   private static final int MAX_PENDING = 20_000;
+  private static final int LARGE_BYTES = 256 << 10;
   private static final Duration SUSPICION = Duration.ofMillis(150);
 
   private final Host host;
@@ -108,8 +110,8 @@ public final class WriterClient implements AutoCloseable {
     CompletableFuture<TxResult> answer = write.start();
     try {
       return host.await(answer);
-    } catch (VarveException e) {
-      write.exchange.giveUp(e.getMessage());
+    } catch (RuntimeException | VirtualMachineError e) {
+      write.exchange.giveUp(VarveException.from(e).getMessage());
       if (answer.isCompletedExceptionally()) {
         throw VarveException.from(answer.exceptionNow());
       }
@@ -195,12 +197,16 @@ public final class WriterClient implements AutoCloseable {
                     "a transaction whose key it names has to be sent again first")));
       }
       return link.leave(
-              to.route(),
-              after ->
-                  host.network()
-                      .call(
-                          to.writer(), TxProtocol.SEND, sent(to.ticket(), waitedNs, after), limit))
+              to.route(), after -> offer(to.writer(), sent(to.ticket(), waitedNs, after), limit))
           .thenApply(answer -> heard(to, answer));
+    }
+
+    /** Hails must get past a large request, or the writer would seem to be out of reach. */
+    private CompletableFuture<TxProtocol.Answer> offer(
+        Address writer, TxProtocol.Sent sent, Duration limit) {
+      return submit.encoded().body().length > LARGE_BYTES
+          ? host.network().callApart(writer, TxProtocol.SEND, sent, limit)
+          : host.network().call(writer, TxProtocol.SEND, sent, limit);
     }
 
     private TxProtocol.Sent sent(

@@ -10,16 +10,20 @@ import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Network;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
 import dev.varve.tx.protocol.TxProtocol;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -55,6 +59,64 @@ class WriterClientTest {
   void withNoWriterNothingWasSaved() {
     answer("a", () -> refusal(ErrorCode.UNAVAILABLE), false);
     assertFails(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void aFailureThatMayHaveFollowedTheCommitLeavesTheOutcomeOpen() {
+    for (ErrorCode code :
+        List.of(ErrorCode.INTERNAL, ErrorCode.CORRUPT, ErrorCode.GONE, ErrorCode.NOT_READY)) {
+      answer("a", () -> refusal(code), true);
+      assertFails(ErrorCode.UNKNOWN_OUTCOME);
+    }
+  }
+
+  @Test
+  void soDoesAHeapThatFillsAsTheRequestLeaves() {
+    answer("a", CompletableFuture::new, true);
+    WriterClient starved =
+        watchedBy((_, rpc) -> {
+          if (rpc.equals(TxProtocol.SEND)) {
+            throw new StackOverflowError("stands for any error, since JUnit ends at a full heap");
+          }
+        });
+    assertThatThrownBy(() -> world.await(starved.transact(TxRequest.of(List.of()), null, TIMEOUT)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNKNOWN_OUTCOME);
+  }
+
+  @Test
+  void noHailWaitsBehindALargeRequest() {
+    answer("a", () -> CompletableFuture.completedFuture(SAVED), true);
+    Map<Object, String> ways = new HashMap<>();
+    TxRequest large = TxRequest.of(List.of(Map.of("db/doc", "x".repeat(1 << 20))));
+    world.await(watchedBy((way, rpc) -> ways.put(rpc, way)).transact(large, null, TIMEOUT));
+    assertThat(ways)
+        .containsEntry(TxProtocol.HAIL, "call")
+        .containsEntry(TxProtocol.SEND, "callApart");
+  }
+
+  /** Makes a client whose network tells of each call that it has made, and by which method. */
+  private WriterClient watchedBy(BiConsumer<String, Object> called) {
+    Host host = world.host("watched", Role.PEER, new Address("watched", 1));
+    ClassLoader loader = Host.class.getClassLoader();
+    Object network =
+        Proxy.newProxyInstance(
+            loader,
+            new Class<?>[] {Network.class},
+            (_, method, given) -> {
+              Object result = method.invoke(host.network(), given);
+              if (method.getName().startsWith("call")) {
+                called.accept(method.getName(), given[1]);
+              }
+              return result;
+            });
+    return new WriterClient(
+        (Host)
+            Proxy.newProxyInstance(
+                loader,
+                new Class<?>[] {Host.class},
+                (_, method, given) ->
+                    method.getName().equals("network") ? network : method.invoke(host, given)),
+        cluster);
   }
 
   @Test

@@ -92,11 +92,18 @@ final class Api {
           ? Longs.inConflict(conflict)
           : e;
     }
-    return reply(request, saved.t())
-        .withOptional("policy", hasPolicy ? true : null)
-        .with("instant", saved.instant())
-        .with("tempids", saved.tempids())
-        .build();
+    try {
+      return reply(request, saved.t())
+          .withOptional("policy", hasPolicy ? true : null)
+          .with("instant", saved.instant())
+          .with("tempids", saved.tempids())
+          .build();
+    } catch (VarveException e) {
+      throw new VarveException(
+          ErrorCode.UNKNOWN_OUTCOME,
+          "no reply could be made, so send the transaction again with its key: " + e.getMessage(),
+          e);
+    }
   }
 
   private static TxResult commit(Connection connection, TxRequest transaction, Request request) {

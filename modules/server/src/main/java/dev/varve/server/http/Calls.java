@@ -112,7 +112,6 @@ public final class Calls {
   }
 
   private Response run(Call call, long startNs, @Nullable Outlet outlet) {
-    boolean read = call.route.kind() == Route.Kind.READ;
     try {
       call.checkToken();
       Object data = call.route.handler().apply(call.parse(startNs));
@@ -136,7 +135,7 @@ public final class Calls {
           && !Thread.currentThread().isInterrupted()) {
         LOG.error("{} failed", call.route.path(), e);
       }
-      ErrorCode code = outside(e.code(), read);
+      ErrorCode code = outside(e.code(), call.route.kind());
       return Response.error(
           call.replyFormat, code == e.code() ? e : new VarveException(code, e.getMessage()));
     }
@@ -198,8 +197,10 @@ public final class Calls {
   }
 
   /** Translates the codes that nodes use among themselves. Only a sure refusal says "not saved". */
-  private static ErrorCode outside(ErrorCode code, boolean read) {
+  private static ErrorCode outside(ErrorCode code, Route.Kind kind) {
+    boolean read = kind == Route.Kind.READ;
     return switch (code) {
+      case INTERNAL, CORRUPT -> kind == Route.Kind.WRITE ? ErrorCode.UNKNOWN_OUTCOME : code;
       case UNKNOWN_OUTCOME, TIMEOUT -> read ? ErrorCode.TIMEOUT : ErrorCode.UNKNOWN_OUTCOME;
       case GONE, FENCED -> read ? ErrorCode.UNAVAILABLE : ErrorCode.UNKNOWN_OUTCOME;
       default -> code;
