@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.Db;
 import dev.varve.model.Scan;
+import dev.varve.model.Viewer;
 import dev.varve.tx.functions.Extensions;
 import dev.varve.tx.functions.FunctionRunner;
 import dev.varve.tx.functions.ReadSet;
+import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.rules.Plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -50,6 +53,22 @@ class ReadSetTest {
           db.facts(CLAIM);
         }),
         "[:db/add 1048576 :claim/tags \"c\"]");
+  }
+
+  @Test
+  void underAPolicyAFunctionsResultHoldsUntilWhatItReadIsChangedOrHidden() {
+    ledger.tx("[:db/add 1048576 :claim/amount 5M]");
+    ledger.tx("[:db/enableRights]");
+    ledger.tx("[:db/withhold 1048576 :claim/tags 2 \"a\"]");
+    EncodedRequest raise = EncodedRequest.of(Ledger.request("[:claim/raise 1048576 1M]"));
+    for (String change :
+        List.of("[:db/add 1048576 :claim/amount 6M]", "[:db/withhold 1048576 :claim/amount 7]")) {
+      Plan plan = ledger.rules.plan(ledger.db(), raise, null, Viewer.of("abe"));
+      ledger.tx("{:note/body \"other\"}");
+      assertThat(plan.holdsAt(ledger.db(), 0)).isTrue();
+      ledger.tx(change);
+      assertThat(plan.holdsAt(ledger.db(), 0)).as(change).isFalse();
+    }
   }
 
   @Test
