@@ -30,4 +30,12 @@ Each interim index had half the room of the one before, however little those hel
 A large attribute that still finds no room is `overloaded`, and is not read in the serial stage. A survey passes over what its own transaction retracts, so a repair beside the constraint needs no scan there either.
 
 `EffortTest.severalAreNotReadInTheirTurnToBecomeUniqueTogether` now passes, beside `oneThatOthersHaveLeftNoRoomForIsNotReadInItsTurnEither`.
-A successor with a smaller heap, and a function's look-up, still read the attribute until the indexer has built its index.
+
+## A successor with a smaller heap
+
+It has no room for the interim index, so the serial stage read the attribute for a write whose look-up had not been made ahead. Such a write is now sent back to be prepared again, and is `overloaded` after five turns.
+Two interim indexes of 100,000 values now fit any heap, for at most 9 MB. That restores the bug's first test, 1,000 values in 4 KiB, with its bound of 20 facts.
+
+`aWriterWithNoRoomForAUniqueAttributeReadsItOnlyAheadOfAWritesTurn` and `norIsASmallOneHoweverLittleMemoryTheWriterHas` fail without these changes. Neither was run on real processes.
+
+Two passes remain in the serial stage. An attribute of at most 100,000 values is read once as it becomes unique, if its interim index was given up. And a function that has to run again may read whatever it likes, within its 30 s, as the manual says.

@@ -3,6 +3,7 @@ package dev.varve.tx;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
@@ -84,6 +85,34 @@ class EffortTest {
   }
 
   @Test
+  void norIsASmallOneHoweverLittleMemoryTheWriterHas() {
+    makeUnique(writerWith(1000, 4 << 10));
+    assertThat(serial.facts).isLessThan(20);
+  }
+
+  @Test
+  void aWriterWithNoRoomForAUniqueAttributeReadsItOnlyAheadOfAWritesTurn() {
+    Ledger writer = writerWith(101_000, 4 << 10);
+    writer.tx("[:db/add :note/body :db/index true]");
+    writer.tx("[:db/add :note/body :db/unique :value]");
+    writer.lackIndex("note/body");
+    Plan plan =
+        writer.rules.plan(writer.db(), EncodedRequest.of(Ledger.request("{:note/body \"7\"}")));
+    Stamp stamp = new Stamp(writer.author, writer.position, Ledger.NOW_MICROS);
+    Runnable turn =
+        () -> {
+          plan.surveys.mustBeAhead = true;
+          writer.rules.apply(serial.of(writer.db()), plan, stamp, writer.recent);
+        };
+    assertThatThrownBy(turn::run).isInstanceOf(NotPrepared.class);
+    assertThatThrownBy(() -> writer.rules.rehearse(writer.db(), plan, writer.recent))
+        .isInstanceOf(ConflictException.class);
+    writer.tx("{:claim/status :open}");
+    assertThatThrownBy(turn::run).isInstanceOf(ConflictException.class);
+    assertThat(serial.facts).isLessThan(20);
+  }
+
+  @Test
   void moreMemoryAllowsMoreValues() {
     makeUnique(writerWith(101_000, 40 << 20));
     assertThat(serial.facts).isLessThan(20);
@@ -96,8 +125,10 @@ class EffortTest {
         many(12, a -> "{:db/ident :code/a" + a + " :db/valueType :long :db/cardinality :one}"));
     String others = many(12, a -> "[:db/add :code/a" + a + " :db/unique :value]");
     send(writer, others);
+    assertThat(serial.facts).isLessThan(12 * 20);
+    serial.facts = 0;
     makeUnique(writer);
-    assertThat(serial.facts).isLessThan(500);
+    assertThat(serial.facts).isLessThan(20);
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.varve.db.DbConfig;
 import dev.varve.db.LiveDb;
 import dev.varve.db.TieredDb;
 import dev.varve.db.scan.NoRuns;
+import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.ConflictException;
@@ -29,6 +30,8 @@ import dev.varve.tx.rules.Plan;
 import dev.varve.tx.rules.RecentChanges;
 import dev.varve.tx.rules.Stamp;
 import dev.varve.tx.rules.TxRules;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Instant;
 import java.util.List;
 
@@ -81,6 +84,20 @@ final class Ledger {
     for (String operations : transactions) {
       tx(operations);
     }
+  }
+
+  /** Has its summary take an attribute's index for one that the indexer has yet to build. */
+  void lackIndex(String attribute) {
+    Integer a = db().attribute(attribute).id();
+    InvocationHandler lacking =
+        (_, method, given) ->
+            method.getName().equals("lacksIndex")
+                ? a.equals(given[0])
+                : method.invoke(new NoRuns(), given);
+    present.adopt(
+        (Runs)
+            Proxy.newProxyInstance(
+                Runs.class.getClassLoader(), new Class<?>[] {Runs.class}, lacking));
   }
 
   static TxRequest request(String operations) {

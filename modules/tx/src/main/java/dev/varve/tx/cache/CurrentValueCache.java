@@ -281,6 +281,11 @@ public final class CurrentValueCache implements LiveDb {
     return index;
   }
 
+  /** Tells whether {@link #interimIndex} would answer at once, and know every value. */
+  public synchronized boolean hasInterimIndex(int a) {
+    return interim.isReady(a);
+  }
+
   /** As {@link #interimIndex}, but one that found no room before is begun again. */
   public void prepareInterimIndex(int a) {
     synchronized (this) {

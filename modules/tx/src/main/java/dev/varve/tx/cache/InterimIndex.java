@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * checks their facts. Thread-safe.
  */
 public final class InterimIndex {
+  /** So many values fit however small the heap. */
+  public static final int ALWAYS_ALLOWED = 100_000;
+
   /** The most that a value takes, which is just after the table has grown. */
   static final int BYTES_PER_VALUE = 44;
 

@@ -22,14 +22,15 @@ final class InterimIndexes {
   private static final long KEPT_NS = Duration.ofSeconds(30).toNanos();
 
   private final Host host;
-  private final long limitBytes;
+  private final long roomValues;
   private final AtomicLong freeValues;
   private final Map<Integer, InterimIndex> indexes = new TreeMap<>();
 
   InterimIndexes(Host host, long limitBytes) {
     this.host = host;
-    this.limitBytes = limitBytes;
-    this.freeValues = new AtomicLong(limitBytes / InterimIndex.BYTES_PER_VALUE);
+    this.roomValues =
+        Math.max(2L * InterimIndex.ALWAYS_ALLOWED, limitBytes / InterimIndex.BYTES_PER_VALUE);
+    this.freeValues = new AtomicLong(roomValues);
   }
 
   /** Returns an attribute's index, which may still be being filled from the newest database. */
@@ -45,7 +46,12 @@ final class InterimIndexes {
 
   /** One may take half of the room, if the others have left that much. This needs no lock. */
   long mostValues() {
-    return Math.min(MOST_VALUES, limitBytes / 2 / InterimIndex.BYTES_PER_VALUE);
+    return Math.min(MOST_VALUES, roomValues / 2);
+  }
+
+  boolean isReady(int a) {
+    InterimIndex index = indexes.get(a);
+    return index != null && index.filled.isDone() && !index.isAbandoned();
   }
 
   /** Lets an index that found no room be begun again. */

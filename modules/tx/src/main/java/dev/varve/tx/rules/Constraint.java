@@ -39,9 +39,6 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
   /** More values might outgrow an {@link InterimIndex}, and each write would then read them all. */
   private static final int MOST_UNINDEXED = 1_000_000;
 
-  /** So many values need no index however small the heap, since a pass over them is short. */
-  private static final int ALWAYS_ALLOWED = 100_000;
-
   /** So many may be read on a network thread. */
   private static final int FEW = 1000;
 
@@ -116,7 +113,9 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
     if (found != null
         && known == null
         && found.passedOver().stream().noneMatch(fact -> holds(after, fact))) {
-      if (lacksIndex(before) && surveys.mustBeAhead && found.values() > ALWAYS_ALLOWED) {
+      if (lacksIndex(before)
+          && surveys.mustBeAhead
+          && found.values() > InterimIndex.ALWAYS_ALLOWED) {
         throw new VarveException(
             ErrorCode.OVERLOADED,
             "the writer has no memory left to keep "
@@ -137,7 +136,7 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
 
   private void requireIndexIfLarge(Reads reads, Surveys surveys) {
     int a = attribute.id();
-    long most = Math.max(ALWAYS_ALLOWED, reads.mostInterimValues());
+    long most = reads.mostInterimValues();
     if (lacksIndex(reads)
         && surveys.needsIndex.computeIfAbsent(a, unused -> hasMore(reads.db, most))) {
       throw attribute.indexed()

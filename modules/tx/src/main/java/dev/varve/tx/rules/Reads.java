@@ -98,6 +98,7 @@ final class Reads {
   private final @Nullable CurrentValueCache present;
   private final Map<Integer, Map<UniqueValue, Long>> unindexed = new HashMap<>();
   private final long roomBytes;
+  private final Surveys surveys;
   private long retractableBytes = Long.MAX_VALUE;
 
   /**
@@ -112,6 +113,7 @@ final class Reads {
     this.db = db;
     this.guard = plan.guard(db);
     this.notes = plan.notes;
+    this.surveys = plan.surveys;
     this.present = present;
     this.roomBytes = LEAST_ROOM_BYTES + (long) ROOM_BYTES_PER_OPERATION * plan.size();
   }
@@ -217,9 +219,16 @@ final class Reads {
     return present == null ? Long.MAX_VALUE : present.mostInterimValues();
   }
 
-  /** Notes the holders of the expected values, in one pass over each attribute at most. */
+  /**
+   * Notes the holders of the expected values, in one pass over each attribute at most.
+   *
+   * @throws NotPrepared rather than make that pass, if {@link Surveys#mustBeAhead}
+   */
   void sweep() {
     unindexed.forEach((a, holders) -> {
+      if (surveys.mustBeAhead && present != null && !present.hasInterimIndex(a)) {
+        throw new NotPrepared();
+      }
       Set<Long> entities = candidates(a, holders.keySet());
       List<Scan> scans =
           entities == null
