@@ -110,6 +110,9 @@ final class Attempt implements Applier.Work {
   OptionalLong preparedNs = OptionalLong.empty();
   OptionalLong judgedNs = OptionalLong.empty();
 
+  /** The last moment at which a refusal would still reach its caller, if that is known. */
+  OptionalLong refuseByNs = OptionalLong.empty();
+
   /** When it joined the serial stage's queue, which is after the attempts that it names. */
   long offeredNs;
 

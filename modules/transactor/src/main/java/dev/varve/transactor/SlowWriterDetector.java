@@ -4,6 +4,7 @@ import dev.varve.tx.protocol.TxProtocol.Shortfall;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -20,15 +21,32 @@ final class SlowWriterDetector {
   /** Fewer requests may each be slow for reasons of their own, on any writer. */
   private static final int LEAST_WAITING = 16;
 
+  /** Unless so much is waiting for the log all the time, and it takes them slowly. */
+  private static final long LEAST_WAITING_BYTES = 1 << 20;
+
+  private static final long GOOD_BYTES_A_SECOND = 8 << 20;
+
   /** What the counters showed at some moment. */
-  private record Totals(long atNs, long served, long shed, long waitNs, long logWaitNs) {
+  private record Totals(
+      long atNs, long served, long shed, long waitNs, long logWaitNs, long bytes, long logByteMs) {
     Totals minus(Totals earlier) {
       return new Totals(
           atNs - earlier.atNs,
           served - earlier.served,
           shed - earlier.shed,
           waitNs - earlier.waitNs,
-          logWaitNs - earlier.logWaitNs);
+          logWaitNs - earlier.logWaitNs,
+          bytes - earlier.bytes,
+          logByteMs - earlier.logByteMs);
+    }
+
+    boolean isCrowded() {
+      long ms = TimeUnit.NANOSECONDS.toMillis(atNs);
+      boolean logIsNarrow =
+          logWaitNs >= atNs
+              && logByteMs >= LEAST_WAITING_BYTES * ms
+              && 1000 * bytes < GOOD_BYTES_A_SECOND * ms;
+      return waitNs >= LEAST_WAITING * atNs || logIsNarrow || isShedding();
     }
 
     boolean isShedding() {
@@ -41,6 +59,8 @@ final class SlowWriterDetector {
   private final LongAdder shed = new LongAdder();
   private final LongAdder waitNs = new LongAdder();
   private final LongAdder logWaitNs = new LongAdder();
+  private final LongAdder bytes = new LongAdder();
+  private final LongAdder logByteMs = new LongAdder();
 
   // Guarded by this.
   private final Deque<Totals> samples = new ArrayDeque<>();
@@ -55,10 +75,12 @@ final class SlowWriterDetector {
   }
 
   /** Counts an answer, with how long it took in all and how much of that went on the log. */
-  void served(long tookNs, long forLogNs) {
+  void served(long tookNs, long forLogNs, int requestBytes) {
     served.increment();
     waitNs.add(tookNs);
     logWaitNs.add(forLogNs);
+    bytes.add(requestBytes);
+    logByteMs.add(requestBytes * TimeUnit.NANOSECONDS.toMillis(forLogNs));
   }
 
   /** Counts a request that was turned away because it had queued for too long. */
@@ -86,13 +108,19 @@ final class SlowWriterDetector {
       return null;
     }
     firstLate = firstLate == null ? now : firstLate;
-    boolean crowded = window.waitNs >= LEAST_WAITING * window.atNs || window.isShedding();
-    return crowded && now.atNs - firstLate.atNs >= WINDOW_NS
+    return window.isCrowded() && now.atNs - firstLate.atNs >= WINDOW_NS
         ? new Shortfall(rate, bestRate, 2 * window.logWaitNs > window.waitNs)
         : null;
   }
 
   private Totals totals() {
-    return new Totals(nowNs.getAsLong(), served.sum(), shed.sum(), waitNs.sum(), logWaitNs.sum());
+    return new Totals(
+        nowNs.getAsLong(),
+        served.sum(),
+        shed.sum(),
+        waitNs.sum(),
+        logWaitNs.sum(),
+        bytes.sum(),
+        logByteMs.sum());
   }
 }

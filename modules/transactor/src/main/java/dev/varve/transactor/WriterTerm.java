@@ -7,6 +7,7 @@ import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
+import dev.varve.runtime.Timer;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.Author;
 import dev.varve.tx.Verdicts;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
@@ -57,6 +59,9 @@ final class WriterTerm {
 
   /** With more unanswered, about 25 requests, work is spread over the cores. */
   private static final int QUIET_BYTES = 32 << 10;
+
+  /** What a refusal is given to reach its caller. */
+  private static final long REPLY_NS = Duration.ofMillis(500).toNanos();
 
   /** How long an importer that asks after a slow call waits to hear that it is still running. */
   private static final Duration LOAD_POLL = Duration.ofSeconds(5);
@@ -225,6 +230,10 @@ final class WriterTerm {
               throw Retries.unknown("the transactor is too busy to look for an earlier attempt");
         };
     attempt.sending = sending;
+    long leftNs = sending.call().leftNs();
+    if (leftNs > 0) {
+      attempt.refuseByNs = OptionalLong.of(arrivedNs + leftNs - Math.min(REPLY_NS, leftNs / 5));
+    }
     attempt.prepareAgain = () -> prepareAgain(attempt);
     if (attempt.refusal == null && origin.equals(new Origin.Numbered(TxProtocol.Relayed.INQUIRY))) {
       attempt.refusal = VarveException.invalid("an inquiry asks only about its key");
@@ -271,7 +280,10 @@ final class WriterTerm {
       detector.shed();
     } else {
       long nowNs = host.nowNs();
-      detector.served(nowNs - arrivedNs, saved ? nowNs - answered.judgedNs.orElse(nowNs) : 0);
+      detector.served(
+          nowNs - arrivedNs,
+          saved ? nowNs - answered.judgedNs.orElse(nowNs) : 0,
+          answered.request.body().length);
     }
   }
 
@@ -611,7 +623,11 @@ final class WriterTerm {
 
   /** Runs a step that may block, in its turn. An attempt that has waited too long is refused. */
   private void pass(PreparationLimiter turnstile, Attempt attempt, Runnable step) {
+    AtomicBoolean isWaiting = new AtomicBoolean(true);
     turnstile.enter(late -> {
+      if (!isWaiting.getAndSet(false)) {
+        return Unit.done();
+      }
       if (late && attempt.refusal == null) {
         notAdmitted.increment();
         attempt.refusal = behind;
@@ -632,6 +648,23 @@ final class WriterTerm {
             return Unit.UNIT;
           });
     });
+    if (isWaiting.get()) {
+      attempt.refuseByNs.ifPresent(byNs -> refuseUnlessStarted(attempt, isWaiting, byNs));
+    }
+  }
+
+  /** A caller that hears nothing in time cannot know that nothing was saved. */
+  private void refuseUnlessStarted(Attempt attempt, AtomicBoolean isWaiting, long byNs) {
+    Timer timer =
+        host.schedule(
+            Duration.ofNanos(Math.max(0, byNs - host.nowNs())),
+            () -> {
+              if (preparation.isCertainlyUnsaved(attempt) && isWaiting.getAndSet(false)) {
+                notAdmitted.increment();
+                committer.confirm(_ -> attempt.reply.completeExceptionally(behind));
+              }
+            });
+    attempt.reply.whenComplete((_, _) -> timer.cancel());
   }
 
   private void failToPrepare(Attempt attempt, Throwable failure) {

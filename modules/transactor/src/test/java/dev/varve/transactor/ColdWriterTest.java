@@ -2,6 +2,8 @@ package dev.varve.transactor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.api.Sender;
+import dev.varve.index.run.RunConfig;
 import dev.varve.model.TxResult;
 import java.time.Duration;
 import java.util.List;
@@ -93,6 +95,21 @@ class ColdWriterTest {
 
     assertThat(isWarm(writer)).isFalse();
     rig.world.runUntil(() -> isWarm(writer), Duration.ofSeconds(3));
+  }
+
+  @Test
+  void whatStillWaitsForItsTurnIsRefusedBeforeItsCallerGivesUp() {
+    rig.new Node("a", storage, RunConfig.defaults()).awaitWriting();
+    rig.run(5000);
+    Rig.Client client = rig.new Client(rig.peer);
+    rig.world.await(client.send("hello", ""));
+    storage.roundTrip = Duration.ofSeconds(3);
+    List<CompletableFuture<TxResult>> calls =
+        IntStream.range(0, 600)
+            .mapToObj(i ->
+                client.send(Sender.SELF, "late" + i, COUNT.formatted(i), Duration.ofSeconds(2)))
+            .toList();
+    assertThat(calls).map(rig::outcome).filteredOn("overloaded"::equals).hasSizeGreaterThan(300);
   }
 
   @Test
