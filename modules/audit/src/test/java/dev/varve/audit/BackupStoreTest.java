@@ -148,6 +148,19 @@ class BackupStoreTest {
   }
 
   @Test
+  void successiveBackupsRereadEveryPieceInTurn() {
+    rig.write(600);
+    rig.settle();
+    int segments = backUp(store).segments();
+    Set<String> unread = new HashSet<>(store.list(BackupPieces.FOLDER));
+    store.trouble = what -> unread.remove(what.replace("get pieces/", ""));
+    for (int i = 0; i < Math.ceilDiv(segments, 32); i++) {
+      backUp(store);
+    }
+    assertThat(unread).isEmpty();
+  }
+
+  @Test
   void followingStaysWithinSecondsWhileAnUpdateIsStuck() {
     follow(store);
     world.runFor(Duration.ofSeconds(5));
@@ -233,6 +246,18 @@ class BackupStoreTest {
 
     backUp(new MemoryStore(rig.admin, files));
     assertThat(world.await(ended).code()).isEqualTo(ErrorCode.FENCED);
+  }
+
+  @Test
+  void aSlowClockHidesNoLag() {
+    rig.admin.jumpClock(Duration.ofHours(-1));
+    follow(store);
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(lagSeconds()).isLessThan(3);
+    fail(1);
+    world.runFor(Duration.ofSeconds(40));
+    assertThat(lagSeconds()).isBetween(39.0, 43.0);
+    assertThat(rig.admin.metrics().troubles()).singleElement().asString().contains("not within");
   }
 
   @Test
