@@ -3,6 +3,7 @@ package dev.varve.cli.data;
 import dev.varve.cli.client.CallOptions;
 import dev.varve.cli.client.Client;
 import dev.varve.cli.output.Console;
+import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
