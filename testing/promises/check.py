@@ -119,6 +119,7 @@ class Checker:
         self.pauses = self._spans(("SIGSTOP",), ("SIGCONT", "kill", "stopped"))
         self.absences = self._spans(("kill", "SIGTERM", "exit"), ("ready",))
         self.hungers = self._spans(("starve",), ("feed",))
+        self.logless = self._spans(("read log fails",), ("read log mended",))
         self.stops = self._spans(("SIGTERM",), ("stopped",))
         self.replied, self.late = defaultdict(list), []
         self._check_order([tx["t"] for tx in log])
@@ -134,6 +135,10 @@ class Checker:
                 elif event["event"] in closes and is_open:
                     spans[node][-1] = spans[node][-1][0], event["at"]
         return spans
+
+    def away(self, peer: str) -> list[Span]:
+        """When a peer owes no answer: it is paused or down, or cannot log a read."""
+        return self.pauses[peer] + self.absences[peer] + self.logless[peer]
 
     def run(self, calls: Iterable[Call]) -> Findings:
         for call in calls:
@@ -254,7 +259,7 @@ class Checker:
 
     def _check_reads_go_on(self, call: Call) -> None:
         found = self.found
-        away = self.pauses[call.peer] + self.absences[call.peer]
+        away = self.away(call.peer)
         if not self.is_held(call) or any(a <= call.done and call.sent <= b for a, b in away):
             return
         fault = found.fault_at(call.sent)
