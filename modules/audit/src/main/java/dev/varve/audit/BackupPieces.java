@@ -83,7 +83,8 @@ final class BackupPieces implements SegmentReader {
         store,
         owner.stored().id(),
         recoveries(owner).map(DatabaseInfo.Fork::parent).reduce(owner.id(), (_, older) -> older),
-        Stream.concat(Stream.of(owner.id()), recoveries(owner).map(DatabaseInfo.Fork::parent)).toList());
+        Stream.concat(Stream.of(owner.id()), recoveries(owner).map(DatabaseInfo.Fork::parent))
+            .toList());
   }
 
   private BackupPieces(Host host, ObjectStore store, UUID database, UUID first, List<UUID> owners) {
@@ -99,7 +100,6 @@ final class BackupPieces implements SegmentReader {
     List<DatabaseInfo.Fork> forks = owner.forks();
     return forks.subList(owner.stored().forks().size(), forks.size()).reversed().stream();
   }
-
 
   /** Returns only the pieces that one database has stored itself. */
   BackupPieces storedBy(UUID owner) {

@@ -11,6 +11,7 @@ import dev.varve.model.merkle.Frontier;
 import dev.varve.model.merkle.Proofs;
 import dev.varve.runtime.Contents;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -90,6 +91,13 @@ final class Ledger {
     }
     readOn(sealedT);
     return true;
+  }
+
+  /** Reads up to the sealed log's end, or fails as an export would. */
+  Unit catchUp() {
+    load();
+    reach(sealedT(), host.nowNs() + PATIENCE.toNanos());
+    return Unit.UNIT;
   }
 
   /** Returns all the transactions of a checkpoint that changed any of some sorted entities. */

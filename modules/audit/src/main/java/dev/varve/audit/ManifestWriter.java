@@ -1,5 +1,6 @@
 package dev.varve.audit;
 
+import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
@@ -44,6 +45,7 @@ final class ManifestWriter {
 
   private final Host host;
   private final ObjectStore store;
+  private final DatabaseInfo owner;
   private final UUID database;
   private final long self;
 
@@ -56,10 +58,11 @@ final class ManifestWriter {
   /** The manifests in the store that have been read or written, by generation. */
   private final NavigableMap<Long, BackupManifest> kept = new ConcurrentSkipListMap<>();
 
-  ManifestWriter(Host host, ObjectStore store, UUID database) {
+  ManifestWriter(Host host, ObjectStore store, DatabaseInfo owner) {
     this.host = host;
     this.store = store;
-    this.database = database;
+    this.owner = owner;
+    this.database = owner.stored().id();
     this.self = host.secrets().nextLong();
     do {
       readNewest();
@@ -84,15 +87,25 @@ final class ManifestWriter {
                   + ", so the log cannot be compared with the earlier backup's. Back up to a new"
                   + " place, or delete that file to keep the sound pieces");
     }
-    if (newest != null && !newest.database().equals(database)) {
-      throw VarveException.invalid(
-          "that place holds a backup of database %s, and this is %s: use another"
-              .formatted(newest.database(), database));
+    if (newest != null) {
+      requireOwn(newest);
     }
     kept.clear();
     if (newest != null) {
       keep(newest);
       inherited = newest.generation();
+    }
+  }
+
+  /** Databases that were made from one image of a directory share their cluster's identity. */
+  private void requireOwn(BackupManifest newest) {
+    BackupContents held = newest.contents();
+    UUID found = held == null ? newest.database() : held.catalog().root().database().id();
+    if (!newest.database().equals(database)
+        || (held != null && !found.equals(owner.id()) && owner.forkFrom(found) == null)) {
+      throw VarveException.invalid(
+          "that place holds a backup of database %s, and this is %s: use another"
+              .formatted(found, owner.id()));
     }
   }
 

@@ -119,6 +119,7 @@ public final class Notary {
     host.metrics().watch(ledger::trouble);
     host.metrics().watch(notary::trouble);
     host.spawn(() -> notary.keepUp(ledger));
+    host.network().serve(SignerCheck.READY, (_, _) -> notary.exports.take(ledger::catchUp));
     Exporter exporter = new Exporter(host, stored, ledger);
     host.network().serve(NotaryProtocol.EXPORT, (_, wanted) -> notary.export(exporter, wanted));
   }

@@ -37,11 +37,6 @@ record UnlistedLog(LogChain chain, List<KeyTable> refusals, @Nullable String gap
     if (owner.equals(database.id())) {
       return;
     }
-    if (database.forkFrom(owner) == null) {
-      throw VarveException.invalid(
-          "that backup is of the recovered database %s, which this one does not descend from. It stays: back up to a new place"
-              .formatted(owner));
-    }
     Set<SegmentId.Job> earlier = jobsUpTo(listed.end().t(), pieces.store);
     for (DatabaseInfo.Fork fork : BackupPieces.recoveries(database).toList()) {
       long seenT = lastSeenT(listed, host, pieces.storedBy(fork.parent()), earlier);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.index.refusal.KeyTable;
+import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Role;
@@ -93,7 +94,7 @@ class BackupStoreTest {
 
     Rig child = new Rig(world, "child-");
     Restore restore = Restore.checked(RestorePoint.latest(open()), _ -> {});
-    assertThat(restore.into(child.admin, child.cluster, _ -> {}).forks().getLast().t())
+    assertThat(restore.into(child.admin, child.cluster, true, _ -> {}).forks().getLast().t())
         .isEqualTo(t);
 
     backUp(store);
@@ -249,6 +250,16 @@ class BackupStoreTest {
   }
 
   @Test
+  void anotherDatabaseOfTheSameClusterFileTakesNothingOver() {
+    backUp(store);
+    Set<String> before = Set.copyOf(files.keySet());
+    DatabaseInfo twin = new DatabaseInfo(rig.cluster.database()).drawn(world.random());
+    assertThatThrownBy(() -> new ManifestWriter(rig.admin, store, twin))
+        .hasMessageContaining("use another");
+    assertThat(files).containsOnlyKeys(before);
+  }
+
+  @Test
   void aSlowClockHidesNoLag() {
     rig.admin.jumpClock(Duration.ofHours(-1));
     follow(store);
@@ -286,7 +297,8 @@ class BackupStoreTest {
     assertThat(open().refusalTables().stream().mapToLong(KeyTable::keys).sum()).isEqualTo(3);
 
     Rig child = new Rig(world, "child-");
-    Restore.checked(RestorePoint.latest(open()), _ -> {}).into(child.admin, child.cluster, _ -> {});
+    Restore.checked(RestorePoint.latest(open()), _ -> {})
+        .into(child.admin, child.cluster, true, _ -> {});
     child.start(Role.TRANSACTOR, Role.INDEXER);
     assertThat(BackupTest.sendEach(child, 3, 0)).allMatch(told -> told.contains("refused before"));
   }

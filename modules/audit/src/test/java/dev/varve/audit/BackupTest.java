@@ -214,7 +214,7 @@ class BackupTest {
     ObjectStore disk = new FolderStore(empty.admin.disk());
     assertThat(Backup.run(empty.running(), disk, _ -> {}).end().t()).isZero();
     Rig child = new Rig(empty.world, "child-");
-    checked(BackupSource.of(empty.admin, disk)).into(child.admin, child.cluster, _ -> {});
+    checked(BackupSource.of(empty.admin, disk)).into(child.admin, child.cluster, true, _ -> {});
     child.start(Role.TRANSACTOR, Role.INDEXER);
     assertThat(
             child
@@ -235,7 +235,7 @@ class BackupTest {
     Instant answered = parent.peer().transact("[]").instant();
     Rig child = new Rig(parent.world, "child-");
     parent.world.runFor(Duration.ofSeconds(5));
-    checked(BackupSource.of(parent.admin, disk)).into(child.admin, child.cluster, _ -> {});
+    checked(BackupSource.of(parent.admin, disk)).into(child.admin, child.cluster, true, _ -> {});
     child.start(Role.TRANSACTOR, Role.INDEXER);
     Instant last = child.peer().transact(dated.formatted(2003)).instant();
     goLive(child);
@@ -258,10 +258,10 @@ class BackupTest {
     Rig child = new Rig(parent.world, "child-");
     Restore restore = checked(BackupSource.of(parent.admin, disk));
     child.admin.jumpClock(Duration.ofMinutes(10));
-    assertThatThrownBy(() -> restore.into(child.admin, child.cluster, _ -> {}))
+    assertThatThrownBy(() -> restore.into(child.admin, child.cluster, true, _ -> {}))
         .hasMessageContaining("ahead of storage's");
     child.admin.jumpClock(Duration.ofMinutes(-10).plusMillis(1900));
-    restore.into(child.admin, child.cluster, _ -> {});
+    restore.into(child.admin, child.cluster, true, _ -> {});
     child.start(Role.TRANSACTOR, Role.INDEXER);
     child.peer().transact("[]");
     goLive(child);
@@ -308,7 +308,7 @@ class BackupTest {
     Instant lost = rig.write(1).instant();
     Rig child = new Rig(world, "child-");
     child.admin.jumpClock(Duration.ofMinutes(-10));
-    checked(open("b")).into(child.admin, child.cluster, _ -> {});
+    checked(open("b")).into(child.admin, child.cluster, true, _ -> {});
     child.start(Role.TRANSACTOR, Role.INDEXER);
     assertLost(child.peer(), Basis.NEWEST.asOf(lost));
   }
@@ -421,7 +421,8 @@ class BackupTest {
     for (boolean done = false; !done; attempts++) {
       SimHost host = world.host("b", Role.ADMIN);
       Restore attempt = checked(BackupSource.of(host, new FolderStore(host.disk())));
-      CompletableFuture<?> running = host.spawn(() -> attempt.into(host, child.cluster, _ -> {}));
+      CompletableFuture<?> running =
+          host.spawn(() -> attempt.into(host, child.cluster, true, _ -> {}));
       world.runFor(Duration.ofMillis(3L * attempts));
       done = running.state() == Future.State.SUCCESS;
     }
@@ -437,8 +438,8 @@ class BackupTest {
     backUp(rig, "b");
     Rig child = new Rig(world, "child-");
     Restore restore = checked(open("b"));
-    DatabaseInfo first = restore.into(child.admin, child.cluster, _ -> {});
-    assertThat(restore.into(child.admin, child.cluster, _ -> {})).isEqualTo(first);
+    DatabaseInfo first = restore.into(child.admin, child.cluster, true, _ -> {});
+    assertThat(restore.into(child.admin, child.cluster, true, _ -> {})).isEqualTo(first);
   }
 
   /**
@@ -450,7 +451,7 @@ class BackupTest {
     backUp(rig, "b");
     Rig child = restore("b", "child-");
     Rig other = new Rig(world, "other-");
-    checked(open("b")).into(other.admin, other.cluster, _ -> {});
+    checked(open("b")).into(other.admin, other.cluster, true, _ -> {});
     byte[] ranges = world.await(child.quorum.refs().read(IdRanges.REF)).bytes();
     long version = world.await(other.quorum.refs().read(IdRanges.REF)).version();
     world.await(other.quorum.refs().compareAndSet(IdRanges.REF, version, ranges));

@@ -11,6 +11,7 @@ import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.Frontier;
+import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Contents;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
@@ -136,6 +137,26 @@ class LedgerTest {
     indexers.forEach(name -> rig.world.disk(name).capacity(Long.MAX_VALUE));
     rig.world.runFor(Duration.ofSeconds(10));
     indexers.forEach(name -> assertThat(rig.host(name).metrics().troubles()).isEmpty());
+  }
+
+  @Test
+  void theOnlyIndexerThatHasReadTheLogMustStay() {
+    rig.settle();
+    List<Cluster.Node> ready = List.of(rig.cluster.node("indexer-1"));
+    List<Cluster.Node> empty = List.of(rig.cluster.node("indexer-2"));
+    rig.host("indexer-2").powerLoss();
+    rig.world.disk("indexer-2").wipe();
+    rig.world
+        .network()
+        .partition(List.of("indexer-2"), List.of("storage-1", "storage-2", "storage-3"));
+    rig.start(empty::contains);
+
+    SignerCheck check = new SignerCheck(rig.admin);
+    assertThat(check.objections(ready, empty)).singleElement().asString().contains("sign exports");
+    assertThat(check.objections(empty, ready)).isEmpty();
+    rig.world.network().heal();
+    rig.settle();
+    assertThat(check.objections(ready, empty)).isEmpty();
   }
 
   @Test

@@ -321,6 +321,30 @@ class LostFilesTest {
   }
 
   @Test
+  void journalsThatAreDamagedInDifferentPlacesMakeOneLog() throws IOException {
+    rig.settle();
+    rig.stop(Role.INDEXER);
+    long t = rig.write(6).t();
+    rig.world.runFor(Duration.ofSeconds(2));
+    rig.stop(Role.STORAGE, Role.TRANSACTOR);
+    rig.world.disk("storage-1").wipe();
+    for (long lost = t - 4; lost < t; lost++) {
+      SimDisk disk = rig.world.disk("storage-" + (2 + lost % 2));
+      String mark = "note " + lost;
+      disk.copy()
+          .files()
+          .forEach((name, bytes) -> {
+            int at = new String(bytes, StandardCharsets.ISO_8859_1).indexOf(mark);
+            if (at >= 0) {
+              disk.flipByte(name, at);
+            }
+          });
+    }
+    assertThat(rig.stopped(_ -> {}).lastT()).isEqualTo(t - 4);
+    assertThat(salvage(rig.stopped(_ -> {}).salvage())).isEqualTo(t);
+  }
+
+  @Test
   void aStoreThatFailsIsWaitedForAndNeverCalledDamaged() {
     rig.settle();
     backUp();

@@ -120,7 +120,7 @@ final class Rig {
 
   static Rig restored(SimWorld world, RestorePoint point, String name) {
     Rig child = new Rig(world, name);
-    Restore.checked(point, _ -> {}).into(child.admin, child.cluster, _ -> {});
+    Restore.checked(point, _ -> {}).into(child.admin, child.cluster, true, _ -> {});
     child.start(Role.TRANSACTOR, Role.INDEXER);
     return child;
   }

@@ -163,6 +163,12 @@ class RevocationsTest {
     for (Holder holder : holders) {
       assertThat(copy.run(holder.command, holder.argument).err()).contains("token sync");
     }
+    // No certificate reaches a store that is down, but the peer still answers.
+    for (Map.Entry<Credential, Boolean> one : issued.entrySet()) {
+      if (one.getKey().holder != Holder.CERTIFICATE && !one.getValue()) {
+        assertThat(isAccepted(one.getKey())).as("%s during an outage", one).isFalse();
+      }
+    }
     varve.ok("up");
     for (Holder holder : holders) {
       if (copy.run("token sync").status() != 0) {

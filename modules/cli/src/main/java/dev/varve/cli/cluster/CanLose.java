@@ -2,6 +2,7 @@ package dev.varve.cli.cluster;
 
 import dev.varve.audit.CommitCheck;
 import dev.varve.audit.RedundancyCheck;
+import dev.varve.audit.SignerCheck;
 import dev.varve.cli.client.Client;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.DirOption;
@@ -67,6 +68,14 @@ public final class CanLose implements Callable<Integer> {
         if (objections.isEmpty()
             && going.stream().anyMatch(node -> WRITING.contains(node.role()))) {
           objections.addAll(writes.objections(notCountedOn(dir, going)));
+        }
+        if (objections.isEmpty() && going.stream().anyMatch(node -> node.role() == Role.INDEXER)) {
+          List<Cluster.Node> indexers = dir.nodes(Role.INDEXER);
+          objections.addAll(
+              new SignerCheck(host)
+                  .objections(
+                      indexers.stream().filter(going::contains).toList(),
+                      indexers.stream().filter(node -> !going.contains(node)).toList()));
         }
         if (objections.isEmpty()) {
           Console.print(
