@@ -16,7 +16,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -52,25 +55,47 @@ public final class StoppedLog implements LogTail, RefReader {
   }
 
   private final Map<String, Member> members = new TreeMap<>();
+  private final Set<String> former = new TreeSet<>();
   private final Group group;
   private final Member longest;
 
   /** Takes the disks of the storage nodes, by name. */
   public StoppedLog(Cluster cluster, Map<String, ? extends Disk> disks) throws IOException {
+    this(cluster, disks, false);
+  }
+
+  /** For a salvage, it does without sectors that cannot be read, and even without any log. */
+  public StoppedLog(Cluster cluster, Map<String, ? extends Disk> disks, boolean salvage)
+      throws IOException {
     Group newest = Group.founding(cluster);
     for (Map.Entry<String, ? extends Disk> node : disks.entrySet()) {
-      Replay.Result held = Replay.untouched(node.getValue(), cluster);
+      Replay.Result held =
+          salvage
+              ? Replay.salvaged(node.getValue(), cluster)
+              : Replay.untouched(node.getValue(), cluster);
       members.put(node.getKey(), new Member(node.getValue(), held));
       newest =
           held.state().group().generation() > newest.generation() ? held.state().group() : newest;
     }
     group = newest;
+    Optional<Member> empty =
+        members.values().stream().filter(one -> salvage && one.held.files().isEmpty()).findFirst();
     members
         .entrySet()
         .removeIf(m -> !group.includes(m.getKey()) || m.getValue().held.files().isEmpty());
+    members.forEach((name, member) -> {
+      if (member.held.damage().isFormer() || group.hasLeftBehind(member.held.state().group())) {
+        former.add(name);
+      }
+    });
+    // A former group's log may outrank the true one, and is of use only if no other is left.
+    if (former.size() < members.size()) {
+      members.keySet().removeAll(former);
+    }
     longest =
         members.values().stream()
             .max(Comparator.comparing(member -> member.chain().mark(), Mark.ORDER))
+            .or(() -> empty)
             .orElseThrow(() -> VarveException.corrupt("no storage node's folder holds a log"));
   }
 
@@ -81,6 +106,9 @@ public final class StoppedLog implements LogTail, RefReader {
   /** Says what a member is known to have lost. */
   public List<String> lost(String name) {
     Member member = members.get(name);
+    if (former.contains(name)) {
+      return member == null ? List.of() : List.of(Damage.FORMER);
+    }
     return member == null
         ? Damage.EMPTY.parts()
         : member.held.damage().missing(member.chain().mark());
@@ -107,6 +135,12 @@ public final class StoppedLog implements LogTail, RefReader {
     Member member = Objects.requireNonNull(members.get(name));
     return (afterT, maxBytes) ->
         member.read(afterT, maxBytes, member.chain().committed().position());
+  }
+
+  /** Reads the members' journals again, for what damage has cut off. */
+  public JournalRemains remains() throws IOException {
+    return new JournalRemains(
+        members.values().stream().map(Member::disk).toList(), group.recoveries() > 0);
   }
 
   /** Returns the end of the greatest log, committed or not. */

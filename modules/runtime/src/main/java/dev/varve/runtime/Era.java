@@ -60,6 +60,20 @@ public final class Era {
     }
   }
 
+  /** Ends this era for one host, which may hold what a former log group told it. */
+  public void startAfresh() {
+    if (number >= 0) {
+      next.complete(new Era(number));
+    }
+  }
+
+  /** Takes in that the recovery which began this era was saved by nobody. */
+  public void returnTo(long earlier) {
+    if (earlier < number) {
+      next.complete(new Era(earlier));
+    }
+  }
+
   public boolean hasPassed() {
     return next.isDone();
   }
