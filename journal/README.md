@@ -93,6 +93,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Every feature of 0.5.0](every-feature-0.5.0.md) | What the new read path costs other features |
 | [0.5.0 on 32 cores](figures-0.5.0.md) | The main job beside the commit before this release's last changes |
 | [0.5.0 against rivals](rivals-0.5.0.md) | Datomic and PostgreSQL, and a worklist that became slower |
+| [Admitted failures of reads](admitted-reads.md) | What was fixed, what cannot be, and what is still untraced |
 | [Shedding by the wait](shedding-by-wait.md) | Why rates do not show overload, and a limit that cannot keep itself in force |
 | [Overload](overload.md#with-75-peers-on-32-cores) | Three times the load, on 32 cores |
 | [A cold writer catches up](cold-writer-catches-up.md) | Warm-ups wait, a cold write fetches less, and a backlog is held |

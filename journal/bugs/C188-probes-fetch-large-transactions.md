@@ -42,3 +42,9 @@ That is by reading. No heap dump was taken.
 - An encoded reply counts as unsent at once.
 
 A member of under 1.5 GB thus makes one of the largest replies at a time. The script then passed twice in two runs, while each idle peer fetched about 600 MiB. `ReplyRoomTest` has the rules.
+
+`crowds_on_large_transactions.py --peers=50` then ran on four cores. At first all callers shared one queue, with a wait of 5 s. In two runs a write got no answer for a minute.
+The second kept its logs: no node had exited, peers had left their lagging relay, and the indexers' reads of the log timed out.
+Peers' reads of the tail now go last, and the wait is 2 s, so that a reply which is made is still awaited. With both changes one run passed. Its slowest write took 43 s.
+
+Left: idle peers that leave a relay still fetch every transaction, from every member. Reads of segments do not put peers last.

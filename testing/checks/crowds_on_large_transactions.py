@@ -23,8 +23,14 @@ def check() -> None:
     with machine("16g"), cluster("--transactors", 1, "--peers", peers) as running, Nodes(running) as nodes:
         writer, reader = running.peers()[:2]
 
+        def exited():
+            return [(name, nodes.log(name).splitlines()[-1]) for name in nodes.known if not alive(nodes.pid(name))]
+
         def save(data):
-            return write(writer, [*data, {"db/doc": "hidden"}]).body["t"]
+            reply = write(writer, [*data, {"db/doc": "hidden"}])
+            if reply.status != 200:
+                raise RuntimeError(f"a write gave {reply}, and these nodes have exited: {exited()}")
+            return reply.body["t"]
 
         def replace():
             return save([{"doc/id": i, "doc/body": random_text(4_100_000)} for i in range(4)])
@@ -33,7 +39,7 @@ def check() -> None:
             calls = [request(peer, f"log?from={t}&to={t}&timeoutMs=60000") for t in numbers]
             outcomes = at_once(peer, calls * (READERS // len(calls)), 100)
             print("      ", dict(outcomes))
-            lost = [name for name in nodes.known if not alive(nodes.pid(name))]
+            lost = exited()
             if not found.expect(not lost and set(outcomes) <= ANSWERS, f"every node outlives a crowd {where}", lost):
                 found.finish()
             alone = [outcome for call in calls for outcome in at_once(peer, [call], 100)]

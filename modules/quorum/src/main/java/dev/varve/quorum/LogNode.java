@@ -106,7 +106,9 @@ public final class LogNode implements AutoCloseable {
     serveLater(Protocol.POLL, Acceptor::poll);
     serveLater(Protocol.COPY, (a, afterT) -> a.reader().copy(afterT, config.copyBytes()));
     AccessVersion access = AccessVersion.of(host);
-    serveLater(TailProtocol.READ, (a, read) -> a.reader().read(read).thenCompose(access::release));
+    serveCaller(
+        TailProtocol.READ,
+        caller -> (a, read) -> a.reader().read(read, caller.role()).thenCompose(access::release));
     serveNow(Growth.KNOWN, (a, _) -> Outsiders.namesKnownTo(view, a.store()));
     host.network()
         .serve(

@@ -12,6 +12,7 @@ import dev.varve.quorum.Protocol.Copy;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.ReplyRoom;
+import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.TailProtocol;
@@ -55,7 +56,8 @@ final class LogReader {
     this.chain = store.chain();
   }
 
-  CompletableFuture<TailProtocol.Frames> read(TailProtocol.Read request) {
+  /** Peers are many, and wait for the other roles, so their large reads go last. */
+  CompletableFuture<TailProtocol.Frames> read(TailProtocol.Read request, Role caller) {
     Group group = store.group();
     Position committed = chain.committed().position();
     long afterT = request.afterT();
@@ -74,7 +76,7 @@ final class LogReader {
     return reply(
         afterT,
         chain.spans(afterT, committed.t(), maxBytes),
-        false,
+        caller != Role.PEER,
         records -> new TailProtocol.Frames(group, batch(records, afterT, maxBytes, committed)));
   }
 
@@ -91,12 +93,12 @@ final class LogReader {
 
   /** A large read waits for room before it takes a turn, so that small ones pass it. */
   private <T> CompletableFuture<T> reply(
-      long afterT, List<Span> spans, boolean forMember, Function<List<LogRecord>, T> then) {
+      long afterT, List<Span> spans, boolean ahead, Function<List<LogRecord>, T> then) {
     long bytes = spans.stream().mapToLong(span -> span.place().length()).sum();
     Supplier<CompletableFuture<T>> read = () -> records(afterT, spans, LogReader::load, then);
     return ReplyRoom.isNeededFor(bytes)
         ? ReplyRoom.of(host)
-            .make(bytes, forMember, () -> Unit.done().thenComposeAsync(_ -> read.get(), loop))
+            .make(bytes, ahead, () -> Unit.done().thenComposeAsync(_ -> read.get(), loop))
         : read.get();
   }
 

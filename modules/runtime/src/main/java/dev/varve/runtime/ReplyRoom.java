@@ -15,8 +15,8 @@ public final class ReplyRoom {
   /** From the disk to the encoded reply, the same bytes are held up to so many times. */
   private static final int COPIES = 6;
 
-  /** By then the caller has most likely given up. */
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
+  /** Callers wait for four or five seconds, and the reply has yet to be made. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
 
   /** Work that never ends, as on a hung disk, must not keep the room for good. */
   private static final Duration LONGEST_WORK = Duration.ofSeconds(30);
