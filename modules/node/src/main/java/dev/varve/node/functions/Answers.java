@@ -32,6 +32,15 @@ final class Answers {
 
   /** The database itself remembers a failure that the call must not outlive. */
   Wire.Body to(Wire.Read read) {
+    return to(read, false);
+  }
+
+  /** Answers a read that the call may never make, and so is not forbidden by. */
+  Wire.Body toGuess(Wire.Read read) {
+    return to(read, true);
+  }
+
+  private Wire.Body to(Wire.Read read, boolean isGuess) {
     try {
       Db db = root;
       for (Wire.Step step : read.view()) {
@@ -43,6 +52,9 @@ final class Answers {
       }
       return answer(db, read.question());
     } catch (RuntimeException | Error e) {
+      if (isGuess) {
+        HiddenFact.dismiss(e);
+      }
       return Wire.Failed.of(e instanceof CompletionException ? VarveException.from(e) : e);
     }
   }
@@ -66,6 +78,7 @@ final class Answers {
     return switch (method) {
       case T -> new Wire.Value(db.t());
       case ATTRIBUTE -> attribute(db.attribute(given.getFirst()));
+      case ATTRIBUTE_EVER -> attribute(db.attributeEver(given.getFirst()));
       case ENTITY -> new Wire.Value(db.entity((Keyword) given.getFirst()));
       case RESOLVE -> new Wire.Value(db.resolve(given.getFirst()));
       case LOOKUP -> new Wire.Value(db.lookup((int) number(given, 0), given.getLast()));
@@ -89,6 +102,7 @@ final class Answers {
       case ATTRIBUTES -> new Wire.Attributes(schema.attributes());
       case ENTITY -> new Wire.Value(schema.entity((Keyword) given));
       case IDENT -> new Wire.Value(schema.ident((Long) given));
+      case NAMES -> new Wire.Value(schema.names((Long) given));
       case WAS_EVER_NAMED -> new Wire.Value(schema.wasEverNamed((Long) given));
     };
   }
