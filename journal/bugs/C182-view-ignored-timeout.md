@@ -18,7 +18,7 @@ It is fetched under the basis's.
 
 ## Cost
 
-The call can take that limit twice: for the basis, and for the policy.
+At first the call could take that limit twice: for the basis, and for the policy. Since rights are taken [in one place](../rights-lease.md), the policy gets only what the basis has left.
 
 ## Tests
 

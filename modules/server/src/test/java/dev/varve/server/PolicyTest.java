@@ -173,6 +173,35 @@ class PolicyTest {
   }
 
   @Test
+  void norMakesHerTransactionAComponent() {
+    assertThat(claims.transact("ann", "['db/add', OWN, 'claim/notes', 'db/tx']").outcome())
+        .isEqualTo(FORBIDDEN);
+  }
+
+  @Test
+  void aTransactionThatIsAComponentOutlastsItsOwner() {
+    Object t = claims.admin("['db/add', FOREIGN, 'claim/notes', 'db/tx']").at("t");
+    claims.admin("['db/retractEntity', FOREIGN]");
+    assertThat(claims.connection.db().entity(GuardedClaims.FOREIGN)).isNull();
+    assertThat(claims.connection.db().entity(Ids.transaction((Long) t))).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "['db/add', ':claim/tags', 'db/cardinality', 'one']",
+        "['db/add', CORRECTED, 'note/kind', 'x'], ['db/add', FOREIGN, 'claim/number', 'C-1']"
+      })
+  void whoeverSeesWhatIsWithheldHearsTheReasonForARefusal(String change) {
+    assertThat(claims.transact("admin", change).text()).contains("involves hidden values");
+    claims.admin(
+        "['db/setPolicy', [{'group': '*', 'read': ['*'], 'withheld': true, 'where': ['claim/region', 'south']}]]");
+    assertThat(claims.transact("admin", change).text()).contains("involves hidden values");
+    claims.admin("['db/setPolicy', [{'group': '*', 'read': ['*'], 'withheld': true}]]");
+    assertThat(claims.transact("admin", change).outcome()).isEqualTo("409 conflict");
+  }
+
+  @Test
   void aDeletionShowsNothingThatWasHidden() {
     claims.admin(
         "['db/add', NOTE, 'claim/region', 'south'], ['db/add', OWN, 'claim/notes', FOREIGN]");

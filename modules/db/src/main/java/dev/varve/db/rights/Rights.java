@@ -157,10 +157,18 @@ public final class Rights {
     return policy.withheld.touches(e);
   }
 
+  /** As {@link #mayWithhold(long)}, unless the viewer sees what is withheld from this field. */
+  public boolean mayWithhold(long e, int a) {
+    return mayWithhold(e) && !covers(grants.readersOfWithheld.of(a), e);
+  }
+
+  /** Tells whether the viewer sees what is withheld of an attribute, on every entity. */
+  public boolean readsAllWithheld(int a) {
+    return grants.readersOfWithheld.of(a).intersects(grants.everywhere);
+  }
+
   public boolean withholds(Datom datom) {
-    return mayWithhold(datom.e())
-        && !covers(grants.readersOfWithheld.of(datom.a()), datom.e())
-        && withheld.hides(datom);
+    return mayWithhold(datom.e(), datom.a()) && withheld.hides(datom);
   }
 
   /** Tells whether the rules of all groups together may let a limited writer delete an entity. */

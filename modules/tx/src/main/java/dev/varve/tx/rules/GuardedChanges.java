@@ -71,7 +71,9 @@ final class GuardedChanges {
     for (Change change : added) {
       if (change.attribute().component()
           && change.v() instanceof Long part
-          && (!created.contains(part) || links.put(part, change) != null)) {
+          && (!created.contains(part)
+              || Ids.isTransaction(part)
+              || links.put(part, change) != null)) {
         throw forbidden(
             change,
             "make a component of an existing entity, or give one two owners: create a new one, or ask an admin");

@@ -72,7 +72,10 @@ final class Retractions {
     }
   }
 
-  /** Returns each entity that goes, with the operation that takes it: a call, if any does. */
+  /**
+   * Returns each entity that goes, with the operation that takes it: a call, if any does. A
+   * transaction that is a component stays.
+   */
   private Map<Long, Place> withComponents(List<Plan.RetractEntity> named, Resolver resolver) {
     Map<Long, Place> doomed = new LinkedHashMap<>();
     Limits.Tally tally = new Limits.Tally();
@@ -89,7 +92,8 @@ final class Retractions {
         if (earlier == null) {
           for (Datom fact : db.facts(e)) {
             tally.add(fact.v());
-            if (db.schema().attributeOf(fact.a()).component()) {
+            if (db.schema().attributeOf(fact.a()).component()
+                && !Ids.isTransaction((Long) fact.v())) {
               reached.add((Long) fact.v());
             }
           }

@@ -192,7 +192,8 @@ final class WriteGuard {
       Change change = composites.get(i);
       holdsHidden |=
           !change.newEntity()
-              && (rights.mayWithhold(change.e()) || !rights.reads(change.e(), change.a()));
+              && (rights.mayWithhold(change.e(), change.a())
+                  || !rights.reads(change.e(), change.a()));
     }
   }
 
@@ -226,7 +227,9 @@ final class WriteGuard {
 
   /** A new constraint is tested against every value, and its refusal quotes some. */
   void checkConstraint(Attribute attribute) {
-    if (rights != null && rights.withholdsAny(attribute.id())) {
+    if (rights != null
+        && rights.withholdsAny(attribute.id())
+        && !rights.readsAllWithheld(attribute.id())) {
       if (!mayCorrect) {
         throw forbidden(Place.DATA, "try a constraint on " + attribute.ident());
       }
