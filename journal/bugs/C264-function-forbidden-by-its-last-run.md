@@ -14,8 +14,7 @@ The writer sends along the answers to what the last equal call read. Since [W171
 
 ## Fix
 
-A guess's refusal is dismissed, as it is in the two other places that read ahead. If the function does make that read, it is refused then.
-A guess that meets a passing fault still fails that attempt. That is no verdict, so the transaction is tried again.
+A guess that fails leaves no mark on the transaction, whether it met a hidden fact or a fault. If the function does make that read, it is refused then.
 
 ## Cost
 

@@ -9,6 +9,7 @@ import dev.varve.model.BuiltIns;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
+import dev.varve.model.Viewer;
 import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.rules.Plan;
 import java.lang.reflect.Proxy;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.ServiceConfigurationError;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Its nested classes are listed in META-INF/services. */
 public class ExtensionTest {
@@ -223,6 +226,21 @@ public class ExtensionTest {
     ledger.tx("{:review/of 1048576}");
     assertThat(ledger.tx("[does [:db/retractEntity 1048576]] [does [:db/retractEntity 2097152]]"))
         .contains("-2.0 review/of 1.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"[:db/add 1048576 :claim/amount 77]", "[:db/retract 1048576 :claim/tags \"a\"]"})
+  void underAPolicyAPlanHoldsUntilWhatItReadChangesOrIsHidden(String change) {
+    ledger.tx("[:db/enableRights]");
+    ledger.tx("[:db/setPolicy [{:group \"*\" :write [*] :where [:claim/tags \"a\"]}]]");
+    long rulesT = ledger.db().t();
+    EncodedRequest call = EncodedRequest.of(Ledger.request("[:claim/raise 1048576 1]"));
+    Plan called = ledger.rules.plan(ledger.db(), call, null, Viewer.of("ann"));
+    ledger.tx("[:db/add 1048576 :claim/tags \"unread\"]");
+    assertThat(called.holdsAt(ledger.db(), rulesT)).isTrue();
+    ledger.tx(change);
+    assertThat(called.holdsAt(ledger.db(), rulesT)).isFalse();
   }
 
   @Test

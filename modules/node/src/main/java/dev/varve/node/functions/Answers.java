@@ -32,15 +32,6 @@ final class Answers {
 
   /** The database itself remembers a failure that the call must not outlive. */
   Wire.Body to(Wire.Read read) {
-    return to(read, false);
-  }
-
-  /** Answers a read that the call may never make, and so is not forbidden by. */
-  Wire.Body toGuess(Wire.Read read) {
-    return to(read, true);
-  }
-
-  private Wire.Body to(Wire.Read read, boolean isGuess) {
     try {
       Db db = root;
       for (Wire.Step step : read.view()) {
@@ -52,9 +43,6 @@ final class Answers {
       }
       return answer(db, read.question());
     } catch (RuntimeException | Error e) {
-      if (isGuess) {
-        HiddenFact.dismiss(e);
-      }
       return Wire.Failed.of(e instanceof CompletionException ? VarveException.from(e) : e);
     }
   }

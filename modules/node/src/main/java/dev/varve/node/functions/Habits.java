@@ -1,6 +1,8 @@
 package dev.varve.node.functions;
 
+import dev.varve.model.Ids;
 import dev.varve.model.codec.Codec;
+import dev.varve.tx.functions.Calls;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Habits {
   private static final Codec<Wire.Request> REQUESTS = Codec.of(Wire.Request.class);
+  private static final Wire.Body NOTHING = new Wire.Value(Ids.NONE);
   private static final int CALLS = 4096;
   private static final int MOST_READS = 16;
   private static final int LONGEST_READ_BYTES = 256;
@@ -50,7 +53,10 @@ final class Habits {
           habit != null && habit.call == call
               ? habit.reads
               : ofNames.getOrDefault(name, List.of())) {
-        Wire.Body answer = answers.toGuess((Wire.Read) Wire.BODIES.decode(read));
+        Wire.Body answer = Calls.guessing(() -> answers.to((Wire.Read) Wire.BODIES.decode(read)));
+        if (answer.equals(NOTHING)) {
+          continue;
+        }
         byte[] encoded = Wire.BODIES.encode(answer);
         bytes += encoded.length;
         if (answer instanceof Wire.Failed || bytes > MOST_ANSWER_BYTES) {

@@ -71,6 +71,26 @@ class AnswersTest {
         .hasMessageContaining("the policy hides from abe");
   }
 
+  @Test
+  void aLookUpThatFindsNothingCountsOnlyIfThisRunMakesIt() {
+    Habits habits = new Habits();
+    Wire.Request call = new Wire.Request(Wire.Kind.FUNCTION, "test", List.of());
+    Wire.Read read =
+        new Wire.Read(List.of(), new Wire.OfDb(Wire.DbMethod.RESOLVE, List.of(":no/such")));
+    Habits.Run last = habits.new Run(call, new Answers(live.latest()));
+    last.answer(read);
+    last.end();
+
+    new FunctionRunner(new Extensions(_ -> {}), null)
+        .run(calls -> {
+          Habits.Run next = habits.new Run(call, new Answers(calls.watched(live.latest())));
+          assertThat(next.foresee()).isEmpty();
+          assertThat(calls.foundNothing()).isFalse();
+          next.answer(read);
+          return assertThat(calls.foundNothing()).isTrue();
+        });
+  }
+
   private void withhold() {
     commit("[[:db/withhold " + Ids.of(2, 0) + " :note/body 2]]");
   }

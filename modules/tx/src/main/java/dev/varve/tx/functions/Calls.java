@@ -4,7 +4,10 @@ import dev.varve.db.Db;
 import dev.varve.db.rights.HiddenFact;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.ThreadScoped;
+import dev.varve.runtime.Unit;
 import dev.varve.tx.Limits;
 import dev.varve.tx.Place;
 import dev.varve.tx.Verdicts;
@@ -23,11 +26,14 @@ public final class Calls {
   /** The function or predicate that was called last. */
   record Current(String name, Place place) {}
 
+  private static final ThreadScoped<Unit> GUESSING = new ThreadScoped<>();
+
   private final Extensions extensions;
   private final FunctionRunner minder;
   private final ReadSet reads = new ReadSet();
   private volatile @Nullable Current current;
   private volatile boolean stopped;
+  private volatile boolean foundNothing;
   private long returnedBytes;
 
   /** What went wrong beneath a read, which says nothing of the transaction. */
@@ -48,6 +54,19 @@ public final class Calls {
   /** Returns what has been read so far, if all that was {@link #watched} is one database. */
   public ReadSet reads() {
     return reads;
+  }
+
+  /** Tells whether a read gave the last call {@link Ids#NONE}, which is also a tempid. */
+  public boolean foundNothing() {
+    return foundNothing;
+  }
+
+  /**
+   * Makes reads that the call may never ask for. One that fails or finds nothing leaves no mark, so
+   * the call must not be given that outcome.
+   */
+  public static <T> T guessing(Supplier<T> reads) {
+    return GUESSING.call(Unit.UNIT, reads::get);
   }
 
   @Nullable Current current() {
@@ -75,6 +94,7 @@ public final class Calls {
     current = new Current(name, place);
     requireRunning();
     minder.admit(name);
+    foundNothing = false;
     T result;
     try {
       result = code.get();
@@ -120,8 +140,14 @@ public final class Calls {
                 // It may call back into the extension, whose failures are not those of a read.
                 return InvocationHandler.invokeDefault(proxy, method, arguments);
               }
+              if (proxy instanceof Db db) {
+                new SoughtValues((Db) target, db).type(method.getName(), arguments);
+              }
               try {
                 Object result = method.invoke(target, arguments);
+                if (result instanceof Long e && e == Ids.NONE && !GUESSING.isBound()) {
+                  foundNothing = true;
+                }
                 int next = reads.add(source, method, arguments, result);
                 return switch (result) {
                   case Db other -> watched(Db.class, other, next);
@@ -130,8 +156,11 @@ public final class Calls {
                   case null -> null;
                 };
               } catch (InvocationTargetException e) {
-                reads.giveUp();
                 Throwable thrown = e.getTargetException();
+                if (GUESSING.isBound()) {
+                  throw thrown;
+                }
+                reads.giveUp();
                 trouble = trouble == null && isTrouble(thrown) ? thrown : trouble;
                 hidden = HiddenFact.wasMet(hidden) ? hidden : thrown;
                 throw thrown;

@@ -198,10 +198,12 @@ final class Parser {
     Limits.check(place + ": the depth of function calls", ++callDepth, Limits.CALL_DEPTH);
     Calls caller = Objects.requireNonNull(minded);
     Db seen = plan.guard(db).seen;
-    plan.readFacts |= !seen.equals(db);
     plan.functionsRead = caller.reads();
     List<Object> result = caller.extensions().call(caller, seen, op, place);
+    boolean outer = reader.mayMeanNothing;
+    reader.mayMeanNothing |= caller.foundNothing();
     operations(result, place.reading());
+    reader.mayMeanNothing = outer;
     callDepth--;
   }
 

@@ -157,7 +157,7 @@ public final class Plan {
     }
     return hasRulesOf(rulesT)
         && !readFacts
-        && (functionsRead == null || (guard(db).seen.equals(db) && functionsRead.holdsAt(db)));
+        && (functionsRead == null || functionsRead.holdsAt(guard(db).seen));
   }
 
   /** Returns what applying it will throw, for any database at which it {@link #holdsAt holds}. */

@@ -39,6 +39,9 @@ final class ValueReader {
   /** The entity of {@code :db.type/date}, if this transaction is the first to use that type. */
   private @Nullable Ref dateType;
 
+  /** Whether it reads what a function returned after a read had given it {@link Ids#NONE}. */
+  boolean mayMeanNothing;
+
   /** Takes what adds a map's entity to the plan. */
   ValueReader(Db db, Plan plan, BiFunction<Map<?, ?>, Place, Ref> entityMaker) {
     this.entityMaker = entityMaker;
@@ -115,6 +118,9 @@ final class ValueReader {
       case String text when !text.startsWith(":") -> tempid(text, place);
       case String unused -> ident(GivenName.of(given), place);
       case Keyword unused -> ident(GivenName.of(given), place);
+      case Long number when number == Ids.NONE && mayMeanNothing ->
+          throw place.invalid(
+              "a look-up by this function found nothing, so -1 is no entity here. For a new one, use another tempid");
       case Long number -> number < 0 ? tempid(number.toString(), place) : id(number, place);
       case TempId id when id.partition().endsWith("db.part/tx") -> add(new Ref.Tx(nextSlot()));
       case TempId id when id.number() == 0 -> anonymous(place);
