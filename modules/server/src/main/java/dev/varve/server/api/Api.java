@@ -96,11 +96,18 @@ final class Api {
           ? Longs.inConflict(conflict)
           : e;
     }
-    return reply(request, saved.t())
-        .withOptional("policy", hasPolicy ? true : null)
-        .with("instant", saved.instant())
-        .with("tempids", saved.tempids())
-        .build();
+    try {
+      return reply(request, saved.t())
+          .withOptional("policy", hasPolicy ? true : null)
+          .with("instant", saved.instant())
+          .with("tempids", saved.tempids())
+          .build();
+    } catch (VarveException e) {
+      throw new VarveException(
+          ErrorCode.UNKNOWN_OUTCOME,
+          "no reply could be made, so send the transaction again with its key: " + e.getMessage(),
+          e);
+    }
   }
 
   private static TxResult commit(Connection connection, TxRequest transaction, Request request) {
@@ -146,6 +153,7 @@ final class Api {
     Database saved = db(request, request.moment("asOf"));
     Database db = request.speculate(saved);
     Object result = db.pull(pattern, entity);
+    request.found().add(db, result);
     return reply(request, saved.t())
         .with("result", request.flag("longsAsStrings") ? Longs.inTree(db.schema(), result) : result)
         .build();
@@ -303,6 +311,7 @@ final class Api {
         && bytes < LOG_PAGE_BYTES
         && heapBytes < LOG_PAGE_HEAP_BYTES) {
       Transaction transaction = next(log, request);
+      transaction.facts().forEach(fact -> request.found().add(db, fact));
       heapBytes += LoggedFacts.heapBytes(transaction.facts());
       kept.growTo(heapBytes);
       page.add(transaction);
@@ -364,6 +373,9 @@ final class Api {
     if (entity == null && transactions.isEmpty() && since < 0) {
       throw VarveException.invalid("an export needs an entity, transactions or since");
     }
+    if (!transactions.isEmpty()) {
+      request.found().addMore();
+    }
     ExportRequest wanted =
         new ExportRequest(
             entity, transactions, since < 0 ? null : since, request.hash("sinceRoot"));
@@ -396,6 +408,7 @@ final class Api {
   }
 
   private static Reply row(Request request, Database db, Fact fact) {
+    request.found().add(db, fact);
     return Reply.of(
         fact, request.flag("longsAsStrings") ? Longs.inFact(db.schema(), fact) : fact.v());
   }
