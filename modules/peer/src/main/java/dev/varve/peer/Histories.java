@@ -50,11 +50,14 @@ final class Histories {
         query(
             request,
             new Changes.Start(Long.parseLong(place.group(1)), Integer.parseInt(place.group(2))));
+    boolean followsRows = !query.start().equals(Changes.Start.at(0));
     boolean hasSum = place.group(3) != null;
     long firstT = hasSum ? Long.parseLong(place.group(3)) : 0;
     int given = hasSum ? (int) Long.parseLong(place.group(4)) : 0;
     // Rights follow the newest facts, so rows can come and go even at a cursor's basis.
-    if (hasSum ? query.sumOfEarlier(basis.db(), firstT) != given : basis.isFiltered()) {
+    if (hasSum
+        ? query.sumOfEarlier(basis.db(), firstT) != given
+        : followsRows && basis.isFiltered()) {
       throw Cursor.rowsMoved();
     }
     return page(basis, query, firstT, given);
