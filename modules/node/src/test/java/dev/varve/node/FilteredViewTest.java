@@ -275,6 +275,30 @@ class FilteredViewTest {
     assertThat(steps).isBetween(2, 99);
   }
 
+  @Test
+  void aScanHasItsTimeLimitAnewForEachHiddenFact() {
+    fileClaims();
+    office.write(ADMIN, "{:claim/number \"last\" :claim/region \"east\"}");
+    SimHost machine = world.host("app", Role.PEER);
+    Database db =
+        Peer.start(machine, cluster, PeerConfig.defaults())
+            .as(Viewer.of("eve", "adjusters", "east"))
+            .db();
+    long startNs = host.nowNs();
+    CompletableFuture<Fact> first =
+        machine.spawn(db.datoms(Index.AEVT, "claim/number").iterator()::next);
+    for (int waits = 0; waits < 1000 && !first.isDone(); waits++) {
+      try (var _ =
+          world
+              .network()
+              .hold(call -> call.from().equals("app") && call.rpc().startsWith("segments."))) {
+        world.runFor(Basis.DEFAULT_TIMEOUT.dividedBy(6));
+      }
+    }
+    assertThat(host.await(first).v()).isEqualTo("last");
+    assertThat(Duration.ofNanos(host.nowNs() - startNs)).isGreaterThan(LIMIT_WITH_SLACK);
+  }
+
   /** Files enough northern claims, in one transaction, for them to be indexed. */
   private long fileClaims() {
     long t =

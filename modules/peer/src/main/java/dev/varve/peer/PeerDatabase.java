@@ -51,6 +51,7 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -644,24 +645,33 @@ final class PeerDatabase implements Database {
     return () -> {
       PeerDatabase view = fixed();
       Db db = view.db();
+      Snapshot all = whole(db);
+      FilteredDb filtered = db instanceof FilteredDb some ? some : null;
+      Function<Scan, Iterator<Datom>> open =
+          part -> history ? all.history(part, sinceT) : all.scan(part);
       // Each datom that is passed over is a step too, since there may be any number of those.
       Iterator<Datom> datoms =
           time.steps(() ->
-              whole(db)
-                  .resumable(
-                      narrowed.scan(), part -> history ? db.history(part, sinceT) : db.scan(part)));
+              all.resumable(
+                  narrowed.scan(),
+                  filtered == null ? open : part -> filtered.unjudged(part, open)));
       // A stream's iterator would keep the last fact, which may be large.
       return new Iterator<>() {
+        private @Nullable Datom unjudged;
         private @Nullable Fact due;
 
         @Override
         public boolean hasNext() {
-          while (due == null && datoms.hasNext()) {
-            Datom datom = datoms.next();
+          while (due == null && (unjudged != null || datoms.hasNext())) {
+            Datom datom = unjudged == null ? datoms.next() : unjudged;
+            unjudged = datom;
             due =
-                datom.t() > sinceT && narrowed.admits(datom)
+                datom.t() > sinceT
+                        && narrowed.admits(datom)
+                        && (filtered == null || time.read(() -> filtered.rights().shows(datom)))
                     ? FactRows.fact(db.schema(), datom)
                     : null;
+            unjudged = null;
           }
           return due != null;
         }

@@ -17,6 +17,8 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,16 +71,29 @@ public final class FilteredDb implements Filtering {
 
   @Override
   public Iterator<Datom> scan(Scan scan) {
-    return isClosed(scan)
-        ? Collections.emptyIterator()
-        : new JudgedScan(rights, scan, whole.scan(scan), rights::shows);
+    return judged(scan, whole::scan, rights::shows);
   }
 
   @Override
   public Iterator<Datom> history(Scan scan, long afterT) {
+    return judged(scan, part -> whole.history(part, afterT), rights::shows);
+  }
+
+  /**
+   * Streams hidden datoms too, for a caller who asks {@link Rights#shows} of each, so that no step
+   * has to pass over many. It fetches ahead what that will read.
+   *
+   * @param open reads the scan from the whole
+   */
+  public Iterator<Datom> unjudged(Scan scan, Function<Scan, Iterator<Datom>> open) {
+    return judged(scan, open, unused -> true);
+  }
+
+  private Iterator<Datom> judged(
+      Scan scan, Function<Scan, Iterator<Datom>> open, Predicate<Datom> test) {
     return isClosed(scan)
         ? Collections.emptyIterator()
-        : new JudgedScan(rights, scan, whole.history(scan, afterT), rights::shows);
+        : new JudgedScan(rights, scan, open.apply(scan), test);
   }
 
   /** A frame that the rules have not judged could bring any record into view. */
