@@ -162,6 +162,31 @@ class AccessWatchTest {
     assertThat(watch.age()).isLessThan(Duration.ofSeconds(2));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterALeapOfTheClockTheLogGroupHasOneChanceToRenewIt(boolean isCutOff) {
+    Duration lease = Duration.ofSeconds(10);
+    SimHost host = rig.world.host("peer", Role.PEER);
+    AccessWatch watch = AccessWatch.start(host, rig.cluster, Revocations.NONE);
+    rig.run(2000);
+    assertThat(watch.renewal(lease)).isDone();
+    host.pause();
+    rig.run(20_000);
+    host.sleptFor(Duration.ofSeconds(20));
+    if (isCutOff) {
+      rig.world.network().isolate("peer");
+    }
+    host.resume();
+
+    var renewal = watch.renewal(lease);
+    assertThat(renewal).isNotDone();
+    long startNs = host.nowNs();
+    rig.await(renewal);
+    assertThat(Duration.ofNanos(host.nowNs() - startNs)).isLessThan(Duration.ofMillis(1100));
+    assertThat(watch.age().compareTo(lease) > 0).isEqualTo(isCutOff);
+    assertThat(watch.renewal(lease)).isDone();
+  }
+
   @Test
   void aNodeConfirmsAChangeOnlyOnceItHasSettled() {
     Host host = rig.world.host("writer", Role.TRANSACTOR);

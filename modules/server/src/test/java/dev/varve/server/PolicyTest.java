@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -402,6 +403,14 @@ class PolicyTest {
         .containsExactly("claim/status", "claim/tags");
     claims.admin("['db/withhold', OWN, 'claim/number', 2]");
     assertThat(claims.as("ann").post("history", second).text()).contains("start again");
+  }
+
+  @Test
+  void callsWaitWhileTheTokensAreRenewedAfterALeapOfTheClock() {
+    claims.http.renewal = new CompletableFuture<>();
+    assertThat(notes("ann", "")).contains("Hail");
+    claims.http.renewal = new CompletableFuture<>();
+    claims.admin("['db/add', OWN, 'claim/status', 'closed']");
   }
 
   @Test

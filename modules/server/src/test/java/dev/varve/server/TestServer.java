@@ -3,10 +3,13 @@ package dev.varve.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Connection;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
 import dev.varve.server.auth.Access;
 import dev.varve.server.auth.Authenticator;
 import dev.varve.server.auth.Token;
@@ -28,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** A peer's server on a free port, and a client for it. */
 final class TestServer implements AutoCloseable {
@@ -71,12 +75,24 @@ final class TestServer implements AutoCloseable {
   volatile AccessList access = AccessList.EMPTY;
   private volatile TokenSource tokens = TokenSource.of(access);
   volatile Duration clockAhead = Duration.ZERO;
+
+  /** No token is accepted until this is done, which is a moment after it is asked for. */
+  volatile CompletableFuture<Unit> renewal = Unit.done();
+
   final Authenticator authenticator =
       new Authenticator(
           new TokenSource() {
             @Override
             public List<Token> get() {
+              if (!renewal.isDone()) {
+                throw new VarveException(ErrorCode.UNAVAILABLE, "the tokens are too old");
+              }
               return tokens.get();
+            }
+
+            @Override
+            public CompletableFuture<Unit> renewal() {
+              return renewal.completeOnTimeout(Unit.UNIT, 100, TimeUnit.MILLISECONDS);
             }
 
             @Override

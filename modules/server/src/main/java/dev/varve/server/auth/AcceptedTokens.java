@@ -2,10 +2,12 @@ package dev.varve.server.auth;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.AccessWatch;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +60,10 @@ public final class AcceptedTokens implements TokenSource {
           ErrorCode.NOT_READY,
           "this node has yet to find an admin's signature on the tokens. If that lasts, run \"varve token sync\"");
     }
+    if (Thread.currentThread().isVirtual()) {
+      // A call's own thread may wait. The network's puts its work off instead.
+      renewal().join();
+    }
     if (cluster.age().compareTo(lease) > 0) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE,
@@ -86,6 +92,11 @@ public final class AcceptedTokens implements TokenSource {
           "this node cannot read its files of tokens, so it cannot tell which have been revoked");
     }
     return current.tokens().get();
+  }
+
+  @Override
+  public CompletableFuture<Unit> renewal() {
+    return cluster.renewal(lease);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.varve.server.auth;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.access.AccessList;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -11,6 +12,7 @@ import java.time.InstantSource;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,11 @@ public final class Authenticator {
 
     public boolean hasShownToken() {
       return known != null;
+    }
+
+    /** As {@link TokenSource#renewal}. */
+    public CompletableFuture<Unit> renewal() {
+      return accepted.renewal();
     }
 
     /** Returns the caller, or throws unauthorized or forbidden. */

@@ -1,8 +1,10 @@
 package dev.varve.server.auth;
 
+import dev.varve.runtime.Unit;
 import dev.varve.storage.access.AccessList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Where a server learns which tokens to accept. Thread-safe. */
 public interface TokenSource {
@@ -11,6 +13,13 @@ public interface TokenSource {
 
   /** Takes a hash in hex. The answer is at least as new as the last list that was returned. */
   boolean isRevoked(String hash);
+
+  /**
+   * Completes, within a moment, when it is worth calling {@link #get}. It is nearly always done.
+   */
+  default CompletableFuture<Unit> renewal() {
+    return Unit.done();
+  }
 
   /** Returns one that never changes. */
   static TokenSource of(AccessList list) {

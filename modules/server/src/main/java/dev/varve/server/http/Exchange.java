@@ -47,6 +47,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -98,6 +99,7 @@ public final class Exchange extends ChannelInboundHandlerAdapter {
   private boolean streaming;
   private boolean lengthStated;
   private boolean advancing;
+  private boolean awaitsTokens;
 
   /** Set while a plain end of the connection would pass for the end of the reply. */
   private boolean resetOnClose;
@@ -203,7 +205,7 @@ public final class Exchange extends ChannelInboundHandlerAdapter {
   }
 
   private boolean isIdle() {
-    return running == null && !sending && !moreToCome;
+    return running == null && !sending && !moreToCome && !awaitsTokens;
   }
 
   /** A client that has just connected, or just had a reply, may be about to send. */
@@ -240,7 +242,7 @@ public final class Exchange extends ChannelInboundHandlerAdapter {
       return;
     }
     advancing = true;
-    while (running == null && !sending && !backlog.isEmpty()) {
+    while (running == null && !sending && !backlog.isEmpty() && !waitsForTokens(context)) {
       HttpObject part = backlog.remove();
       try {
         take(context, part);
@@ -258,9 +260,26 @@ public final class Exchange extends ChannelInboundHandlerAdapter {
     }
     if (!inputEnded) {
       context.channel().config().setAutoRead(backlog.isEmpty());
-    } else if (running == null && !sending) {
+    } else if (running == null && !sending && !awaitsTokens) {
       close(context);
     }
+  }
+
+  /**
+   * Tells whether requests must wait while the tokens are renewed, and if so goes on after that.
+   */
+  private boolean waitsForTokens(ChannelHandlerContext context) {
+    CompletableFuture<?> renewal = gate.renewal();
+    if (!awaitsTokens && !renewal.isDone()) {
+      awaitsTokens = true;
+      renewal.thenRunAsync(
+          () -> {
+            awaitsTokens = false;
+            advance(context);
+          },
+          context.executor());
+    }
+    return awaitsTokens;
   }
 
   /**
@@ -407,7 +426,7 @@ public final class Exchange extends ChannelInboundHandlerAdapter {
     Runnable check =
         () -> {
           Request request = call.request();
-          if (!mayGoOn(context, call)) {
+          if (gate.renewal().isDone() && !mayGoOn(context, call)) {
             return;
           }
           Duration grace = calls.config.grace();
@@ -630,6 +649,7 @@ public final class Exchange extends ChannelInboundHandlerAdapter {
 
     @SuppressWarnings("ReferenceEquality")
     private void pass(Response response, Runnable send, Runnable dropped) {
+      gate.renewal().join();
       Runnable drop =
           () -> {
             response.body().close();

@@ -61,6 +61,8 @@ public final class AccessWatch implements RevokedTokens {
   /** What a node knows to be revoked, which covers an {@link AccessVersion}. */
   record Revoked(AccessList list, long accessVersion) {}
 
+  private record Renewal(long fromNs, CompletableFuture<Unit> over) {}
+
   private static final Rpc<Unit, Revoked> REVOKED =
       Rpc.open("access.revoked", Unit.class, Revoked.class);
 
@@ -80,6 +82,7 @@ public final class AccessWatch implements RevokedTokens {
   private volatile long currentMicros;
   private final AtomicReference<AccessList> revocations = new AtomicReference<>(AccessList.EMPTY);
   private final Set<String> revokedHashes = ConcurrentHashMap.newKeySet();
+  private final AtomicReference<@Nullable Renewal> renewal = new AtomicReference<>();
   private volatile long heardNs;
   private volatile long confirmedVersion;
   private volatile Supplier<CompletableFuture<?>> settled = Unit::done;
@@ -157,6 +160,27 @@ public final class AccessWatch implements RevokedTokens {
         Math.max(
             host.nowNs() - currentNs,
             TimeUnit.MICROSECONDS.toNanos(host.wallMicros() - currentMicros)));
+  }
+
+  /**
+   * Completes when it is time to judge the {@link #age}. If only the wall clock has made that pass
+   * a lease, the machine has slept or its clock has been set, and the log group gets one chance to
+   * answer.
+   */
+  public CompletableFuture<Unit> renewal(Duration lease) {
+    long fromNs = currentNs;
+    if (age().compareTo(lease) <= 0 || host.nowNs() - fromNs > lease.toNanos()) {
+      return Unit.done();
+    }
+    Renewal own = new Renewal(fromNs, new CompletableFuture<>());
+    Renewal shared =
+        Objects.requireNonNull(
+            renewal.updateAndGet(last -> last != null && last.fromNs == fromNs ? last : own));
+    if (shared.equals(own)) {
+      CompletableFuture.anyOf(refresh(), host.delay(PACE))
+          .whenComplete((unused, unused2) -> own.over.complete(Unit.UNIT));
+    }
+    return shared.over;
   }
 
   /** Completes once the log group has given a list that can be relied on. */
