@@ -202,7 +202,10 @@ final class Parser {
     Db seen = plan.guard(db).seen;
     plan.functionsRead = caller.reads();
     List<Object> result = caller.extensions().call(caller, seen, op, place);
+    boolean outer = reader.mayMeanNothing;
+    reader.mayMeanNothing |= caller.foundNothing();
     operations(result, place.reading());
+    reader.mayMeanNothing = outer;
     callDepth--;
   }
 
