@@ -311,6 +311,8 @@ class FormerGroupTest {
   @Test
   void oneThatCannotTellIsNoLostDisk() {
     Rig rig = missAChange();
+    // It would vouch for s3, since it does not hear of the restart.
+    rig.host("s4").kill();
     rig.startEmpty("s2");
     rig.run(500);
     rig.start("s3");
