@@ -59,7 +59,7 @@ public final class ClockWatch {
             PACE,
             () -> {
               if (clock.jump() != null) {
-                quorum.clockMicros().thenAccept(micros -> follow(clock, micros));
+                quorum.othersClockMicros().thenAccept(micros -> follow(clock, micros));
               } else if (isNew.get()) {
                 long ownMicros = host.wallMicros();
                 quorum

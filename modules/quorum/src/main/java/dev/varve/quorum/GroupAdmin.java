@@ -203,6 +203,15 @@ final class GroupAdmin {
         .orElseThrow(() -> new VarveException(ErrorCode.UNAVAILABLE, "too few log nodes answered"));
   }
 
+  /** A member of two is in every quorum, so there the other's clock must do. */
+  long othersClockMicros() {
+    List<Member> others =
+        view.group().everyone().stream().filter(m -> !m.name().equals(host.name())).toList();
+    return others.size() == 1
+        ? host.await(ask(others.getFirst(), Protocol.PROBE, Unit.UNIT)).wallMicros()
+        : clockMicros();
+  }
+
   private static Optional<Long> reachedBy(Group group, List<Probed> probed) {
     Map<String, Long> clocks = new TreeMap<>();
     for (Probed node : probed) {

@@ -111,6 +111,11 @@ public final class QuorumClient {
     return host.spawn(admin::clockMicros);
   }
 
+  /** The same for a node that doubts its own clock. */
+  public CompletableFuture<Long> othersClockMicros() {
+    return host.spawn(admin::othersClockMicros);
+  }
+
   /**
    * Lets restarted members vote again. A member that is gone leaves the group, and whatever only it
    * still held is lost, acknowledged or not. One whose damage cannot be healed stays, without what

@@ -1,0 +1,101 @@
+package dev.varve.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.model.Instants;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.ClockDoubt;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimHost;
+import dev.varve.simhost.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClockWatchTest {
+  /** A machine whose clock is ahead of its node's by a step that has not been followed. */
+  private static final class Machine implements ClockDoubt {
+    private final SimHost host;
+    private Duration step = Duration.ZERO;
+
+    Machine(SimHost host) {
+      this.host = host;
+    }
+
+    @Override
+    public @Nullable Jump jump() {
+      return step.isZero()
+          ? null
+          : new Jump(Instants.ofMicros(host.wallMicros()).plus(step), step, Duration.ZERO);
+    }
+
+    @Override
+    public void accept() {
+      doubt(step.negated());
+    }
+
+    @Override
+    public void doubt(Duration lead) {
+      host.jumpClock(lead.negated());
+      step = step.plus(lead);
+    }
+  }
+
+  private final SimWorld world = new SimWorld(1);
+
+  /** Starts so many members, and last a transactor. */
+  private List<Machine> start(int members) {
+    List<Cluster.Node> nodes = new ArrayList<>();
+    for (int i = 0; i <= members; i++) {
+      Address address = new Address("n" + i, 1);
+      boolean stores = i < members;
+      nodes.add(
+          new Cluster.Node(
+              "n" + i, stores ? Role.STORAGE : Role.TRANSACTOR, address, address, stores, stores));
+    }
+    Cluster cluster = new Cluster(new UUID(0, 1), nodes);
+    List<Machine> machines = new ArrayList<>();
+    for (Cluster.Node node : nodes) {
+      Machine machine = new Machine(world.host(node));
+      machine.host.shared(ClockDoubt.class, () -> machine);
+      Nodes.start(machine.host, cluster, node.role(), NodeConfig.defaults());
+      machines.add(machine);
+    }
+    return machines;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1,1,3600,false",
+    "2,1,3600,true",
+    "2,2,3600,false",
+    "3,1,30,true",
+    "3,2,30,false",
+    "3,3,2,false"
+  })
+  void aStepIsFollowedOnlyToATimeThatTheOthersShow(
+      int members, int stepping, int seconds, boolean followed) {
+    List<Machine> stepped = start(members).subList(0, stepping);
+    stepped.forEach(machine -> machine.doubt(Duration.ofSeconds(seconds)));
+    if (stepping > 1) {
+      // Their clocks were right before the step, where a single one's was slow.
+      stepped.forEach(machine -> machine.host.jumpClock(machine.step));
+    }
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(stepped).allMatch(machine -> machine.step.isZero() == followed);
+  }
+
+  @Test
+  void aTransactorThatStartsAfterASmallStepTakesTheMembersTime() {
+    Machine transactor = start(3).getLast();
+    transactor.host.jumpClock(Duration.ofSeconds(30));
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(transactor.step).isBetween(Duration.ofSeconds(29), Duration.ofSeconds(30));
+  }
+}
