@@ -520,6 +520,7 @@ public class RunNode implements Callable<Integer> {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    Logging.finish();
     Runtime.getRuntime().halt(status);
   }
 

@@ -1,5 +1,6 @@
 package dev.varve.cli.output;
 
+import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
@@ -15,6 +16,9 @@ import org.slf4j.LoggerFactory;
  * from INFO and other commands only errors, unless {@code VARVE_LOG} names a level.
  */
 public final class Logging extends ContextAwareBase implements Configurator {
+  private static final String STANDARD_ERROR = "System.err";
+  private static final int QUEUED_LINES = 4096;
+
   @Override
   public ExecutionStatus configure(LoggerContext loggers) {
     PatternLayoutEncoder encoder = new PatternLayoutEncoder();
@@ -23,7 +27,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
     encoder.start();
     ConsoleAppender<ILoggingEvent> appender = new ConsoleAppender<>();
     appender.setContext(loggers);
-    appender.setTarget("System.err");
+    appender.setName(STANDARD_ERROR);
+    appender.setTarget(STANDARD_ERROR);
     appender.setEncoder(encoder);
     appender.start();
     loggers.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(appender);
@@ -34,8 +39,25 @@ public final class Logging extends ContextAwareBase implements Configurator {
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 
+  /** A node never waits for its log. Lines that find the queue full are dropped. */
   public static void forNode() {
-    setLevel((LoggerContext) LoggerFactory.getILoggerFactory(), Level.INFO);
+    LoggerContext loggers = (LoggerContext) LoggerFactory.getILoggerFactory();
+    var root = loggers.getLogger(Logger.ROOT_LOGGER_NAME);
+    AsyncAppender queue = new AsyncAppender();
+    queue.setContext(loggers);
+    queue.setQueueSize(QUEUED_LINES);
+    queue.setDiscardingThreshold(0);
+    queue.setNeverBlock(true);
+    queue.addAppender(root.getAppender(STANDARD_ERROR));
+    queue.start();
+    root.detachAppender(STANDARD_ERROR);
+    root.addAppender(queue);
+    setLevel(loggers, Level.INFO);
+  }
+
+  /** Gives a node's last lines a second to be written. */
+  public static void finish() {
+    ((LoggerContext) LoggerFactory.getILoggerFactory()).stop();
   }
 
   private static void setLevel(LoggerContext loggers, Level usual) {
