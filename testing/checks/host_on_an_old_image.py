@@ -64,7 +64,9 @@ def main() -> None:
             found.expect(voting is not None, "every member votes", nodes.log("storage-2").splitlines()[-1])
             found.expect(saves(peer, "late", 45), "writes resume", nodes.log("transactor-1").splitlines()[-3:])
             held = post(peer, "query", query=NUMBERS, sync=True)
-            found.expect(sorted(held.result or []) == ["early", "late", "saved"], "the log is the majority's", held.body)
+            found.expect(
+                sorted(held.result or []) == ["early", "late", "saved"], "the log is the majority's", held.body
+            )
             verdict = within(nodes, 60, "verify")
             found.expect(verdict.returncode == 0, "verify passes", said(verdict))
             kept = list((running.folder / "storage-1/log").glob("*.given-up"))

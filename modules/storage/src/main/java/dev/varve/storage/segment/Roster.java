@@ -73,8 +73,24 @@ final class Roster {
 
   /** Makes a call, and notes whether the keeper answered. */
   <Q, R> CompletableFuture<R> call(Keeper keeper, Rpc<Q, R> rpc, Q request, Duration timeout) {
-    long sentNs = host.nowNs();
-    CompletableFuture<R> call = host.network().call(keeper.address(), rpc, request, timeout);
+    return watch(
+        keeper,
+        host.nowNs(),
+        host.network().call(keeper.address(), rpc, request, timeout),
+        timeout);
+  }
+
+  /** As {@link #call}, on a connection that holds up no short call. */
+  <Q, R> CompletableFuture<R> callApart(Keeper keeper, Rpc<Q, R> rpc, Q request, Duration timeout) {
+    return watch(
+        keeper,
+        host.nowNs(),
+        host.network().callApart(keeper.address(), rpc, request, timeout),
+        timeout);
+  }
+
+  private <R> CompletableFuture<R> watch(
+      Keeper keeper, long sentNs, CompletableFuture<R> call, Duration timeout) {
     return call.whenComplete((unused, failure) -> {
       ErrorCode code = failure == null ? null : VarveException.from(failure).code();
       if (code == ErrorCode.UNAVAILABLE || code == ErrorCode.UNKNOWN_OUTCOME) {

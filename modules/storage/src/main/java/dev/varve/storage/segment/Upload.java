@@ -29,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class Upload {
   private static final Duration MAX_BACKOFF = Duration.ofSeconds(2);
 
+  /**
+   * The slowest link that the log allows for, shared by three copies each of a run and a stretch.
+   */
+  private static final int SLOW_BYTES_PER_MS = 4000 / 6;
+
   private final Host host;
   private final Roster roster;
   private final SegmentClientConfig config;
@@ -181,11 +186,11 @@ final class Upload {
           .counter("segment_client_put_bytes", "Bytes of segments sent to keepers")
           .add(put.file().length);
       roster
-          .call(
+          .callApart(
               keeper,
               spare ? SegmentProtocol.PUT_SPARE : SegmentProtocol.PUT,
               put,
-              config.putPatience())
+              config.putPatience().plusMillis(put.file().length / SLOW_BYTES_PER_MS))
           .whenComplete((receipt, thrown) -> {
             if (thrown == null) {
               roster.learn(receipt.keepers());
