@@ -79,6 +79,11 @@ public enum Plant {
       case BELIEVING_A_HUNG_MEMBER ->
           List.of(
               new Patch(
+                  "dev.varve.audit.RedundancyCheck",
+                  "ofTail"::equals,
+                  "Stream.noneMatch",
+                  (code, _) -> code.pop2().iconst_1()),
+              new Patch(
                   "dev.varve.quorum.Store",
                   "Journal.hasWaited",
                   (code, _) -> code.pop2().iconst_0()),
