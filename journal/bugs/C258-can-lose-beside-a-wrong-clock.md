@@ -11,4 +11,4 @@ Since [W237](W237-small-steps-of-the-clocks.md), a transactor that starts up to 
 
 **Limit.** Health says nothing of a transactor that started further ahead.
 
-**Test.** The last of `CommitCheckTest`.
+**Test.** `CommitCheckTest.aTransactorWhoseDatesTheMembersThatStayWouldRefuseIsNotCountedOn`.

@@ -80,4 +80,13 @@ class CommitCheckTest {
     rig.host("transactor-1").jumpClock(Duration.ofSeconds(30));
     assertThat(objections("storage-2")).singleElement().asString().contains("clock");
   }
+
+  @Test
+  void aDeadMemberIsNotRemovedBesideASlowClock() {
+    rig.host("storage-2").jumpClock(Duration.ofMinutes(-1));
+    rig.host("storage-3").kill();
+    rig.write(1);
+    assertThatThrownBy(() -> rig.world.await(rig.quorum.exchangeMembers("storage-3", null)))
+        .hasMessageContaining("clock");
+  }
 }

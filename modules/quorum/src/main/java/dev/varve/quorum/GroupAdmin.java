@@ -487,7 +487,11 @@ final class GroupAdmin {
 
   private void checkClocks(Group from, List<Member> next) {
     List<Probed> probed = probe(new Group(0, from.members(), next).everyone());
-    long now = reachedBy(from, probed).orElse(0L);
+    // The members count one that is down with its last time, which only the log's dates show.
+    long now =
+        reports(probed).stream()
+            .map(its -> Math.min(its.wallMicros(), its.committed().position().settledMicros()))
+            .reduce(reachedBy(from, probed).orElse(0L), Math::max);
     long then = reachedBy(new Group(0, next, List.of()), probed).orElse(now);
     if (now - then > electorate.config().maxClockLead().toNanos() / 1000) {
       throw new VarveException(
