@@ -70,7 +70,8 @@ final class Ledger {
     }
     SimNetwork network = world.network();
     network.watch("log.append", this::appended);
-    for (String rpc : List.of("feed.poll", "log.read", "tx.sync", "tx.send")) {
+    for (String rpc :
+        List.of("feed.poll", "log.read", "tx.sync", "tx.send", "tx.offer", "tx.forwardedOffer")) {
       network.watch(rpc, this::answered);
     }
   }

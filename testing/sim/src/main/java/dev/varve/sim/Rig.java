@@ -42,6 +42,10 @@ final class Rig {
   final SimWorld world;
   final Setup setup;
   final Referee referee;
+
+  /** Whether p2 makes its offers as release 0.5.0 did. */
+  boolean hasEarlierPeer;
+
   final Model model;
   final Ledger ledger;
 
@@ -91,11 +95,16 @@ final class Rig {
     // One peer may change the schema, and the others are refused.
     SimHost host = world.host(name, name.equals("p3") ? Role.ADMIN : Role.PEER);
     hosts.put(name, host);
+    boolean isEarlier = hasEarlierPeer && name.equals("p2");
     spawn(
         host,
         () -> {
           Client client =
-              new Client(host, Peer.start(host, setup.cluster(), setup.peer()), new AtomicLong());
+              new Client(
+                  host,
+                  Peer.start(
+                      isEarlier ? EarlierPeer.on(host) : host, setup.cluster(), setup.peer()),
+                  new AtomicLong());
           clients.put(name, client);
           onConnect.forEach(listener -> listener.accept(client));
         });

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.api.Connection;
+import dev.varve.api.Import;
+import dev.varve.api.ImportItem;
 import dev.varve.api.Sender;
 import dev.varve.cli.data.Transact.Item;
 import dev.varve.model.ConflictException;
@@ -74,6 +76,46 @@ class RunKeysTest {
       }
     }
     assertThat(accepted).isGreaterThan(80);
+  }
+
+  @Test
+  void soDoesAnEditedImport() {
+    int accepted = 0;
+    for (int seed = 0; seed < 60; seed++) {
+      Random random = new Random(seed);
+      String name = "import-" + seed;
+      List<Integer> input = new ArrayList<>(List.of(1, seed % 3 == 0 ? -2 : 2));
+      for (int run = 0; run < 4; run++) {
+        List<String> before = saved(name);
+        Import job = Import.of(name, input.stream().map(payment -> item(name, payment)).toList());
+        try {
+          varve.importAll(seed % 2 == 0 ? job : job.inAnyOrder());
+          input.forEach(
+              payment -> assertThat(saved(name)).contains(name + " " + Math.abs(payment)));
+          accepted++;
+        } catch (VarveException e) {
+          assertThat(e.code().label()).isIn("conflict", "invalid");
+        }
+        assertThat(saved(name))
+            .as("seed %d: %s after %s", seed, input, before)
+            .doesNotHaveDuplicates();
+        int at = random.nextInt(input.size());
+        switch (input.size() < 2 ? 0 : random.nextInt(6)) {
+          case 1 -> input.subList(at, at + 1).clear();
+          case 2 -> input.set(at, -Math.abs(input.get(at)));
+          case 3 -> Collections.shuffle(input, random);
+          case 4 -> input.add(at, run + 3);
+          default -> input.add(random.nextBoolean() ? run + 3 : -run - 3);
+        }
+      }
+    }
+    assertThat(accepted).isGreaterThan(80);
+  }
+
+  private static ImportItem item(String name, int payment) {
+    return () ->
+        TxRequest.of(List.of(Map.of("db/doc", name + " " + Math.abs(payment))))
+            .withKey(payment < 0 ? name + payment : null);
   }
 
   @Test
