@@ -82,3 +82,17 @@ A save now copies an unread record from chunk to chunk. Its family goes on readi
 The burst is gone, but it stopped nothing here, so it is not shown to have been the cause. A second cause was removed on a shared disk: [freeing a large file at once](slowest-requests.md) stopped a log's syncs for 85 to 147 ms.
 **C159 stays open,** since `commits_stop.py` has not run its ten minutes on an idle machine.
 A cut-down run of it failed, with nine stops of 0.10 to 0.14 s in three minutes. That had 500 tx/s, a tiny store, five crowded cores and a shared disk, and its median commit took 52 ms.
+
+## A trace on three cores
+
+Nine nodes and the load shared three cores of a machine at a load average of 113, with safepoints logged. It ran once.
+
+| Load | Stops | Where the time went |
+| --- | --- | --- |
+| A new store's first 20,000 writes, 1,000 in flight | Answers took up to 2.8 s. None was refused | 2.1 s for the log in one second, and 2.7 s being prepared in the next. The writer's timer was at most 44 ms late then |
+| Then 200 tx/s for 90 s | Gaps of 210, 251 and 113 ms in the first four seconds, and one of 140 ms later | Preparation and the log for the first three. The last was too short to be logged |
+
+No safepoint of any node took over 101 ms. So no process stood still, and the long waits all came while the nodes were new and short of cores, as the 2.46 s of [the zones' run](zones.md) did. That points to compiling, and does not prove it.
+
+Three causes that are faults were found by other means, and fixed: [a large write on a slow link](bugs/C261-large-write-deposes-writers.md), [functions under a policy](bugs/C267-function-under-a-policy.md), and the rest of C177.
+None of them was in the loads that first showed C159, so **it stays open.** The stops under faults were not traced.

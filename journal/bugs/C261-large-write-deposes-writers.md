@@ -23,3 +23,5 @@ One more connection. A small write can overtake a large one, and is then offered
 ## Tests
 
 `WriterClientTest.noHailWaitsBehindALargeRequest`, which failed before the fix.
+
+In one run of the finder's script on real processes, the write was saved and no writer was replaced. An import was not tried on a slow link.

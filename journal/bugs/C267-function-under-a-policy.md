@@ -23,3 +23,5 @@ None.
 ## Tests
 
 `ReadSetTest.underAPolicyAFunctionsResultHoldsUntilWhatItReadIsChangedOrHidden`, which failed before the fix.
+
+In the finder's script on a real cluster, the call now takes 2.0 to 2.1 s and the other write waits at most 0.04 s, 6 times of 6.

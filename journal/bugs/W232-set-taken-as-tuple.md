@@ -29,3 +29,5 @@ A request that has a set is walked once more by its peer and copied once by the 
 ## Tests
 
 `UnorderedTest`, of which 15 cases failed before the fix, and Python's `test_a_set_is_no_tuple`.
+
+The first case is now refused on a real cluster.

@@ -23,3 +23,5 @@ A script that gave both must drop one.
 ## Tests
 
 `CommandsTest.anOptionThatALoneTransactionContradictsIsNotIgnored`.
+
+The first case is now refused on a real cluster.

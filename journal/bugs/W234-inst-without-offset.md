@@ -23,3 +23,5 @@ EDN that relied on the assumption must add `Z`.
 ## Tests
 
 `EdnTest.aTimeOfDayNeedsItsOffset`, which failed before the fix.
+
+The first case is now refused on a real cluster.

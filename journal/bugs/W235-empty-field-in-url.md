@@ -23,3 +23,5 @@ A caller must leave such a field out. The manual never showed one.
 ## Tests
 
 `ApiTest.pagesTheLog`, whose new cases failed before the fix. It had pinned the old reading.
+
+The first case is now refused on a real cluster.

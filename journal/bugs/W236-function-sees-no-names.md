@@ -23,3 +23,5 @@ None.
 ## Tests
 
 `WorkersTest.aFunctionSeesNamesAndLaterAttributes` and `aFunctionsSchemaInheritsOnlyWhatReadsNoNamesItself`. Both failed before the fix.
+
+The finder's script now saves 750 on a real cluster, 3 times of 3.

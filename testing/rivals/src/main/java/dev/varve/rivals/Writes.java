@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 /** Times writes, from one sending thread. */
 final class Writes {
   private static final int IN_FLIGHT = 1000;
-  private static final int IN_FLIGHT_WHILE_COLD = 32;
   private static final int PACED_RATE = 3000;
   private static final int PACED_SECONDS = 5;
   private static final int PIPELINED_SECONDS = 3;
@@ -25,9 +24,9 @@ final class Writes {
     this.workload = workload;
   }
 
-  /** Writes a few at a time, since a store that has just started may refuse a long queue. */
+  /** Writes as {@link #pipelined} does, untimed. */
   void warmUp(List<Workload.Tx> txs) throws Exception {
-    send(txs, IN_FLIGHT_WHILE_COLD, 0, new SynchronizedHistogram(3));
+    send(txs, IN_FLIGHT, 0, new SynchronizedHistogram(3));
   }
 
   /** Writes as fast as the store allows, and returns the transactions a second. */
