@@ -15,6 +15,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [The transactor's pipeline](transactor-pipeline.md) | Rehearsing a transaction in parallel, so that the one serial thread does little |
 | [The commit path](commit-path.md) | The collector's pauses, thread hops, and what a commit's tail is made of |
 | [Stops of commits](commit-stops.md) | One large array that stopped the whole writer, and log members that deleted together |
+| [Admitted faults in writes](admitted-in-writes.md) | What became of each, and why a lost segment of refused keys has no fix |
 | [Failover](failover.md) | A standby that rehearses, what it tells storage, and why overload keeps a short queue |
 | [What an import has saved](import-order.md) | Inserted transactions and renamed files. Superseded |
 | [Bulk import](bulk-import.md) | Ordered batches and drafts, sharing the indexing, the collapse of a cold writer, and what limits it now |
@@ -93,6 +94,8 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Every feature of 0.5.0](every-feature-0.5.0.md) | What the new read path costs other features |
 | [0.5.0 on 32 cores](figures-0.5.0.md) | The main job beside the commit before this release's last changes |
 | [0.5.0 against rivals](rivals-0.5.0.md) | Datomic and PostgreSQL, and a worklist that became slower |
+| [Admitted failures of reads](admitted-reads.md) | What was fixed, what cannot be, and what is still untraced |
+| [Shedding by the wait](shedding-by-wait.md) | Why rates do not show overload, and a limit that cannot keep itself in force |
 | [Overload](overload.md#with-75-peers-on-32-cores) | Three times the load, on 32 cores |
 | [A cold writer catches up](cold-writer-catches-up.md) | Warm-ups wait, a cold write fetches less, and a backlog is held |
 | [Rights, tried again](rights-tried-again.md) | A second independent try: five bugs, their fixes tried, and what a policy costs |

@@ -62,6 +62,9 @@ final class BackupPieces implements SegmentReader {
   final ObjectStore store;
   private final UUID database;
 
+  /** The identity that the database had before any recovery. */
+  private final UUID first;
+
   /** Its own, and then those of its ancestors, the nearest first. */
   private final List<String> prefixes;
 
@@ -79,16 +82,17 @@ final class BackupPieces implements SegmentReader {
         host,
         store,
         owner.stored().id(),
+        recoveries(owner).map(DatabaseInfo.Fork::parent).reduce(owner.id(), (_, older) -> older),
         Stream.concat(Stream.of(owner.id()), recoveries(owner).map(DatabaseInfo.Fork::parent))
-            .map(id -> prefix(id, owner.stored().id()))
             .toList());
   }
 
-  private BackupPieces(Host host, ObjectStore store, UUID database, List<String> prefixes) {
+  private BackupPieces(Host host, ObjectStore store, UUID database, UUID first, List<UUID> owners) {
     this.host = host;
     this.store = store;
     this.database = database;
-    this.prefixes = prefixes;
+    this.first = first;
+    this.prefixes = owners.stream().map(id -> id.equals(first) ? NO_PREFIX : id + ".").toList();
   }
 
   /** Returns the forks since a database was created or restored, the latest first. */
@@ -97,13 +101,9 @@ final class BackupPieces implements SegmentReader {
     return forks.subList(owner.stored().forks().size(), forks.size()).reversed().stream();
   }
 
-  private static String prefix(UUID owner, UUID stored) {
-    return owner.equals(stored) ? NO_PREFIX : owner + ".";
-  }
-
   /** Returns only the pieces that one database has stored itself. */
   BackupPieces storedBy(UUID owner) {
-    return new BackupPieces(host, store, database, List.of(prefix(owner, database)));
+    return new BackupPieces(host, store, database, first, List.of(owner));
   }
 
   /**
@@ -136,7 +136,7 @@ final class BackupPieces implements SegmentReader {
       SegmentId id = SegmentFolder.parse(name.substring(prefix.length()));
       if (id != null && !prefixes.contains(prefix)) {
         found.others.add(
-            prefix.equals(NO_PREFIX) ? database : UUID.fromString(prefix.replace(".", "")));
+            prefix.equals(NO_PREFIX) ? first : UUID.fromString(prefix.replace(".", "")));
       } else if (id != null) {
         (prefix.equals(prefixes.getFirst()) ? found.own : found.inherited).add(id);
         if (prefix.equals(NO_PREFIX)) {

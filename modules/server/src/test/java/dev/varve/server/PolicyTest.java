@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -170,6 +171,35 @@ class PolicyTest {
         .ok("transact", GuardedClaims.data("{'claim/number': 'C-3', 'claim/region': 'north'}"));
     assertThat(claims.transact("ann", change).text()).contains("forbidden", "ask an admin");
     claims.admin(change);
+  }
+
+  @Test
+  void norMakesHerTransactionAComponent() {
+    assertThat(claims.transact("ann", "['db/add', OWN, 'claim/notes', 'db/tx']").outcome())
+        .isEqualTo(FORBIDDEN);
+  }
+
+  @Test
+  void aTransactionThatIsAComponentOutlastsItsOwner() {
+    Object t = claims.admin("['db/add', FOREIGN, 'claim/notes', 'db/tx']").at("t");
+    claims.admin("['db/retractEntity', FOREIGN]");
+    assertThat(claims.connection.db().entity(GuardedClaims.FOREIGN)).isNull();
+    assertThat(claims.connection.db().entity(Ids.transaction((Long) t))).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "['db/add', ':claim/tags', 'db/cardinality', 'one']",
+        "['db/add', CORRECTED, 'note/kind', 'x'], ['db/add', FOREIGN, 'claim/number', 'C-1']"
+      })
+  void whoeverSeesWhatIsWithheldHearsTheReasonForARefusal(String change) {
+    assertThat(claims.transact("admin", change).text()).contains("involves hidden values");
+    claims.admin(
+        "['db/setPolicy', [{'group': '*', 'read': ['*'], 'withheld': true, 'where': ['claim/region', 'south']}]]");
+    assertThat(claims.transact("admin", change).text()).contains("involves hidden values");
+    claims.admin("['db/setPolicy', [{'group': '*', 'read': ['*'], 'withheld': true}]]");
+    assertThat(claims.transact("admin", change).outcome()).isEqualTo("409 conflict");
   }
 
   @Test
@@ -373,6 +403,14 @@ class PolicyTest {
         .containsExactly("claim/status", "claim/tags");
     claims.admin("['db/withhold', OWN, 'claim/number', 2]");
     assertThat(claims.as("ann").post("history", second).text()).contains("start again");
+  }
+
+  @Test
+  void callsWaitWhileTheTokensAreRenewedAfterALeapOfTheClock() {
+    claims.http.renewal = new CompletableFuture<>();
+    assertThat(notes("ann", "")).contains("Hail");
+    claims.http.renewal = new CompletableFuture<>();
+    claims.admin("['db/add', OWN, 'claim/status', 'closed']");
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
 import dev.varve.model.Symbol;
 import dev.varve.model.TempId;
+import dev.varve.model.Unordered;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.tx.GivenName;
@@ -38,6 +39,9 @@ final class ValueReader {
 
   /** The entity of {@code :db.type/date}, if this transaction is the first to use that type. */
   private @Nullable Ref dateType;
+
+  /** Whether it reads what a function returned after a read had given it {@link Ids#NONE}. */
+  boolean mayMeanNothing;
 
   /** Takes what adds a map's entity to the plan. */
   ValueReader(Db db, Plan plan, BiFunction<Map<?, ?>, Place, Ref> entityMaker) {
@@ -97,7 +101,7 @@ final class ValueReader {
 
   /** Returns the attribute that the first of two items names. */
   @Nullable Attribute leadingAttribute(List<?> list) {
-    return list.size() != 2 || list.getFirst() instanceof Long
+    return list.size() != 2 || list instanceof Unordered || list.getFirst() instanceof Long
         ? null
         : findAttribute(list.getFirst());
   }
@@ -115,18 +119,28 @@ final class ValueReader {
       case String text when !text.startsWith(":") -> tempid(text, place);
       case String unused -> ident(GivenName.of(given), place);
       case Keyword unused -> ident(GivenName.of(given), place);
+      case Long number when number == Ids.NONE && mayMeanNothing ->
+          throw place.invalid(
+              "a look-up by this function found nothing, so -1 is no entity here. For a new one, use another tempid");
       case Long number -> number < 0 ? tempid(number.toString(), place) : id(number, place);
       case TempId id when id.partition().endsWith("db.part/tx") -> add(new Ref.Tx(nextSlot()));
       case TempId id when id.number() == 0 -> anonymous(place);
       case TempId id ->
           tempid(
               (id.partition().endsWith("db.part/user") ? "" : id.partition()) + id.number(), place);
+      case Unordered set -> throw noOrder(set, "a lookup ref", place);
       case List<?> list when list.size() == 2 -> lookup(list.get(0), list.get(1), place);
       case null, default ->
           throw place.invalid(
               Coercion.describe(given)
                   + " is not an entity: give an id, a lookup ref, an ident or a tempid");
     };
+  }
+
+  static VarveException noOrder(Unordered set, String wanted, Place place) {
+    return place.invalid(
+        "a set has no order, so it cannot be %s: give a list. Its members are %s"
+            .formatted(wanted, Coercion.describe(set)));
   }
 
   Ref anonymous(Place place) {
@@ -138,6 +152,9 @@ final class ValueReader {
     if (given == null) {
       throw place.invalid(
           attribute.ident() + " cannot be null: leave it out, or use db/retract to remove it");
+    }
+    if (given instanceof Unordered set && attribute.type() == ValueType.TUPLE) {
+      throw noOrder(set, "a tuple of " + attribute.ident(), place);
     }
     Object spelled = attribute.id() <= BuiltIns.TUPLE_TYPES ? longName(attribute, given) : given;
     if (needsDateType(attribute, spelled)) {
