@@ -12,7 +12,7 @@ Only the query's text told whether a variable was a transaction. [W155](W155-val
 
 ## Fix
 
-To order an entity of unknown kind against a number is `invalid`, from the query's text, and the message names the remedies. Arithmetic on one fails for a row that has a transaction,
+To order an entity of unknown kind against a given or computed number is `invalid`, from the query's text, and the message names the remedies. Arithmetic on one fails for a row that has a transaction,
 if its id and its t give different results, just as it does for a known transaction.
 
 ## What was tried or rejected

@@ -12,8 +12,8 @@ The first fix of [W192](W192-transaction-compared-by-id.md) guessed from the bou
 
 ## Fix
 
-Nothing guesses. `EntityKinds` finds from the query's text whether an entity is a transaction, an attribute or of unknown kind. To order one of unknown kind against a number above 0 is `invalid` before any row is read.
-The message names both remedies, `entid` and `tx->t`. Where only a row can show a transaction, as beside a variable attribute, in a tuple or after arithmetic, the call fails if the two readings differ (`TxArithmetic.eitherWay`).
+Nothing guesses. `EntityKinds` finds from the query's text whether an entity is a transaction, an attribute or of unknown kind. To order one of unknown kind against a computed number, or a given one above 0, is `invalid` before any row is read.
+The message names both remedies, `entid` and `tx->t`. Where only a row can show a transaction, as beside a stored number or a variable attribute, in a tuple or after arithmetic, the call fails if the two readings differ (`TxArithmetic.eitherWay`).
 
 ## What was tried or rejected
 
@@ -21,6 +21,7 @@ The message names both remedies, `entid` and `tx->t`. Where only a row can show 
 | --- | --- |
 | A bound is an id if a record has it | The last id plus one lost transactions |
 | Or if it is the next id | A bound below 2^20, such as an attribute's id, still did |
+| Refuse a stored number from the text too | Five sound queries of `QueryCallTest` failed, which had not been run |
 | A bound is always a t | Paging by id loses them all |
 | Fail only in a row that has a transaction | Paging through claims would keep working. But a program that pages through anything else would pass its tests, and fail once a transaction had the attribute |
 

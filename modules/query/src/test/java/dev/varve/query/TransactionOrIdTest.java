@@ -128,7 +128,7 @@ class TransactionOrIdTest {
           [?e :audit/note ?n] [(t->tx ?x) ?tx] [(> ?e ?tx)] | 3 | [2]
           [?e :audit/note ?n] [(tx->t ?e) ?t] [(quot ?t 2) ?x] | 2 | [2]
           [?c :claim/bookedIn ?e] [?c :claim/days ?t] [(> ?e ?t)] | 0 | refused
-          [?c :claim/days ?t] [(> ?c ?t)] | 0 | refused
+          [?c :claim/days ?t] [(> ?c ?t)] | 0 | [1 2]
           [?e :audit/note ?n] [(min ?e ?x) ?first] | 3 | refused
           # Anything else fails for a transaction, if it matters which is meant.
           [?e :audit/note ?n] [(quot ?e 2) ?half] | 0 | refused

@@ -439,7 +439,10 @@ final class CallChecker {
             && !Collections.disjoint(kinds, Set.of(Kind.UNKNOWN, Kind.COMPUTED, Kind.ANY_VALUE)));
   }
 
-  /** Paging by id and asking for later transactions look alike, and need different orders. */
+  /**
+   * Paging by id and asking for later transactions look alike, and need different orders. A stored
+   * number is no bound of a page, and is left to its row.
+   */
   private void refuseNumbersBesideEntities(List<Kind> kinds) {
     for (int i = 0; i < kinds.size(); i++) {
       List<Kind> near =
@@ -448,7 +451,8 @@ final class CallChecker {
               : kinds.subList(Math.max(0, i - 1), Math.min(kinds.size(), i + 2));
       if (kinds.get(i) == Kind.NONE && near.contains(Kind.UNKNOWN)) {
         Term side = call.args().get(i);
-        if (types(side).stream().anyMatch(Type::isNumber)) {
+        if (types(side).stream()
+            .anyMatch(type -> type instanceof Type.Computed && type.isNumber())) {
           throw TxArithmetic.ambiguous();
         }
         graph.refuse(body.node(side), TxArithmetic.unlessAmbiguous(call.text()));
