@@ -22,6 +22,7 @@ So is an `or` that must run before the input is known, unless that suits all its
 
 A case whose types never meet could count as empty. But inside a `not` it would have to hold, and the manual calls such a meeting a mistake.
 The first version gave some wrong answers, since the cases ran into [W239](W239-names-lost-in-rules.md). What is left of that still made four of 7,449 answers wrong, so a query that could run into it is not divided. That took back about 170 right ones.
+The first version also drew a relayed query's graph anew to find its columns of entities. `EitherPlaceTest` then failed, since that passed a small limit of memory.
 
 ## Test
 

@@ -32,6 +32,8 @@ import dev.varve.query.rows.Sorter;
 import dev.varve.query.typing.Arguments;
 import dev.varve.query.typing.EntityColumns;
 import dev.varve.query.typing.Program;
+import dev.varve.query.typing.SharedVariable;
+import dev.varve.query.typing.TypeChecker;
 import dev.varve.query.typing.TypedQuery;
 import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Term;
@@ -157,7 +159,16 @@ public final class Datalog {
       Program program = program(query, arguments);
       Arguments given = new Arguments(program, arguments, budget);
       Context context = new Context(given.named(), budget, steering, Bodies.NONE);
-      return EntityColumns.of(context, program, given.values())::include;
+      Map<Term, List<Object>> values = given.values();
+      try {
+        TypedQuery typed = TypeChecker.typed(context, program, values);
+        return new EntityColumns(program, typed.graph(), budget)::include;
+      } catch (VarveException e) {
+        if (!SharedVariable.caused(e)) {
+          throw e;
+        }
+        return EntityColumns.of(context, program, values)::include;
+      }
     }
   }
 
