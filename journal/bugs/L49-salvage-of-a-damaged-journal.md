@@ -16,4 +16,4 @@ After a recovery only the last epoch's mark counts, since the journal may still 
 
 **Cost.** A salvage reads each journal once more.
 
-**Test.** `LostFilesTest.aBadByteInASurvivorsJournalCostsOnlyATransactionThatItAloneHad`. The unreadable sector has no test.
+**Test.** `LostFilesTest.aBadByteInASurvivorsJournalCostsOnlyATransactionThatItAloneHad` and `journalsThatAreDamagedInDifferentPlacesMakeOneLog`. The unreadable sector has no test.

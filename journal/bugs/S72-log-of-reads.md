@@ -16,3 +16,11 @@ The values themselves are not stored, since one may be withheld later. Running e
 **Limit.** An answer with only amounts or counts identifies no claim. Holders of certificates read storage themselves, so no peer can log them.
 
 **Cost.** A checksum for each read, and more files where many people sign in. A search reads at least one file for each person. Every read over HTTP now waits for one or two syncs of the peer's disk, which it shares with all others, and a full disk stops that peer's reads.
+
+One run of each, pulling a claim of 20 notes, with the cluster and a Python client on three cores of a crowded machine, where a bare sync took 0.2 ms:
+
+| | Before | After |
+| --- | --- | --- |
+| One caller: median, 99th percentile | 0.27 ms, 2.1 ms | 1.6 ms, 10 ms |
+| 32 callers: reads a second | 2,140 | 1,720 |
+| 32 callers: the peer's processor time for a read | 210 µs | 400 µs |
