@@ -2,9 +2,9 @@ package dev.varve.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.varve.runtime.ReplyRoom;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
+import dev.varve.runtime.flow.ReplyRoom;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
 import java.time.Duration;

@@ -1,8 +1,11 @@
-package dev.varve.runtime;
+package dev.varve.runtime.flow;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.runtime.flow.WeightedSemaphore;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Network;
+import dev.varve.runtime.Timer;
+import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
