@@ -10,11 +10,13 @@ An adjuster added `"db/tx"` to her claim's notes. An admin's `db/retractEntity` 
 
 ## Cause
 
-A limited writer may make components of new entities, and her own transaction counted as one. The retraction then reached the transaction, and refused it as if it had been named.
+A limited writer may make components of new entities, and her own transaction counted as one. The retraction then reached the transaction, which cannot be retracted.
 
 ## Fix
 
-A limited writer cannot make a transaction a component. Where one is a component, the retraction of its owner takes only the ref.
+A limited writer cannot make a transaction a component. Where one is a component, the refusal names it, and the owner can be deleted once that ref is retracted.
+
+A first attempt also let the owner's retraction pass over the transaction. `ProvenanceTest` requires that refusal, so this was undone.
 
 ## Cost
 
@@ -22,4 +24,4 @@ None.
 
 ## Tests
 
-`PolicyTest.norMakesHerTransactionAComponent` and `aTransactionThatIsAComponentOutlastsItsOwner`.
+`PolicyTest.norMakesHerTransactionAComponent`. `theOwnerOfATransactionCanBeDeletedOnceThatRefIsGone` shows the way out for stored data.

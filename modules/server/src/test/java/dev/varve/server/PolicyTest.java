@@ -180,11 +180,11 @@ class PolicyTest {
   }
 
   @Test
-  void aTransactionThatIsAComponentOutlastsItsOwner() {
-    Object t = claims.admin("['db/add', FOREIGN, 'claim/notes', 'db/tx']").at("t");
+  void theOwnerOfATransactionCanBeDeletedOnceThatRefIsGone() {
+    Object tx = claims.admin("['db/add', FOREIGN, 'claim/notes', 'db/tx']").at("tempids", "db/tx");
+    claims.admin("['db/retract', FOREIGN, 'claim/notes', " + tx + "]");
     claims.admin("['db/retractEntity', FOREIGN]");
     assertThat(claims.connection.db().entity(GuardedClaims.FOREIGN)).isNull();
-    assertThat(claims.connection.db().entity(Ids.transaction((Long) t))).isNotNull();
   }
 
   @ParameterizedTest

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +36,8 @@ record SoughtValues(Db db, Db watched) {
               bound(a, scan.to()));
     } else if (method.equals("lookup")
         && arguments[0] instanceof Integer a
-        && arguments[1] instanceof Object given) {
-      arguments[1] = value(a, given);
+        && arguments[1] != null) {
+      arguments[1] = value(a, Objects.requireNonNull(arguments[1]));
     }
   }
 

@@ -72,10 +72,7 @@ final class Retractions {
     }
   }
 
-  /**
-   * Returns each entity that goes, with the operation that takes it: a call, if any does. A
-   * transaction that is a component stays.
-   */
+  /** Returns each entity that goes, with the operation that takes it: a call, if any does. */
   private Map<Long, Place> withComponents(List<Plan.RetractEntity> named, Resolver resolver) {
     Map<Long, Place> doomed = new LinkedHashMap<>();
     Limits.Tally tally = new Limits.Tally();
@@ -92,8 +89,7 @@ final class Retractions {
         if (earlier == null) {
           for (Datom fact : db.facts(e)) {
             tally.add(fact.v());
-            if (db.schema().attributeOf(fact.a()).component()
-                && !Ids.isTransaction((Long) fact.v())) {
+            if (db.schema().attributeOf(fact.a()).component()) {
               reached.add((Long) fact.v());
             }
           }
