@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -210,8 +211,8 @@ class RevocationsTest {
     if (dir().setting(ClusterDir.RESTORING) != null) {
       varve.ok("restore", options);
     }
-    varve.name(dir().cluster().database());
     varve.ok("up");
+    varve.name(UUID.fromString(String.valueOf(varve.ok("status", "--json").at("db"))));
 
     // A token that the copy never had is lost, and so is all but a person without the copy.
     issued
