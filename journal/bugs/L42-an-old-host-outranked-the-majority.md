@@ -18,6 +18,6 @@ The same mistake was in four more places, found by reading:
 
 **Cost.** A member that missed a whole change, while any member also restarted, copies the tail afresh, leaves `*.given-up` files and causes one change of writer. Keepers doubt their deletions after each change of the group. `segments/deleted` has eight more bytes, which 0.5.0 passes over. Job numbers start at random.
 
-**Limit.** What the old host acknowledged by itself is only in its `*.given-up` files. An image that also has the programs of 0.5.0 hides nothing. Old clients start afresh only if the old member is still up when they hear of the later group.
+**Limit.** What the old host acknowledged by itself is only in its `*.given-up` files. An independent try found three cases that this missed: [L53](L53-an-old-image-with-its-own-programs.md), [W244](W244-a-peer-kept-a-former-groups-history.md) and [C281](C281-a-token-added-on-an-old-image.md).
 
 **Tests.** `FormerGroupTest`, which also cuts all power at every fifth step of the meeting; `bin/simulate --growth`, with the plant `keeping_a_former_journal`; `LostListTest` for the deletions, which 15 seeds of the simulation did not find; and `testing/checks/host_on_an_old_image.py`, of which 0 of 4 held at 4aad3429.

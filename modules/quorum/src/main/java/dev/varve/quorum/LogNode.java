@@ -112,8 +112,8 @@ public final class LogNode implements AutoCloseable {
     serveNow(Growth.KNOWN, (a, _) -> Outsiders.namesKnownTo(view, a.store()));
     host.network()
         .serve(
-            TailProtocol.RAN_APART,
-            (_, generation) -> CompletableFuture.completedFuture(view.ranApart(generation)));
+            TailProtocol.PAST,
+            (_, generation) -> CompletableFuture.completedFuture(view.past(generation)));
     serveNow(Protocol.BEAT, Acceptor::beat);
     serveNow(Protocol.COPY_REF, Acceptor::copyRef);
     serveNow(Protocol.PROBE, (a, _) -> report(a));

@@ -47,6 +47,7 @@ record Outsiders(List<Member> nodes) {
   /** Answers {@link Growth#KNOWN}, with former members too. */
   static Growth.Known namesKnownTo(GroupView view, Store store) {
     return new Growth.Known(
+        store.group(),
         Stream.concat(
                 knownTo(view, store).nodes.stream().map(Member::name),
                 store.incarnations().keySet().stream())

@@ -97,6 +97,9 @@ final class Standing {
     this.view = view;
     this.store = store;
     this.lastVoter = store.incarnations().getOrDefault(host.name(), LEFT);
+    if (holdsAnything()) {
+      view.noteServed(store.group());
+    }
     if (seat == null) {
       reincarnate();
     } else {
@@ -315,6 +318,7 @@ final class Standing {
     recovered = true;
     ruleMet = true;
     lastVoter = incarnation;
+    view.noteServed(store.group());
     store.healed();
     Group group = store.group();
     if (group.beginsRecovery() && !group.isChanging()) {

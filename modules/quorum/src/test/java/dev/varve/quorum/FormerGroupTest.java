@@ -3,27 +3,36 @@ package dev.varve.quorum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.ErrorCode;
+import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Disk;
+import dev.varve.runtime.Era;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Network;
+import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimHost;
 import dev.varve.storage.LogWriter;
 import dev.varve.storage.access.AccessList;
+import dev.varve.storage.access.AccessWatch;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailClient;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All of a former group, a minority of the present one, come back on disks from before it grew. */
 class FormerGroupTest {
@@ -335,5 +344,108 @@ class FormerGroupTest {
     rig.await(rig.admin().recoverWithout("s1"));
     rig.run(3000);
     assertThat(rig.writer("b").start().t()).isGreaterThanOrEqualTo(2);
+  }
+
+  /** Returns something that is like its target, but for the result of one method. */
+  private static <T> T with(Class<T> type, T target, String method, Object result) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, called, args) ->
+                called.getName().equals(method) ? result : called.invoke(target, args)));
+  }
+
+  /** Returns a peer with the founder's cluster file, which has read from the log. */
+  private static TailClient peerIn(Era era, Rig rig) {
+    Host host = rig.world.host("peer", Role.PEER);
+    Network network = with(Network.class, host.network(), "era", era);
+    TailClient peer = new TailClient(with(Host.class, host, "network", network), rig.fileOf(1));
+    rig.await(peer.glance(AccessList.REF, 0));
+    return peer;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"image", "true disk", "empty disk"})
+  void theirPeerStartsAfreshWhateverTheFounderThenRunsOn(String disk) {
+    Grown grown = Grown.from(1, 1);
+    Rig rig = grown.rig;
+    SimDisk.Image present = rig.world.disk("s1").copy();
+    fork(grown);
+    Era era = Era.first();
+    TailClient peer = peerIn(era, rig);
+    if (!disk.equals("image")) {
+      rig.startFrom("s1", disk.equals("true disk") ? present : new SimDisk.Image(Map.of()));
+    }
+    grown.later.forEach(rig::start);
+    rig.run(3000);
+    rig.await(peer.peek("r"));
+    rig.run(100);
+    assertThat(era.hasPassed()).isTrue();
+  }
+
+  @Test
+  void aPeerThatMerelyMissedAChangeGoesOn() {
+    Rig rig = new Rig(1, 1, 2);
+    rig.run(500);
+    Era era = Era.first();
+    TailClient peer = peerIn(era, rig);
+    rig.await(rig.admin().changeGroup(rig.members("s1", "s2", "s3")));
+    rig.await(peer.peek("r"));
+    rig.run(2000);
+    assertThat(era.hasPassed()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "L53: a former member of 0.5.0 shows its log under the later generation",
+      withExceptions = AssertionError.class)
+  void oneThatHidesNothingOutranksNothing() {
+    Grown grown = Grown.from(1, 1);
+    Rig rig = grown.rig;
+    Group present = rig.await(rig.admin().steadyGroup());
+    fork(grown);
+    SimHost old = rig.world.host(rig.cluster.node("s1"));
+    Replay.Result disk = rig.await(old.spawn(() -> Replay.of(old.disk(), rig.cluster, Rig.SMALL)));
+    Stamp adopted = new Stamp("s1", false, present, disk.state().incarnations());
+    Mark end = disk.chain().mark();
+    // These are its answers once it has sealed its own transactions, and heard of the group.
+    var report =
+        new Protocol.Report(
+            adopted, end.epoch(), end, end, end.t(), Map.of(), Damage.NONE, false, null, 0, null);
+    old.network().serve(Protocol.POLL, (_, _) -> CompletableFuture.completedFuture(report));
+    old.network()
+        .serve(
+            Protocol.COPY,
+            (_, _) ->
+                CompletableFuture.completedFuture(new Protocol.Copy(end, end, end, List.of())));
+    grown.later.forEach(rig::start);
+    rig.run(1000);
+    assertThat(rig.figure("s2", "log_committed_t")).isLessThanOrEqualTo(5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C281: nodes wait for a version of the access list that only a former group had",
+      withExceptions = AssertionError.class)
+  void theirChangeOfTheAccessListHoldsNobodyUp() {
+    Rig rig = meetAfterAChangeOfAccess();
+    assertThat(AccessVersion.of(rig.host("s2")).isHeld()).isTrue();
+  }
+
+  @Test
+  void aNodeThatStartsAsTheyMeetDoesNotTakeTheirAccessList() {
+    assertThat(AccessVersion.of(meetAfterAChangeOfAccess().host("s2")).held()).isZero();
+  }
+
+  private static Rig meetAfterAChangeOfAccess() {
+    Grown grown = Grown.from(1, 1);
+    Rig rig = grown.rig;
+    rig.await(fork(grown).refs().compareAndSet(AccessList.REF, 0, AccessList.EMPTY.encode()));
+    AccessWatch.start(rig.host("s1"), rig.fileOf(1), Revocations.NONE);
+    rig.run(2000);
+    grown.later.forEach(name -> AccessWatch.start(rig.start(name), rig.cluster, Revocations.NONE));
+    rig.run(10_000);
+    return rig;
   }
 }

@@ -7,11 +7,13 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
+import dev.varve.storage.tail.TailProtocol.Past;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ public final class GroupView {
 
   private volatile CompletableFuture<Unit> beliefChecked = Unit.done();
   private volatile long ranApartIn = -1;
+  private final AtomicLong firstServed = new AtomicLong(Long.MAX_VALUE);
 
   private GroupView(Host host, Cluster cluster) {
     this.host = host;
@@ -117,7 +120,9 @@ public final class GroupView {
     believed = source;
   }
 
-  /** A node that has believed a former group holds what the log never had, and starts afresh. */
+  /**
+   * A node starts afresh if the group that it believed was a former one, or no member can deny it.
+   */
   private void checkBelief(Group heard) {
     Group earlier = believed;
     if (earlier == null || !heard.hasLeftBehind(earlier)) {
@@ -126,14 +131,17 @@ public final class GroupView {
     CompletableFuture<Unit> checked = new CompletableFuture<>();
     beliefChecked = checked;
     believed = null;
+    AtomicInteger mayVouch = new AtomicInteger(earlier.everyone().size());
     for (Group.Member member : earlier.everyone()) {
       host.network()
-          .call(address(member), TailProtocol.RAN_APART, earlier.generation(), INQUIRY_TIMEOUT)
-          .whenComplete((ranApart, failure) -> {
-            if (Boolean.TRUE.equals(ranApart)) {
+          .call(address(member), TailProtocol.PAST, earlier.generation(), INQUIRY_TIMEOUT)
+          .whenComplete((past, failure) -> {
+            if (past == Past.RAN_APART
+                || (past == Past.UNKNOWN && mayVouch.decrementAndGet() == 0)) {
               host.network().era().startAfresh();
-            }
-            if (failure == null || TailProtocol.RAN_APART.isNotServed(failure)) {
+              checked.complete(Unit.UNIT);
+            } else if (past == Past.SERVED
+                || (failure != null && TailProtocol.PAST.isNotServed(failure))) {
               checked.complete(Unit.UNIT);
             }
           });
@@ -146,8 +154,16 @@ public final class GroupView {
     ranApartIn = former.generation();
   }
 
-  public boolean ranApart(long generation) {
-    return ranApartIn == generation;
+  /** Notes that this process has held a group's log. */
+  public void noteServed(Group served) {
+    firstServed.accumulateAndGet(served.generation(), Math::min);
+  }
+
+  public Past past(long generation) {
+    if (ranApartIn == generation) {
+      return Past.RAN_APART;
+    }
+    return firstServed.get() <= generation ? Past.SERVED : Past.UNKNOWN;
   }
 
   /** Throws unless what the group has just said belongs with what this node holds. May block. */

@@ -28,7 +28,7 @@ public final class Growth {
   /** Asks a member which other storage nodes it knows of. 0.5.0 lacks this call. */
   public static final Rpc<Unit, Known> KNOWN = Rpc.open("log.outsiders", Unit.class, Known.class);
 
-  public record Known(List<String> names) {}
+  public record Known(Group group, List<String> names) {}
 
   private final Host host;
   private final GroupView view;
@@ -111,7 +111,11 @@ public final class Growth {
         .call(view.address(member), KNOWN, Unit.UNIT, timeout)
         .whenComplete((known, failure) -> {
           if (known != null) {
-            known.names().forEach(unheard::remove);
+            // It may have learnt of those nodes only with their group, since it gave its answer.
+            view.learn(known.group());
+            if (!known.group().hasLeftBehind(group)) {
+              known.names().forEach(unheard::remove);
+            }
           } else if (KNOWN.isNotServed(failure)) {
             unheard.clear();
           }

@@ -17,11 +17,17 @@ public final class TailProtocol {
   /** Asks any node which group it knows. */
   public static final Rpc<Unit, Group> GROUP = Rpc.open("log.group", Unit.class, Group.class);
 
-  /**
-   * Asks a member whether it ran in a generation that had already passed. 0.5.0 lacks this call.
-   */
-  public static final Rpc<Long, Boolean> RAN_APART =
-      Rpc.open("log.ran-apart", Long.class, Boolean.class);
+  /** Asks a member what its process knows of an earlier generation. 0.5.0 lacks this call. */
+  public static final Rpc<Long, Past> PAST = Rpc.open("log.past", Long.class, Past.class);
+
+  /** What a process did in a generation. */
+  public enum Past {
+    SERVED,
+    /** It served when that generation had already passed. */
+    RAN_APART,
+    /** It has started since, so it cannot say what its node did. */
+    UNKNOWN
+  }
 
   /** The most that one read returns, unless a single transaction is larger. */
   public static final int MAX_READ_BYTES = 8 << 20;

@@ -1,0 +1,13 @@
+# W244: a peer kept a former group's history once the old member had its true disk back
+
+Found by a model that tried the fix of [L42](L42-an-old-host-outranked-the-majority.md), which missed it.
+
+**Cause.** A client started afresh only if a member said that it had run apart, and only that one process knew.
+
+**Fix.** It also starts afresh if every member of the group that it believed has since started in a later generation, or empty.
+
+**Limit.** The client asks once. A member that is down then tells it nothing.
+
+**Cost.** So does a sound client that was cut off through both a whole change and a restart of all those members. A Java connection then closes.
+
+**Test.** `FormerGroupTest.theirPeerStartsAfreshWhateverTheFounderThenRunsOn`.
