@@ -153,7 +153,8 @@ public class RandomWritesTest {
 
   private boolean isSaved(String key) {
     String pull =
-        "{'entity': ['db/txKey', '%s'], 'pattern': ['db/txKey'], 'sync': true, 'timeoutMs': 60000}";
-    return http.ok("pull", pull.formatted(key)).at("result") != null;
+        "{'entity': ['db/txKey', '%s'], 'pattern': ['db/txKey'], 'sync': true, 'timeoutMs': 60000}"
+            .formatted(key);
+    return http.ok("pull", pull).at("result") != null;
   }
 }
