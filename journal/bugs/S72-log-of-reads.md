@@ -17,7 +17,7 @@ The values themselves are not stored, since one may be withheld later. Running e
 
 **Cost.** A checksum for each read, and more files where many people sign in. A search reads at least one file for each person. Every read over HTTP now waits for one or two syncs of the peer's disk, which it shares with all others, and a full disk stops that peer's reads.
 
-One run of each, pulling a claim of 20 notes, with the cluster and a Python client on three cores of a crowded machine, where a bare sync took 0.2 ms:
+Before [S81](S81-read-log-misses-what-was-shown.md), one run of each, pulling a claim of 20 notes, with the cluster and a Python client on three cores of a crowded machine, where a bare sync took 0.2 ms:
 
 | | Before | After |
 | --- | --- | --- |

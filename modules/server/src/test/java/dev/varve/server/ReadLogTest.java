@@ -295,6 +295,41 @@ class ReadLogTest {
   }
 
   @Test
+  void aSearchFindsAClaimWhereverAReplyShowedIt() {
+    http.ok(
+        "transact",
+        "{'data': [{'db/ident': 'pay/for', 'db/valueType': 'tuple', 'db/tupleTypes': ['ref', 'long'], 'db/cardinality': 'one'}]}");
+    Answer made =
+        http.ok(
+            "transact",
+            "{'data': [{'db/id': 'c', 'claim/number': 'C-1'}, {'db/id': 'p', 'note/body': 'C-1', 'pay/for': ['c', 1]}]}");
+    String payment = "{'entity': " + made.at("tempids", "p");
+    List<List<String>> reads =
+        List.of(
+            List.of("export", payment + "}"),
+            List.of("pull", payment + ", 'pattern': ['note/body']}"),
+            List.of("pull", payment + ", 'pattern': ['pay/for']}"),
+            List.of("datoms", "{'index': 'aevt', 'components': ['pay/for']}"),
+            List.of("query", "{'query': '[:find ?n :keys note/body :where [_ :claim/number ?n]]'}"),
+            List.of(
+                "query",
+                "{'query': '[:find ?x :where [?c :claim/number] [?c _ ?v] [(+ ?v 1) ?x]]'}"));
+    List<List<String>> missed = new ArrayList<>();
+    for (List<String> read : reads) {
+      String client = "reader" + reads.indexOf(read);
+      String token = "Bearer " + http.addToken(client, Access.READ);
+      Object id = made.at("tempids", "c");
+      assertThat(http.post(read.getFirst(), read.getLast(), "Authorization", token).text())
+          .containsAnyOf("C-1", id.toString(), "varve-export/");
+      String search = "{'client': '%s', 'mentions': ['C-1', %s]}".formatted(client, id);
+      if (http.ok("reads", search, admin).column("call").isEmpty()) {
+        missed.add(read);
+      }
+    }
+    assertThat(missed).isEmpty();
+  }
+
+  @Test
   void aRowIsInItsFileBeforeItsReadIsAnswered() throws IOException {
     for (int i = 0; i < 20; i++) {
       String query = "[:find ?c :where [?c :claim/count %d]]".formatted(i);
@@ -313,6 +348,7 @@ class ReadLogTest {
     }
     assertThat(http.ok("reads", "{'mentions': ['C-1']}", admin).column("client"))
         .containsExactly("tester", "tester");
+    assertThat(http.ok("reads", "{'mentions': ['C-2']}", admin).column("cut")).isEmpty();
   }
 
   @Test

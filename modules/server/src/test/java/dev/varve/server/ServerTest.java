@@ -6,7 +6,6 @@ import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Keyword;
-import dev.varve.model.Schema;
 import dev.varve.server.http.ServerConfig;
 import dev.varve.storage.access.AccessList;
 import java.io.IOException;
@@ -322,7 +321,6 @@ class ServerTest {
                   case "t" -> 1L;
                   case "within", "as" -> self;
                   case "isFiltered" -> false;
-                  case "schema" -> Schema.BUILT_IN;
                   default -> work.call();
                 });
     return fake(

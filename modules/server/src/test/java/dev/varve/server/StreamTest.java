@@ -8,7 +8,6 @@ import dev.varve.api.Database;
 import dev.varve.api.Fact;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Keyword;
-import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.node.Embedded;
 import dev.varve.server.format.Format;
@@ -260,7 +259,6 @@ class StreamTest {
                   case "t" -> 1L;
                   case "within", "as" -> self;
                   case "isFiltered" -> false;
-                  case "schema" -> Schema.BUILT_IN;
                   default -> facts;
                 });
     Connection connection =

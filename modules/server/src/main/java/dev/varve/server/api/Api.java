@@ -153,7 +153,7 @@ final class Api {
     Database saved = db(request, request.moment("asOf"));
     Database db = request.speculate(saved);
     Object result = db.pull(pattern, entity);
-    request.found().add(db, result);
+    request.found().add(result);
     return reply(request, saved.t())
         .with("result", request.flag("longsAsStrings") ? Longs.inTree(db.schema(), result) : result)
         .build();
@@ -311,7 +311,7 @@ final class Api {
         && bytes < LOG_PAGE_BYTES
         && heapBytes < LOG_PAGE_HEAP_BYTES) {
       Transaction transaction = next(log, request);
-      transaction.facts().forEach(fact -> request.found().add(db, fact));
+      transaction.facts().forEach(fact -> request.found().add(fact));
       heapBytes += LoggedFacts.heapBytes(transaction.facts());
       kept.growTo(heapBytes);
       page.add(transaction);
@@ -373,7 +373,7 @@ final class Api {
     if (entity == null && transactions.isEmpty() && since < 0) {
       throw VarveException.invalid("an export needs an entity, transactions or since");
     }
-    if (!transactions.isEmpty()) {
+    if (entity != null || !transactions.isEmpty()) {
       request.found().addMore();
     }
     ExportRequest wanted =
@@ -408,7 +408,7 @@ final class Api {
   }
 
   private static Reply row(Request request, Database db, Fact fact) {
-    request.found().add(db, fact);
+    request.found().add(fact);
     return Reply.of(
         fact, request.flag("longsAsStrings") ? Longs.inFact(db.schema(), fact) : fact.v());
   }

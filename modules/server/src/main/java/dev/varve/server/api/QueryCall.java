@@ -84,7 +84,7 @@ final class QueryCall {
     if (csv) {
       return new CsvReply(
           result,
-          item -> request.found().add(db, item),
+          item -> request.found().add(item),
           saved.t(),
           connection.info().id(),
           db.isFiltered());
@@ -92,7 +92,7 @@ final class QueryCall {
 
     Function<@Nullable Object, @Nullable Object> written =
         item -> {
-          request.found().add(db, item);
+          request.found().add(item);
           return request.flag("longsAsStrings") ? Longs.inRow(db.schema(), result, item) : item;
         };
     Iterable<@Nullable Object> rows =

@@ -10,6 +10,7 @@ import dev.varve.server.reply.LongReply;
 import dev.varve.server.reply.Response;
 import dev.varve.server.reply.SpooledReply;
 import dev.varve.server.reply.StreamedReply;
+import dev.varve.server.route.Request;
 import dev.varve.server.route.Route;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.EnumMap;
@@ -153,6 +154,10 @@ public final class Calls {
       if ((e.code() == ErrorCode.INTERNAL || e.code() == ErrorCode.CORRUPT)
           && !Thread.currentThread().isInterrupted()) {
         LOG.error("{} failed", call.route.path(), e);
+      }
+      Request request = call.request();
+      if (request != null && call.route.kind() == Route.Kind.READ) {
+        request.found().addMessage(e.getMessage());
       }
       ErrorCode code = outside(e.code(), call.route.kind());
       return Response.error(

@@ -61,7 +61,11 @@ final class ReadRow {
     byte[] line = new Bounded(USUAL_BYTES).fit(whole);
     if (line == null) {
       synchronized (LONG_ROWS) {
-        line = new Bounded(MAX_BYTES).fit(whole);
+        Bounded json = new Bounded(MAX_BYTES);
+        line = json.fit(whole);
+        if (line == null && json.size() < MAX_BYTES) {
+          line = withRequestAsEdn(row, request);
+        }
       }
     }
     if (line != null) {
@@ -73,6 +77,17 @@ final class ReadRow {
     ByteArrayOutputStream cut = new ByteArrayOutputStream();
     Format.JSON.write(row.without("spelled").with("request", text).with("cut", true).build(), cut);
     return cut.toByteArray();
+  }
+
+  /** JSON cannot hold every request, such as one with the keys :a and "a". */
+  private static byte @Nullable [] withRequestAsEdn(Reply row, Object request) {
+    byte[] edn = new Bounded(MAX_BYTES).fit(Format.EDN, request);
+    return edn == null
+        ? null
+        : new Bounded(MAX_BYTES)
+            .fit(
+                row.with("request", Map.of("text", new String(edn, StandardCharsets.UTF_8)))
+                    .build());
   }
 
   /** Returns where what a reader sent begins in a line, or -1 if the line reports a gap. */
@@ -196,8 +211,12 @@ final class ReadRow {
 
     /** Returns some data as JSON, or else null, and then holds as much of it as fits. */
     byte @Nullable [] fit(Object data) {
+      return fit(Format.JSON, data);
+    }
+
+    byte @Nullable [] fit(Format format, Object data) {
       try {
-        Format.JSON.write(data, this);
+        format.write(data, this);
         return toByteArray();
       } catch (RuntimeException tooLargeOrNotJson) {
         return null;

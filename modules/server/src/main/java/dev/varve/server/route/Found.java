@@ -1,26 +1,28 @@
 package dev.varve.server.route;
 
-import dev.varve.api.Database;
 import dev.varve.api.Fact;
-import dev.varve.model.Attribute;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.PulledEntity;
-import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What in a reply could identify a record, for the log of reads. It keeps only hashes, and an
- * entity id stands for its whole family. For one thread at a time.
+ * What in a reply could identify a record, for the log of reads. That goes by each value's type
+ * alone, since any attribute may hold a claim's number. It keeps only hashes, and an entity id
+ * stands for its whole family. For one thread at a time.
  */
 public final class Found {
   private static final int MOST = 2000;
+  private static final int LONGEST_TEXT = 128;
   private static final Keyword ID = new Keyword("db/id");
 
   private final Set<String> hashes = new HashSet<>();
@@ -29,7 +31,7 @@ public final class Found {
   /** Returns the hashes, any of which shows that a reply had a value. */
   public static Set<String> hashesOf(Object value) {
     Found found = new Found();
-    found.addValue(value);
+    found.addText(value instanceof Keyword keyword ? keyword.text() : value.toString());
     return found.hashes;
   }
 
@@ -48,59 +50,57 @@ public final class Found {
     hashes.clear();
   }
 
-  /** Takes a pull, or an item of a query's answer. */
-  public void add(Database db, @Nullable Object data) {
+  /** Takes a pull, a fact, or an item of a query's answer. */
+  public void add(@Nullable Object data) {
     if (more) {
       return;
     }
     switch (data) {
-      case null -> {}
-      case Map<?, ?> entity ->
-          entity.forEach((key, value) ->
-              add(
-                  db,
-                  key instanceof Keyword name ? PulledEntity.nameOf(entity, name) : null,
-                  value));
-      case Collection<?> items -> items.forEach(item -> add(db, item));
-      default -> addValue(data);
+      case Fact fact -> {
+        addEntity(fact.e());
+        add(fact.v());
+      }
+      case Map<?, ?> map ->
+          map.forEach((key, value) -> {
+            if (!(map instanceof PulledEntity)) {
+              add(key);
+              add(value);
+            } else if (ID.equals(key) && value instanceof Long id) {
+              addEntity(id);
+            } else {
+              add(value);
+            }
+          });
+      case Collection<?> items -> items.forEach(this::add);
+      case Keyword keyword -> addText(keyword.text());
+      case String _, Long _, BigInteger _, UUID _, URI _ -> addText(data.toString());
+      case null, default -> {}
     }
   }
 
-  public void add(Database db, Fact fact) {
-    addEntity(fact.e());
-    add(db, fact.a(), fact.v());
-  }
-
-  private void add(Database db, @Nullable Keyword name, @Nullable Object value) {
-    if (ID.equals(name) && value instanceof Long id) {
-      addEntity(id);
-      return;
-    }
-    Attribute attribute = name == null ? null : db.schema().attribute(name);
-    if (attribute == null || attribute.isUnique() || attribute.isRef()) {
-      add(db, value);
+  /** Takes the message of an error, which may quote a value. */
+  public void addMessage(String message) {
+    for (String between : new String[] {"\"", "[\\s,;:\"()\\[\\]{}]+"}) {
+      for (String part : message.split(between, -1)) {
+        addText(part);
+      }
     }
   }
 
-  private void addValue(Object value) {
-    String text =
-        switch (value) {
-          case Keyword keyword -> keyword.text();
-          case BigDecimal number when number.scale() >= 0 && number.scale() < 64 ->
-              number.toPlainString();
-          default -> value.toString();
-        };
-    addText(Spellings.usual(text));
+  private void addText(String text) {
+    if (text.length() <= LONGEST_TEXT) {
+      addHash(Spellings.usual(text));
+    }
     if (text.length() > 6 && text.length() < 18 && text.chars().allMatch(Character::isDigit)) {
       addEntity(Long.parseLong(text));
     }
   }
 
   private void addEntity(long id) {
-    addText(Ids.isOrdinary(id) ? "\0" + Ids.family(id) : Long.toString(id));
+    addHash(Ids.isOrdinary(id) ? "\0" + Ids.family(id) : Long.toString(id));
   }
 
-  private void addText(String text) {
+  private void addHash(String text) {
     if (hashes.size() >= MOST) {
       addMore();
     } else if (!more) {
