@@ -8,6 +8,6 @@ Found by a model that tried the fix of [L42](L42-an-old-host-outranked-the-major
 
 **Limit.** The client asks once. A member that is down then tells it nothing.
 
-**Cost.** So does a sound client that was cut off through both a whole change and a restart of all those members. A Java connection then closes.
+**Cost.** See [C282](C282-an-old-disk-closed-a-connection.md).
 
 **Test.** `FormerGroupTest.theirPeerStartsAfreshWhateverTheFounderThenRunsOn`.

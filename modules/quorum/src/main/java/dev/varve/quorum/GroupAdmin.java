@@ -409,10 +409,21 @@ final class GroupAdmin {
             refs.compareAndSet(Protocol.GROUP_REF, last.version(), Protocol.GROUP.encode(joint)))) {
       Group reached = awaitSteady(joint.generation());
       if (reached.recoveries() == from.recoveries() || reached.members().equals(next)) {
+        noteTimeOfChange();
         return reached;
       }
     }
     throw new VarveException(ErrorCode.UNAVAILABLE, "another change of the log group came first");
+  }
+
+  private void noteTimeOfChange() {
+    try {
+      long version = host.await(refs.read(Protocol.CHANGED_REF)).version();
+      host.await(
+          refs.compareAndSet(Protocol.CHANGED_REF, version, Protocol.MICROS.encode(clockMicros())));
+    } catch (VarveException unsaved) {
+      // The change stands. At worst, a client that has missed it starts afresh.
+    }
   }
 
   /** Otherwise a newcomer's empty disk would pass for one that was lost. */

@@ -110,10 +110,7 @@ public final class LogNode implements AutoCloseable {
         TailProtocol.READ,
         caller -> (a, read) -> a.reader().read(read, caller.role()).thenCompose(access::release));
     serveNow(Growth.KNOWN, (a, _) -> Outsiders.namesKnownTo(view, a.store()));
-    host.network()
-        .serve(
-            TailProtocol.PAST,
-            (_, generation) -> CompletableFuture.completedFuture(view.past(generation)));
+    serveNow(TailProtocol.PAST, this::past);
     serveNow(Protocol.BEAT, Acceptor::beat);
     serveNow(Protocol.COPY_REF, Acceptor::copyRef);
     serveNow(Protocol.PROBE, (a, _) -> report(a));
@@ -123,6 +120,16 @@ public final class LogNode implements AutoCloseable {
     serveAction(Protocol.RELEASE, Acceptor::release);
     serveAction(Protocol.SUSPECT, Acceptor::suspect);
     serveAction(Protocol.WAIVE, (a, node) -> a.standing().waive(node));
+  }
+
+  /** No former group can have run before the change that left it behind. */
+  private TailProtocol.Past past(Acceptor current, TailProtocol.Belief belief) {
+    RefReader.Ref changed = current.store().refs().accepted(Protocol.CHANGED_REF);
+    return changed.version() > 0
+            && !current.store().damage().isFormer()
+            && host.wallMicros() - belief.agoMicros() <= Protocol.MICROS.decode(changed.bytes())
+        ? TailProtocol.Past.SERVED
+        : view.past(belief.generation());
   }
 
   /** A journal that was just reopened looks sound until its first write fails again. */

@@ -54,6 +54,10 @@ final class Protocol {
   /** The ref through which changes of the group are agreed. */
   static final String GROUP_REF = "varve/log-group";
 
+  /** The ref that says when the last change ended, by the members' clocks. */
+  static final String CHANGED_REF = "varve/log-group-changed";
+
+  static final Codec<Long> MICROS = Codec.of(Long.class);
   static final Codec<Group> GROUP = Codec.of(Group.class);
 
   private Protocol() {}
@@ -61,6 +65,7 @@ final class Protocol {
   /** Tells whether only an operator may change a ref. Any storage node may change the others. */
   static boolean isOperators(String ref) {
     return ref.equals(GROUP_REF)
+        || ref.equals(CHANGED_REF)
         || ref.equals(Outsiders.REF)
         || ref.equals(AccessList.REF)
         || ref.equals(AccessList.CRL_REF);

@@ -148,7 +148,11 @@ final class Standing {
       store.hide();
       long known = stamp.incarnationOf(host.name());
       if (isAlone() || (known > LEFT && known != lastVoter)) {
-        view.noteRanApart(store.group());
+        if (recovered) {
+          view.noteRanApart(store.group());
+        } else {
+          view.noteHidden();
+        }
       }
     }
     // No change is agreed without a lone member, so one that it is told of is one that it forgot.

@@ -384,13 +384,21 @@ class FormerGroupTest {
     assertThat(era.hasPassed()).isTrue();
   }
 
-  @Test
-  void aPeerThatMerelyMissedAChangeGoesOn() {
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "restart", "old disk"})
+  void aPeerThatMerelyMissedAChangeGoesOn(String then) {
     Rig rig = new Rig(1, 1, 2);
     rig.run(500);
+    rig.write(rig.writer("a"), 1, 1);
+    SimDisk.Image old = rig.world.disk("s1").copy();
     Era era = Era.first();
     TailClient peer = peerIn(era, rig);
     rig.await(rig.admin().changeGroup(rig.members("s1", "s2", "s3")));
+    rig.run(500);
+    if (!then.equals("nothing")) {
+      rig.startFrom("s1", then.equals("restart") ? rig.world.disk("s1").copy() : old);
+      rig.run(3000);
+    }
     rig.await(peer.peek("r"));
     rig.run(2000);
     assertThat(era.hasPassed()).isFalse();
@@ -435,7 +443,9 @@ class FormerGroupTest {
 
   @Test
   void aNodeThatStartsAsTheyMeetDoesNotTakeTheirAccessList() {
-    assertThat(AccessVersion.of(meetAfterAChangeOfAccess().host("s2")).held()).isZero();
+    Rig rig = meetAfterAChangeOfAccess();
+    assertThat(AccessVersion.of(rig.host("s2")).held()).isZero();
+    assertThat(rig.figure("s1", "access_version")).as("and their member drops it").isZero();
   }
 
   private static Rig meetAfterAChangeOfAccess() {

@@ -14,7 +14,7 @@ class GrowingClusterTest {
   @Test
   void noInvariantBreaksAndEveryFaultComesUp() {
     List<Outcome> outcomes =
-        LongStream.rangeClosed(1, 20).parallel().mapToObj(SOUND::runGrowing).toList();
+        LongStream.rangeClosed(1, 40).parallel().mapToObj(SOUND::runGrowing).toList();
     assertThat(outcomes).filteredOn(outcome -> outcome.broken() != null).isEmpty();
     assertThat(outcomes.stream().flatMap(outcome -> outcome.coverage().keySet().stream()))
         .contains(

@@ -10,6 +10,7 @@ import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.RefReader;
+import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.storage.tail.TailProtocol.Glanced;
 import java.security.cert.X509Certificate;
@@ -78,6 +79,7 @@ public final class AccessWatch implements RevokedTokens {
   private volatile boolean lacksSeal;
   private volatile long version;
   private volatile long recoveries;
+  private @Nullable Group source;
   private volatile long currentNs;
   private volatile long currentMicros;
   private final AtomicReference<AccessList> revocations = new AtomicReference<>(AccessList.EMPTY);
@@ -343,9 +345,12 @@ public final class AccessWatch implements RevokedTokens {
   private synchronized void hear(
       List<Glanced> answers, long known, long askedNs, long askedMicros) {
     long now = answers.stream().mapToLong(answer -> answer.group().recoveries()).max().orElse(0);
-    if (now > recoveries) {
+    Group group = answers.getFirst().group();
+    Group before = source;
+    source = group;
+    if (now > recoveries || (before != null && group.hasLeftBehind(before))) {
       // The ref may have gone back, and its versions will be given again.
-      recoveries = now;
+      recoveries = Math.max(recoveries, now);
       version = 0;
       confirmedVersion = 0;
     }

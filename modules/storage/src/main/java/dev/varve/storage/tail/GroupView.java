@@ -35,6 +35,7 @@ public final class GroupView {
   private volatile @Nullable Group believed;
 
   private volatile CompletableFuture<Unit> beliefChecked = Unit.done();
+  private volatile long believedNs;
   private volatile long ranApartIn = -1;
   private final AtomicLong firstServed = new AtomicLong(Long.MAX_VALUE);
 
@@ -117,6 +118,7 @@ public final class GroupView {
 
   /** Notes that this node has taken a group's word for some of the log or a ref. */
   void believe(Group source) {
+    believedNs = host.nowNs();
     believed = source;
   }
 
@@ -131,10 +133,11 @@ public final class GroupView {
     CompletableFuture<Unit> checked = new CompletableFuture<>();
     beliefChecked = checked;
     believed = null;
+    var belief = new TailProtocol.Belief(earlier.generation(), (host.nowNs() - believedNs) / 1000);
     AtomicInteger mayVouch = new AtomicInteger(earlier.everyone().size());
     for (Group.Member member : earlier.everyone()) {
       host.network()
-          .call(address(member), TailProtocol.PAST, earlier.generation(), INQUIRY_TIMEOUT)
+          .call(address(member), TailProtocol.PAST, belief, INQUIRY_TIMEOUT)
           .whenComplete((past, failure) -> {
             if (past == Past.RAN_APART
                 || (past == Past.UNKNOWN && mayVouch.decrementAndGet() == 0)) {
@@ -157,6 +160,11 @@ public final class GroupView {
   /** Notes that this process has held a group's log. */
   public void noteServed(Group served) {
     firstServed.accumulateAndGet(served.generation(), Math::min);
+  }
+
+  /** Notes that the log which it held may have been a former group's. */
+  public void noteHidden() {
+    firstServed.set(Long.MAX_VALUE);
   }
 
   public Past past(long generation) {

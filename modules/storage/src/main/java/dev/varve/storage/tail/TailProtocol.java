@@ -18,7 +18,10 @@ public final class TailProtocol {
   public static final Rpc<Unit, Group> GROUP = Rpc.open("log.group", Unit.class, Group.class);
 
   /** Asks a member what its process knows of an earlier generation. 0.5.0 lacks this call. */
-  public static final Rpc<Long, Past> PAST = Rpc.open("log.past", Long.class, Past.class);
+  public static final Rpc<Belief, Past> PAST = Rpc.open("log.past", Belief.class, Past.class);
+
+  /** The generation whose word a client last took, and how long ago that was. */
+  public record Belief(long generation, long agoMicros) {}
 
   /** What a process did in a generation. */
   public enum Past {
