@@ -108,8 +108,9 @@ class WriterClientRaceTest {
     Duration patient = Duration.ofDays(10_000);
     TxRequest request = TxRequest.of(List.of());
     heapIsFull = true;
-    assertThatThrownBy(() -> client.transact(request.withKey("a"), null, patient))
-        .isInstanceOf(OutOfMemoryError.class);
+    assertThat(client.transact(request.withKey("a"), null, patient).exceptionNow())
+        .extracting(failure -> VarveException.from(failure).code())
+        .isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
     heapIsFull = false;
     client.transact(request.withKey("b"), null, patient);
     assertThat(attempts).hasSize(1);
