@@ -97,6 +97,9 @@ final class Standing {
     this.view = view;
     this.store = store;
     this.lastVoter = store.incarnations().getOrDefault(host.name(), LEFT);
+    if (holdsAnything()) {
+      view.noteServed(store.group());
+    }
     if (seat == null) {
       reincarnate();
     } else {
@@ -145,7 +148,11 @@ final class Standing {
       store.hide();
       long known = stamp.incarnationOf(host.name());
       if (isAlone() || (known > LEFT && known != lastVoter)) {
-        view.noteRanApart(store.group());
+        if (recovered) {
+          view.noteRanApart(store.group());
+        } else {
+          view.noteHidden();
+        }
       }
     }
     // No change is agreed without a lone member, so one that it is told of is one that it forgot.
@@ -315,6 +322,7 @@ final class Standing {
     recovered = true;
     ruleMet = true;
     lastVoter = incarnation;
+    view.noteServed(store.group());
     store.healed();
     Group group = store.group();
     if (group.beginsRecovery() && !group.isChanging()) {
