@@ -7,5 +7,6 @@ That clause is gone. Two stricter ones replace it: the later call must have begu
 
 **A read's time.** It counted from before the client's own handshake, and starved clients waited up to 6.8 s for a core. Counting from the request's leaving would have excused a peer that is slow to shake hands.
 So the time still counts from the start, less the time for which the client's own event loop stood still while it connected.
+An independent reader found that the first version excused one stall twice, as part of both the handshake and the reply.
 
 Three new planted errors hold these in place. On a record of 115,012 calls under faults of disks, the checker caught all 85 planted errors, and reported nothing else.

@@ -15,7 +15,7 @@ from pathlib import Path
 
 CHECKS = Path(__file__).resolve().parent
 TIME_LIMIT = ("timeout", "--verbose", "--foreground", "--kill-after=30", "480")
-ISSUE = re.compile(r"^\| ([LWCS]\d+) \|.*\| `([\w.]*)` \|$", re.MULTILINE)
+ISSUE = re.compile(r"^\| ([LWCS]\d+) \|.*\| `([\w.`, ]*)` \|$", re.MULTILINE)
 MARK = re.compile(r'@ExpectedToFail\(\s*(?:value =\s*)?"([LWCS]\d+)')
 
 
@@ -33,7 +33,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("script", nargs="?", help="such as crl_refresh")
     name = parser.parse_args().script
-    issues = ISSUE.findall(Path("README.md").read_text())
+    rows = ISSUE.findall(Path("README.md").read_text())
+    issues = [(bug, test) for bug, tests in rows for test in tests.split("`, `")]
     if name is None:
         marked = marked_bugs()
         if unlisted := marked - set(issues):

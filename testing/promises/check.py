@@ -137,8 +137,8 @@ class Checker:
         return spans
 
     def away(self, peer: str) -> list[Span]:
-        """When a peer owes no answer: it is paused or down, or cannot log a read."""
-        return self.pauses[peer] + self.absences[peer] + self.logless[peer]
+        """When a peer owes no answer: it is paused or down."""
+        return self.pauses[peer] + self.absences[peer]
 
     def run(self, calls: Iterable[Call]) -> Findings:
         for call in calls:
@@ -259,14 +259,17 @@ class Checker:
 
     def _check_reads_go_on(self, call: Call) -> None:
         found = self.found
-        away = self.away(call.peer)
+        away = self.away(call.peer) + (self.logless[call.peer] if call.code == "unavailable" else [])
         if not self.is_held(call) or any(a <= call.done and call.sent <= b for a, b in away):
             return
         fault = found.fault_at(call.sent)
         if call.call == "checkpoint" and fault.get("no_indexer"):
             return
         waited = call.tags.get("stream_began", call.done) - call.sent - call.tags.get("stalled_connecting", 0)
-        failed = call.status != 200 or (not is_embedded(call.peer) and waited > 5 + call.tags.get("stalled", 0))
+        stalled = call.tags.get("stalled", 0)
+        if "stalled_connecting" in call.tags:
+            stalled = min(stalled, call.done - call.tags["wrote"])
+        failed = call.status != 200 or (not is_embedded(call.peer) and waited > 5 + stalled)
         if not fault and not any(each["began"] <= call.done and call.sent <= each["at"] for each in found.faults):
             found.counts["held reads between faults"] += 1
             if failed:
