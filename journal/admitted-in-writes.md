@@ -10,7 +10,7 @@
 | B7 | A slow commit's line had a negative time | `SlowAnswersTest` covers a request that is prepared as it arrives. By reading, each stage's time is now taken after the one before |
 | B7 | Exports lack `"policy": true` | No fault. That field warns of absent facts, and an export with a hidden fact is `forbidden` |
 | B2 | A resend lost its first reason | Fixed as [C186](bugs/C186-refusal-expires-early.md), but for the two cases below |
-| H10 | Writes are `unavailable` if every copy of a segment of refused keys is lost | No fix keeps promise 10 |
+| H10 | Writes are `unavailable` if every copy of a segment of refused keys is lost | Not attempted. It is past the assumed faults. A reader noted that giving the table up together with a fork would keep promise 10 |
 
 ## A lost segment of refused keys
 

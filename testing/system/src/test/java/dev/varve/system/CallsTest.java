@@ -43,6 +43,7 @@ class CallsTest {
             "log.glance",
             "log.group",
             "log.outsiders",
+            "log.past",
             "log.probe",
             "log.read",
             "notary.export",
