@@ -242,6 +242,9 @@ public final class Backup {
   }
 
   private Position publish(BackupTail tail) {
+    if (tail.contents().end().live() && held().filter(old -> !old.end().live()).isPresent()) {
+      UnlistedLog.markLive(tail.contents(), pieces.store);
+    }
     manifests.publish(tail.contents());
     published = tail;
     revocations.keepOnlyThatOf(tail.contents());

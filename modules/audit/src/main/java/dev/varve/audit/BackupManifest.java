@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * manifests/GENERATION        = "VBAK" version:u8 (this record, by {@link Codec#of}) sha256
  * latest-manifests/GENERATION = a copy of the newest, so that its loss shows and costs nothing
  * pieces/*.seg                = segments, as storage has them: see {@link BackupPieces}
+ * pieces/IDENTITY.live        = see {@link UnlistedLog#markLive}
  * pieces/*.access             = see {@link AccessCopies}
  * </pre>
  *

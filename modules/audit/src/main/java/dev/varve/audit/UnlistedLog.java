@@ -3,6 +3,7 @@ package dev.varve.audit;
 import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.refusal.RefusalJobs;
 import dev.varve.model.DatabaseInfo;
+import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.storage.SegmentId;
@@ -49,6 +50,15 @@ record UnlistedLog(LogChain chain, List<KeyTable> refusals, @Nullable String gap
         return;
       }
     }
+  }
+
+  /** No transaction shows that an import has ended, so an empty file among the pieces does. */
+  static void markLive(BackupContents contents, ObjectStore store) {
+    store.putIfAbsent(liveMark(contents), new byte[0]);
+  }
+
+  private static String liveMark(BackupContents contents) {
+    return BackupPieces.FOLDER + "/" + contents.catalog().root().database().id() + ".live";
   }
 
   private static long lastSeenT(
@@ -98,6 +108,9 @@ record UnlistedLog(LogChain chain, List<KeyTable> refusals, @Nullable String gap
               .toList());
       chain.followSegments();
       damage = now.stream().flatMap(id -> Stream.ofNullable(chain.damage().get(id))).toList();
+    }
+    if (!listed.end().live() && store.get(liveMark(listed)) != null) {
+      chain.settle(Position.start(true));
     }
     String gap = null;
     if (seenT > chain.end().t()) {

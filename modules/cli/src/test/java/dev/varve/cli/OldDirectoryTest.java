@@ -2,18 +2,33 @@ package dev.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.cli.directory.AccessFiles;
 import dev.varve.cli.directory.ClusterDir;
+import dev.varve.cli.directory.KeptCredentials;
 import dev.varve.runtime.Address;
+import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Role;
 import dev.varve.server.auth.AcceptedTokens;
+import dev.varve.server.auth.Access;
+import dev.varve.server.auth.Token;
+import dev.varve.server.auth.TokenFile;
+import dev.varve.storage.access.AccessList;
+import dev.varve.storage.access.Seal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands that are run in a copy of the operator's directory from before a change. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -64,6 +79,45 @@ class OldDirectoryTest {
     Files.delete(dir.revokedTokens().path());
     Thread.sleep(AcceptedTokens.RELOAD);
     assertThat(DisasterDrillTest.get(peer, "/v1/token", secret).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void anUnsignedTokenIsKeptWhereNodesAcceptedIt() throws Exception {
+    ClusterDir old = copyWithEarlierAuthority();
+    String line = Token.of("app", Access.READ, Token.newSecret()).line();
+    new AccessFiles(old).extend(_ -> new AccessList(List.of(line), List.of(), List.of()));
+    new TokenFile(old.root().resolve("unsigned-tokens")).write(List.of(line));
+
+    ClusterDir next = new ClusterDir(home.resolve("next"));
+    next.initialise(old.nodes(), false, new KeptCredentials(old));
+    assertThat(next.tokens().read()).contains(line);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S83: a copy does not learn that the authority was reissued",
+      withExceptions = AssertionError.class)
+  void itIssuesNoPeerThatAcceptsUnsignedTokens() throws Exception {
+    ClusterDir old = copyWithEarlierAuthority();
+    copy.ok("token sync");
+    boolean issued = copy.run("credentials", "extra").status() == 0;
+    assertThat(issued && !Seal.isRequiredBy(Credentials.load(old.credentials("extra")).authority()))
+        .isFalse();
+  }
+
+  /** Gives the copy the same authority, with a certificate that asks for no signed tokens. */
+  private ClusterDir copyWithEarlierAuthority() throws Exception {
+    ClusterDir old = new ClusterDir(home.resolve("copy/db"));
+    Credentials now = Credentials.load(old.credentials("authority"));
+    X509Certificate earlier =
+        new JcaX509CertificateConverter()
+            .getCertificate(
+                new JcaX509v3CertificateBuilder(now.certificate())
+                    .removeExtension(Extension.subjectAlternativeName)
+                    .build(new JcaContentSignerBuilder("SHA256withECDSA").build(now.key())));
+    Files.writeString(
+        old.credentials("authority"), new Credentials(earlier, earlier, now.key()).toPem());
+    return old;
   }
 
   @Test

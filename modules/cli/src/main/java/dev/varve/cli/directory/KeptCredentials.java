@@ -9,6 +9,7 @@ import dev.varve.runtime.Role;
 import dev.varve.runtime.SmallFiles;
 import dev.varve.server.auth.Token;
 import dev.varve.storage.access.AccessList;
+import dev.varve.storage.access.Seal;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -65,7 +66,10 @@ public record KeptCredentials(ClusterDir from) {
     authority.resigned().save(dir.credentials("authority"));
     AccessFiles access = new AccessFiles(dir);
     AccessList all = new AccessFiles(from).read();
-    List<String> unsealed = from.unsealedTokens().read();
+    // Until an older cluster's credentials are reissued, a sound line may be unsigned.
+    boolean checked =
+        Seal.isRequiredBy(Credentials.load(from.credentials("authority")).authority());
+    List<String> unsealed = checked ? from.unsealedTokens().read() : List.of();
     unsealed.stream()
         .filter(all.tokens()::contains)
         .forEach(line ->
