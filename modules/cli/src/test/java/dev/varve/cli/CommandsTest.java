@@ -155,6 +155,22 @@ class CommandsTest {
 
   @Test
   @Order(3)
+  void transactSavesNothingIfALaterFileDoesNotParse() throws Exception {
+    String saved = "[:find ?e :where [?e :db/doc \"parsed first\"]]";
+    Files.writeString(home.resolve("sound.edn"), "[{:db/doc \"parsed first\"}]");
+    for (String torn : List.of("torn.edn", "torn.json")) {
+      Files.writeString(home.resolve(torn), "[]\n[{");
+      Result refused = varve.run("transact", "sound.edn", torn);
+      assertThat(refused.status()).isOne();
+      assertThat(refused.err()).contains(torn);
+    }
+    assertThat(varve.ok("query", saved, "--sync").at("result")).isEqualTo(List.of());
+    varve.ok("transact", "sound.edn");
+    assertThat((List<?>) varve.ok("query", saved, "--sync").at("result")).hasSize(1);
+  }
+
+  @Test
+  @Order(3)
   void loadsTheSeattleSample() throws Exception {
     Path sample = Path.of("../../../shared/data/seattle").toAbsolutePath();
     Assumptions.assumeTrue(
@@ -502,6 +518,27 @@ class CommandsTest {
   }
 
   @Test
+  @Order(5)
+  void tokensOutlastTheirLeaseWithNoTransactor() throws Exception {
+    Duration lease = Duration.ofSeconds(10);
+    varve.ok("credentials", "leased", "--host", "127.0.0.1");
+    String token = varve.ok("token add", "reader", "--role", "read").out().strip();
+    int port = new Ports(0, dir.nodes()).take().port();
+    Process peer = startHttps("leased", dir, port, "--token-lease=" + lease.toSeconds());
+    try {
+      for (Cluster.Node node : dir.nodes(Role.TRANSACTOR)) {
+        varve.ok("down", node.name());
+      }
+      Thread.sleep(lease.plusSeconds(2));
+      assertThat(https(port, "/v1/log?to=1", token)).isEqualTo(200);
+      assertThat(https(port, "/v1/log?to=1", "none")).isEqualTo(401);
+    } finally {
+      peer.destroyForcibly().waitFor();
+      varve.ok("up");
+    }
+  }
+
+  @Test
   @Order(6)
   void replacesALostStorageNode() throws Exception {
     assertThat(varve.ok("can-lose", "storage-2", "--wait").out()).startsWith("Yes");
@@ -525,8 +562,13 @@ class CommandsTest {
     String current = Files.readString(dir.clusterFile());
     Files.writeString(dir.clusterFile(), older);
     Result stale = varve.run("member add", "--name", "newcomer");
+    Result staleReplace = varve.run("member replace", "storage-1", "--name", "newcomer");
     Files.writeString(dir.clusterFile(), current);
-    assertThat(stale.err()).contains("does not list storage-4");
+    for (Result refused : List.of(stale, staleReplace)) {
+      assertThat(refused.status()).isOne();
+      assertThat(refused.err()).contains("does not list storage-4");
+    }
+    assertThat(varve.ok("member list").out()).contains("storage-1").doesNotContain("newcomer");
     try (Host admin = dir.admin()) {
       Refs refs = new QuorumClient(admin, dir.cluster(), LogConfig.defaults()).refs();
       assertThat(AccessList.of(admin.await(refs.read(AccessList.REF))).revokedCertificates())
@@ -582,13 +624,13 @@ class CommandsTest {
     assertThat(varve.ok("pull", CLAIM, "--sync").at("result", "claim/reserve")).isEqualTo("1.10");
   }
 
-  private static Process startHttps(String name, ClusterDir files, int port) throws IOException {
+  private static Process startHttps(String name, ClusterDir files, int port, String... options)
+      throws IOException {
     String cluster = files.clusterFile().toString();
-    Process peer =
-        varve
-            .builder("peer", "--name", name, "--cluster", cluster, "--http", "0.0.0.0:" + port)
-            .redirectErrorStream(true)
-            .start();
+    ProcessBuilder builder =
+        varve.builder("peer", "--name", name, "--cluster", cluster, "--http", "0.0.0.0:" + port);
+    builder.command().addAll(List.of(options));
+    Process peer = builder.redirectErrorStream(true).start();
     assertThat(
             peer.inputReader().lines().anyMatch(line -> line.contains(name + " is up at https://")))
         .isTrue();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.cli.backup.RestoreCommand;
+import dev.varve.cli.client.Client;
 import dev.varve.cli.data.Evidence;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.Ports;
@@ -13,13 +14,18 @@ import dev.varve.peer.PeerConfig;
 import dev.varve.peer.Varve;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
+import dev.varve.server.Server;
 import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -124,6 +130,67 @@ class StoresTest {
     } finally {
       varve.run("down");
     }
+  }
+
+  @Test
+  void nothingIsServedAndUpRefusesUntilARestoreHasFinished(@TempDir Path home) throws Exception {
+    Shell varve = new Shell(home);
+    ClusterDir dir = new ClusterDir(home.resolve("db"));
+    String here = "=127.0.0.1";
+    String from = "--from=" + FIXTURE.resolve("backup");
+    varve.ok(
+        "init",
+        "--port=0",
+        "--storage" + here,
+        "--transactors" + here,
+        "--indexers" + here,
+        "--peers" + here);
+    List<Process> nodes = new ArrayList<>();
+    try {
+      Process restore = varve.builder("restore", from).start();
+      while (restore.isAlive() && dir.pidFile("storage-1").pid() == null) {
+        Thread.sleep(10);
+      }
+      restore.destroyForcibly().waitFor();
+
+      Shell.Result refused = varve.run("up");
+      assertThat(refused.status()).isOne();
+      assertThat(refused.err()).contains("has not finished", "varve restore");
+      for (String role : List.of("transactor", "indexer", "peer")) {
+        Process node =
+            varve
+                .builder(role, "--name", role + "-1")
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        nodes.add(node);
+        while (!new Client(dir).health(dir.node(role + "-1")).answered()) {
+          assertThat(node.isAlive()).as(role).isTrue();
+          Thread.sleep(50);
+        }
+      }
+      assertThat(dir.pidFile("storage-1").pid()).isNotNull();
+      assertThat(statusOfARead(dir, "timeoutMs=2000")).isEqualTo(503);
+
+      Matcher restored =
+          Pattern.compile("new database (\\S+)").matcher(varve.ok("restore", from).out());
+      assertThat(restored.find()).isTrue();
+      varve.ok("start", "storage-1");
+      assertThat(statusOfARead(dir, "timeoutMs=60000&db=" + restored.group(1))).isEqualTo(200);
+    } finally {
+      for (Process node : nodes) {
+        node.destroyForcibly().waitFor();
+      }
+      varve.run("down");
+    }
+  }
+
+  private static int statusOfARead(ClusterDir dir, String options) throws IOException {
+    String url = Server.url(dir.node("peer-1").http()) + "/v1/log?" + options;
+    HttpURLConnection call = (HttpURLConnection) URI.create(url).toURL().openConnection();
+    call.setRequestProperty(
+        "Authorization", "Bearer " + Files.readString(dir.adminToken()).strip());
+    return call.getResponseCode();
   }
 
   @Test

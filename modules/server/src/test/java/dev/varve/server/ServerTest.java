@@ -143,6 +143,36 @@ class ServerTest {
     }
   }
 
+  /** The grace, which is a second by default, is longer here to allow for busy cores. */
+  @Test
+  void stoppingAnswersOneMoreRequestOnAnOldConnectionThatWasJustUsed() throws Exception {
+    assertThat(ServerConfig.defaults().grace()).isEqualTo(Duration.ofSeconds(1));
+    Duration grace = Duration.ofSeconds(4);
+    Duration minute = Duration.ofMinutes(1);
+    ServerConfig config = new ServerConfig(1000, 3500, 5000, 8000, 2, 1, grace, minute);
+    try (TestServer http = new TestServer(dir, doing(Map::of), config);
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), http.server.port())) {
+      String pull = PULL.formatted(60_000);
+      byte[] request = http.request("pull", pull).getBytes(StandardCharsets.UTF_8);
+      // A server's first call is slow, so another connection makes it while this one grows old.
+      http.ok("pull", pull);
+      Thread.sleep(grace);
+      socket.getOutputStream().write(request);
+      assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+      Thread closing = Thread.startVirtualThread(() -> http.server.close(minute));
+      while (isOpen(socket.getPort())) {
+        Thread.sleep(10);
+      }
+      assertThat(closing.join(Duration.ofMillis(300))).isFalse();
+
+      socket.getOutputStream().write(request);
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+          .containsOnlyOnce("HTTP/1.1")
+          .containsSubsequence("HTTP/1.1 200", "connection: close");
+      closing.join();
+    }
+  }
+
   private static boolean isOpen(int port) {
     try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
       return true;
