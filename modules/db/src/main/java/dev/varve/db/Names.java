@@ -6,6 +6,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
+import dev.varve.model.Unordered;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import java.util.ArrayList;
@@ -88,6 +89,9 @@ public final class Names {
 
   /** As {@link Db#resolve}. */
   public long resolve(Object entity) {
+    if (entity instanceof Unordered set) {
+      throw set.refusal();
+    }
     if (entity instanceof List<?> ref
         && ref.size() == 2
         && ref.get(0) != null
@@ -151,6 +155,9 @@ public final class Names {
   }
 
   private @Nullable Object tuple(Attribute attribute, Object given) {
+    if (given instanceof Unordered set) {
+      throw set.refusal();
+    }
     List<?> slots = (List<?>) Coercion.to(ValueType.TUPLE, given);
     List<ValueType> types = attribute.tupleTypes();
     if (types.size() != 1 && types.size() != slots.size()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.db.Db;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -13,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a function asks wrongly, or does not find, never turns into a quiet result. */
 public class FunctionReadsTest {
@@ -33,6 +35,20 @@ public class FunctionReadsTest {
       return form instanceof List<?> items
           ? items.stream().map(item -> filled(item, it)).toList()
           : form.equals("it") ? it : form;
+    }
+  }
+
+  /** Writes on what the schema gives for an ident. */
+  public static final class OnIdent implements TxFunction {
+    @Override
+    public String name() {
+      return "on-ident";
+    }
+
+    @Override
+    public List<?> apply(Db before, List<?> arguments) {
+      long e = before.schema().entity((Keyword) arguments.getFirst());
+      return List.of(List.of("db/add", e, "note/body", "x"));
     }
   }
 
@@ -84,6 +100,31 @@ public class FunctionReadsTest {
         .startsWith("invalid")
         .contains("found nothing");
     assertThat(ledger.tx(call.formatted("C-1"))).anyMatch(fact -> fact.startsWith("+1.0 "));
+  }
+
+  @Test
+  @ExpectedToFail("W250: the -1 of schema().entity is taken as a tempid")
+  void norIsWhatTheSchemaDidNotFind() {
+    assertThat(ledger.refusal("[on-ident :no/such]")).contains("found nothing");
+  }
+
+  @Test
+  void whatTheSchemaFoundIsWrittenOn() {
+    ledger.tx("{:db/ident :cover/flood}");
+    assertThat(ledger.tx("[on-ident :cover/flood]")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "search :claim/key #{7 :open}",
+        "on-found [:claim/key #{7 :open}]",
+        "on-found #{\"claim/number\" \"a-long-claim-number\"}"
+      })
+  void aSetIsNoTupleOrLookupRef(String call) {
+    assertThat(ledger.refusal("[" + call + "]"))
+        .startsWith("invalid")
+        .contains("a set has no order");
   }
 
   @Test

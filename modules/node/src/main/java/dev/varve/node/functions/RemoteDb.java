@@ -9,6 +9,7 @@ import dev.varve.model.Frame;
 import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
+import dev.varve.model.Unordered;
 import dev.varve.model.VarveException;
 import dev.varve.node.functions.Wire.DbMethod;
 import dev.varve.runtime.Unit;
@@ -117,7 +118,7 @@ final class RemoteDb implements Db {
       // A request's arguments may hold it, and no type takes it.
       return Coercion.to(attribute.type(), null);
     }
-    return ((Wire.Value) ask(new Wire.Coerce(attribute, EncodedRequest.canonical(given)))).value();
+    return ((Wire.Value) ask(new Wire.Coerce(attribute, sendable(given)))).value();
   }
 
   @Override
@@ -158,7 +159,7 @@ final class RemoteDb implements Db {
 
   @Override
   public long estimate(Scan scan) {
-    return (Long) valueIn(ask(new Wire.Estimate(scan)));
+    return (Long) valueIn(ask(new Wire.Estimate(withoutSets(scan))));
   }
 
   @Override
@@ -205,8 +206,20 @@ final class RemoteDb implements Db {
   }
 
   private Wire.Body ask(DbMethod method, Object... arguments) {
-    return ask(
-        new Wire.OfDb(method, Arrays.stream(arguments).map(EncodedRequest::canonical).toList()));
+    return ask(new Wire.OfDb(method, Arrays.stream(arguments).map(RemoteDb::sendable).toList()));
+  }
+
+  /** On the wire a set would become a list. */
+  private static Object sendable(Object given) {
+    Object value = EncodedRequest.canonical(given);
+    Unordered.requireNoneIn(value);
+    return value;
+  }
+
+  private static Scan withoutSets(Scan scan) {
+    Unordered.requireNoneIn(scan.from() == null ? null : scan.from().value());
+    Unordered.requireNoneIn(scan.to() == null ? null : scan.to().value());
+    return scan;
   }
 
   private Wire.Body ask(Wire.Question question) {
@@ -222,7 +235,7 @@ final class RemoteDb implements Db {
     private boolean more = true;
 
     Pages(Scan scan, @Nullable Long afterT) {
-      this.scan = scan;
+      this.scan = withoutSets(scan);
       this.afterT = afterT;
     }
 

@@ -26,6 +26,7 @@ import java.io.UncheckedIOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,6 +76,17 @@ public class WorkersTest {
                 new TreeSet<>(before.schema().names(before.resolve(":x/valid"))).toString();
             case "ever" -> before.asOf(0).attributeEver("x/number").ident().toString();
             case "set" -> String.valueOf(arguments.getLast() instanceof Unordered);
+            case "coerce" ->
+                "" + before.coerce(before.attribute("db/tupleTypes"), arguments.getLast());
+            case "resolve" -> "" + before.resolve(arguments.getLast());
+            case "lookup" ->
+                "" + before.lookup(before.attribute("db/tupleTypes").id(), arguments.getLast());
+            case "scan" ->
+                ""
+                    + before
+                        .scan(
+                            Scan.value(before.attribute("db/tupleTypes").id(), arguments.getLast()))
+                        .hasNext();
             case "copy" ->
                 (String)
                     before
@@ -278,6 +290,7 @@ public class WorkersTest {
   void aFunctionsSchemaInheritsOnlyWhatReadsNoNamesItself() {
     assertThat(RemoteSchema.class.getMethods())
         .filteredOn(method -> method.getDeclaringClass() == Schema.class)
+        .filteredOn(method -> !Modifier.isStatic(method.getModifiers()))
         .extracting(Method::getName)
         .containsOnly("attribute", "attributeOf", "sharing", "heapBytes");
   }
@@ -286,6 +299,17 @@ public class WorkersTest {
   void aSetIsStillOneInAFunction() {
     transact(apart, List.of(List.of("test/probe", "set", Set.of(1, 2))));
     assertThat(apart.db().query("[:find ?d . :where [:x/out :db/doc ?d]]")).isEqualTo("true");
+  }
+
+  @Test
+  void aFunctionsReadTakesNoSetForAList() {
+    for (String read : List.of("coerce", "resolve", "lookup", "scan")) {
+      assertThatThrownBy(() ->
+              transact(
+                  apart, List.of(List.of("test/probe", read, Set.of("db/ident", "x/longer-name")))))
+          .as(read)
+          .hasMessageContaining("a set has no order");
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
 import dev.varve.model.Scan;
+import dev.varve.model.Unordered;
 import dev.varve.model.ValueType;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -47,6 +48,7 @@ record SoughtValues(Db db, Db watched) {
 
   /** Unlike a value to store, a tuple may have fewer or more slots, to bound a range. */
   private Object value(int a, Object given) {
+    Unordered.requireNoneIn(given);
     Attribute attribute = db.schema().attribute(a);
     if (attribute == null) {
       return given;
