@@ -8,6 +8,7 @@ import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.KeyedRow;
 import dev.varve.model.Keyword;
+import dev.varve.model.Unordered;
 import dev.varve.model.ValueCodec;
 import dev.varve.model.ValueSet;
 import dev.varve.model.ValueType;
@@ -102,6 +103,8 @@ public final class DataCodec {
       writeAll(out.writeByte(isAnswer ? KEYED_ROW : MAP), map.keySet(), depth);
       writeAll(out, map.values(), depth);
     } else if (value instanceof Set<?> set && (!isAnswer || set instanceof ValueSet)) {
+      writeAll(out.writeByte(SET), set, depth);
+    } else if (value instanceof Unordered set) {
       writeAll(out.writeByte(SET), set, depth);
     } else if (value instanceof List<?> list && !(list instanceof EdnList)) {
       // Parentheses mark a call, and a plain list in their place would be taken for a constant.

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
+import dev.varve.model.Unordered;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import dev.varve.query.ast.Steering;
+import dev.varve.query.value.Inputs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -209,6 +213,14 @@ class MeantAnswersTest {
         assertThat(e.code().label()).as("%s: %s", where, e.getMessage()).isEqualTo(answer);
       }
     }
+  }
+
+  /** W251: this is how typed JSON gives a set. */
+  @Test
+  void aTaggedSetIsReadAsASet() {
+    assertThat(Inputs.of(new Unordered(List.of(51L, 7L))))
+        .isInstanceOf(Set.class)
+        .isEqualTo(Set.of(7L, 51L));
   }
 
   /** C248: the branch that an input switches off is not held against that input. */

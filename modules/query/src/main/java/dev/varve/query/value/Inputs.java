@@ -8,6 +8,7 @@ import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
+import dev.varve.model.Unordered;
 import dev.varve.model.ValueCodec;
 import dev.varve.model.ValueSet;
 import dev.varve.model.ValueType;
@@ -138,7 +139,9 @@ public final class Inputs {
       case Object[] items -> normal(Arrays.asList(items), depth);
       case Collection<?> items -> {
         Collection<@Nullable Object> copy =
-            items instanceof Set ? new TreeSet<>(Ordering::compare) : new ArrayList<>();
+            items instanceof Set || items instanceof Unordered
+                ? new TreeSet<>(Ordering::compare)
+                : new ArrayList<>();
         items.forEach(item -> copy.add(normal(item, depth + 1)));
         yield copy instanceof Set<@Nullable Object> set
             ? Collections.<@Nullable Object>unmodifiableSet(set)
