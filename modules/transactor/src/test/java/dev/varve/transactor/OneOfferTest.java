@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request comes once, with all its rights, and its answer can be believed. */
 class OneOfferTest {
@@ -165,6 +166,35 @@ class OneOfferTest {
                     .send("" + i, after("" + (i + 1) % 3)))
             .toList();
     assertThat(ring).map(rig::outcome).containsOnly("lookup");
+  }
+
+  @Test
+  void soAreTheyAfterOneWasGivenUp() {
+    assertThat(ringAfterOutage(2, 1)).containsOnly("lookup");
+  }
+
+  @Test
+  void soAreTheyAfterAllWereGivenUp() {
+    assertThat(ringAfterOutage(5, 5)).containsOnly("lookup");
+  }
+
+  @Test
+  @ExpectedToFail("C286: a peer does not see a long ring of keys that it gave up")
+  void soIsALongRing() {
+    assertThat(ringAfterOutage(70, 70)).containsOnly("lookup");
+  }
+
+  private List<String> ringAfterOutage(int links, int givenUp) {
+    for (int i = 0; i < givenUp; i++) {
+      assertThat(
+              rig.outcome(
+                  client.send(Sender.SELF, "" + i, after("" + (i + 1) % links), Duration.ZERO)))
+          .isEqualTo("unavailable");
+    }
+    return IntStream.range(0, links)
+        .map(i -> links - 1 - i)
+        .mapToObj(i -> send(Rig.sender(null, 0L), "" + i, after("" + (i + 1) % links)))
+        .toList();
   }
 
   @Test

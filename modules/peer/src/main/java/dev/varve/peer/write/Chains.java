@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Such a write says so in its offer, and the writer hands it back rather than refuse it while an
  * earlier one may still be saved. It leaves only behind those, so a chain keeps its order and stays
  * in flight together, however often its first is sent again.
+ *
+ * <p>A large write takes a second connection. So that none overtakes another, its followers take
+ * that too, and none leaves by it while one before it is on its way by the first.
  */
 final class Chains {
   private enum State {
@@ -33,6 +36,8 @@ final class Chains {
   final class Link {
     private final String key;
     private final long call;
+    private final List<String> namedKeys;
+    private final boolean isLarge;
     private final Runnable send;
     private final List<Link> before = new ArrayList<>(0);
     private final List<Link> followers = new ArrayList<>(0);
@@ -42,25 +47,47 @@ final class Chains {
     private @Nullable Route route;
 
     private long lastOffer;
+    private boolean isApart;
     private boolean wasHandedBack;
     private boolean followsRefusal;
 
-    private Link(String key, long call, Runnable send) {
+    private Link(String key, long call, List<String> namedKeys, boolean isLarge, Runnable send) {
       this.key = key;
       this.call = call;
+      this.namedKeys = namedKeys;
+      this.isLarge = isLarge;
       this.send = send;
     }
 
     /** If it may not, it is sent again once one before it leaves or ends. */
     boolean mayLeave(Route to) {
       synchronized (Chains.this) {
+        boolean goesApart = goesApart();
         for (Link earlier : before) {
           if (earlier.state == State.UNANSWERED
-              && (!to.equals(earlier.route) || (wasHandedBack && earlier.lastOffer < lastOffer))) {
+              && (!to.equals(earlier.route)
+                  || earlier.isApart != goesApart
+                  || (wasHandedBack && earlier.lastOffer < lastOffer))) {
             return false;
           }
         }
         return true;
+      }
+    }
+
+    private boolean goesApart() {
+      for (Link earlier : before) {
+        if (earlier.state == State.UNANSWERED && earlier.isApart) {
+          return true;
+        }
+      }
+      return isLarge;
+    }
+
+    /** Tells whether its last offer takes the second connection. */
+    boolean isApart() {
+      synchronized (Chains.this) {
+        return isApart;
       }
     }
 
@@ -91,6 +118,7 @@ final class Chains {
         number = ++offers;
         lastOffer = number;
         route = to;
+        isApart = goesApart();
         wasHandedBack = false;
       }
       CompletableFuture<TxProtocol.Answer> reply = offer.apply(pending);
@@ -124,7 +152,7 @@ final class Chains {
         }
         List<Link> sameKey = unanswered.get(key);
         if (sameKey != null && sameKey.remove(this)) {
-          givenUp.note(key, state == State.GIVEN_UP);
+          givenUp.note(key, state == State.GIVEN_UP, namedKeys);
           if (sameKey.isEmpty()) {
             unanswered.remove(key);
           }
@@ -143,8 +171,8 @@ final class Chains {
   private long offers;
 
   /** Returns a link of no chain, for a request that cannot save its key or have it refused. */
-  Link inquiry(String key) {
-    return new Link(key, 0, () -> {});
+  Link inquiry(String key, boolean isLarge) {
+    return new Link(key, 0, List.of(), isLarge, () -> {});
   }
 
   /**
@@ -152,14 +180,15 @@ final class Chains {
    *
    * @param send has it offered again, in its turn
    */
-  synchronized Link add(String key, long call, List<String> namedKeys, Runnable send) {
-    Link link = new Link(key, call, send);
+  synchronized Link add(
+      String key, long call, List<String> namedKeys, boolean isLarge, Runnable send) {
+    Link link = new Link(key, call, namedKeys, isLarge, send);
     for (String named : new LinkedHashSet<>(namedKeys)) {
       List<Link> inFlight = unanswered.get(named);
       if (inFlight != null) {
         link.before.addAll(inFlight);
-      } else if (givenUp.contains(named)) {
-        Link ended = new Link(named, 0, () -> {});
+      } else if (givenUp.contains(named) && !givenUp.waitsFor(named, key)) {
+        Link ended = new Link(named, 0, List.of(), false, () -> {});
         ended.state = State.GIVEN_UP;
         link.before.add(ended);
       }

@@ -159,13 +159,15 @@ public final class WriterClient implements AutoCloseable {
       this.isKeyless = request.key() == null;
       this.submit = new TxProtocol.Submit(request.withKey(key), sender.client());
       this.exchange = new Exchange<>(host, search, WriterClient.this::send, key, timeout, this);
+      boolean isLarge = submit.encoded().body().length > LARGE_BYTES;
       this.link =
           Long.valueOf(TxProtocol.Relayed.INQUIRY).equals(sender.attempt())
-              ? chains.inquiry(key)
+              ? chains.inquiry(key, isLarge)
               : chains.add(
                   key,
                   exchange.startNs,
                   NamedKeys.in(request),
+                  isLarge,
                   () -> WriterClient.this.send(exchange));
     }
 
@@ -204,7 +206,7 @@ public final class WriterClient implements AutoCloseable {
     /** Hails must get past a large request, or the writer would seem to be out of reach. */
     private CompletableFuture<TxProtocol.Answer> offer(
         Address writer, TxProtocol.Sent sent, Duration limit) {
-      return submit.encoded().body().length > LARGE_BYTES
+      return link.isApart()
           ? host.network().callApart(writer, TxProtocol.SEND, sent, limit)
           : host.network().call(writer, TxProtocol.SEND, sent, limit);
     }
