@@ -15,7 +15,7 @@
 ## A lost segment of refused keys
 
 That segment was the only record of which keys were refused, and up to which attempt. A late copy of a refused request and a new request then look the same, so a writer that saves one saves the other.
-It must refuse both until a copy is back, as it does. A command that gives the table up would only let an operator accept that a refused payment may commit.
+It must refuse both until a copy is back, as it does. A command that gives the table up would only let an operator accept that a refused payment may commit, unless it also forked the database.
 
 ## What is left of a resend's first answer
 

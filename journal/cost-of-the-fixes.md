@@ -25,6 +25,22 @@ An earlier comparison, of 2b998b7a, had the fixes of W166 and W210 and the singl
 There the worklist's median rose from 2.02 to 2.14 ms, within the baseline's range of 1.97 to 2.19. A claim's was 0.43 and 0.44 ms, and a commit's 2.54 on both.
 The baseline's commits thus differ between the two machines by about as much as the cost above.
 
+## From 4aad3429 to bd4281c8
+
+The same method, with 4aad3429 as the baseline, showed no further cost. These commits have the new hedging and shedding, the scrub of refs and the checks on each vote.
+
+| | 4aad3429 | bd4281c8 |
+| --- | --- | --- |
+| Whole claim, median, ms | 0.45 to 0.48 | 0.42 to 0.46 |
+| Whole claim, p99 | 3.76 to 4.42 | 3.30 to 3.81 |
+| Worklist, median | 2.26 to 2.38 | 2.11 to 2.30 |
+| Totals, median | 1.53 to 1.58 | 1.36 to 1.54 |
+| Commit, median | 2.62 to 2.82 | 2.35 to 2.67 |
+| Commit, p99 | 8.45 to 9.66 | 7.42 to 9.54 |
+
+That load makes no HTTP call, so it misses the dearest fix. Since S72, each read over HTTP waits for a sync.
+In one run each on very busy cores, a lone caller's median rose from 0.27 to 1.6 ms. With 32 callers, reads fell from 2,140 to 1,720 a second, and took 400 µs of the peer's time where they took 210.
+
 ## Not measured
 
 No fix was timed by itself. Nor were the main job with 75 peers, the greatest rate of commits, imports, HTTP calls or peers on Java 21.

@@ -73,7 +73,7 @@ public final class Found {
           });
       case Collection<?> items -> items.forEach(this::add);
       case Keyword keyword -> addText(keyword.text());
-      case String _, Long _, BigInteger _, UUID _, URI _ -> addText(data.toString());
+      case String _, Long _, BigInteger _, UUID _, URI _ -> addText(String.valueOf(data));
       case null, default -> {}
     }
   }
