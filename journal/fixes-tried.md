@@ -30,25 +30,50 @@ The readers judged every changed fault test as strict as before, or stricter, wi
 A reader agreed that no rule can tell a former group when every disk in reach is old, and that a writer can always confirm a guess at a unique value.
 It agreed that withholding needs the newest rights to decide, but called that a choice for claims that move.
 
+## The fixes after 4aad3429
+
+Each group had 20 to 30 minutes, at load averages of 100 to 330.
+
+| Group | Caused by a fix | Missed by a fix | Only read, or not tried |
+| --- | --- | --- | --- |
+| Storage | C282 | L53, W244, C280, C281 | L50, L51, W237, C234, C238, C251, C252, C259, C260, C265, C270 to C272 |
+| Backups and access | C283, C284 | W247, W248, S81, S83 | L46, L47, W245, C263, C266, and a bad disk under the log of reads |
+| Writes | C285, C286 | W249 to W251 | W236, W240, C177, C264, C274 |
+| Queries and rights | W252, W253 | C287 | W243, W246, C262, C268, C277 |
+| Reads | C288, C289 | | S80, C220, C275, C276 |
+
+The mends of those finds have had no such try.
+
+The readers found these tests looser than they should be:
+
+- `AnyRouteTest` lost its exact counts, and accepts an answer to a query that its model calls a mistake. Plans and queries share one random stream, and the model changed with the product.
+- The two tests that replace one of `PeerOverloadTest` allow twice the calls to relays, bound no calls to storage, and leave two seconds unchecked.
+- `PreparationLimiterTest` still lets a cold writer queue for 3 s.
+- The simulation of growth kills old clients before the groups meet. No simulation has a drawn identity.
+
+Nobody else has read the changes to `SteadyClockTest`, `RevocationsTest`, `TakenPortTest`, `RepairTest`, `WorkersTest`, `WriterClientRaceTest`, `CallsTest`, one case of `FormerGroupTest`, or the plant `BELIEVING_A_HUNG_MEMBER`.
+
 ## Leads
 
 None has a number, since none was repeated with a control.
 
 Seen:
 
-- A set is taken as a tuple, and sorted: `#{51.5 7.4}` is saved as `[7.4 51.5]`.
-- `varve transact --key` is ignored if the file has a key of its own.
-- An `#inst` with no offset is saved as UTC. An empty field in a URL, as in `/v1/log?to=`, counts as absent.
-- A record's enum ignores the namespace. A query's map with the keys `1` and `"1"` has one key twice in JSON.
-- A Java `Float` 0.1 does not find the double 0.1, and a stored float times 1 does not match itself. `(?iu)\p{InBasicLatin}` now matches İ and ı.
+- A Java application printed nothing for 20 s after a pause through a change of the log group, in one run of three.
+- The list `[7.0 "2024-03-01"]` in an optional filter on a keyword gives no rows, where it was refused. `(string? ?x)` as a switch holds for a date's text and not for a long's.
+- `credentials --replace` ended as `unavailable`, because a peer that was already revoked had not confirmed.
+- Salvage does not combine two journals that are damaged in different places.
+- Many writes of 250 KB on a slow link brought takeovers, but so did the control, on very busy cores.
 - Python, naming a restored database, answers a parent's bookmark beside a bare lost number.
 
 By reading:
 
-- W221: a parent's put that is held up past a recovery and the child's first backup is still followed. A refused backup after `recover` may write `forks/`. A second recovery may evade the check.
-- `Backup.plusRefs` ships no log while one table of refused keys has no copy.
-- `restore --as-of` of an importing database may refuse a corrected date.
-- `token revoke` ignores a failed first merge. A killed `rekey` leaves halves that do not match. `--salvage` ignores a folder that the cluster file does not list.
-- Deleting an earlier extract, as the manual advises after a withholding, loses unchanged rows for those who read all extracts together.
-- An admin's upsert of a region onto a note can hide it from both regions.
-- `Returns` may hold a chain until a dead caller's timeout.
+- A backup takes in unsigned readmissions, which a restore then signs. `--credentials-from` a directory of 0.5.0 gives peers that check no signatures.
+- A salvage with no journal ignores whole tables of refused keys, and may take an importing database for a live one. One unreadable sector fails a salvage.
+- A backup whose clock is over six hours fast deletes pieces that a running restore needs. An interrupted backup of 0.5.0 may look like a gap.
+- An inquiry with `attempt: -1` clears a key from the writer's `Returns`. `SlowWriterDetector` counts a write that was refused for its deadline as served.
+- A refusal of over 4 KiB, or one whose secret was lost in a failover, is repeated in other words.
+- A cold relay's first refusal sends a read to storage for good. Late in a long read, every call of over 15 ms also goes to storage.
+- `WeightedSemaphore` serves its waiters newest first, so a member that is catching up can be passed. `BlockServer.awaitRoom` holds a disk thread.
+- A draining keeper whose disk was lately full may be struck off. `SteadyClock.setBack` lasts until a reboot.
+- A peer reads `revoked-tokens` on its network thread. Python's `datoms` gives up if a run of hidden facts outlasts its timeout.

@@ -23,3 +23,6 @@ In its turn, such a transaction repeats its reads and no longer its function.
 ## Tests
 
 `ExtensionTest.underAPolicyAPlanHoldsUntilWhatItReadChangesOrIsHidden`.
+`ReadSetTest.underAPolicyAFunctionsResultHoldsUntilWhatItReadIsChangedOrHidden` failed before the fix too.
+
+In the finder's script on a real cluster, the call now takes 2.0 to 2.1 s and the other write waits at most 0.04 s, 6 times of 6.
