@@ -94,5 +94,5 @@ Nine nodes and the load shared three cores of a machine at a load average of 113
 
 No safepoint of any node took over 101 ms. So no process stood still, and the long waits all came while the nodes were new and short of cores, as the 2.46 s of [the zones' run](zones.md) did. That points to compiling, and does not prove it.
 
-Three causes that are faults were found by other means, and fixed: [a large write on a slow link](bugs/C261-large-write-deposes-writers.md), [functions under a policy](bugs/C267-function-under-a-policy.md), and the rest of C177.
+Three causes that are faults were found by other means, and fixed: [a large write on a slow link](bugs/C261-large-write-deposes-writers.md), [functions under a policy](bugs/C267-function-under-a-policy-holds-writes.md), and the rest of C177.
 None of them was in the loads that first showed C159, so **it stays open.** The stops under faults were not traced.
