@@ -86,9 +86,16 @@ final class Cases {
       if (fork == null || branches > MOST_BRANCHES) {
         throw e;
       }
-      for (Body branch : fork.branches()) {
+      List<Program> parts =
+          fork.branches().stream()
+              .map(branch -> fork.oneCase(query, Inliner.choose(query.flat(), fork, branch)))
+              .toList();
+      if (!fork.readsInputsAlike(untyped, query, parts, given)) {
+        throw e;
+      }
+      for (Program part : parts) {
         try {
-          add(fork.oneCase(query, Inliner.choose(query.flat(), fork, branch)));
+          add(part);
         } catch (VarveException ofCase) {
           throw fork.givesInput() || ofCase.code() != ErrorCode.INVALID ? ofCase : e;
         }

@@ -262,6 +262,34 @@ class TypeCheckerTest {
         .isEqualTo("[[[:claim/number 2]]]");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ?x (sum ?n) | [?c :claim/status ?x] | '' | "stage/new"
+          (sum ?n) :with ?c ?x | [?c :claim/status ?x] | '' | "stage/new"
+          (count ?x) | [?c :claim/stage ?x] | '' | ":stage/new"
+          ?n ?y | [?c :claim/status ?x] | [(identity ?x) ?y] | "stage/new"
+          ?n ?s | [?c :claim/status ?x] | [(str ?x) ?s] | "stage/new"
+          ?n ?h | [?c :claim/reserve ?x] | [(/ ?x 8) ?h] | 100
+          ?n | [?c :claim/reserve ?x] | [(< ?x "100")] | "7"
+          """)
+  void aQueryIsNotDividedIfItsCasesWouldReadAnInputDifferently(
+      String find, String reader, String outside, String argument) {
+    String query =
+        """
+        [:find %s :in $ ?x ?d :where [?c :claim/number ?n]
+         (or-join [?c ?k ?x ?d] (and %s [?c :claim/days ?k]) (and [?c :claim/number] [(identity ?d) ?k]))
+         (or [?c :claim/days ?k] [?c :claim/reserve ?k]) %s]
+        """
+            .formatted(find, reader, outside);
+    Object[] arguments = Edn.parseAll(argument + " 14").toArray();
+
+    assertThatThrownBy(() -> Desk.ask(planned, desk.live.latest(), query, arguments).toList())
+        .hasMessageContaining("a variable for each type");
+  }
+
   @Test
   void twoNamesOfOneEntityCountOnce() {
     String query =

@@ -14,6 +14,7 @@ import dev.varve.query.value.Nil;
 import dev.varve.query.value.Term;
 import dev.varve.query.value.Type;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +85,41 @@ public record Fork(
         query.rules(),
         elsewhere,
         new AtomicReference<>());
+  }
+
+  /**
+   * Tells whether all cases agree on the type of each input whose type shows in the answer. If not,
+   * two of them could give one row in two forms.
+   */
+  public boolean readsInputsAlike(
+      Context context, Program query, List<Program> cases, Map<Term, List<Object>> given) {
+    Budget budget = context.budget();
+    TypeGraph whole = new TypeGraphBuilder(context, query, given).graph;
+    Body flat = query.flat();
+    List<TypeGraph> graphs =
+        cases.stream().map(one -> new TypeGraphBuilder(context, one, given).graph).toList();
+    for (int slot = 0; slot < flat.variables().size(); slot++) {
+      Term term = new Term.Variable(flat.variables().get(slot), slot);
+      if (inputs.containsKey(term)
+          || whole.sources(whole.node(flat, term), null, budget).stream().noneMatch(Type::isInput)
+          || !whole.showsItsType(flat, term, budget)) {
+        continue;
+      }
+      Set<TypeGraph.Reading> readings = new HashSet<>();
+      for (int i = 0; i < cases.size(); i++) {
+        TypeGraph graph = graphs.get(i);
+        Body body = cases.get(i).flat();
+        TypeGraph.Reading reading = graph.reading(graph.node(body, term), budget);
+        // A case that has no use for the input has no say.
+        if (!reading.met().isEmpty() || graph.showsItsType(body, term, budget)) {
+          readings.add(reading);
+        }
+      }
+      if (readings.size() > 1) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void noteInputs(TypeGraph graph, Body body, Budget budget) {

@@ -326,6 +326,24 @@ final class TypeGraph {
         .anyMatch(test);
   }
 
+  /** What decides the type in which an input is read. */
+  record Reading(Set<Type> met, boolean needsCopies) {}
+
+  Reading reading(Node node, Budget budget) {
+    Set<Type> types = new HashSet<>();
+    metByParts(node, budget).forEach(part -> part.met().forEach(met -> types.add(met.type())));
+    types.remove(new Other(null));
+    return new Reading(types, needsCopies(node, budget));
+  }
+
+  /** Tells whether a value reaches a column, a function, or a comparison with an input. */
+  boolean showsItsType(Body query, Term term, Budget budget) {
+    List<Node> head = query.head().stream().map(column -> node(query, column)).toList();
+    Onward onward = onward(node(query, term), List.of(), budget);
+    return onward.holders().stream().anyMatch(one -> one.isOperand || head.contains(one))
+        || onward.met().stream().anyMatch(met -> met.compared() && met.type().isInput());
+  }
+
   /** Tells whether a value, or any part of it, is matched with stored values. */
   boolean isMatched(Node node, Budget budget) {
     return metByParts(node, budget).stream()
