@@ -24,6 +24,7 @@ class TransactionOrIdTest {
       """
       [[(has ?c ?a ?v) [?c ?a ?v]] [(has ?c ?a ?v) [?c :claim/parts ?p] [?p ?a ?v]]
        [(after ?a ?b) [(> ?a ?b)]] [(after ?a ?b) [(< ?b ?a)]]
+       [(other ?a ?b) (not [(= ?a ?b)])]
        [(changed ?c ?tx) [?c :claim/number _ ?tx]]
        [(changed ?c ?tx) [?c :claim/parts ?p] (changed ?p ?tx)]]
       """;
@@ -130,6 +131,15 @@ class TransactionOrIdTest {
           [?c :claim/bookedIn ?e] [?c :claim/days ?t] [(> ?e ?t)] | 0 | refused
           [?c :claim/days ?t] [(> ?c ?t)] | 0 | [1 2]
           [?e :audit/note ?n] [(min ?e ?x) ?first] | 3 | refused
+          # W253: one side is an entity in some rows, and a number in others.
+          [?c :claim/days _ ?tx] (after ?tx ?x) [?last :claim/number 2] (after ?last ?c) | 3 | refused
+          [?c :claim/days _ ?tx] (other ?tx ?x) [?last :claim/number 2] (other ?last ?c) | 3 | refused
+          [?e :audit/note ?n] (after ?e ?x) [?last :audit/note 2] [_ :claim/number 1 ?tx] (after ?last ?tx) | 3 | refused
+          [?c :claim/days _ ?tx] [(get-else $ ?tx :claim/bookedIn 3) ?b] [(> ?tx ?b)] | 0 | refused
+          [?c :claim/bookedIn ?e] [(get-else $ ?e :claim/bookedIn 3) ?b] [(> ?e ?b)] | 0 | refused
+          [?c :claim/bookedIn ?e] (or-join [?e ?b] [?e :claim/bookedIn ?b] (and [?e :audit/note] [(ground 3) ?b])) [(> ?e ?b)] | 0 | refused
+          [(get-else $ ?c :claim/bookedIn 0) ?b] [?e :audit/note 2] [(> ?e ?b)] | 0 | [1]
+          [?c :claim/bookedIn ?e] [(get-else $ ?e :claim/bookedIn 0) ?b] [(> ?e ?b)] | 0 | [1 2]
           # Anything else fails for a transaction, if it matters which is meant.
           [?e :audit/note ?n] [(quot ?e 2) ?half] | 0 | refused
           [?c :claim/bookedIn ?e] [(mod ?e 10) ?x] | 4 | refused

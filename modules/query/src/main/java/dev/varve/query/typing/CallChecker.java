@@ -301,9 +301,10 @@ final class CallChecker {
     } else if (name.equals("contains?")) {
       lookUp(1, graph.members(body.node(compared.getFirst()), budget));
     }
-    boolean mayBeAmbiguous = mayBeAmbiguous(kinds);
+    List<Kind> inRows = inRows(compared, kinds);
+    boolean mayBeAmbiguous = mayBeAmbiguous(inRows);
     if (mayBeAmbiguous) {
-      function = TxArithmetic.eitherWay(function, kinds, ORDERING.contains(name), looksUp);
+      function = TxArithmetic.eitherWay(function, inRows, ORDERING.contains(name), looksUp);
     }
     if (ORDERING.contains(name)) {
       refuseNumbersBesideEntities(kinds);
@@ -432,9 +433,31 @@ final class CallChecker {
         : Kind.ANY_VALUE;
   }
 
+  /** Marks the sides that need not be entities in every row, unless all are transactions. */
+  private List<Kind> inRows(List<Term> sides, List<Kind> kinds) {
+    if (Set.of(Kind.NONE, Kind.TRANSACTION).containsAll(kinds)) {
+      return kinds;
+    }
+    List<Kind> marked = new ArrayList<>(kinds);
+    for (int i = 0; i < sides.size(); i++) {
+      Term side = sides.get(i);
+      boolean mayBeNumber =
+          switch (kinds.get(i)) {
+            case NONE, ANY_VALUE -> false;
+            case COMPUTED -> types(side).stream().anyMatch(Type::isInput);
+            default -> !EntityKinds.isAlwaysEntity(body.node(side), budget);
+          };
+      if (mayBeNumber) {
+        marked.set(i, Kind.ENTITY_OR_NUMBER);
+      }
+    }
+    return marked;
+  }
+
   /** Tells whether only the row can show that a number is compared with a transaction. */
   private boolean mayBeAmbiguous(List<Kind> kinds) {
-    return (kinds.contains(Kind.ANY_VALUE) && ORDERING.contains(name))
+    return kinds.contains(Kind.ENTITY_OR_NUMBER)
+        || (kinds.contains(Kind.ANY_VALUE) && ORDERING.contains(name))
         || (kinds.contains(Kind.NONE)
             && !Collections.disjoint(kinds, Set.of(Kind.UNKNOWN, Kind.COMPUTED, Kind.ANY_VALUE)));
   }

@@ -11,6 +11,7 @@ import dev.varve.query.value.Type;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -20,15 +21,23 @@ import java.util.stream.Stream;
  */
 final class EntityKinds {
   private final Budget budget;
+  private final BinaryOperator<Kind> ofBranches;
   private final Map<Visit, Kind> found = new HashMap<>();
 
-  private EntityKinds(Budget budget) {
+  private EntityKinds(Budget budget, BinaryOperator<Kind> ofBranches) {
+    this.ofBranches = ofBranches;
     this.budget = budget;
   }
 
   /** Returns {@link Kind#NONE} for a value that no clause makes an entity. */
   static Kind of(Node node, Budget budget) {
-    return new EntityKinds(budget).of(new Visit(node, List.of()));
+    return new EntityKinds(budget, EntityKinds::either).of(new Visit(node, List.of()));
+  }
+
+  /** Tells whether every branch and every caller makes it an entity. */
+  static boolean isAlwaysEntity(Node node, Budget budget) {
+    BinaryOperator<Kind> both = (one, other) -> one == Kind.NONE ? one : other;
+    return new EntityKinds(budget, both).of(new Visit(node, List.of())) != Kind.NONE;
   }
 
   private Kind of(Visit visit) {
@@ -64,7 +73,7 @@ final class EntityKinds {
       Visit next = edge.upstream() || toCaller ? TypeGraph.follow(visit, edge) : null;
       if (next != null && (use == null || !use.use.negated())) {
         Object clause = use != null ? use : toCaller ? edge.way() : node.isVariable ? edge : node;
-        byClause.merge(clause, of(next), EntityKinds::either);
+        byClause.merge(clause, of(next), ofBranches);
       }
     }
     return Stream.of(Kind.TRANSACTION, Kind.ATTRIBUTE, Kind.UNKNOWN)

@@ -42,13 +42,15 @@ public final class TxArithmetic {
     UNKNOWN,
     /** What arithmetic has made of an entity of unknown kind. */
     COMPUTED,
+    /** An entity by some branches or callers, and perhaps a plain number by others. */
+    ENTITY_OR_NUMBER,
     /** An entity of unknown kind, or else a value of another type, such as a large long. */
     ANY_VALUE;
 
     private boolean holdsTransaction(@Nullable Object value, Context context) {
       return switch (this) {
         case NONE, ATTRIBUTE -> false;
-        case TRANSACTION, COMPUTED -> isTransaction(value);
+        case TRANSACTION, COMPUTED, ENTITY_OR_NUMBER -> isTransaction(value);
         case UNKNOWN -> value instanceof Long e && e > Ids.FIRST_TRANSACTION && isTransaction(e);
         case ANY_VALUE ->
             value instanceof Long e
@@ -143,7 +145,9 @@ public final class TxArithmetic {
       for (int i = 0; i < kinds.size(); i++) {
         Object raw = sides.get(i) instanceof Operand input ? input.raw() : sides.get(i);
         boolean isCollection = looksUp && i == 0;
-        if ((kinds.get(i) == Kind.NONE || (orders && kinds.get(i) == Kind.ANY_VALUE))
+        if ((kinds.get(i) == Kind.NONE
+                || kinds.get(i) == Kind.ENTITY_OR_NUMBER
+                || (orders && kinds.get(i) == Kind.ANY_VALUE))
             && (isCollection
                 ? Builtin.Arguments.itemsOf(raw).stream().anyMatch(TxArithmetic::mayBeT)
                 : mayBeT(raw))) {
