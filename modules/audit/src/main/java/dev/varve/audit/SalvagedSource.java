@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -58,7 +57,7 @@ public final class SalvagedSource extends DatabaseSource {
         new LogChain(
             folders.host,
             folders.segments,
-            folders::readAll,
+            folders::soundBlocks,
             CatalogPrefix.stretchesUpTo(sealedT, whole.log(), folders),
             CatalogPrefix.positionAt(sealedT, folders));
     chain.survey(segmentsIn(folders));
@@ -73,6 +72,7 @@ public final class SalvagedSource extends DatabaseSource {
       chain.followSegments();
     }
     chain.settle(certain);
+    chain.settle(Position.start(remains.isLive()));
     chain.settle(whole.root().indexed());
 
     long endT = chain.end().t();
@@ -127,18 +127,18 @@ public final class SalvagedSource extends DatabaseSource {
             .formatted(end.t(), date));
   }
 
-  /** If a table has not arrived, those that it was merged from may still be there. */
+  /**
+   * The list may be old or lost, or name a table that has not arrived, so every whole one counts.
+   */
   private static RefusalRefs.Snapshot wholeRefusals(StoppedSource folders, List<String> risks) {
     RefusalRefs.Snapshot listed = folders.refusals();
     Map<SegmentId.Job, KeyTable> tables = new LinkedHashMap<>();
     listed.tables().forEach(table -> tables.put(table.job(), table));
-    Predicate<KeyTable> broken =
-        table -> !isWhole(folders, table::segments, "A table of refused keys", risks);
-    if (tables.values().removeIf(broken)) {
-      UnlistedLog.wholeTables(segmentsIn(folders)).stream()
-          .filter(broken.negate())
-          .forEach(table -> tables.putIfAbsent(table.job(), table));
-    }
+    UnlistedLog.wholeTables(segmentsIn(folders))
+        .forEach(table -> tables.putIfAbsent(table.job(), table));
+    tables
+        .values()
+        .removeIf(table -> !isWhole(folders, table::segments, "A table of refused keys", risks));
     return new RefusalRefs.Snapshot(listed.journal(), List.copyOf(tables.values()));
   }
 

@@ -1,5 +1,6 @@
 package dev.varve.audit;
 
+import dev.varve.index.log.LogBlock;
 import dev.varve.index.root.Catalog;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
@@ -24,9 +25,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The folders of a cluster's storage nodes, none of which is running. They are only read. */
@@ -144,16 +145,36 @@ public final class StoppedSource extends DatabaseSource {
   /** Returns what can be saved of these folders, though more may have been acknowledged. */
   public SalvagedSource salvage() throws IOException {
     JournalRemains remains = log.remains();
-    RefReader refs =
-        name ->
-            CompletableFuture.completedFuture(
-                Stream.<RefReader>of(log, remains)
-                    .map(reader -> host.await(reader.peek(name)))
-                    .filter(ref -> ref.version() > 0)
-                    .findFirst()
-                    .orElseGet(() -> whenLost(name)));
+    RefReader refs = name -> CompletableFuture.completedFuture(salvaged(name, remains));
     return SalvagedSource.of(
         new StoppedSource(host, log, refs, folders, cluster, keepers), log, remains);
+  }
+
+  private RefReader.Ref salvaged(String name, JournalRemains remains) {
+    RefReader.Ref replayed = host.await(log.peek(name));
+    RefReader.Ref found = host.await(remains.peek(name));
+    // After a recovery, a higher version may be one that was given up.
+    boolean comparable = replayed.version() == 0 || log.group().recoveries() == 0;
+    RefReader.Ref newest = comparable && found.version() > replayed.version() ? found : replayed;
+    return newest.version() > 0 ? newest : whenLost(name);
+  }
+
+  /**
+   * Returns the blocks of the log in a segment that are sound in any copy, and fails if none is.
+   */
+  List<Block> soundBlocks(SegmentId id) {
+    try {
+      return readAll(id);
+    } catch (VarveException damage) {
+      Map<Integer, Block> sound = new TreeMap<>();
+      folders.forEach(
+          one -> one.folder.soundBlocks(id).forEach(block -> sound.put(block.number(), block)));
+      sound.values().removeIf(LogBlock::isDirectoryEntry);
+      if (sound.isEmpty()) {
+        throw damage;
+      }
+      return List.copyOf(sound.values());
+    }
   }
 
   /** The log can be found without a catalog. */

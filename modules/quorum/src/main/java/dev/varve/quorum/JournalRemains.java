@@ -101,6 +101,11 @@ public final class JournalRemains implements LogTail, RefReader {
     return committed.isEmpty() ? 0 : committed.lastKey();
   }
 
+  /** Tells whether an import is known to have ended. */
+  public boolean isLive() {
+    return commits.values().stream().anyMatch(mark -> mark.position().live());
+  }
+
   /** Reads the rest of one record, or fails with {@code GONE}. */
   @Override
   public CompletableFuture<Batch> read(long afterT, int maxBytes) {

@@ -10,6 +10,7 @@ import dev.varve.storage.Block;
 import dev.varve.storage.BlockRequest;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentReader;
+import dev.varve.storage.SegmentReader.Priority;
 import dev.varve.storage.segment.BlockDirectory;
 import dev.varve.storage.segment.SegmentFile;
 import java.io.IOException;
@@ -121,6 +122,32 @@ public final class SegmentFolder implements SegmentReader {
 
   public List<Block> readAll(SegmentId id) {
     return blocks(id, new byte[0], null, 0, Integer.MAX_VALUE).blocks();
+  }
+
+  /**
+   * Returns what can still be read of a damaged file: nothing, if it is absent or its head is bad.
+   */
+  public List<Block> soundBlocks(SegmentId id) {
+    SegmentFile format = new SegmentFile(database, id);
+    List<Block> sound = new ArrayList<>();
+    try (Disk.OpenFile file = disk.open(path(id))) {
+      int count =
+          format
+              .<IOException>readHead(file::read, file.size())
+              .directory()
+              .select(new byte[0], null, 0, Integer.MAX_VALUE)
+              .blocks();
+      for (int number = 0; number < count; number++) {
+        try {
+          sound.addAll(blocks(id, new byte[0], null, number, 1).blocks());
+        } catch (VarveException _) {
+          // Each block has a checksum of its own.
+        }
+      }
+    } catch (IOException | VarveException _) {
+      return List.of();
+    }
+    return sound;
   }
 
   /** Nothing is collected meanwhile, so a missing file is corrupt and never gone. */

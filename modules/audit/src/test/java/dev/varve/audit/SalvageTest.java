@@ -1,0 +1,160 @@
+package dev.varve.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.index.log.LogBlock;
+import dev.varve.index.log.SealedLog;
+import dev.varve.model.Position;
+import dev.varve.runtime.Disk;
+import dev.varve.runtime.Role;
+import dev.varve.segments.SegmentFolder;
+import dev.varve.simhost.SimDisk;
+import dev.varve.storage.Block;
+import dev.varve.storage.SegmentId;
+import dev.varve.storage.access.AccessList;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A salvage saves whatever some surviving folder still has. */
+class SalvageTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void copiesOfASegmentThatAreDamagedInDifferentBlocksMakeOneLog(boolean unreadable)
+      throws IOException {
+    Rig rig = Rig.withClaims(3, 60);
+    rig.settle();
+    SealedLog log = rig.catalog().log();
+    SegmentId first = log.stretches().getFirst().segments().getFirst();
+    List<Block> blocks = rig.running().readAll(first);
+    assertThat(blocks).hasSizeGreaterThan(2);
+    rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    String path = SegmentFolder.OF_NODE + "/" + SegmentFolder.fileName(first);
+    SimDisk third = rig.world.disk("storage-3");
+    int size = Objects.requireNonNull(third.files().get(path));
+    loseJournal(rig, "storage-2");
+    loseJournal(rig, "storage-3");
+    rig.world.disk("storage-2").flipByte(path, size / 4);
+    if (unreadable) {
+      third.setReadable(path, size - 1, false);
+    } else {
+      third.flipByte(path, size - 10);
+      assertThat(salvage(rig, "storage-3").lastT())
+          .isEqualTo(LogBlock.decode(blocks.getLast()).before().size());
+    }
+    assertThat(salvage(rig, "storage-2", "storage-3").lastT()).isEqualTo(log.lastT());
+  }
+
+  @Test
+  void noUnreadableSectorOfAJournalCostsWhatAnotherFolderHas() throws IOException {
+    Rig rig = Rig.withClaims(3, 5);
+    rig.stop(Role.INDEXER);
+    long t = rig.write(40).t();
+    rig.world.runFor(Duration.ofSeconds(2));
+    rig.stop(Role.STORAGE, Role.TRANSACTOR);
+    spoil(
+        rig,
+        "storage-2",
+        "note " + (t - 38),
+        (disk, path, at) -> disk.setReadable(path, at, false));
+    spoil(
+        rig, "storage-3", "note " + (t - 2), (disk, path, at) -> disk.setReadable(path, at, false));
+    assertThat(salvage(rig, "storage-3").lastT()).isBetween(t - 37, t - 3);
+    assertThat(salvage(rig, "storage-2", "storage-3").lastT()).isEqualTo(t);
+  }
+
+  @Test
+  void tablesOfRefusedKeysOutlastTheirList() throws IOException {
+    Rig rig = Rig.withClaims(3, 5);
+    BackupTest.sendEach(rig, 1, 0);
+    MemoryStore store = new MemoryStore(rig.admin, new TreeMap<>());
+    Backup.run(rig.running(), store, _ -> {});
+    // A restore puts every refused key into a table.
+    Rig child =
+        Rig.restored(rig.world, RestorePoint.latest(BackupSource.of(rig.admin, store)), "child-");
+    child.settle();
+    child.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    loseJournal(child, "child-storage-1");
+    Rig last =
+        Rig.restored(rig.world, RestorePoint.latest(salvage(child, "child-storage-1")), "last-");
+    last.peer().transact("[{:db/ident :made/later}]");
+    assertThat(BackupTest.sendEach(last, 1, 0)).allMatch(told -> told.contains("refused before"));
+  }
+
+  @Test
+  void theEndOfAnImportIsFoundBeyondDamage() throws IOException {
+    Rig rig = Rig.created(4, true);
+    rig.stop(Role.INDEXER);
+    rig.peer().transact("[{:db/doc \"first\"}]");
+    rig.peer().transact("[{:db/doc \"second\"}]");
+    BackupTest.goLive(rig);
+    long t = rig.peer().transact("[]").t();
+    rig.world.runFor(Duration.ofSeconds(2));
+    rig.stop(Role.STORAGE, Role.TRANSACTOR);
+    spoil(rig, "storage-2", "first", SimDisk::flipByte);
+    spoil(rig, "storage-3", "second", SimDisk::flipByte);
+    Position end = salvage(rig, "storage-2", "storage-3").acknowledged();
+    assertThat(end.t()).isEqualTo(t);
+    assertThat(end.live()).isTrue();
+  }
+
+  @Test
+  void aDamagedAccessListGivesWayToTheNewestThatIsSound() throws IOException {
+    Rig rig = Rig.withClaims(3, 5);
+    List<String> lines = List.of("first read 1", "second read 2", "third read 3");
+    for (int version = 0; version < lines.size(); version++) {
+      AccessList list = new AccessList(List.of(), lines.subList(0, version + 1), List.of());
+      rig.world.await(rig.quorum.refs().compareAndSet(AccessList.REF, version, list.encode()));
+      rig.world.runFor(Duration.ofSeconds(1));
+      if (version == 0) {
+        rig.host("storage-2").powerLoss();
+      }
+    }
+    rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    spoil(rig, "storage-3", "third", SimDisk::flipByte);
+    assertThat(salvage(rig, "storage-2", "storage-3").access().list().revokedTokens())
+        .isEqualTo(lines.subList(0, 2));
+  }
+
+  private interface Fault {
+    void strike(SimDisk disk, String path, int position);
+  }
+
+  /** Strikes the last place where a text is, in each file of a journal. */
+  private static void spoil(Rig rig, String node, String text, Fault fault) {
+    SimDisk disk = rig.world.disk(node);
+    disk.copy()
+        .files()
+        .forEach((path, bytes) -> {
+          int at = new String(bytes, StandardCharsets.ISO_8859_1).lastIndexOf(text);
+          if (path.startsWith("log/") && at >= 0) {
+            fault.strike(disk, path, at);
+          }
+        });
+  }
+
+  private static void loseJournal(Rig rig, String node) {
+    SimDisk.Image image = rig.world.disk(node).copy();
+    image.files().keySet().removeIf(name -> name.startsWith("log/"));
+    rig.world.disk(node).restore(image);
+  }
+
+  private static BackupSource salvage(Rig rig, String... survivors) throws IOException {
+    Map<String, Disk> disks = new TreeMap<>();
+    for (String name : survivors) {
+      disks.put(name, rig.world.host(name, Role.ADMIN).disk());
+    }
+    MemoryStore store = new MemoryStore(rig.admin, new TreeMap<>());
+    Backup.run(StoppedSource.ofSurvivors(rig.admin, rig.cluster, disks).salvage(), store, _ -> {});
+    BackupSource backup = BackupSource.of(rig.admin, store);
+    assertThat(Rig.problems(backup)).isEmpty();
+    return backup;
+  }
+}
