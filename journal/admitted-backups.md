@@ -20,4 +20,3 @@ A model listed the shortfalls that the manual of 0.5.0 stated, and that were no 
 ## Leads that got no number
 
 - An interrupted backup of 0.5.0 can look like one with a gap, since it copied the newest log first. Nothing in the store tells that from a loss. `--as-of` or the next backup gets past it. This rests on reading.
-- A backup whose clock is over six hours fast can delete pieces under a running restore, which then fails. The newest backup stays whole. This rests on reading, and is not fixed.

@@ -121,7 +121,7 @@ public final class Backup {
     this.pieces = new BackupPieces(host, target, database);
     this.sweeper = new PieceSweeper(source, pieces);
     this.turns = new Turns(host, "manifests");
-    this.manifests = new ManifestWriter(host, target, database);
+    this.manifests = new ManifestWriter(source, target, database);
     // Numbers that came from the store could be given twice, once files are late or lost.
     this.ownJobs = new AtomicLong(host.secrets().nextLong() >>> 2);
     BackupContents found = manifests.contents();

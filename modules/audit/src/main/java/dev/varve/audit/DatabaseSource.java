@@ -77,6 +77,11 @@ public abstract sealed class DatabaseSource
   /** Returns a committed position that covers everything acknowledged before this call. */
   abstract Position acknowledged();
 
+  /** Returns the time by the database's clocks, if it has others than this machine's. */
+  long clockMicros() {
+    return host.wallMicros();
+  }
+
   abstract List<Holder> holders();
 
   /** Returns a sentence for each thing that too few of the log's members hold, or hold alike. */

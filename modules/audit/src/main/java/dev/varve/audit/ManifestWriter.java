@@ -3,7 +3,6 @@ package dev.varve.audit;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.runtime.Host;
 import dev.varve.storage.SegmentId;
 import java.time.Duration;
 import java.util.HashSet;
@@ -43,7 +42,7 @@ final class ManifestWriter {
   /** A listing is no snapshot. So many of the newest stay, so that it cannot miss them all. */
   private static final int ALWAYS_KEPT = 3;
 
-  private final Host host;
+  private final DatabaseSource source;
   private final ObjectStore store;
   private final DatabaseInfo owner;
   private final UUID database;
@@ -58,12 +57,16 @@ final class ManifestWriter {
   /** The manifests in the store that have been read or written, by generation. */
   private final NavigableMap<Long, BackupManifest> kept = new ConcurrentSkipListMap<>();
 
-  ManifestWriter(Host host, ObjectStore store, DatabaseInfo owner) {
-    this.host = host;
+  /** How far the database's time, which dates the manifests, is ahead of this host's timer. */
+  private volatile long leadMicros;
+
+  ManifestWriter(DatabaseSource source, ObjectStore store, DatabaseInfo owner) {
+    this.source = source;
     this.store = store;
     this.owner = owner;
     this.database = owner.stored().id();
-    this.self = host.secrets().nextLong();
+    this.self = source.host.secrets().nextLong();
+    askTime();
     do {
       readNewest();
     } while (!store.isLocked() && !append(contents()));
@@ -73,6 +76,14 @@ final class ManifestWriter {
       throw VarveException.invalid(
           "this store ignores If-None-Match, so it could not keep two backups from mixing");
     }
+  }
+
+  private void askTime() {
+    leadMicros = source.clockMicros() - source.host.nowNs() / 1000;
+  }
+
+  private long nowMicros() {
+    return source.host.nowNs() / 1000 + leadMicros;
   }
 
   private void readNewest() {
@@ -161,7 +172,8 @@ final class ManifestWriter {
       throw fenced();
     }
     BackupManifest.generations(store).forEach(this::readOlder);
-    long expiredMicros = host.wallMicros() - GRACE.toNanos() / 1000;
+    askTime();
+    long expiredMicros = nowMicros() - GRACE.toNanos() / 1000;
     List<BackupManifest> all = List.copyOf(kept.values());
     Set<SegmentId.Job> expired = new HashSet<>();
     for (int i = 1; i < all.size() && all.get(i).writtenMicros() < expiredMicros; i++) {
@@ -198,7 +210,7 @@ final class ManifestWriter {
 
   private boolean append(@Nullable BackupContents contents) {
     BackupManifest next =
-        new BackupManifest(generation() + 1, database, self, host.wallMicros(), contents);
+        new BackupManifest(generation() + 1, database, self, nowMicros(), contents);
     if (!next.write(store)) {
       return false;
     }

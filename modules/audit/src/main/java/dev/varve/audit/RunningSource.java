@@ -109,6 +109,11 @@ public final class RunningSource extends DatabaseSource {
   }
 
   @Override
+  long clockMicros() {
+    return host.await(quorum.clockMicros());
+  }
+
+  @Override
   List<Holder> holders() {
     LogStatus status = host.await(quorum.status());
     GroupView view = GroupView.of(host, cluster);

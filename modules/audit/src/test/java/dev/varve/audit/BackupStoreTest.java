@@ -20,6 +20,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Backups to a store that has no lock: rivals, following, faults and encryption. */
 class BackupStoreTest {
@@ -77,10 +79,28 @@ class BackupStoreTest {
     assertThat(open().contents.jobs().containsAll(opened.contents.jobs())).isFalse();
     assertThat(Rig.problems(opened)).isEmpty();
 
-    rig.admin.jumpClock(ManifestWriter.GRACE.plusMinutes(1));
+    rig.outlastGrace();
     int segments = backUp(store).segments();
     assertThat(store.list(BackupPieces.FOLDER)).hasSize(segments);
     assertThat(Rig.problems(open())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 7", "-7, 7", "700, -700"})
+  void theBackupsOwnClockNeitherShortensNorLengthensThatTime(int firstHours, int thenHours) {
+    backUp(store);
+    BackupSource opened = open();
+    rig.write(80);
+    rig.settle();
+    rig.admin.jumpClock(Duration.ofHours(firstHours));
+    backUp(store);
+    rig.admin.jumpClock(Duration.ofHours(thenHours));
+    backUp(store);
+    assertThat(Rig.problems(opened)).isEmpty();
+
+    rig.outlastGrace();
+    int segments = backUp(store).segments();
+    assertThat(store.list(BackupPieces.FOLDER)).hasSize(segments);
   }
 
   @Test
@@ -209,7 +229,7 @@ class BackupStoreTest {
             rig.admin.await(rig.admin.delay(Duration.ofSeconds(2)));
           }
         };
-    rig.admin.jumpClock(ManifestWriter.GRACE.plusMinutes(1));
+    rig.outlastGrace();
     follow(store);
     for (int i = 0; i < 20; i++) {
       long t = rig.write(3).t();
@@ -254,7 +274,7 @@ class BackupStoreTest {
     backUp(store);
     Set<String> before = Set.copyOf(files.keySet());
     DatabaseInfo twin = new DatabaseInfo(rig.cluster.database()).drawn(world.random());
-    assertThatThrownBy(() -> new ManifestWriter(rig.admin, store, twin))
+    assertThatThrownBy(() -> new ManifestWriter(rig.running(), store, twin))
         .hasMessageContaining("use another");
     assertThat(files).containsOnlyKeys(before);
   }

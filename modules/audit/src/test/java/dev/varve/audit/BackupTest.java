@@ -327,7 +327,7 @@ class BackupTest {
     rig.write(60);
     rig.settle();
     backUp(rig, "b");
-    rig.admin.jumpClock(ManifestWriter.GRACE.plusMinutes(1));
+    rig.outlastGrace();
     Backup.Result later = backUp(rig, "b");
     assertThat(folder("b").list(BackupPieces.FOLDER)).hasSize(later.segments());
     // Besides, the newest manifest, its copy, and the one that it has only just replaced.

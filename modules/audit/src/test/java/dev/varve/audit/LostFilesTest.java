@@ -238,7 +238,7 @@ class LostFilesTest {
     backUp();
     backUp();
     assertThat(store.list(BackupPieces.FOLDER)).containsAll(pieces);
-    rig.admin.jumpClock(ManifestWriter.GRACE.plusMinutes(1));
+    rig.outlastGrace();
     backUp();
     assertThat(store.list(BackupPieces.FOLDER).containsAll(pieces)).isFalse();
   }

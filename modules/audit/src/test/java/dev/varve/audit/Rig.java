@@ -125,6 +125,12 @@ final class Rig {
     return child;
   }
 
+  /** Moves every clock past the time for which a backup keeps what it has dropped. */
+  void outlastGrace() {
+    Stream.concat(Stream.of(admin), hosts.values().stream())
+        .forEach(host -> host.jumpClock(ManifestWriter.GRACE.plusMinutes(1)));
+  }
+
   void start(Role... roles) {
     start(node -> List.of(roles).contains(node.role()));
   }
