@@ -31,3 +31,5 @@ The relay's own user can read the file, as it can read the relay's credentials a
 ## Tests
 
 `RevokedPeerTest.aFileThatARevokedPeerKnowsGetsNoNewerFact` holds the file open, and failed before the fix. On real processes, `grep` as another user found the later fact before the fix and not after it. The other peer moved to the new file.
+
+At first the test held either relay's file, though the peer knew only one. It failed a run of CI, and then 5 of 12 repeats. It now has one relay, and passed 30 of 30.

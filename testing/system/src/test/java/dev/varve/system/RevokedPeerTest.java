@@ -11,12 +11,12 @@ import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,12 +48,14 @@ class RevokedPeerTest {
     String group = Files.readAttributes(directory, PosixFileAttributes.class).group().getName();
     try (TlsCluster cluster =
         new TlsCluster(directory, config.withRelay(config.relay().withGroup(group)))) {
+      // A peer knows only the file of the relay that it chose, so it is given no choice.
+      cluster.stop("relay-2");
       Connection writer = cluster.connect("writer", PeerConfig.defaults());
       cluster.connect("peer", PeerConfig.defaults());
       writeUntilShared(cluster, writer, 1);
       Path folder = Path.of("/dev/shm", "varve-" + CacheFile.FORMAT + "-" + writer.info().id());
-      try (Stream<Path> files = Files.list(folder);
-          FileChannel held = FileChannel.open(files.findFirst().orElseThrow())) {
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "relay-1-*");
+          FileChannel held = FileChannel.open(files.iterator().next())) {
         while (!holds(held, "an earlier fact")) {
           writeAndRead(writer, "an earlier fact");
         }
