@@ -207,16 +207,8 @@ paths:
         "200":
           description: The name of the token or of the person, with its role.
           content:
-            application/json:
-              schema:
-                type: object
-                required: [name, admin, role, groups]
-                properties:
-                  name: { type: string }
-                  admin: { type: boolean }
-                  role: { enum: [read, write, admin] }
-                  groups: { type: array, items: { type: string } }
-                  expires: { $ref: "#/components/schemas/Instant" }
+            application/json: { schema: { $ref: "#/components/schemas/TokenReply" } }
+            application/edn: { schema: { $ref: "#/components/schemas/TokenReply" } }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/checkpoint:
@@ -266,50 +258,16 @@ paths:
         required: true
         content:
           application/json:
-            schema:
-              type: object
-              properties:
-                client: { type: string, description: "A token's name, or a person's." }
-                mentions: { type: array, maxItems: 200, items: { type: [string, integer] } }
-                before: { $ref: "#/components/schemas/Instant" }
-                limit: { type: integer, minimum: 1, maximum: 10000, default: 200 }
-                local: { type: boolean }
-                timeoutMs: { type: integer }
+            schema: { $ref: "#/components/schemas/ReadsRequest" }
             example:
               mentions: [C-1]
+          application/edn: { schema: { $ref: "#/components/schemas/ReadsRequest" } }
       responses:
         "200":
           description: A page of reads.
           content:
-            application/json:
-              schema:
-                type: object
-                required: [result, missing]
-                properties:
-                  result:
-                    type: array
-                    items:
-                      type: object
-                      required: [at, peer]
-                      properties:
-                        at: { $ref: "#/components/schemas/Instant" }
-                        peer: { type: string }
-                        client: { type: string }
-                        call: { type: string }
-                        durationMicros: { type: integer, description: The time until the reply began. }
-                        traceparent: { type: string, description: The call's W3C Trace Context header. }
-                        request: { type: object, description: Its fields. One that is large or odd has only text. }
-                        spelled: { type: string, description: The plain form of values with escapes or exponents. }
-                        foundMore: { type: boolean, description: The reply was too long to say what it showed. }
-                        cut: { type: boolean, description: Only the start of the request was kept. }
-                        t: { $ref: "#/components/schemas/T" }
-                        error: { type: string }
-                        lost: { type: integer, description: How many reads release 0.5.0 or earlier could not log. }
-                        crashed: { type: boolean, description: A peer of such a release crashed and may have lost its last reads. }
-                  next: { $ref: "#/components/schemas/Instant" }
-                  missing:
-                    type: array
-                    description: The peers that did not answer, each with peer and problem.
+            application/json: { schema: { $ref: "#/components/schemas/ReadsReply" } }
+            application/edn: { schema: { $ref: "#/components/schemas/ReadsReply" } }
         default: { $ref: "#/components/responses/Error" }
 
   /health:
@@ -697,6 +655,55 @@ components:
         logInOneZone: { type: boolean }
         zoneLossStopsWrites: { type: boolean }
         keeperListFormat: { type: integer, format: int64 }
+    TokenReply:
+      type: object
+      required: [name, admin, role, groups]
+      properties:
+        name: { type: string }
+        admin: { type: boolean }
+        role: { enum: [read, write, admin] }
+        groups: { type: array, items: { type: string } }
+        expires: { $ref: "#/components/schemas/Instant" }
+
+    ReadsRequest:
+      type: object
+      properties:
+        client: { type: string, description: "A token's name, or a person's." }
+        mentions: { type: array, maxItems: 200, items: { type: [string, integer] } }
+        before: { $ref: "#/components/schemas/Instant" }
+        limit: { type: integer, minimum: 1, maximum: 10000, default: 200 }
+        local: { type: boolean }
+        timeoutMs: { type: integer }
+
+    ReadsReply:
+      type: object
+      required: [result, missing]
+      properties:
+        result:
+          type: array
+          items:
+            type: object
+            required: [at, peer]
+            properties:
+              at: { $ref: "#/components/schemas/Instant" }
+              peer: { type: string }
+              client: { type: string }
+              call: { type: string }
+              durationMicros: { type: integer, description: The time until the reply began. }
+              traceparent: { type: string, description: The call's W3C Trace Context header. }
+              request: { type: object, description: Its fields. One that is large or odd has only text. }
+              spelled: { type: string, description: The plain form of values with escapes or exponents. }
+              foundMore: { type: boolean, description: The reply was too long to say what it showed. }
+              cut: { type: boolean, description: Only the start of the request was kept. }
+              t: { $ref: "#/components/schemas/T" }
+              error: { type: string }
+              lost: { type: integer, description: How many reads release 0.5.0 or earlier could not log. }
+              crashed: { type: boolean, description: A peer of such a release crashed and may have lost its last reads. }
+        next: { $ref: "#/components/schemas/Instant" }
+        missing:
+          type: array
+          description: The peers that did not answer, each with peer and problem.
+
     Health:
       type: object
       required: [status, name, role, db, pid]

@@ -7,9 +7,11 @@ import dev.varve.node.Embedded;
 import dev.varve.server.TestServer.Answer;
 import dev.varve.server.auth.Access;
 import dev.varve.server.auth.Token;
+import dev.varve.server.format.Format;
 import dev.varve.server.http.ServerConfig;
 import dev.varve.server.http.WebConsole;
 import dev.varve.server.route.Route;
+import java.io.ByteArrayOutputStream;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -28,6 +30,7 @@ class OpenApiTest {
   private static final JsonNode SPEC =
       new YAMLMapper().readTree(Path.of("../../docs/openapi.yaml"));
   private static final JsonMapper JSON = new JsonMapper();
+  private static final String EDN = "application/edn";
 
   @Test
   void everyCallIsDescribedAndItsExampleWorks(@TempDir Path dir) {
@@ -60,6 +63,7 @@ class OpenApiTest {
         Answer answer =
             route.method().equals("POST") ? post(http, route, call) : get(http, route, call);
         assertThat(answer.status()).as(answer.text()).isEqualTo(200);
+        checkOtherFormats(http, route, call);
         if (route.path().equals("/v1/datoms")) {
           JsonNode line = call.requiredAt("/responses/200/content/application~1x-ndjson/schema");
           assertThat(answer.text().lines())
@@ -76,6 +80,37 @@ class OpenApiTest {
           http.post(
               "transact", "{'data': [['db/cas', ['claim/number', 'C-1'], 'claim/count', 1, 2]]}");
       check("error", JSON.readTree(conflict.text()), SPEC.requiredAt("/components/schemas/Error"));
+    }
+  }
+
+  /** EDN is listed just where the server speaks it, and stands for typed JSON too. */
+  private static void checkOtherFormats(TestServer http, Route route, JsonNode call) {
+    boolean posts = route.method().equals("POST");
+    assertThat(call.at("/requestBody/content").has(EDN)).as(route.path()).isEqualTo(posts);
+    Object example =
+        posts
+            ? Format.JSON
+                .read(JSON.writeValueAsBytes(json(call.get("requestBody")).get("example")))
+                .getFirst()
+            : null;
+    for (String type : List.of(EDN, "application/vnd.varve.typed+json")) {
+      ByteArrayOutputStream body = new ByteArrayOutputStream();
+      if (example != null) {
+        Format.named(type).write(example, body);
+      }
+      Answer answer =
+          http.send(
+              route.method(),
+              route.path(),
+              body.toByteArray(),
+              "Content-Type",
+              type,
+              "Accept",
+              type);
+      assertThat(answer.status()).as(answer.text()).isEqualTo(200);
+      assertThat(answer.text().startsWith("{:"))
+          .as("%s in %s", route.path(), type)
+          .isEqualTo(type.equals(EDN) && call.at("/responses/200/content").has(EDN));
     }
   }
 

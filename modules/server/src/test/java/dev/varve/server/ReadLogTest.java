@@ -11,8 +11,10 @@ import dev.varve.server.auth.Access;
 import dev.varve.server.format.Format;
 import dev.varve.server.http.ServerConfig;
 import dev.varve.server.readlog.ReadFiles;
+import dev.varve.server.readlog.ReadsCall;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,6 +79,22 @@ class ReadLogTest {
     Answer found = http.ok("reads", "{'client': 'tester'}", admin);
     assertThat(found.column("traceparent")).containsExactly(trace, null);
     assertThat((Long) found.at("result", 0, "durationMicros")).isBetween(150_000L, 60_000_000L);
+  }
+
+  @Test
+  void aRowComesInTheFormatThatWasAskedFor() {
+    pull("C-1");
+    byte[] all = "{}".getBytes(StandardCharsets.UTF_8);
+    Map.of(
+            "application/edn",
+            "{:at #inst \"",
+            "application/vnd.varve.typed+json",
+            "{\"at\":{\"#instant\":")
+        .forEach((type, start) ->
+            assertThat(
+                    http.send("POST", ReadsCall.PATH, all, admin[0], admin[1], "Accept", type)
+                        .text())
+                .contains(start));
   }
 
   @Test
@@ -181,6 +199,32 @@ class ReadLogTest {
     pull("C-2");
     assertThat(http.ok("reads", "{'client': 'tester'}", admin).column("call"))
         .containsExactly("/v1/pull");
+  }
+
+  @Test
+  @Timeout(120)
+  void readsAreUnavailableWhileItsDiskHangs() throws Exception {
+    pull("C-1");
+    // Nothing can be written to a pipe until somebody reads it.
+    Path file = files().getFirst();
+    Files.delete(file);
+    assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
+    String read = "{'entity': ['claim/number', 'C-1'], 'pattern': ['*'], 'timeoutMs': %d}";
+    try {
+      assertThat(http.post("pull", read.formatted(500)).outcome()).isEqualTo("503 unavailable");
+      assertThat(http.post("pull", read.formatted(3_600_000)).outcome())
+          .isEqualTo("503 unavailable");
+      assertThat(http.get("/health").text()).contains("its disk does not answer");
+      assertThat(http.post("reads", "{}", admin).outcome()).isEqualTo("503 unavailable");
+    } finally {
+      try (InputStream pipe = Files.newInputStream(Files.move(file, dir.resolve("pipe")))) {
+        pipe.read(new byte[1 << 16]);
+      }
+    }
+    while (http.get("/health").status() != 200) {
+      Thread.sleep(10);
+    }
+    pull("C-1");
   }
 
   @Test

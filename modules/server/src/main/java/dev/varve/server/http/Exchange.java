@@ -458,6 +458,11 @@ public final class Exchange extends ChannelInboundHandlerAdapter {
 
   private static VarveException late(Call call, Request request) {
     String limit = "timeoutMs (" + request.timeout().toMillis() + ")";
+    if (call.route.kind() == Route.Kind.READ && request.isHeldBack()) {
+      return new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "this peer could not put the read in its log within " + limit + ": ask another");
+    }
     return call.route.kind() == Route.Kind.WRITE
         ? new VarveException(
             ErrorCode.UNKNOWN_OUTCOME,

@@ -84,6 +84,7 @@ public final class ReadLog implements AutoCloseable {
       return watchConflicts(route);
     }
     return route.withHandler(request -> {
+      rows.requireAnsweringDisk();
       request.startAgain();
       Object reply;
       try {

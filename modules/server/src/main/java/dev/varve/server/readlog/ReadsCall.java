@@ -1,6 +1,7 @@
 package dev.varve.server.readlog;
 
 import dev.varve.model.Instants;
+import dev.varve.model.Keyword;
 import dev.varve.model.VarveException;
 import dev.varve.server.auth.Access;
 import dev.varve.server.format.Format;
@@ -16,6 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -88,10 +90,23 @@ public record ReadsCall(ReadLog log, Others others) {
     // Every log has been searched back to the end of the page, so the next page misses nothing.
     Instant end = rows.size() > limit ? later(next, at(rows.get(limit - 1))) : next;
     return new Reply()
-        .with("result", rows.stream().filter(row -> end == null || !at(row).isBefore(end)).toList())
+        .with(
+            "result",
+            rows.stream()
+                .filter(row -> end == null || !at(row).isBefore(end))
+                .map(ReadsCall::typed)
+                .toList())
         .withOptional("next", end)
         .with("missing", missing)
         .build();
+  }
+
+  /** Rows are stored as plain JSON, which has no keywords or instants. */
+  private static Object typed(Map<?, ?> row) {
+    Map<Keyword, Object> fields = new LinkedHashMap<>();
+    row.forEach((name, value) ->
+        fields.put(new Keyword((String) name), name.equals("at") ? at(row) : value));
+    return fields;
   }
 
   private static Object gap(String peer, String problem) {

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +28,11 @@ final class RowWriter implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(RowWriter.class);
   private static final Duration RETRY = Duration.ofMillis(250);
-  private static final Duration HUNG = Duration.ofSeconds(10);
+  private static final Duration CLOSING = Duration.ofSeconds(10);
+
+  /** A disk is hung after so many of {@link #RETRY}. A pause of this process adds only one. */
+  private static final int HUNG_TICKS = 16;
+
   private static final int SYNCS_AT_ONCE = 16;
   private static final int MAX_UNWRITTEN_BYTES = 32 << 20;
 
@@ -42,27 +48,35 @@ final class RowWriter implements AutoCloseable {
   private final ExecutorService syncers =
       Executors.newFixedThreadPool(
           SYNCS_AT_ONCE, Thread.ofPlatform().daemon().name("read-log-sync").factory());
+  private final ScheduledExecutorService ticker =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("read-log-watch").factory());
   private volatile @Nullable String failure;
+  private volatile boolean hung;
 
   // Guarded by this.
   private Map<String, Batch> unwritten = new HashMap<>();
   private long unwrittenBytes;
   private long lastMicros;
-  private @Nullable Long busySinceNs;
+  private @Nullable Map<String, Batch> writing;
+  private int ticks;
   private boolean closed;
 
   RowWriter(ReadFiles files) {
     this.files = files;
     this.writer = Thread.ofPlatform().daemon().name("read-log").start(this::run);
+    ticker.scheduleWithFixedDelay(this::tick, 0, RETRY.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /** Takes an object of JSON. The future fails with {@code UNAVAILABLE} or {@code OVERLOADED}. */
   synchronized CompletableFuture<Unit> add(String client, byte[] row) {
     Batch batch = unwritten.get(client);
     int ownBytes = row.length + (batch == null ? 0 : batch.lines.size());
-    if (closed || (unwrittenBytes > MAX_UNWRITTEN_BYTES && ownBytes > OWN_UNWRITTEN_BYTES)) {
+    if (closed
+        || hung
+        || (unwrittenBytes > MAX_UNWRITTEN_BYTES && ownBytes > OWN_UNWRITTEN_BYTES)) {
       return CompletableFuture.failedFuture(
-          refusal(closed ? ErrorCode.UNAVAILABLE : ErrorCode.OVERLOADED));
+          refusal(closed || hung ? ErrorCode.UNAVAILABLE : ErrorCode.OVERLOADED));
     }
     lastMicros = Math.max(lastMicros + 1, Instants.toMicros(Instant.now()));
     if (batch == null) {
@@ -77,9 +91,30 @@ final class RowWriter implements AutoCloseable {
   }
 
   /** Says why rows cannot be stored, or returns null if they can. */
-  synchronized @Nullable String trouble() {
-    boolean hung = busySinceNs != null && System.nanoTime() - busySinceNs > HUNG.toNanos();
+  @Nullable String trouble() {
     return hung ? "its disk does not answer" : failure;
+  }
+
+  /** Throws if no row could be added just now, so that a read need not be tried. */
+  void requireAnsweringDisk() {
+    if (hung) {
+      throw refusal(ErrorCode.UNAVAILABLE);
+    }
+  }
+
+  private synchronized void tick() {
+    if (writing != null && ++ticks == HUNG_TICKS) {
+      hung = true;
+      refuse(writing);
+      refuse(unwritten);
+      unwritten.clear();
+    }
+  }
+
+  private static void refuse(Map<String, Batch> batches) {
+    batches
+        .values()
+        .forEach(batch -> batch.stored.completeExceptionally(refusal(ErrorCode.UNAVAILABLE)));
   }
 
   @Override
@@ -89,11 +124,12 @@ final class RowWriter implements AutoCloseable {
       notifyAll();
     }
     try {
-      writer.join(HUNG);
+      writer.join(CLOSING);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
     syncers.shutdown();
+    ticker.shutdown();
   }
 
   private void run() {
@@ -107,9 +143,7 @@ final class RowWriter implements AutoCloseable {
           LOG.error("Reads are refused, since they cannot be logged: {}", e.toString());
         }
         failure = e.toString();
-        batches
-            .values()
-            .forEach(batch -> batch.stored.completeExceptionally(refusal(ErrorCode.UNAVAILABLE)));
+        refuse(batches);
       }
     }
   }
@@ -126,7 +160,9 @@ final class RowWriter implements AutoCloseable {
 
   /** Waits for rows, or for the time to try a failed disk again. Returns null at the end. */
   private synchronized @Nullable Map<String, Batch> next() {
-    busySinceNs = null;
+    writing = null;
+    ticks = 0;
+    hung = false;
     try {
       for (boolean due = false; unwritten.isEmpty() && !closed && !due; due = failure != null) {
         wait(RETRY.toMillis());
@@ -137,7 +173,7 @@ final class RowWriter implements AutoCloseable {
     Map<String, Batch> batches = unwritten;
     unwritten = new HashMap<>();
     unwrittenBytes = 0;
-    busySinceNs = System.nanoTime();
+    writing = batches;
     return closed && batches.isEmpty() ? null : batches;
   }
 

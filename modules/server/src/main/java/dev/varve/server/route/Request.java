@@ -45,6 +45,7 @@ public final class Request {
   private final Duration timeout;
   private Found found = new Found();
   private Supplier<CompletableFuture<Unit>> beforeReply = Unit::done;
+  private volatile CompletableFuture<Unit> begun = Unit.done();
 
   public Request(
       Route route,
@@ -93,7 +94,13 @@ public final class Request {
   public CompletableFuture<Unit> mayReply() {
     CompletableFuture<Unit> done = Unit.done().thenCompose(_ -> beforeReply.get());
     beforeReply = () -> done;
+    begun = done;
     return done;
+  }
+
+  /** Tells whether its reply waits only for that step. Any thread may ask. */
+  public boolean isHeldBack() {
+    return !begun.isDone();
   }
 
   public static String name(@Nullable Object key) {
