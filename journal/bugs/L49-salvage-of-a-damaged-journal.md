@@ -12,8 +12,8 @@
 
 After a recovery only the last epoch's mark counts, since the journal may still have records that the recovery lost.
 
-**Limit.** Only the catalog records earlier forks. If the one that is found lacks any, their lost dates are forgotten. The command says which identity it took.
+**Limit.** Only the catalog and the [memo](../memo.md) record earlier forks. If the one that is found lacks any, their lost dates are forgotten. The command says which identity it took.
 
 **Cost.** A salvage reads each journal once more.
 
-**Test.** `LostFilesTest.aBadByteInASurvivorsJournalCostsOnlyATransactionThatItAloneHad` and `journalsThatAreDamagedInDifferentPlacesMakeOneLog`. The unreadable sector has no test.
+**Test.** `LostFilesTest.aBadByteInASurvivorsJournalCostsOnlyATransactionThatItAloneHad` and `journalsThatAreDamagedInDifferentPlacesMakeOneLog`. `SalvageTest` has the unreadable sector.

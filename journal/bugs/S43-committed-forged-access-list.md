@@ -20,8 +20,9 @@ Nodes then still checked no signature, so a forged token worked until `verify` f
 
 `--credentials-from` would have signed whatever the old directory had taken in, so a directory now notes which lines were unsigned.
 
-**Left.** A signature shows who wrote a line, and not that it is the newest. A forger who kept an earlier list and seal can put both back, and can drop a person's or a certificate's revocation. A node that starts after that accepts the holder, unless its own files or another running node tell it better, until the next merge. To stop that, honest members would have to refuse a value that drops a revocation. That was not tried.
+A signature shows who wrote a line, and not that it is the newest. So a forger could still put back an earlier list and seal, or drop a revocation, and a node that started afterwards accepted the holder.
+Now each storage node keeps the revocations in its [memo](../memo.md), and nodes ask for those before they rely on a list. That entry gives the limits.
 
 **Cost.** A merge reads one more ref, and so does a node when the list gains a line, or each second while one is unsigned. A token that another copy of the directory added under 0.5.0 fails `verify` until that copy runs `token sync`.
 
-**Test.** `ForgedAccessTest`, which now runs the real commands. Its `anEarlierListRevivesNoToken` is expected to fail.
+**Test.** `ForgedAccessTest`, which now runs the real commands. `AccessWatchTest.aListThatDropsARevocationLetsNobodyBackIn` has a member that has forgotten.

@@ -21,16 +21,19 @@ public record BackedUpAccess(AccessList list, List<String> replacements) {
   static final BackedUpAccess NONE = new BackedUpAccess(AccessList.EMPTY, List.of());
 
   private static final Predicate<String> PROVIDER = Pattern.compile("[?&]issuer=").asPredicate();
-  private static final Predicate<String> READMISSION = Pattern.compile("[?&]since=").asPredicate();
+  static final Predicate<String> READMISSION = Pattern.compile("[?&]since=").asPredicate();
 
   /**
    * A provider's line is kept as revoked under this hash, which binds its name and revokes none.
    */
   private static final String NO_HASH = " " + "f".repeat(64);
 
-  /** Reads the refs of a cluster or of a backup. */
+  /** Reads the refs of a backup. */
   static BackedUpAccess of(Function<String, RefReader.Ref> refs) {
-    AccessList all = AccessList.of(refs.apply(AccessList.REF));
+    return of(AccessList.of(refs.apply(AccessList.REF)), refs.apply(AccessList.REPLACEMENTS_REF));
+  }
+
+  static BackedUpAccess of(AccessList all, RefReader.Ref replacements) {
     Stream<String> providers =
         all.tokens().stream().filter(PROVIDER).map(line -> line.replaceFirst(" \\w+$", NO_HASH));
     return new BackedUpAccess(
@@ -40,9 +43,7 @@ public record BackedUpAccess(AccessList list, List<String> replacements) {
                 .toList(),
             Stream.concat(all.revokedTokens().stream(), providers).distinct().toList(),
             all.revokedCertificates()),
-        new String(refs.apply(AccessList.REPLACEMENTS_REF).bytes(), StandardCharsets.UTF_8)
-            .lines()
-            .toList());
+        new String(replacements.bytes(), StandardCharsets.UTF_8).lines().toList());
   }
 
   BackedUpAccess merge(BackedUpAccess other) {

@@ -26,6 +26,8 @@ import dev.varve.storage.Block;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.access.AccessList;
+import dev.varve.storage.access.Seal;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -96,6 +98,7 @@ public final class Backup {
   private final Turns turns;
   private final AtomicLong ownJobs;
   private final StretchWriter.Sizes sizes;
+  private final @Nullable X509Certificate authority;
 
   /** Inherited tables of refused keys that can no longer be read. */
   private final Set<KeyTable> lostTables = ConcurrentHashMap.newKeySet();
@@ -107,11 +110,18 @@ public final class Backup {
 
   /** Becomes the one writer of a place that is empty, or has a backup of the same database. */
   Backup(DatabaseSource source, ObjectStore target) {
-    this(source, target, StretchWriter.Sizes.defaults());
+    this(source, target, StretchWriter.Sizes.defaults(), null);
   }
 
-  /** Takes the sizes of its own stretches of the log. */
-  Backup(DatabaseSource source, ObjectStore target, StretchWriter.Sizes sizes) {
+  /**
+   * Takes the sizes of its own stretches of the log, and the cluster's authority, if it has one.
+   */
+  Backup(
+      DatabaseSource source,
+      ObjectStore target,
+      StretchWriter.Sizes sizes,
+      @Nullable X509Certificate authority) {
+    this.authority = authority;
     this.sizes = sizes;
     this.database = source.catalog().root().database();
     checkTarget(target);
@@ -138,7 +148,16 @@ public final class Backup {
    * @param target empty, or an earlier backup of the same database
    */
   public static Result run(DatabaseSource source, ObjectStore target, Consumer<String> progress) {
-    return new Backup(source, target).update(progress);
+    return run(source, target, null, progress);
+  }
+
+  /** The same for a cluster that has an authority, by which its admins' signatures are checked. */
+  public static Result run(
+      DatabaseSource source,
+      ObjectStore target,
+      @Nullable X509Certificate authority,
+      Consumer<String> progress) {
+    return new Backup(source, target, StretchWriter.Sizes.defaults(), authority).update(progress);
   }
 
   /**
@@ -376,7 +395,9 @@ public final class Backup {
         });
     RefReader.Ref list = urgent.newest(AccessList.REF);
     BackedUpAccess now =
-        BackedUpAccess.of(name -> name.equals(AccessList.REF) ? list : urgent.newest(name));
+        BackedUpAccess.of(
+            accepted(AccessList.of(list).merge(urgent.remembered())),
+            urgent.newest(AccessList.REPLACEMENTS_REF));
     return revocations.save(
         held().map(held -> BackedUpAccess.of(held::ref).merge(now)).orElse(now),
         plusInherited(
@@ -387,6 +408,23 @@ public final class Backup {
             .withRef(
                 BackupContents.UNREAD_REFUSALS, String.join("; ", unread.values()).getBytes(UTF_8)),
         host.secrets());
+  }
+
+  /**
+   * Leaves out the readmissions that nodes refuse for want of a signature, since a restore signs
+   * all.
+   */
+  private AccessList accepted(AccessList list) {
+    if (authority == null
+        || !Seal.isRequired(authority, list)
+        || list.tokens().stream().noneMatch(BackedUpAccess.READMISSION)) {
+      return list;
+    }
+    Set<String> signed =
+        Set.copyOf(
+            Seal.linesIn(urgent.newest(Seal.REF), database.stored().id(), authority, list::revokes)
+                .orElse(List.of()));
+    return list.withTokens(line -> signed.contains(line) || !BackedUpAccess.READMISSION.test(line));
   }
 
   /** A table that the cluster cannot read must not keep acknowledged transactions from a backup. */

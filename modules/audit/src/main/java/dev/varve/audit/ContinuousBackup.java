@@ -1,5 +1,6 @@
 package dev.varve.audit;
 
+import dev.varve.index.log.StretchWriter;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Instants;
 import dev.varve.model.Position;
@@ -7,6 +8,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.access.LogClock;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -31,6 +33,7 @@ public final class ContinuousBackup {
   private final DatabaseSource source;
   private final Host host;
   private final LogClock clock;
+  private final @Nullable X509Certificate authority;
   private final Consumer<String> report;
   private final LongAdder failures;
   private final CompletableFuture<VarveException> ended = new CompletableFuture<>();
@@ -40,8 +43,14 @@ public final class ContinuousBackup {
   private long t;
   private long coveredMicros;
 
+  ContinuousBackup(DatabaseSource source, Consumer<String> report) {
+    this(source, null, report);
+  }
+
   /** Exports its metrics through the source's host, and gives {@code report} its news. */
-  public ContinuousBackup(DatabaseSource source, Consumer<String> report) {
+  public ContinuousBackup(
+      DatabaseSource source, @Nullable X509Certificate authority, Consumer<String> report) {
+    this.authority = authority;
     this.source = source;
     this.host = source.host;
     this.clock = LogClock.start(host, source.tail);
@@ -78,7 +87,7 @@ public final class ContinuousBackup {
   private Backup begin(ObjectStore target) {
     while (true) {
       try {
-        return new Backup(source, target);
+        return new Backup(source, target, StretchWriter.Sizes.defaults(), authority);
       } catch (VarveException e) {
         if (!PassingFaults.isPassing(e)) {
           throw e;

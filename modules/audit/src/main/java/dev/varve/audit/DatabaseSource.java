@@ -22,6 +22,7 @@ import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentReader;
+import dev.varve.storage.access.AccessList;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -80,6 +81,11 @@ public abstract sealed class DatabaseSource
   /** Returns the time by the database's clocks, if it has others than this machine's. */
   long clockMicros() {
     return host.wallMicros();
+  }
+
+  /** Returns what its folders know to be revoked, though the refs may have lost it. */
+  AccessList remembered() {
+    return AccessList.EMPTY;
   }
 
   abstract List<Holder> holders();

@@ -14,6 +14,7 @@ import dev.varve.runtime.Unit;
 import dev.varve.storage.Block;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
+import dev.varve.storage.access.AccessList;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -48,6 +49,11 @@ public final class SalvagedSource extends DatabaseSource {
           "No folder has the newest catalog, so this is taken for database %s after %d restores and recoveries. Any others are forgotten, and the dates that they lost will not be lost-history"
               .formatted(whole.root().database().id(), whole.root().database().forks().size()));
     }
+    if (folders.newest(AccessList.REF).version() == 0
+        && folders.memos().isEmpty()
+        && !folders.losses().isEmpty()) {
+      risks.add("No folder says who had been revoked");
+    }
     long sealedT =
         whole.log().stretches().stream()
             .takeWhile(stretch -> isWhole(folders, stretch::segments, "Some sealed log", risks))
@@ -72,7 +78,9 @@ public final class SalvagedSource extends DatabaseSource {
       chain.followSegments();
     }
     chain.settle(certain);
-    chain.settle(Position.start(remains.isLive()));
+    chain.settle(
+        Position.start(
+            remains.isLive() || folders.memos().stream().anyMatch(NodeMemo.Content::live)));
     chain.settle(whole.root().indexed());
 
     long endT = chain.end().t();
@@ -178,6 +186,11 @@ public final class SalvagedSource extends DatabaseSource {
   @Override
   Position acknowledged() {
     return chain.end();
+  }
+
+  @Override
+  AccessList remembered() {
+    return folders.remembered();
   }
 
   @Override

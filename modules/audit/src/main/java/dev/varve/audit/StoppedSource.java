@@ -17,10 +17,12 @@ import dev.varve.storage.Block;
 import dev.varve.storage.LogTail;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
+import dev.varve.storage.access.AccessList;
 import dev.varve.storage.segment.Keepers;
 import dev.varve.storage.tail.Group;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The folders of a cluster's storage nodes, none of which is running. They are only read. */
@@ -39,6 +42,7 @@ public final class StoppedSource extends DatabaseSource {
       try {
         List<String> damage = new ArrayList<>(LogFiles.inspect(disk).files());
         damage.addAll(SegmentFolder.inspectDeleted(disk).files());
+        damage.addAll(NodeMemo.inspect(disk));
         if (log.group().includes(name)) {
           log.lost(name).forEach(part -> damage.add("it has lost some of " + part));
         }
@@ -179,11 +183,35 @@ public final class StoppedSource extends DatabaseSource {
 
   /** The log can be found without a catalog. */
   private RefReader.Ref whenLost(String ref) {
-    boolean importing = log.lastT() > 0 && !log.certain().live();
-    return ref.equals(Catalog.REF)
-        ? new RefReader.Ref(
-            1, Catalog.empty(new DatabaseInfo(cluster.database()), importing).encode())
-        : new RefReader.Ref(0, new byte[0]);
+    if (!ref.equals(Catalog.REF)) {
+      return RefReader.Ref.ABSENT;
+    }
+    List<NodeMemo.Content> memos = memos();
+    boolean importing =
+        (log.lastT() > 0 || !memos.isEmpty())
+            && !log.certain().live()
+            && memos.stream().noneMatch(NodeMemo.Content::live);
+    DatabaseInfo database =
+        memos.stream()
+            .flatMap(memo -> Stream.ofNullable(memo.database()))
+            .max(Comparator.comparingLong(DatabaseInfo::era))
+            .orElse(new DatabaseInfo(cluster.database()));
+    return new RefReader.Ref(1, Catalog.empty(database, importing).encode());
+  }
+
+  /** Returns those of the nodes that had seen the database. */
+  List<NodeMemo.Content> memos() {
+    return folders.stream()
+        .map(one -> NodeMemo.read(one.disk, cluster.database()))
+        .filter(memo -> memo.database() != null)
+        .toList();
+  }
+
+  @Override
+  AccessList remembered() {
+    return memos().stream()
+        .map(NodeMemo.Content::revoked)
+        .reduce(AccessList.EMPTY, AccessList::merge);
   }
 
   @Override

@@ -69,7 +69,7 @@ class LateCallTest {
     if (old.isDone()) {
       return false;
     }
-    Backup successor = new Backup(rig.running(), store, TINY);
+    Backup successor = new Backup(rig.running(), store, TINY, null);
     long t = 0;
     for (int transactions : List.of(3, 1, 1, 1)) {
       t = rig.write(transactions).t();
@@ -114,7 +114,7 @@ class LateCallTest {
   }
 
   private static Backup.Result shipAndUpdate(Rig rig, ObjectStore target) {
-    Backup backup = new Backup(rig.running(), target, TINY);
+    Backup backup = new Backup(rig.running(), target, TINY, null);
     backup.shipLog();
     return backup.update(_ -> {});
   }

@@ -8,7 +8,6 @@ import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.run.RunRef;
-import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Instants;
 import dev.varve.model.Position;
@@ -38,7 +37,6 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backups whose stores lose files or fail, and survivors' folders that lack some. */
 class LostFilesTest {
@@ -337,29 +335,6 @@ class LostFilesTest {
     Position end = RestorePoint.latest(BackupSource.of(parent.admin, target)).end;
     assertThat(end.t()).isEqualTo(t);
     assertThat(end.live()).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "C283: only the catalog has a drawn identity",
-      withExceptions = AssertionError.class)
-  void aSalvageWithNoJournalKeepsTheIdentity() throws IOException {
-    Rig own = new Rig(rig.world, "own-");
-    rig.world.runFor(Duration.ofMillis(20));
-    rig.world.await(own.quorum.found());
-    rig.world.runFor(Duration.ofSeconds(2));
-    DatabaseInfo drawn = new DatabaseInfo(own.cluster.database()).drawn(rig.world.random());
-    rig.world.await(Catalog.create(own.quorum.refs(), drawn, false));
-    own.settle();
-    own.stop(Role.STORAGE);
-    SimDisk.Image image = rig.world.disk("own-storage-1").copy();
-    image.files().keySet().removeIf(name -> name.startsWith("log/"));
-    rig.world.disk("own-storage-1").restore(image);
-    Disk left = rig.world.host("own-storage-1", Role.ADMIN).disk();
-
-    StoppedSource folders =
-        StoppedSource.ofSurvivors(own.admin, own.cluster, Map.of("own-storage-1", left));
-    assertThat(folders.salvage().catalog().root().database()).isEqualTo(drawn);
   }
 
   @Test

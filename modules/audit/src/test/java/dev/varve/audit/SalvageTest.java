@@ -4,14 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.index.log.LogBlock;
 import dev.varve.index.log.SealedLog;
+import dev.varve.index.root.Catalog;
+import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Position;
 import dev.varve.runtime.Disk;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.segments.SegmentFolder;
 import dev.varve.simhost.SimDisk;
+import dev.varve.simhost.SimWorld;
 import dev.varve.storage.Block;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.access.AccessList;
+import dev.varve.storage.access.AccessWatch;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -121,6 +127,52 @@ class SalvageTest {
     spoil(rig, "storage-3", "third", SimDisk::flipByte);
     assertThat(salvage(rig, "storage-2", "storage-3").access().list().revokedTokens())
         .isEqualTo(lines.subList(0, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void withNoJournalItKeepsTheIdentityTheRevocationsAndAnyImport(boolean live) throws IOException {
+    Rig rig = new Rig(new SimWorld(3), "");
+    rig.world.runFor(Duration.ofMillis(20));
+    rig.world.await(rig.quorum.found());
+    rig.world.runFor(Duration.ofSeconds(2));
+    keepMemo(rig);
+    DatabaseInfo drawn = new DatabaseInfo(rig.cluster.database()).drawn(rig.world.random());
+    rig.world.await(Catalog.create(rig.quorum.refs(), drawn, true));
+    rig.start(Role.TRANSACTOR, Role.INDEXER);
+    rig.world.runFor(Duration.ofSeconds(3));
+    AccessList revoked = new AccessList(List.of(), List.of("leaked read 1"), List.of());
+    rig.world.await(rig.quorum.refs().compareAndSet(AccessList.REF, 0, revoked.encode()));
+    if (live) {
+      BackupTest.goLive(rig);
+    }
+    rig.world.runFor(Duration.ofSeconds(3));
+    rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    loseJournal(rig, "storage-1");
+
+    BackupSource backup = salvage(rig, "storage-1");
+    assertThat(backup.catalog().root().database()).isEqualTo(drawn);
+    assertThat(backup.acknowledged().live()).isEqualTo(live);
+    assertThat(backup.access().list()).isEqualTo(revoked);
+  }
+
+  @Test
+  void aDamagedMemoIsReportedAndMended() throws IOException {
+    Rig rig = Rig.withClaims(3, 5);
+    keepMemo(rig);
+    rig.settle();
+    rig.world.disk("storage-1").flipByte(NodeMemo.PATH, 10);
+    assertThat(Rig.problems(rig.stopped(_ -> {})))
+        .singleElement()
+        .asString()
+        .contains("memo is damaged");
+    assertThat(Rig.problems(rig.running())).singleElement().asString().contains("memo is damaged");
+    assertThat(Rig.problems(rig.running())).isEmpty();
+  }
+
+  private static void keepMemo(Rig rig) {
+    Host node = rig.host("storage-1");
+    NodeMemo.keep(node, rig.cluster, AccessWatch.start(node, rig.cluster, Revocations.NONE));
   }
 
   private interface Fault {

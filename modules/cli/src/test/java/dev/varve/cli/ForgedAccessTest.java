@@ -2,6 +2,7 @@ package dev.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.cli.directory.AccessFiles;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.QuorumClient;
@@ -9,6 +10,7 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.server.auth.Access;
+import dev.varve.server.auth.Person;
 import dev.varve.server.auth.Token;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
@@ -16,15 +18,16 @@ import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.Seal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An access list that was made without the operator's keys, and has been committed. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -77,11 +80,17 @@ class ForgedAccessTest {
       varve.ok("start", "peer-1");
       assertThat(List.of(status(dir, genuine), status(dir, secret))).containsExactly(200, 401);
 
+      Token signed = new Person("corp:ann").readmission(Instant.EPOCH);
+      Token unsigned = new Person("corp:bo").readmission(Instant.EPOCH);
+      new AccessFiles(dir).replace(signed);
+      varve.ok("token list");
+      forge(dir, list -> list.merge(adding(unsigned)));
       varve.ok("backup", "--to=" + home.resolve("b"));
       varve.ok("down");
       varve = new Shell(Files.createDirectory(home.resolve("new")));
       varve.ok("restore", "--from=../b", "--credentials-from=../db", "--port=0", "--storage=1");
       ClusterDir child = new ClusterDir(home.resolve("new/db"));
+      assertThat(child.tokens().read()).contains(signed.line()).doesNotContain(unsigned.line());
       varve.ok("up");
       assertThat(List.of(status(child, genuine), status(child, secret))).containsExactly(200, 401);
     } finally {
@@ -90,9 +99,6 @@ class ForgedAccessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S43: an earlier list and its signature can be put back",
-      withExceptions = AssertionError.class)
   void anEarlierListRevivesNoToken(@TempDir Path home) throws Exception {
     Shell varve = new Shell(home);
     ClusterDir dir = new ClusterDir(home.resolve("db"));
@@ -122,7 +128,7 @@ class ForgedAccessTest {
     }
   }
 
-  private static int status(ClusterDir dir, String secret) throws Exception {
+  static int status(ClusterDir dir, String secret) throws Exception {
     Address peer = dir.nodes(Role.PEER).getFirst().http();
     return DisasterDrillTest.get(peer, "/v1/token", secret).statusCode();
   }
@@ -133,17 +139,26 @@ class ForgedAccessTest {
     assertThat(result.out().lines()).singleElement().asString().contains("access", "stranger", why);
   }
 
-  /** Members do not store who set a ref, so this leaves what a forged disk and one read would. */
+  static AccessList adding(Token line) {
+    return new AccessList(List.of(line.line()), List.of(), List.of());
+  }
+
   private static void forge(ClusterDir dir, String line) {
+    forge(
+        dir,
+        real ->
+            new AccessList(
+                Stream.concat(real.tokens().stream(), Stream.of(line)).toList(),
+                List.of(),
+                real.revokedCertificates()));
+  }
+
+  /** Members do not store who set a ref, so this leaves what a forged disk and one read would. */
+  static void forge(ClusterDir dir, UnaryOperator<AccessList> change) {
     try (Host host = dir.admin()) {
       Refs refs = new QuorumClient(host, dir.cluster(), LogConfig.defaults()).refs();
       RefReader.Ref ref = host.await(refs.read(AccessList.REF));
-      AccessList real = AccessList.of(ref);
-      AccessList forged =
-          new AccessList(
-              Stream.concat(real.tokens().stream(), Stream.of(line)).toList(),
-              List.of(),
-              real.revokedCertificates());
+      AccessList forged = change.apply(AccessList.of(ref));
       assertThat(host.await(refs.compareAndSet(AccessList.REF, ref.version(), forged.encode())))
           .isTrue();
     }

@@ -5,17 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.cli.directory.AccessFiles;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.KeptCredentials;
-import dev.varve.runtime.Address;
 import dev.varve.runtime.Credentials;
-import dev.varve.runtime.Role;
-import dev.varve.server.auth.AcceptedTokens;
 import dev.varve.server.auth.Access;
 import dev.varve.server.auth.Token;
 import dev.varve.server.auth.TokenFile;
 import dev.varve.storage.access.AccessList;
-import dev.varve.storage.access.Seal;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +26,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands that are run in a copy of the operator's directory from before a change. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -71,14 +70,32 @@ class OldDirectoryTest {
   void aFileThatIsHalfPutBackCallsNoTokenRevoked() throws Exception {
     ClusterDir dir = new ClusterDir(home.resolve("db"));
     Files.writeString(dir.revokedTokens().path(), "varve-");
-    Thread.sleep(AcceptedTokens.RELOAD);
-
-    Address peer = dir.nodes(Role.PEER).getFirst().http();
     String secret = Files.readString(dir.adminToken()).strip();
-    assertThat(DisasterDrillTest.get(peer, "/v1/token", secret).statusCode()).isEqualTo(503);
+    assertThat(statusAfter(200, dir, secret)).isEqualTo(503);
     Files.delete(dir.revokedTokens().path());
-    Thread.sleep(AcceptedTokens.RELOAD);
-    assertThat(DisasterDrillTest.get(peer, "/v1/token", secret).statusCode()).isEqualTo(200);
+    assertThat(statusAfter(503, dir, secret)).isEqualTo(200);
+
+    // A pipe opens once a node reads it, and then holds its readers as a hung disk would.
+    Path file = dir.revokedTokens().path();
+    assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
+    try (OutputStream _ = Files.newOutputStream(file)) {
+      for (int call = 0; call < 20; call++) {
+        assertThat(ForgedAccessTest.status(dir, secret)).isEqualTo(200);
+        Thread.sleep(50);
+      }
+    } finally {
+      Files.delete(file);
+    }
+  }
+
+  private static int statusAfter(int before, ClusterDir dir, String secret) throws Exception {
+    while (true) {
+      int status = ForgedAccessTest.status(dir, secret);
+      if (status != before) {
+        return status;
+      }
+      Thread.sleep(20);
+    }
   }
 
   @Test
@@ -93,16 +110,38 @@ class OldDirectoryTest {
     assertThat(next.tokens().read()).contains(line);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "S83: a copy does not learn that the authority was reissued",
-      withExceptions = AssertionError.class)
-  void itIssuesNoPeerThatAcceptsUnsignedTokens() throws Exception {
+  /** The peer's own certificate of the authority asks for no signatures, even after the restore. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itIssuesNoPeerThatAcceptsUnsignedTokens(boolean reissued) throws Exception {
     ClusterDir old = copyWithEarlierAuthority();
-    copy.ok("token sync");
-    boolean issued = copy.run("credentials", "extra").status() == 0;
-    assertThat(issued && !Seal.isRequiredBy(Credentials.load(old.credentials("extra")).authority()))
-        .isFalse();
+    copy.ok("credentials", "extra");
+    ClusterDir dir = new ClusterDir(home.resolve("db"));
+    if (reissued) {
+      Files.copy(
+          old.credentials("authority"),
+          dir.credentials("authority"),
+          StandardCopyOption.REPLACE_EXISTING);
+      varve.ok("credentials", "--reissue");
+    } else {
+      varve.ok("backup", "--to=b");
+      varve.ok("down");
+      Files.move(dir.root(), home.resolve("lost"));
+      varve.ok("restore", "--from=b", "--credentials-from=copy/db", "--port=0", "--storage=1");
+      varve.ok("up", "--peers=1", "--transactors=1");
+    }
+    String secret = Token.newSecret();
+    ForgedAccessTest.forge(
+        dir,
+        list -> list.merge(ForgedAccessTest.adding(Token.of("stranger", Access.ADMIN, secret))));
+    varve.ok("down", "peer-1");
+    Files.copy(
+        old.credentials("extra"), dir.credentials("peer-1"), StandardCopyOption.REPLACE_EXISTING);
+    varve.ok("start", "peer-1");
+
+    assertThat(ForgedAccessTest.status(dir, secret)).isEqualTo(401);
+    assertThat(ForgedAccessTest.status(dir, Files.readString(dir.adminToken()).strip()))
+        .isEqualTo(200);
   }
 
   /** Gives the copy the same authority, with a certificate that asks for no signed tokens. */

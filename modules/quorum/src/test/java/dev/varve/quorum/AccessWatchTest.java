@@ -86,6 +86,26 @@ class AccessWatchTest {
     assertThat(List.of(peer, storage)).extracting(AccessWatch::list).containsOnly(REVOKED);
   }
 
+  /** The first member has forgotten, the second is down, and the third remembers. */
+  @Test
+  void aListThatDropsARevocationLetsNobodyBackIn() {
+    rig.await(rig.admin().refs().compareAndSet(AccessList.REF, 0, AccessList.EMPTY.encode()));
+    AccessWatch honest = watch(rig.host("s3"));
+    honest.revoke(REVOKED);
+    honest.share();
+    rig.host("s2").kill();
+    AccessWatch forged = watch(rig.host("s1"));
+    forged.share();
+    rig.await(forged.answered());
+    assertThat(forged.revocations()).isEqualTo(REVOKED);
+
+    Host host = rig.world.host("peer", Role.PEER);
+    rig.world.network().partition(List.of("peer"), List.of("s3"));
+    AccessWatch peer = watch(host);
+    rig.await(peer.answered());
+    assertThat(peer.revocations()).isEqualTo(REVOKED);
+  }
+
   @Test
   void theLastMemberDoesNotBelieveItself() {
     revoke();

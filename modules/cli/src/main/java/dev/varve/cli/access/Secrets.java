@@ -126,14 +126,16 @@ public final class Secrets {
     }
   }
 
-  /** Nodes with reissued credentials refuse unsigned tokens, which must not surprise anybody. */
+  /** From now on nodes refuse unsigned tokens, which must not surprise anybody. */
   private static void prepareForSeals(ClusterDir dir) {
     if (Seal.isRequiredBy(Credentials.load(dir.credentials("authority")).authority())) {
       return;
     }
+    AccessFiles files = new AccessFiles(dir);
     if (new AccessSync(dir).tryMerge().isPresent()) {
+      files.extend(_ -> Seal.NO_UNSIGNED);
       Console.note(
-          "Nodes with the new files accept only signed tokens. Once storage is up, run \"varve token sync\" in each copy of the directory that has added any.");
+          "Nodes will accept only signed tokens. Once storage is up, run \"varve token sync\" in each copy of the directory that has added any.");
       return;
     }
     try (Host admin = dir.admin()) {
@@ -144,6 +146,8 @@ public final class Secrets {
             "nodes with reissued credentials accept only signed tokens, so nothing was reissued:\n  "
                 + String.join("\n  ", problems));
       }
+      files.extend(_ -> Seal.NO_UNSIGNED);
+      AccessSync.merge(dir, admin);
     }
   }
 

@@ -24,7 +24,9 @@ import dev.varve.server.http.ServerConfig;
 import dev.varve.storage.access.AccessWatch;
 import dev.varve.storage.access.LogClock;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -88,7 +90,7 @@ public final class BackupCommand implements Callable<Integer> {
         throw follow(dir.get(), sources);
       }
       Backup.Result result =
-          Backup.run(source(sources), sources.target(to, encryption), Console::note);
+          Backup.run(source(sources), sources.target(to, encryption), authority(), Console::note);
       result.replaced().forEach(damage -> Console.note("Copied again, because " + damage));
       Console.print(to + " " + result.summary());
     } catch (VarveException e) {
@@ -99,6 +101,12 @@ public final class BackupCommand implements Callable<Integer> {
       return TAKEN_OVER;
     }
     return 0;
+  }
+
+  /** Folders can be read without any credentials. */
+  private @Nullable X509Certificate authority() {
+    Path pem = dir.get().credentials("admin");
+    return Files.exists(pem) ? Credentials.load(pem).authority() : null;
   }
 
   private DatabaseSource source(Sources sources) throws IOException {
@@ -114,7 +122,9 @@ public final class BackupCommand implements Callable<Integer> {
     try (Host admin = from.adminUntilRecovery()) {
       ContinuousBackup backup =
           new ContinuousBackup(
-              RunningSource.of(admin, from.cluster(), rate.bytesPerSecond()), Console::note);
+              RunningSource.of(admin, from.cluster(), rate.bytesPerSecond()),
+              authority(),
+              Console::note);
       try (Server _ = http == null ? null : serve(from, admin, http)) {
         return backup.follow(sources.target(to, encryption));
       }
@@ -147,7 +157,11 @@ public final class BackupCommand implements Callable<Integer> {
         },
         new Authenticator(
             new AcceptedTokens(
-                access, ChronoUnit.FOREVER.getDuration(), from.tokens(), from.revokedTokens()),
+                admin,
+                access,
+                ChronoUnit.FOREVER.getDuration(),
+                from.tokens(),
+                from.revokedTokens()),
             LogClock.start(admin, cluster)),
         null,
         ServerConfig.defaults());

@@ -19,6 +19,7 @@ import dev.varve.cli.output.Console;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Instants;
+import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.node.Embedded;
 import dev.varve.runtime.Cluster;
@@ -270,7 +271,9 @@ public final class RestoreCommand implements Callable<Integer> {
               .formatted(
                   importing
                       ? "the last that is imported"
-                      : Instants.format(Instants.ofMicros(fork.settledMicros())),
+                      : fork.settledMicros() == Position.NEVER
+                          ? "its creation"
+                          : Instants.format(Instants.ofMicros(fork.settledMicros())),
                   Instants.format(Instants.ofMicros(fork.restoredMicros()))));
     }
     Console.note(DatabaseOption.advice(database));

@@ -8,7 +8,6 @@ import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.Seal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -34,7 +33,7 @@ public record AccessSeal(ClusterDir dir) {
    * @return whether the seal has changed
    */
   public boolean publish(Host admin, Refs refs, AccessList shared, AccessList merged) {
-    if (revokes(merged, admin().certificate().getSerialNumber())) {
+    if (merged.revokes(admin().certificate().getSerialNumber())) {
       return false;
     }
     try {
@@ -114,13 +113,7 @@ public record AccessSeal(ClusterDir dir) {
   }
 
   private Optional<List<String>> sealedLines(RefReader.Ref ref, AccessList list) {
-    return Seal.linesIn(
-        ref, dir.cluster().database(), admin().authority(), serial -> revokes(list, serial));
-  }
-
-  private static boolean revokes(AccessList list, BigInteger serial) {
-    String start = serial.toString(16) + " ";
-    return list.revokedCertificates().stream().anyMatch(entry -> entry.startsWith(start));
+    return Seal.linesIn(ref, dir.cluster().database(), admin().authority(), list::revokes);
   }
 
   private Credentials admin() {

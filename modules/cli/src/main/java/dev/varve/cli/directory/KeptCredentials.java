@@ -68,7 +68,7 @@ public record KeptCredentials(ClusterDir from) {
     AccessList all = new AccessFiles(from).read();
     // Until an older cluster's credentials are reissued, a sound line may be unsigned.
     boolean checked =
-        Seal.isRequiredBy(Credentials.load(from.credentials("authority")).authority());
+        Seal.isRequired(Credentials.load(from.credentials("authority")).authority(), all);
     List<String> unsealed = checked ? from.unsealedTokens().read() : List.of();
     unsealed.stream()
         .filter(all.tokens()::contains)
@@ -79,7 +79,8 @@ public record KeptCredentials(ClusterDir from) {
             all.tokens().stream().filter(line -> !unsealed.contains(line)).toList(),
             all.revokedTokens(),
             all.revokedCertificates());
-    access.extend(_ -> kept);
+    // Applications keep their files, whose certificate of the authority may ask for no signatures.
+    access.extend(_ -> checked ? kept : kept.merge(Seal.NO_UNSIGNED));
     dir.addedTokens().write(kept.tokens());
     if (Files.exists(from.adminToken())) {
       SmallFiles.replace(dir.adminToken(), Files.readString(from.adminToken()));

@@ -1,6 +1,7 @@
 package dev.varve.cli.node;
 
 import dev.varve.api.Connection;
+import dev.varve.audit.NodeMemo;
 import dev.varve.audit.Notary;
 import dev.varve.cli.client.Client;
 import dev.varve.cli.client.Trust;
@@ -325,14 +326,17 @@ public class RunNode implements Callable<Integer> {
     revokedEarlier = access::revocations;
     Authenticator authenticator =
         new Authenticator(
-            new AcceptedTokens(access, tokenLease(), tokenFile, beside.revokedTokens()),
+            new AcceptedTokens(host, access, tokenLease(), tokenFile, beside.revokedTokens()),
             LogClock.start(host, current));
     access.checkAdminsWith(authenticator::isAdmin);
     if (role == Role.PEER || role == Role.TRANSACTOR) {
       host.newLoop("providers")
           .every(AccessWatch.PACE, () -> authenticator.refreshKeys(access.list()));
     }
-    if (role == Role.TRANSACTOR || role == Role.RELAY) {
+    if (role == Role.STORAGE) {
+      NodeMemo.keep(host, current, access);
+    }
+    if (role == Role.TRANSACTOR || role == Role.RELAY || role == Role.STORAGE) {
       access.share();
     }
     if (role != Role.PEER) {

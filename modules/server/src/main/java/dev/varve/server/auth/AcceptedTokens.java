@@ -2,6 +2,7 @@ package dev.varve.server.auth;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.AccessWatch;
@@ -17,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * tokens counts only while the cluster has no list, as after an upgrade. Thread-safe.
  */
 public final class AcceptedTokens implements TokenSource {
-  /** A node acts on a change to its files within this time. */
-  public static final Duration RELOAD = Duration.ofMillis(250);
+  /** How often a node reads its files. */
+  private static final Duration RELOAD = Duration.ofMillis(250);
 
   /** A peer's lease, unless it is given another. */
   public static final Duration LEASE = Duration.ofMinutes(5);
@@ -26,11 +27,7 @@ public final class AcceptedTokens implements TokenSource {
   private static final Logger LOG = LoggerFactory.getLogger(AcceptedTokens.class);
 
   private record Copy(
-      long readNs,
-      @Nullable AccessList shared,
-      AccessList heard,
-      TokenSource tokens,
-      boolean unreadable) {}
+      @Nullable AccessList shared, AccessList heard, AccessList own, TokenSource tokens) {}
 
   private final AccessWatch cluster;
   private final Duration lease;
@@ -38,13 +35,21 @@ public final class AcceptedTokens implements TokenSource {
   private final TokenFile revoked;
   private volatile Copy copy;
 
+  /** What the files said last. Null if they cannot be read, since they may revoke any token. */
+  private volatile @Nullable AccessList files;
+
   /** Accepts no token once the log group has been out of reach for the lease. */
-  public AcceptedTokens(AccessWatch cluster, Duration lease, TokenFile initial, TokenFile revoked) {
+  public AcceptedTokens(
+      Host host, AccessWatch cluster, Duration lease, TokenFile initial, TokenFile revoked) {
     this.lease = lease;
     this.cluster = cluster;
     this.initial = initial;
     this.revoked = revoked;
-    this.copy = new Copy(System.nanoTime(), null, cluster.revocations(), read(null), false);
+    AccessList own = read();
+    this.files = own;
+    this.copy = combine(null, cluster.revocations(), own);
+    // Tokens are checked on the network's threads, which must not wait for a disk.
+    host.newLoop("token-files").every(RELOAD, this::reload);
   }
 
   @Override
@@ -70,26 +75,18 @@ public final class AcceptedTokens implements TokenSource {
           "this peer has not reached a majority of the log group for over %d s, so it cannot tell which tokens have been revoked"
               .formatted(lease.toSeconds()));
     }
-    Copy current = copy;
-    AccessList shared = cluster.list();
-    long nowNs = System.nanoTime();
-    AccessList heard = cluster.revocations();
-    if (shared != current.shared()
-        || heard != current.heard()
-        || nowNs - current.readNs() >= RELOAD.toNanos()) {
-      try {
-        current = new Copy(nowNs, shared, heard, read(shared), false);
-      } catch (RuntimeException e) {
-        // The unreadable version may be the one that revokes a token.
-        LOG.error("Refusing every token: {}", e.getMessage());
-        current = new Copy(nowNs, shared, heard, current.tokens(), true);
-      }
-      copy = current;
-    }
-    if (current.unreadable()) {
+    AccessList own = files;
+    if (own == null) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE,
           "this node cannot read its files of tokens, so it cannot tell which have been revoked");
+    }
+    Copy current = copy;
+    AccessList shared = cluster.list();
+    AccessList heard = cluster.revocations();
+    if (shared != current.shared() || heard != current.heard() || own != current.own()) {
+      current = combine(shared, heard, own);
+      copy = current;
     }
     return current.tokens().get();
   }
@@ -104,10 +101,32 @@ public final class AcceptedTokens implements TokenSource {
     return cluster.isRevoked(hash) || copy.tokens().isRevoked(hash);
   }
 
-  private TokenSource read(@Nullable AccessList shared) {
-    AccessList own =
-        new AccessList(shared == null ? initial.read() : List.of(), revoked.read(), List.of());
-    return TokenSource.of(
-        (shared == null ? AccessList.EMPTY : shared).merge(own).merge(cluster.revocations()));
+  private void reload() {
+    try {
+      AccessList own = read();
+      if (!own.equals(files)) {
+        files = own;
+      }
+    } catch (RuntimeException e) {
+      if (files != null) {
+        LOG.error("Refusing every token: {}", e.getMessage());
+      }
+      files = null;
+    }
+  }
+
+  private AccessList read() {
+    return new AccessList(
+        cluster.list() == null ? initial.read() : List.of(), revoked.read(), List.of());
+  }
+
+  private static Copy combine(@Nullable AccessList shared, AccessList heard, AccessList own) {
+    AccessList all = shared == null ? own : shared.merge(own.withTokens(_ -> false));
+    try {
+      return new Copy(shared, heard, own, TokenSource.of(all.merge(heard)));
+    } catch (RuntimeException e) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, "this node cannot read a line of the access list", e);
+    }
   }
 }

@@ -6,10 +6,12 @@ import dev.varve.model.VarveException;
 import dev.varve.model.codec.Codec;
 import dev.varve.model.merkle.Hash;
 import dev.varve.storage.RefReader;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -73,6 +75,17 @@ public record AccessList(
             .toList(),
         revoked,
         union(revokedCertificates, other.revokedCertificates));
+  }
+
+  /** Returns this list with only those tokens that pass a test. */
+  public AccessList withTokens(Predicate<String> kept) {
+    return new AccessList(
+        tokens.stream().filter(kept).toList(), revokedTokens, revokedCertificates);
+  }
+
+  public boolean revokes(BigInteger serial) {
+    String start = serial.toString(16) + " ";
+    return revokedCertificates.stream().anyMatch(entry -> entry.startsWith(start));
   }
 
   public Set<String> revokedHashes() {

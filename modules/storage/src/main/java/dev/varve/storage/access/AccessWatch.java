@@ -3,6 +3,7 @@ package dev.varve.storage.access;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.AccessVersion;
+import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
@@ -11,6 +12,7 @@ import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.tail.Group;
+import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.storage.tail.TailProtocol.Glanced;
 import java.security.cert.X509Certificate;
@@ -74,6 +76,7 @@ public final class AccessWatch implements RevokedTokens {
   private final AccessVersion access;
   private final CompletableFuture<Unit> answered = new CompletableFuture<>();
   private final SealedLines sealed;
+  private final Recall recall;
   private volatile @Nullable AccessList list;
   private volatile @Nullable AccessList accepted;
   private volatile boolean lacksSeal;
@@ -103,6 +106,7 @@ public final class AccessWatch implements RevokedTokens {
     this.tail = new TailClient(host, cluster);
     this.revoked = revoked;
     this.sealed = new SealedLines(tail, cluster.database(), revoked, authority);
+    this.recall = new Recall(host.name(), GroupView.of(host, cluster), REVOKED, this::askRevoked);
     this.access = AccessVersion.of(host);
   }
 
@@ -111,13 +115,10 @@ public final class AccessWatch implements RevokedTokens {
     return start(new AccessWatch(host, cluster, revoked, null));
   }
 
-  /**
-   * The same for a node that accepts tokens. It checks the {@link Seal} if its authority says so.
-   */
+  /** The same for a node that accepts tokens. It checks the {@link Seal} if that is required. */
   public static AccessWatch start(
       Host host, Cluster cluster, Revocations revoked, X509Certificate authority) {
-    return start(
-        new AccessWatch(host, cluster, revoked, Seal.isRequiredBy(authority) ? authority : null));
+    return start(new AccessWatch(host, cluster, revoked, authority));
   }
 
   private static AccessWatch start(AccessWatch watch) {
@@ -217,8 +218,8 @@ public final class AccessWatch implements RevokedTokens {
         current.tokens().stream()
             .anyMatch(line ->
                 !sealed.has(line) && !judged.contains(line) && !isRevoked(AccessList.hash(line)));
-    boolean isAdmin = adminCheck.isAdmin(sealed.filter(current), secret, age);
-    if (!isAdmin && (isNew || lacksSeal)) {
+    boolean isAdmin = adminCheck.isAdmin(sealed.filter(current).merge(revocations()), secret, age);
+    if (!isAdmin && (isNew || lacksSeal || sealed.isAwaited())) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE, "the writer has yet to check the signature on the tokens");
     }
@@ -281,32 +282,46 @@ public final class AccessWatch implements RevokedTokens {
     long askedMicros = host.wallMicros();
     long known = version;
     return tail.glance(AccessList.REF, known)
-        .thenCompose(answers -> checkSeal(answers).thenApply(unused -> answers))
-        .thenAccept(answers -> {
-          hear(answers, known, askedNs, askedMicros);
-          listener.accept(answers, askedNs);
-        });
+        .thenCompose(answers ->
+            check(answers, known)
+                .thenAccept(reliable -> {
+                  hear(answers, reliable, known, askedNs, askedMicros);
+                  listener.accept(answers, askedNs);
+                }));
   }
 
-  /** Revocations come first, since they need no signature and may be of the signer. */
-  private CompletableFuture<Unit> checkSeal(List<Glanced> answers) {
-    List<AccessList> lists = new ArrayList<>();
-    answers.stream()
-        .flatMap(answer -> Stream.ofNullable(answer.newer()))
-        .forEach(ref -> lists.add(AccessList.of(ref)));
+  /**
+   * Tells whether some answers can be relied on, once it knows what else is revoked and what is
+   * sealed. Revocations come first, since they need no signature and may be of the signer.
+   */
+  private CompletableFuture<Boolean> check(List<Glanced> answers, long known) {
+    List<RefReader.Ref> newer =
+        answers.stream().flatMap(answer -> Stream.ofNullable(answer.newer())).toList();
+    List<AccessList> lists = new ArrayList<>(newer.stream().map(AccessList::of).toList());
     lists.forEach(this::revoke);
     Stream.ofNullable(list).forEach(lists::add);
+    List<String> lines = lists.stream().flatMap(one -> one.tokens().stream()).toList();
+    CompletableFuture<Boolean> recalled =
+        isReliable(answers)
+            ? recall.after(
+                newer.stream().mapToLong(RefReader.Ref::version).reduce(known, Math::max))
+            : CompletableFuture.completedFuture(false);
     return lists.isEmpty()
-        ? Unit.done()
-        : sealed.lookUp(lists.stream().flatMap(one -> one.tokens().stream()).toList());
+        ? recalled
+        : recalled.thenCompose(
+            reliable -> sealed.lookUp(lines, revocations()).thenApply(unused -> reliable));
   }
 
   private void ask(Cluster.Node node) {
-    host.network()
-        .call(node.address(), REVOKED, Unit.UNIT, SILENCE)
-        .thenAccept(theirs -> {
+    askRevoked(node.address()).thenAccept(theirs -> access.hold(theirs.accessVersion()));
+  }
+
+  private CompletableFuture<Revoked> askRevoked(Address node) {
+    return host.network()
+        .call(node, REVOKED, Unit.UNIT, SILENCE)
+        .thenApply(theirs -> {
           revoke(theirs.list());
-          access.hold(theirs.accessVersion());
+          return theirs;
         });
   }
 
@@ -343,7 +358,7 @@ public final class AccessWatch implements RevokedTokens {
   }
 
   private synchronized void hear(
-      List<Glanced> answers, long known, long askedNs, long askedMicros) {
+      List<Glanced> answers, boolean reliable, long known, long askedNs, long askedMicros) {
     long now = answers.stream().mapToLong(answer -> answer.group().recoveries()).max().orElse(0);
     Group group = answers.getFirst().group();
     Group before = source;
@@ -379,7 +394,7 @@ public final class AccessWatch implements RevokedTokens {
     // This only rises, even when a recovery puts the ref back.
     access.hold(recoveries << Integer.SIZE | version);
     heardNs = askedNs - heardNs > 0 ? askedNs : heardNs;
-    if (isReliable(answers)) {
+    if (reliable) {
       if (askedNs - currentNs > 0) {
         currentNs = askedNs;
         currentMicros = askedMicros;

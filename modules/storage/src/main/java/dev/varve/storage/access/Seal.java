@@ -34,8 +34,20 @@ public record Seal(List<String> lines, byte[] certificate, byte[] signature) {
    */
   public static final String REQUIRED = "urn:varve:signed-access";
 
+  /**
+   * Says the same to a node or directory that has an earlier certificate of the authority. It has
+   * the form of a revocation, so that it reaches them all and is never forgotten.
+   */
+  public static final AccessList NO_UNSIGNED =
+      new AccessList(List.of(), List.of("*unsigned read " + "e".repeat(64)), List.of());
+
   private static final String ALGORITHM = "SHA256withECDSA";
   private static final Codec<Seal> CODEC = Codec.of(Seal.class);
+
+  /** Tells whether only sealed lines count. */
+  public static boolean isRequired(X509Certificate authority, AccessList list) {
+    return list.revokedTokens().containsAll(NO_UNSIGNED.revokedTokens()) || isRequiredBy(authority);
+  }
 
   public static boolean isRequiredBy(X509Certificate authority) {
     try {

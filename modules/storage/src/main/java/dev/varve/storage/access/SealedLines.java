@@ -19,7 +19,8 @@ final class SealedLines {
   private final Revocations revoked;
   private final @Nullable X509Certificate authority;
   private final Set<String> sealed = ConcurrentHashMap.newKeySet();
-  private volatile boolean awaited;
+  private volatile boolean required;
+  private volatile boolean seen;
 
   /** Takes no authority if every line is to count. */
   SealedLines(
@@ -28,32 +29,38 @@ final class SealedLines {
     this.database = database;
     this.revoked = revoked;
     this.authority = authority;
-    this.awaited = authority != null;
+    this.required = authority != null && Seal.isRequiredBy(authority);
     sealed.add(AccessList.RIGHTS_REQUIRED); // It lets nobody in.
   }
 
   /** Tells whether it needs a seal, and has never seen a valid one. */
   boolean isAwaited() {
-    return awaited;
+    return required && !seen;
   }
 
   boolean has(String line) {
-    return authority == null || sealed.contains(line);
+    return !required || sealed.contains(line);
   }
 
   AccessList filter(AccessList list) {
-    return new AccessList(
-        list.tokens().stream().filter(this::has).toList(),
-        list.revokedTokens(),
-        list.revokedCertificates());
+    return list.withTokens(this::has);
   }
 
   /** Asks the log group for the seal, unless it knows all these lines. It never fails. */
-  CompletableFuture<Unit> lookUp(List<String> lines) {
+  CompletableFuture<Unit> lookUp(List<String> lines, AccessList revocations) {
     X509Certificate trusted = authority;
-    if (trusted == null || (!awaited && sealed.containsAll(lines))) {
+    if (trusted == null || !(required || Seal.isRequired(trusted, revocations))) {
       return Unit.done();
     }
+    // It starts to check only after it has looked, or it would refuse signed lines meanwhile.
+    return (seen && sealed.containsAll(lines) ? Unit.done() : fetch(trusted))
+        .thenApply(done -> {
+          required = true;
+          return done;
+        });
+  }
+
+  private CompletableFuture<Unit> fetch(X509Certificate trusted) {
     return tail.glance(Seal.REF, 0)
         .thenAccept(answers ->
             answers.stream()
@@ -61,7 +68,7 @@ final class SealedLines {
                 .flatMap(ref -> Seal.linesIn(ref, database, trusted, revoked::contains).stream())
                 .forEach(signed -> {
                   sealed.addAll(signed);
-                  awaited = false;
+                  seen = true;
                 }))
         .handle((unused, unused2) -> Unit.UNIT);
   }
