@@ -32,6 +32,10 @@ A northern claim refers to a claim that an admin has since moved south. The sout
 The move cannot prevent the case either. It would have to be refused, though admins may move any claim, and a change of policy leaves the same refs behind with no move at all.
 Only the refusal breaks no promise, and the manual has always said that such a deletion is `forbidden`.
 
+A second model weighed this afresh, by reading, and agreed. It rejected two more ways. A move that retracts the refs across regions would lose facts that auditors read, and that nobody asked to retract.
+A deletion that waits for the north would report a change that it had not made. Nor would guarding moves help with the refs that 0.5.0 stored.
+An admin is not the only way out: the north can retract its ref, and the south can then delete.
+
 ## Tests
 
-`GuardedWritesTest.aClaimMovesBetweenTwoRulesThatAllowTheSame`, `anAdminMovesANoteUnlessThatShowsHerWhatIsWithheld` and `noRefFromAnotherRegionBlocksADeletion`.
+`GuardedWritesTest.aClaimMovesBetweenTwoRulesThatAllowTheSame`, `anAdminMovesANoteUnlessThatShowsHerWhatIsWithheld` and `noRefFromAnotherRegionBlocksADeletion`. `onlyItsOwnRegionRetractsARefFromBeforeAMove` shows the refusal and the way out.

@@ -107,6 +107,17 @@ class GuardedWritesTest {
   }
 
   @Test
+  void aNoteInACycleIsNoPartOfItself() {
+    office.setPolicy(RULES + "{:group \"authors\" :read [\"note/*\"] :whereCaller [:note/author]}");
+    office.write(
+        ADMIN,
+        "{:db/id $hail :note/replies [{:note/replies [{:db/id $hail} {:db/id \"reply\" :note/body \"Seen\"}]}]}");
+    String sign = "[:db/add $hail :note/author \"ann\"]";
+    office.forbids(ANN, sign + "[:db/add $reply :note/author \"sam\"]");
+    office.write(ANN, sign);
+  }
+
+  @Test
   void aPartThatAlreadyHasARegionMovesWithItsClaim() {
     office.write(ADMIN, "[:db/add $hail :claim/region \"north\"]");
     String move = "[:db/add $north :claim/region \"south\"]";
@@ -167,12 +178,24 @@ class GuardedWritesTest {
   @Test
   @ExpectedToFail("C215: a ref whose target has since moved to another region blocks its deletion")
   void aRefFromBeforeAMoveBlocksNoDeletion() {
+    moveARefsTargetSouth();
+    assertThatCode(() -> office.write(SAM, "[:db/retractEntity $moved]"))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void onlyItsOwnRegionRetractsARefFromBeforeAMove() {
+    moveARefsTargetSouth();
+    office.forbids(SAM, "[:db/retractEntity $moved]");
+    office.write(ANN, "[:db/retract $north :claim/related $moved]");
+    office.write(SAM, "[:db/retractEntity $moved]");
+  }
+
+  private void moveARefsTargetSouth() {
     office.write(
         ANN,
         "{:db/id $north :claim/related {:db/id \"moved\" :claim/number \"C-3\" :claim/region \"north\"}}");
     office.write(ADMIN, "[:db/add $moved :claim/region \"south\"]");
-    assertThatCode(() -> office.write(SAM, "[:db/retractEntity $moved]"))
-        .doesNotThrowAnyException();
   }
 
   @Test

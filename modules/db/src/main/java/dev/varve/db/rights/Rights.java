@@ -188,13 +188,19 @@ public final class Rights {
   }
 
   /**
-   * Tells whether an entity above one has ever had a value of an attribute.
+   * Tells whether another entity above one has ever had a value of an attribute.
    *
    * @param cleared those above which none has, which a call that says no adds to
    */
   public boolean isHadAbove(long e, int a, Set<Long> cleared) {
-    return coverage.owners.anyAbove(
-        e, cleared, owner -> newest.history(Scan.entity(owner, a), -1).hasNext());
+    boolean isHad =
+        coverage.owners.anyAbove(
+            e, cleared, owner -> owner != e && newest.history(Scan.entity(owner, a), -1).hasNext());
+    if (cleared.contains(e)) {
+      // It is in a cycle, so it is above some of those, and was not tested.
+      cleared.clear();
+    }
+    return isHad;
   }
 
   /** Tells whether any fact of an attribute, or of {@link Scan#ANY}, is withheld. */
