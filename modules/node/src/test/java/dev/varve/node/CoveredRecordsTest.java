@@ -52,6 +52,16 @@ class CoveredRecordsTest {
   }
 
   @Test
+  void anAdminFreesAClaimThatWasOnceAMedicalNote() {
+    office.write(ADMIN, "[:db/add $south :claim/medical-notes $north]");
+    office.write(ADMIN, "[:db/retract $south :claim/medical-notes $north]");
+    assertThat(office.notes(ANN)).isEmpty();
+    office.write(ADMIN, "{:db/id \"holder\" :note/replies $north}");
+    assertThat(office.notes(ANN)).containsExactly("Hail");
+    assertThat(office.notes(NIA)).containsExactly("Whiplash");
+  }
+
+  @Test
   void aCycleHidesNothingByItself() {
     office.write(ADMIN, "[:db/add $north :claim/notes $north]");
     office.write(

@@ -245,6 +245,7 @@ class FilteredViewTest {
             () -> db.stream(NOTES).value(),
             () -> db.with(TxRequest.of(List.of(List.of("db/retractEntity", claim)))),
             () -> view.log(t, t).forEach(_ -> {}),
+            () -> view.checkpoint(Basis.NEWEST),
             () -> view.export(Basis.NEWEST, ExportRequest.history(claim)))) {
       long startNs = host.nowNs();
       assertThat(catchThrowableOfType(VarveException.class, read).code())

@@ -2,6 +2,7 @@ package dev.varve.node;
 
 import dev.varve.model.Viewer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,20 +12,22 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * What docs/rights.md says, written naively and without sight of the code. Ids are only compared
- * for equality.
+ * What docs/rights.md says, written naively. Change it only from the manual's words. Ids are only
+ * compared for equality.
  *
  * @param history every assertion and retraction
  * @param withheld the assertions that are withheld
  * @param names for each attribute, all the names that it has had, with the present one last
  * @param components the attributes that have {@code db/isComponent} now
+ * @param covered each viewer's pairs of a rule and an entity, to be cleared with every change
  */
 record ManualRights(
     List<Event> history,
     Set<Event> withheld,
     Map<String, List<String>> names,
     Set<String> components,
-    List<Rule> rules) {
+    List<Rule> rules,
+    Map<Viewer, Set<List<Object>>> covered) {
   static final String COMPOSITE = "pair";
   static final List<String> SOURCES = List.of("region", "body");
 
@@ -66,7 +69,8 @@ record ManualRights(
         withheld,
         names,
         components,
-        rules);
+        rules,
+        new HashMap<>());
   }
 
   List<Event> current(Predicate<Event> which) {
@@ -82,12 +86,8 @@ record ManualRights(
   }
 
   boolean may(Viewer who, Right right, long e, String a) {
-    return may(who, right, e, a, Set.of());
-  }
-
-  private boolean may(Viewer who, Right right, long e, String a, Set<List<Object>> asking) {
     return (who.admin() && right != Right.SEE_WITHHELD)
-        || rulesOf(who).anyMatch(rule -> gives(rule, right, a) && covers(who, rule, e, asking));
+        || rulesOf(who).anyMatch(rule -> gives(rule, right, a) && covers(who, rule, e));
   }
 
   boolean isWithheld(Event f) {
@@ -107,7 +107,7 @@ record ManualRights(
     return components.stream().anyMatch(a -> excepts(rule, a));
   }
 
-  /** Returns the rules of "Writing" that these changes break. */
+  /** Returns some rules of "Writing" that these changes break, if they break any. */
   List<String> objections(Viewer who, List<Event> changes) {
     ManualRights after = after(changes);
     List<Long> existing = entities();
@@ -123,13 +123,15 @@ record ManualRights(
       if (f.added && f.v instanceof Long target) {
         boolean exists = existing.contains(target);
         if (components.contains(f.a)
-            && target != f.e
             && (exists
+                || target == f.e
                 || after.ownerRefs(target).size() > 1
                 || after.above(target).contains(target))) {
           broken.add("3: " + f);
         }
-        if (exists && history.stream().noneMatch(g -> g.e == target && sees(who, g))) {
+        if (exists
+            && current(g -> g.e == target).stream()
+                .noneMatch(g -> sees(who, g) || isBeyondLimitedWriters(g.a))) {
           broken.add("4: " + f);
         }
       }
@@ -140,6 +142,9 @@ record ManualRights(
               .anyMatch(g -> g.e != f.e && g.a.equals(f.a) && after.above(f.e).contains(g.e))) {
         broken.add("5: " + f);
       }
+    }
+    if (!broken.isEmpty()) {
+      return broken;
     }
     for (long e : existing) {
       boolean mayLose =
@@ -159,10 +164,18 @@ record ManualRights(
     return broken;
   }
 
+  private boolean isBeyondLimitedWriters(String a) {
+    return !a.equals(COMPOSITE)
+        && rules.stream()
+            .filter(
+                rule -> !(rule.write.contains("*") && rule.except.isEmpty() && rule.path.isEmpty()))
+            .noneMatch(rule -> gives(rule, Right.WRITE, a));
+  }
+
   private Set<String> attributes(Viewer who, Right right, long e) {
     return rulesOf(who)
-        .filter(rule -> covers(who, rule, e, Set.of()))
-        .flatMap(rule -> names.keySet().stream().filter(a -> gives(rule, right, a)))
+        .filter(rule -> covers(who, rule, e))
+        .flatMap(rule -> everyAttribute().filter(a -> gives(rule, right, a)))
         .collect(Collectors.toSet());
   }
 
@@ -170,11 +183,20 @@ record ManualRights(
     return current(f -> f.e == e).isEmpty();
   }
 
-  private boolean isLimited(Viewer who) {
+  boolean isLimited(Viewer who) {
     return !who.admin()
-        && !names.keySet().stream()
+        && !everyAttribute()
             .allMatch(
                 a -> rulesOf(who).anyMatch(rule -> coversAll(rule) && gives(rule, Right.WRITE, a)));
+  }
+
+  /** One stands for all that are built in. */
+  private Stream<String> everyAttribute() {
+    return Stream.concat(names.keySet().stream(), Stream.of("db/doc"));
+  }
+
+  private List<String> namesOf(String a) {
+    return names.getOrDefault(a, List.of(a));
   }
 
   private Stream<Rule> rulesOf(Viewer who) {
@@ -183,16 +205,21 @@ record ManualRights(
   }
 
   private boolean gives(Rule rule, Right right, String a) {
-    String name = names.get(a).getLast();
-    return (matches(rule.write, name) || (right != Right.WRITE && matches(rule.read, name)))
+    return (lists(rule.write, a) || (right != Right.WRITE && lists(rule.read, a)))
         && (right != Right.SEE_WITHHELD || rule.withheld)
         && !excepts(rule, a)
         && (!a.equals(COMPOSITE)
             || SOURCES.stream().allMatch(source -> gives(rule, Right.READ, source)));
   }
 
+  /** docs/data-model.md: renaming keeps the old name as an alias. */
+  private boolean lists(List<String> patterns, String a) {
+    return matches(patterns, namesOf(a).getLast())
+        || namesOf(a).stream().anyMatch(patterns::contains);
+  }
+
   private boolean excepts(Rule rule, String a) {
-    return names.get(a).stream().anyMatch(name -> matches(rule.except, name));
+    return namesOf(a).stream().anyMatch(name -> matches(rule.except, name));
   }
 
   private static boolean matches(List<String> patterns, String name) {
@@ -205,14 +232,31 @@ record ManualRights(
     return rule.path.isEmpty() && !exceptsAComponent(rule);
   }
 
-  /** {@code asking} holds the questions that wait for this one, so that none proves itself. */
-  private boolean covers(Viewer who, Rule rule, long e, Set<List<Object>> asking) {
+  /** Starts from nothing, and adds what follows until no more does. So nothing proves itself. */
+  private boolean covers(Viewer who, Rule rule, long e) {
     if (coversAll(rule)) {
       return true;
     }
-    Set<List<Object>> deeper = new HashSet<>(asking);
-    if (!deeper.add(List.of(rule, e))
-        || refsAbove(e, _ -> true).stream().anyMatch(ref -> excepts(rule, ref.a))
+    if (!covered.containsKey(who)) {
+      Set<List<Object>> known = new HashSet<>();
+      covered.put(who, known);
+      int size;
+      do {
+        size = known.size();
+        for (Rule each : rulesOf(who).filter(r -> !coversAll(r)).toList()) {
+          for (long other : entities()) {
+            if (!known.contains(List.of(each, other)) && follows(who, each, other)) {
+              known.add(List.of(each, other));
+            }
+          }
+        }
+      } while (known.size() > size);
+    }
+    return covered.get(who).contains(List.of(rule, e));
+  }
+
+  private boolean follows(Viewer who, Rule rule, long e) {
+    if (refsAbove(e, _ -> true).stream().anyMatch(ref -> excepts(rule, ref.a))
         || fails(who, rule, e)
         || !(isTop(e)
             || refsAbove(e, o -> !fails(who, rule, o)).stream().anyMatch(ref -> isTop(ref.e)))) {
@@ -220,8 +264,7 @@ record ManualRights(
     }
     return (rule.path.isEmpty() ? isTop(e) : leads(who, rule, e, 0))
         || ownerRefs(e).stream()
-            .anyMatch(ref ->
-                covers(who, rule, ref.e, deeper) && may(who, Right.READ, ref.e, ref.a, deeper));
+            .anyMatch(ref -> covers(who, rule, ref.e) && may(who, Right.READ, ref.e, ref.a));
   }
 
   private boolean leads(Viewer who, Rule rule, Object from, int step) {

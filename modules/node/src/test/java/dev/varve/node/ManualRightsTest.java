@@ -1,14 +1,18 @@
 package dev.varve.node;
 
+import static dev.varve.node.ManualReads.attribute;
+import static dev.varve.node.ManualReads.events;
+import static dev.varve.node.ManualReads.only;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.varve.api.Change;
+import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
-import dev.varve.api.Entity;
-import dev.varve.api.Fact;
-import dev.varve.api.HistoryRequest;
+import dev.varve.api.ExportRequest;
+import dev.varve.db.Db;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
@@ -17,10 +21,10 @@ import dev.varve.model.Viewer;
 import dev.varve.node.ManualRights.Event;
 import dev.varve.node.ManualRights.Right;
 import dev.varve.node.ManualRights.Rule;
+import dev.varve.tx.TxFunction;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,19 +32,15 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/**
- * Compares reads and writes with {@link ManualRights} on random graphs. Reads must agree. Varve may
- * refuse more writes than the model, but never fewer.
- */
+/** Compares reads and writes with {@link ManualRights} on random graphs. */
 class ManualRightsTest {
   private static final int ROUNDS = 12;
   private static final int WRITES_IN_A_ROUND = 40;
@@ -55,9 +55,9 @@ class ManualRightsTest {
        {:db/ident :y/part :db/valueType :ref :db/cardinality :one :db/isComponent true}
        {:db/ident :y/link :db/valueType :ref :db/cardinality :one}]
       """;
-  private static final List<String> TEXTS = List.of("region", "zones", "key", "body");
-  private static final List<String> REFS = List.of("parts", "secrets", "part", "link");
-  private static final List<String> VALUES = List.of("north", "south", "ann");
+  static final List<String> TEXTS = List.of("region", "zones", "key", "body");
+  static final List<String> REFS = List.of("parts", "secrets", "part", "link");
+  static final List<String> VALUES = List.of("north", "south", "ann");
   private static final List<List<String>> PATHS =
       List.of(
           List.of(),
@@ -81,15 +81,35 @@ class ManualRightsTest {
           new HashSet<>(),
           new TreeMap<>(),
           new HashSet<>(Set.of("parts", "secrets", "part")),
-          new ArrayList<>());
+          new ArrayList<>(),
+          new HashMap<>());
   private final Random random = new Random(0);
   private final List<Object> committed = new ArrayList<>();
   private int accepted;
   @TempDir Path dir;
   @AutoClose private Connection varve;
 
+  /** Reads one attribute of one entity, and changes nothing. */
+  public static final class Peek implements TxFunction {
+    @Override
+    public String name() {
+      return "rights/peek";
+    }
+
+    @Override
+    public List<?> apply(Db before, List<?> arguments) {
+      before.facts((Long) arguments.getFirst(), before.attribute(arguments.getLast()).id());
+      return List.of();
+    }
+  }
+
+  static LongStream seeds() {
+    long first = Long.getLong("firstSeed", 0);
+    return LongStream.range(first, first + Long.getLong("seeds", 3));
+  }
+
   @ParameterizedTest
-  @ValueSource(longs = {0, 1, 2})
+  @MethodSource("seeds")
   void readsAndWritesFollowTheManual(long seed) throws IOException {
     random.setSeed(seed);
     create();
@@ -108,9 +128,16 @@ class ManualRightsTest {
       for (int i = 0; i < WRITES_IN_A_ROUND; i++) {
         checkWrite(any(VIEWERS), operations(), i % 8 == 0);
       }
-      VIEWERS.forEach(this::checkReads);
+      for (Viewer who : VIEWERS) {
+        reads().check(who, any(model.history()).t());
+        checkQuestions(who, any(model.history()), any(model.history()).t());
+      }
     }
     assertThat(accepted).as("writes that others than admins were allowed").isPositive();
+  }
+
+  private ManualReads reads() {
+    return new ManualReads(model, varve, this::story);
   }
 
   private void create() {
@@ -285,28 +312,78 @@ class ManualRightsTest {
     if (isAllowed) {
       assertThat(objections(who, data)).as(() -> who + " tried " + data + story()).isEmpty();
       accepted += who.admin() ? 0 : 1;
+      if (save) {
+        reads()
+            .checkOutcome(
+                who, varve.as(who).db().with(request).after(), changes(varve.db().with(request)));
+      }
+    } else if (succeeds(() -> varve.db().with(request))) {
+      assertThat(objections(who, data))
+          .as(() ->
+              who
+                  + " was refused "
+                  + data
+                  + ": "
+                  + catchThrowable(() -> varve.as(who).db().with(request))
+                  + story())
+          .isNotEmpty();
     }
     // Only an admin may save what they cannot try: a change to a withheld value.
-    if (save && commit(varve.as(who), data)) {
-      assertThat(isAllowed || who.admin()).as(() -> who + " saved " + data + story()).isTrue();
+    if (save) {
+      boolean isSaved = commit(varve.as(who), data);
+      assertThat(isSaved)
+          .as(() -> who + " sent " + data + story())
+          .isEqualTo(isAllowed || (isSaved && who.admin()));
     }
+  }
+
+  /** Tries the calls that are refused, where a read would leave a fact out. */
+  private void checkQuestions(Viewer who, Event f, long t) {
+    Database db = varve.as(who).db();
+    List<Event> own = only(model.history(), g -> g.e() == f.e());
+    List<?> guard = List.of("db/unchangedSince", f.e(), t);
+    checkVerdict(
+        who, guard, own.stream().anyMatch(g -> model.sees(who, g)) && passes(varve.db(), guard));
+    checkVerdict(
+        who,
+        List.of("rights/peek", f.e(), name(f.a())),
+        model.current(g -> g.e() == f.e() && g.a().equals(f.a())).stream()
+            .allMatch(g -> model.sees(who, g)));
+    for (Event key : model.current(g -> g.a().equals("key"))) {
+      checkVerdict(
+          who,
+          List.of("db/unchangedSince", List.of(name("key"), key.v()), db.t()),
+          model.sees(who, key));
+      checkVerdict(who, Map.of(name("key"), key.v()), model.sees(who, key));
+    }
+    checkVerdict(
+        who, List.of("db/add", Ids.transaction(t), name("zones"), "north"), !model.isLimited(who));
+    if (random.nextInt(4) == 0 && !own.stream().allMatch(g -> model.sees(who, g))) {
+      assertThat(succeeds(() -> varve.as(who).export(Basis.NEWEST, ExportRequest.history(f.e()))))
+          .as(() -> who + " exported " + f.e() + story())
+          .isFalse();
+    }
+  }
+
+  private void checkVerdict(Viewer who, Object operation, boolean isAllowed) {
+    assertThat(passes(varve.as(who).db(), operation))
+        .as(() -> who + " asked " + operation + story())
+        .isEqualTo(isAllowed);
+  }
+
+  private static boolean passes(Database db, Object operation) {
+    return succeeds(() -> db.with(TxRequest.of(List.of(operation))));
   }
 
   private List<String> objections(Viewer who, List<List<Object>> data) {
     Database.Speculation tried = varve.db().with(TxRequest.of(data));
     List<Event> changes = changes(tried);
-    List<String> broken = new ArrayList<>(model.objections(who, changes));
-    if (who.admin()) {
-      return broken;
-    }
+    List<String> broken = new ArrayList<>();
     for (List<Object> operation : data) {
       List<Event> met;
       if (operation.getFirst().equals("db/retractEntity")) {
         List<Event> reached = changes(varve.db().with(TxRequest.of(List.of(operation))));
-        met =
-            model.current(f ->
-                !f.a().equals(ManualRights.COMPOSITE)
-                    && reached.stream().anyMatch(f::isOfSameFact));
+        met = model.current(f -> reached.stream().anyMatch(f::isOfSameFact));
       } else {
         long e =
             operation.get(1) instanceof Long id
@@ -321,7 +398,8 @@ class ManualRightsTest {
         boolean addsToList =
             List.of("parts", "secrets").contains(a)
                 && operation.size() == 4
-                && operation.getLast() instanceof String;
+                && operation.getLast() instanceof String tempid
+                && !model.entities().contains(tried.result().tempids().get(tempid));
         met =
             model.current(f ->
                 f.a().equals(a)
@@ -330,122 +408,11 @@ class ManualRightsTest {
       }
       only(met, f -> !model.sees(who, f)).forEach(f -> broken.add(operation + " meets " + f));
     }
-    return broken;
+    return broken.isEmpty() ? model.objections(who, changes) : broken;
   }
 
   private static List<Event> changes(Database.Speculation tried) {
     return events(tried.after().history().since(tried.result().t() - 1).datoms(Index.EAVT));
-  }
-
-  private void checkReads(Viewer who) {
-    Connection view = varve.as(who);
-    Database db = view.db();
-    List<Event> seen = only(model.history(), f -> model.sees(who, f));
-    long past = any(model.history()).t();
-    same(who, "history", events(db.history().datoms(Index.EAVT)), seen);
-    List<Fact> logged = new ArrayList<>();
-    view.log(1, Long.MAX_VALUE).forEach(transaction -> logged.addAll(transaction.facts()));
-    same(who, "log", events(logged), seen);
-    List<Event> now = only(model.current(_ -> true), seen::contains);
-    same(who, "since", events(db.since(past).datoms(Index.AEVT)), only(now, f -> f.t() > past));
-    checkFacts(who, db, now);
-    checkFacts(
-        who, db.asOf(past), only(ManualRights.factsAt(model.history(), past), seen::contains));
-    for (long e : model.entities()) {
-      same(
-          who,
-          "history of " + e,
-          facts(db.history(HistoryRequest.of(e)).changes()),
-          only(seen, f -> f.e() == e));
-      List<Event> family = new ArrayList<>(facts(db.diff(e, db.asOf(past))));
-      family.addAll(facts(db.history(HistoryRequest.of(e).withComponents()).changes()));
-      same(
-          who,
-          "hidden changes beneath " + e,
-          only(family, f -> seen.stream().noneMatch(f::isOfSameFact)),
-          List.of());
-    }
-  }
-
-  private void checkFacts(Viewer who, Database db, List<Event> seen) {
-    same(who, "EAVT", events(db.datoms(Index.EAVT)), seen);
-    same(who, "VAET", events(db.datoms(Index.VAET)), only(seen, f -> REFS.contains(f.a())));
-    model
-        .names()
-        .forEach((a, names) ->
-            same(
-                who,
-                "query of " + a,
-                (Collection<?>)
-                    db.query("[:find ?e ?v :where [?e :%s ?v]]".formatted(names.getFirst())),
-                only(seen, f -> f.a().equals(a)).stream()
-                    .map(f -> List.of(f.e(), f.v()))
-                    .toList()));
-    same(
-        who,
-        "range",
-        events(db.indexRange("x/region", null, null)),
-        only(seen, f -> f.a().equals("region")));
-    for (String v : VALUES) {
-      same(
-          who,
-          "search",
-          (Collection<?>)
-              db.query("[:find [?e ...] :in $ ?v :where [(fulltext $ :y/body ?v) [[?e]]]]", v),
-          holders(seen, "body", v));
-      same(
-          who,
-          "by value",
-          (Collection<?>) db.query("[:find [?e ...] :in $ ?v :where [?e :x/zones ?v]]", v),
-          holders(seen, "zones", v));
-      same(
-          who,
-          "lookup",
-          Stream.ofNullable(db.entity(List.of("x/key", v))).map(Entity::id).toList(),
-          holders(seen, "key", v));
-    }
-    for (long e : model.entities()) {
-      List<String> attributes =
-          only(seen, f -> f.e() == e).stream().map(Event::a).distinct().toList();
-      Entity entity = db.entity(e);
-      same(
-          who,
-          "entity " + e,
-          entity == null
-              ? List.of()
-              : entity.attributes().stream().map(ManualRightsTest::attribute).toList(),
-          attributes);
-      for (String a : TEXTS) {
-        same(
-            who,
-            "pull of " + e,
-            pulled(db, "[:%s]".formatted(model.names().get(a).getFirst()), e),
-            only(seen, f -> f.e() == e && f.a().equals(a)).stream().map(Event::v).toList());
-      }
-      same(who, "refs to " + e, events(db.datoms(Index.VAET, e)), only(seen, f -> f.v().equals(e)));
-      // docs/pull.md: an entity with no facts gives null.
-      List<Long> owners = attributes.isEmpty() ? List.of() : holders(seen, "parts", e);
-      List<?> back =
-          pulled(db, "[:x/_parts]", e).stream()
-              .map(owner -> ((Map<?, ?>) owner).get(Keyword.of("db/id")))
-              .toList();
-      assertThat(owners.containsAll(back) && owners.isEmpty() == back.isEmpty())
-          .as(() -> who + " pulled the owners " + back + " of " + e + story())
-          .isTrue();
-    }
-  }
-
-  private static List<?> pulled(Database db, String pattern, long e) {
-    return Stream.ofNullable(db.pull(pattern, e))
-        .flatMap(map -> map.values().stream())
-        .<Object>flatMap(value -> value instanceof List<?> list ? list.stream() : Stream.of(value))
-        .toList();
-  }
-
-  private void same(Viewer who, String read, Collection<?> actual, Collection<?> expected) {
-    assertThat(new ArrayList<Object>(actual))
-        .as(() -> read + " by " + who + story())
-        .containsExactlyInAnyOrderElementsOf(expected);
   }
 
   private boolean commit(Connection connection, List<?> data) {
@@ -453,6 +420,7 @@ class ManualRightsTest {
       return false;
     }
     Database db = varve.db();
+    model.covered().clear();
     committed.add(db.t() + " " + data);
     model.history().addAll(events(db.history().since(db.t() - 1).datoms(Index.EAVT)));
     return true;
@@ -475,30 +443,6 @@ class ManualRightsTest {
     return committed.stream()
         .map(Object::toString)
         .collect(Collectors.joining("\n", " after\n", "\n"));
-  }
-
-  private static List<Long> holders(List<Event> facts, String a, Object v) {
-    return only(facts, f -> f.a().equals(a) && f.v().equals(v)).stream().map(Event::e).toList();
-  }
-
-  private static List<Event> facts(List<Change> changes) {
-    return events(changes.stream().map(Change::fact).toList());
-  }
-
-  private static List<Event> events(Iterable<Fact> facts) {
-    return StreamSupport.stream(facts.spliterator(), false)
-        .filter(f -> !f.a().namespace().startsWith("db"))
-        .map(f -> new Event(f.e(), attribute(f.a()), f.v(), f.t(), f.added()))
-        .toList();
-  }
-
-  private static List<Event> only(List<Event> events, Predicate<Event> which) {
-    return events.stream().filter(which).toList();
-  }
-
-  /** A rename changes only the namespace and the digits. */
-  private static String attribute(Keyword name) {
-    return name.name().replaceAll("[0-9]", "");
   }
 
   private String name(String attribute) {

@@ -12,6 +12,7 @@ import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
 import dev.varve.db.TieredDb;
 import dev.varve.db.rights.PolicyCache;
+import dev.varve.db.rights.Rights;
 import dev.varve.feed.Follower;
 import dev.varve.feed.Following;
 import dev.varve.index.root.StoredDatabase;
@@ -52,6 +53,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Fails each iterator of the Java interface at each of its reads. Asked again, it gives the rest.
  */
 class FailedStepTest {
+  private static final Viewer ANN = Viewer.of("ann");
   private static final Query PULLS =
       Query.of("[:find (pull ?c [:claim/number]) (pull ?p [:db/id]) :where [?c :claim/party ?p]]");
 
@@ -61,7 +63,6 @@ class FailedStepTest {
   private final List<Frame> frames = new ArrayList<>();
   private final DatabaseInfo info = new DatabaseInfo(new UUID(1, 1));
   private Backend failing;
-  private Database db;
   private int untilFailure;
 
   @BeforeEach
@@ -92,23 +93,30 @@ class FailedStepTest {
                   ? InvocationHandler.invokeDefault(proxy, method, args)
                   : method.invoke(live, args);
             });
+  }
+
+  private Follower.View failingView() {
     Db newest = live.latest();
-    db =
-        PeerDatabase.of(
-            new PeerDatabase.Shared(
-                host,
-                new Bases(host, info, new Numbering(info, null), null, null),
-                new Patterns(),
-                new Queries(host, newest::allowance, 1),
-                null,
-                rules,
-                null,
-                null,
-                null,
-                null),
-            new Follower.View(
-                failing.value(newest.t(), newest.schema(), newest.nextFamily() - 1),
-                new Position(newest.t(), Position.NEVER, true)));
+    return new Follower.View(
+        failing.value(newest.t(), newest.schema(), newest.nextFamily() - 1),
+        new Position(newest.t(), Position.NEVER, true));
+  }
+
+  private Database database(ViewRights filter) {
+    Db newest = live.latest();
+    return PeerDatabase.of(
+        new PeerDatabase.Shared(
+            host,
+            new Bases(host, info, new Numbering(info, null), null, null),
+            new Patterns(),
+            new Queries(host, newest::allowance, 1),
+            null,
+            rules,
+            null,
+            null,
+            null,
+            filter),
+        failingView());
   }
 
   static Stream<Named<Function<Database, Iterable<?>>>> reads() {
@@ -126,21 +134,51 @@ class FailedStepTest {
   @ParameterizedTest
   @MethodSource("reads")
   void aReadGoesOnFromTheSamePlace(Function<Database, Iterable<?>> read) {
+    Database db = database(null);
     assertWholeDespiteFailures(() -> read.apply(db).iterator());
+  }
+
+  @ParameterizedTest
+  @MethodSource("reads")
+  void soDoesAReadOfAUsersView(Function<Database, Iterable<?>> read) {
+    addHiddenClaims();
+    Viewers viewers = new Viewers(host, null, null, null, new PolicyLease(host, null, null, null));
+    Supplier<Database> view =
+        () ->
+            database(
+                new ViewRights(
+                    viewers,
+                    ANN,
+                    new Viewers.Taken(freshRights(), failingView(), PolicyLease.Moment.now(host))));
+    assertThat(view.get().datoms(Index.AEVT, "claim/number")).hasSize(150);
+    // Each claim is judged by the same few reads.
+    assertWholeDespiteFailures(7, () -> read.apply(view.get()).iterator());
   }
 
   @Test
   void soDoesAScanOfAUsersView() {
-    commit(Peer.operations("[[:db/enableRights]]"));
-    commit(
-        Peer.operations(
-            "[[:db/setPolicy [{:group \"*\" :read [*] :where [:claim/party :claim/number 0]}]]]"));
-    Db newest = live.latest();
-    Db whole = failing.value(newest.t(), newest.schema(), newest.nextFamily() - 1);
+    addHiddenClaims();
+    Db whole = failingView().db();
     Scan numbers = Scan.attribute(whole.attribute("claim/number").id());
-    Supplier<Db> view = () -> new PolicyCache().rights(whole, Viewer.of("ann")).filter(whole);
+    Supplier<Db> view = () -> freshRights().filter(whole);
     assertThat(view.get().scan(numbers)).toIterable().hasSize(150);
     assertWholeDespiteFailures(() -> view.get().scan(numbers));
+  }
+
+  @Test
+  void soDoesTheLogOfAUsersView() {
+    addHiddenClaims();
+    assertWholeDespiteFailures(() -> {
+      Rights rights = freshRights();
+      return new FilteredLog(
+          logAfter(0),
+          () -> {
+            step();
+            return rights;
+          },
+          live.latest()::allowance,
+          TimeLimit.usual(host));
+    });
   }
 
   @Test
@@ -181,6 +219,21 @@ class FailedStepTest {
     }
   }
 
+  private void addHiddenClaims() {
+    commit(
+        Peer.operations(
+            "[{:db/id \"c\" :claim/number 70 :claim/party \"c\"} {:claim/number 140}]"));
+    commit(Peer.operations("[[:db/enableRights]]"));
+    commit(
+        Peer.operations(
+            "[[:db/setPolicy [{:group \"*\" :read [*] :where [:claim/party :claim/number 0]}]]]"));
+  }
+
+  /** Returns rights that have judged no entity yet. */
+  private Rights freshRights() {
+    return new PolicyCache().rights(failingView().db(), ANN);
+  }
+
   private static <T> T fake(Class<T> type, InvocationHandler answers) {
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, answers));
   }
@@ -206,10 +259,14 @@ class FailedStepTest {
   }
 
   private void assertWholeDespiteFailures(Supplier<Iterator<?>> open) {
+    assertWholeDespiteFailures(1, open);
+  }
+
+  private void assertWholeDespiteFailures(int stride, Supplier<Iterator<?>> open) {
     List<Object> whole = new ArrayList<>();
     open.get().forEachRemaining(whole::add);
     int failures = 0;
-    for (int step = 1; untilFailure <= 0; step++) {
+    for (int step = 1; untilFailure <= 0; step += stride) {
       untilFailure = 0;
       Iterator<?> rows = open.get();
       untilFailure = step;
