@@ -44,3 +44,5 @@ The model that made these changes to the test had read the code:
 The last looked like a leak, since docs/rights.md spoke only of "present names". But it is the very attribute that the admin listed, its old name can be given to no other, and the code of 0.5.0 does the same. That sentence now mentions aliases.
 
 On seed 1002 the model ran for over a minute and was stopped, since it tried every path through the owners. It now works out what is covered once for each viewer.
+
+With those changes it agreed with Varve on 366 seeds from 5055 on, and failed on none. `bin/test ManualRightsTest -DfirstSeed=5055 -Dseeds=50` runs other seeds than the usual three.
