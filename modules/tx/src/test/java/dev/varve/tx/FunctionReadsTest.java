@@ -7,14 +7,19 @@ import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import dev.varve.tx.functions.Extensions;
+import dev.varve.tx.functions.FunctionRunner;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a function asks wrongly, or does not find, never turns into a quiet result. */
 public class FunctionReadsTest {
@@ -47,8 +52,33 @@ public class FunctionReadsTest {
 
     @Override
     public List<?> apply(Db before, List<?> arguments) {
-      long e = before.schema().entity((Keyword) arguments.getFirst());
+      Keyword ident = (Keyword) arguments.getFirst();
+      long e =
+          switch (arguments.getLast().toString()) {
+            case "earlier schema" -> before.schema().asOf(1).entity(ident);
+            case "earlier database" -> before.asOf(1).schema().entity(ident);
+            case "attribute" -> before.schema().attribute(ident) == null ? -1 : 0;
+            default -> before.schema().entity(ident);
+          };
       return List.of(List.of("db/add", e, "note/body", "x"));
+    }
+  }
+
+  /** Reads its argument as a ref, and puts that in a tuple or expects it in a swap. */
+  public static final class OnCoerced implements TxFunction {
+    @Override
+    public String name() {
+      return "on-coerced";
+    }
+
+    @Override
+    public List<?> apply(Db before, List<?> arguments) {
+      Object given = arguments.getFirst();
+      Object ref = given == null ? null : before.coerce(before.attribute("review/of"), given);
+      return List.of(
+          arguments.getLast().equals("swap")
+              ? Arrays.asList("db/cas", 1048576L, "review/of", ref, 2097152L)
+              : List.of("db/add", 1048576L, "claim/share", Arrays.asList(ref, 50L)));
     }
   }
 
@@ -102,10 +132,40 @@ public class FunctionReadsTest {
     assertThat(ledger.tx(call.formatted("C-1"))).anyMatch(fact -> fact.startsWith("+1.0 "));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"schema", "earlier schema", "earlier database"})
+  void norIsWhatTheSchemaDidNotFind(String asked) {
+    assertThat(ledger.refusal("[on-ident :no/such \"" + asked + "\"]")).contains("found nothing");
+  }
+
   @Test
-  @ExpectedToFail("W250: the -1 of schema().entity is taken as a tempid")
-  void norIsWhatTheSchemaDidNotFind() {
-    assertThat(ledger.refusal("[on-ident :no/such]")).contains("found nothing");
+  void aMissingAttributeMayBeMadeUnderAnyTempid() {
+    assertThat(ledger.tx("[on-ident :no/such \"attribute\"]")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"swap", "tuple"})
+  void aRefThatWasNotFoundIsNoAbsentValue(String use) {
+    ledger.tx(
+        "{:db/ident :claim/share :db/valueType :tuple :db/tupleTypes [:db.type/ref :db.type/long] :db/cardinality :one}");
+    String call = "[on-coerced %s \"" + use + "\"]";
+    assertThat(ledger.refusal(call.formatted("[:claim/number \"C-l\"]")))
+        .startsWith("invalid")
+        .contains("found nothing");
+    assertThat(ledger.tx(call.formatted("nil"))).hasSize(1);
+  }
+
+  /** Any other would answer from the built-in schema. */
+  @Test
+  void aWatchedSchemaPassesEveryLookUpOn() {
+    Schema watched =
+        new FunctionRunner(new Extensions(unused -> {}), null)
+            .run(calls -> calls.watched(ledger.db()).schema());
+    assertThat(watched.getClass().getMethods())
+        .filteredOn(method -> method.getDeclaringClass() == Schema.class)
+        .filteredOn(method -> !Modifier.isStatic(method.getModifiers()))
+        .extracting(Method::getName)
+        .containsOnly("sharing");
   }
 
   @Test

@@ -86,7 +86,11 @@ final class Answers {
   private static Wire.Body answer(Schema schema, Wire.SchemaMethod method, Object given) {
     return switch (method) {
       case T -> new Wire.Value(schema.t());
-      case ATTRIBUTE -> attribute(schema.attribute((long) (Long) given));
+      case ATTRIBUTE ->
+          attribute(
+              given instanceof Keyword name
+                  ? schema.attribute(name)
+                  : schema.attribute((long) (Long) given));
       case ATTRIBUTES -> new Wire.Attributes(schema.attributes());
       case ENTITY -> new Wire.Value(schema.entity((Keyword) given));
       case IDENT -> new Wire.Value(schema.ident((Long) given));

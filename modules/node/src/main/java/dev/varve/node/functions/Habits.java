@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Habits {
   private static final Codec<Wire.Request> REQUESTS = Codec.of(Wire.Request.class);
-  private static final Wire.Body NOTHING = new Wire.Value(Ids.NONE);
+  private static final List<Wire.Body> NOTHING =
+      List.of(new Wire.Value(Ids.NONE), new Wire.Value(null));
   private static final int CALLS = 4096;
   private static final int MOST_READS = 16;
   private static final int LONGEST_READ_BYTES = 256;
@@ -54,7 +55,7 @@ final class Habits {
               ? habit.reads
               : ofNames.getOrDefault(name, List.of())) {
         Wire.Body answer = Calls.guessing(() -> answers.to((Wire.Read) Wire.BODIES.decode(read)));
-        if (answer.equals(NOTHING)) {
+        if (NOTHING.contains(answer)) {
           continue;
         }
         byte[] encoded = Wire.BODIES.encode(answer);

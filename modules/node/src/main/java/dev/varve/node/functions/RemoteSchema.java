@@ -50,6 +50,11 @@ final class RemoteSchema extends Schema {
   }
 
   @Override
+  public @Nullable Attribute attribute(Keyword name) {
+    return attributeIn(ask(SchemaMethod.ATTRIBUTE, name));
+  }
+
+  @Override
   public List<Attribute> attributes() {
     return ((Wire.Attributes) ask(SchemaMethod.ATTRIBUTES, 0)).attributes();
   }

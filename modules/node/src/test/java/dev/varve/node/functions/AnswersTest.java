@@ -8,6 +8,7 @@ import dev.varve.db.DbConfig;
 import dev.varve.db.TieredDb;
 import dev.varve.db.rights.PolicyCache;
 import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import dev.varve.model.TxRequest;
 import dev.varve.model.Viewer;
@@ -89,6 +90,30 @@ class AnswersTest {
           next.answer(read);
           return assertThat(calls.foundNothing()).isTrue();
         });
+  }
+
+  @Test
+  void soDoTheSchemasAndThatOfCoerce() {
+    Habits habits = new Habits();
+    Wire.Request call = new Wire.Request(Wire.Kind.FUNCTION, "test", List.of());
+    Keyword unknown = Keyword.of("no/such");
+    Wire.Question coerce = new Wire.Coerce(live.latest().attribute("db/unique"), unknown);
+    for (int runs = 0; runs < 2; runs++) {
+      new FunctionRunner(new Extensions(_ -> {}), null)
+          .run(calls -> {
+            Habits.Run run = habits.new Run(call, new Answers(calls.watched(live.latest())));
+            run.foresee();
+            RemoteSchema schema =
+                new RemoteSchema(asked -> run.answer(new Wire.Read(List.of(), asked)), 3);
+            assertThat(schema.attribute(unknown)).isNull();
+            assertThat(schema.attribute(Keyword.of("note/body")).id()).isEqualTo(body);
+            assertThat(calls.foundNothing() || calls.coercedNothing()).isFalse();
+            assertThat(schema.entity(unknown)).isEqualTo(Ids.NONE);
+            run.answer(new Wire.Read(List.of(), coerce));
+            run.end();
+            return assertThat(calls.foundNothing() && calls.coercedNothing()).isTrue();
+          });
+    }
   }
 
   private void withhold() {

@@ -292,7 +292,7 @@ public class WorkersTest {
         .filteredOn(method -> method.getDeclaringClass() == Schema.class)
         .filteredOn(method -> !Modifier.isStatic(method.getModifiers()))
         .extracting(Method::getName)
-        .containsOnly("attribute", "attributeOf", "sharing", "heapBytes");
+        .containsOnly("attributeOf", "sharing", "heapBytes");
   }
 
   @Test

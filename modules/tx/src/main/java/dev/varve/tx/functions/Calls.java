@@ -5,6 +5,7 @@ import dev.varve.db.rights.HiddenFact;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
+import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.ThreadScoped;
 import dev.varve.runtime.Unit;
@@ -34,6 +35,7 @@ public final class Calls {
   private volatile @Nullable Current current;
   private volatile boolean stopped;
   private volatile boolean foundNothing;
+  private volatile boolean coercedNothing;
   private long returnedBytes;
 
   /** What went wrong beneath a read, which says nothing of the transaction. */
@@ -59,6 +61,11 @@ public final class Calls {
   /** Tells whether a read gave the last call {@link Ids#NONE}, which is also a tempid. */
   public boolean foundNothing() {
     return foundNothing;
+  }
+
+  /** Tells whether {@link Db#coerce} gave the last call null, which also means "no value". */
+  public boolean coercedNothing() {
+    return coercedNothing;
   }
 
   /**
@@ -95,6 +102,7 @@ public final class Calls {
     requireRunning();
     minder.admit(name);
     foundNothing = false;
+    coercedNothing = false;
     T result;
     try {
       result = code.get();
@@ -145,13 +153,18 @@ public final class Calls {
               }
               try {
                 Object result = method.invoke(target, arguments);
-                if (result instanceof Long e && e == Ids.NONE && !GUESSING.isBound()) {
-                  foundNothing = true;
+                if (result instanceof Long e && e == Ids.NONE) {
+                  noteNothingFound();
+                } else if (result == null
+                    && method.getName().equals("coerce")
+                    && !GUESSING.isBound()) {
+                  coercedNothing = true;
                 }
                 int next = reads.add(source, method, arguments, result);
                 return switch (result) {
                   case Db other -> watched(Db.class, other, next);
                   case Iterator<?> facts -> watched(Iterator.class, facts, next);
+                  case Schema schema -> new WatchedSchema(schema, this::noteNothingFound);
                   case Object plain -> plain;
                   case null -> null;
                 };
@@ -166,6 +179,12 @@ public final class Calls {
                 throw thrown;
               }
             }));
+  }
+
+  private void noteNothingFound() {
+    if (!GUESSING.isBound()) {
+      foundNothing = true;
+    }
   }
 
   private static boolean isTrouble(Throwable thrown) {

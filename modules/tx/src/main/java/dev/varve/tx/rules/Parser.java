@@ -138,7 +138,8 @@ final class Parser {
           throw place.invalid("db/cas cannot swap " + attribute.ident() + ", which is many-valued");
         }
         Ref entity = reader.entity(op.get(1), place);
-        Object old = op.get(3) == null ? null : reader.value(attribute, op.get(3), place);
+        Object old =
+            op.get(3) == null ? reader.absent(place) : reader.value(attribute, op.get(3), place);
         plan.expects.add(new Plan.Expect(entity, attribute, old, place));
         add(entity, attribute, reader.value(attribute, op.get(4), place), place.reading());
       }
@@ -203,9 +204,12 @@ final class Parser {
     plan.functionsRead = caller.reads();
     List<Object> result = caller.extensions().call(caller, seen, op, place);
     boolean outer = reader.mayMeanNothing;
+    boolean outerNull = reader.nullMayBeUnfound;
     reader.mayMeanNothing |= caller.foundNothing();
+    reader.nullMayBeUnfound |= caller.coercedNothing();
     operations(result, place.reading());
     reader.mayMeanNothing = outer;
+    reader.nullMayBeUnfound = outerNull;
     callDepth--;
   }
 

@@ -43,6 +43,9 @@ final class ValueReader {
   /** Whether it reads what a function returned after a read had given it {@link Ids#NONE}. */
   boolean mayMeanNothing;
 
+  /** Whether it reads what a function returned after {@link Db#coerce} had given it null. */
+  boolean nullMayBeUnfound;
+
   /** Takes what adds a map's entity to the plan. */
   ValueReader(Db db, Plan plan, BiFunction<Map<?, ?>, Place, Ref> entityMaker) {
     this.entityMaker = entityMaker;
@@ -170,6 +173,15 @@ final class ValueReader {
         : scalar(attribute, attribute.type(), spelled, place);
   }
 
+  /** Reads a null where that stands for no value. */
+  @Nullable Object absent(Place place) {
+    if (nullMayBeUnfound) {
+      throw place.invalid(
+          "this function's coerce of a ref found nothing, so null cannot stand for no value here. To test for an entity, use resolve");
+    }
+    return null;
+  }
+
   private boolean needsDateType(Attribute attribute, Object spelled) {
     int a = attribute.id();
     if (a != BuiltIns.VALUE_TYPE && a != BuiltIns.TUPLE_TYPE && a != BuiltIns.TUPLE_TYPES) {
@@ -222,7 +234,8 @@ final class ValueReader {
     for (Object item : items) {
       int slot = slots.size();
       ValueType type = types.get(uniform ? 0 : slot);
-      slots.add(item == null ? null : scalar(attribute, type, item, place.at(slot)));
+      slots.add(
+          item == null ? absent(place.at(slot)) : scalar(attribute, type, item, place.at(slot)));
     }
     return slots;
   }
