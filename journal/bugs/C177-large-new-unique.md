@@ -38,4 +38,17 @@ Two interim indexes of 100,000 values now fit any heap, for at most 9 MB. That r
 
 `aWriterWithNoRoomForAUniqueAttributeReadsItOnlyAheadOfAWritesTurn` and `norIsASmallOneHoweverLittleMemoryTheWriterHas` fail without these changes. Neither was run on real processes.
 
-Two passes remain in the serial stage. An attribute of at most 100,000 values is read once as it becomes unique, if its interim index was given up. And a function that has to run again may read whatever it likes, within its 30 s, as the manual says.
+## The last passes in the serial stage
+
+| It read | Now |
+| --- | --- |
+| Up to 100,000 values, if the interim index had been given up | The survey finds the holders of the values that its own transaction asserts. If others have asserted any since, it is sent back |
+| A whole attribute, to count it and fill an interim index, if its index was dropped after the survey | It is sent back. A turn never fills an interim index |
+| Every tuple with a ref, if an entity to be retracted had gained a component since the search | A new entity needs only the tuples since. For an older one it is sent back |
+
+`EffortTest.norIsASmallOneWithTooManyDuplicatesForAnInterimIndex`, `oneThatLostItsIndexAfterItsSurveyIsSentBackForAnother` and `soIsOneWhoseEntityHasTakenAnOlderComponent` failed before this. The first read 73,006 facts in its turn.
+
+The cost is that such a change is `overloaded` if other writes spoil five surveys in a row.
+
+Up to 10,000 tuples are still read in a turn. A function that picks another entity to retract each time that it runs would otherwise be `overloaded` in any small database.
+A function that has to run again may read whatever it likes, within its 30 s, as the manual says.

@@ -144,6 +144,44 @@ class EffortTest {
   }
 
   @Test
+  void norIsASmallOneWithTooManyDuplicatesForAnInterimIndex() {
+    Ledger writer = writerWith(0, 4 << 10);
+    writer.tx("{:note/body \"same\"}".repeat(13_000));
+    writer.tx(many(60_000, i -> "{:note/body \"" + i + "\"}"));
+    String repair =
+        "[:db/add :note/body :db/unique :value]"
+            + many(12_999, i -> "[:db/retract %d :note/body]".formatted(Ids.of(i + 2, 0)));
+    Plan clashing = rehearsed(writer, repair + "[:db/add 1048576 :note/body \"7\"]");
+    assertThatThrownBy(() -> turn(writer, clashing)).hasMessageContaining("cannot become unique");
+    assertThat(serial.facts).isLessThan(14_000);
+
+    serial.facts = 0;
+    Plan plan = rehearsed(writer, repair + "[:db/add 1048576 :note/body \"new\"]");
+    assertThat(turn(writer, plan).datomCount()).isPositive();
+    assertThat(serial.facts).isLessThan(14_000);
+
+    writer.tx("{:note/body \"new\"}");
+    assertThatThrownBy(() -> turn(writer, plan)).hasMessageContaining("cannot become unique");
+    writer.tx("{:note/body \"8\"}");
+    assertThatThrownBy(() -> turn(writer, plan)).isInstanceOf(NotPrepared.class);
+  }
+
+  @Test
+  void oneThatLostItsIndexAfterItsSurveyIsSentBackForAnother() {
+    Ledger writer = writerWith(1000, 4 << 20);
+    writer.tx("[:db/add :note/body :db/index true]");
+    String change = "[:db/add :note/body :db/unique :value]";
+    Plan early = rehearsed(writer, change);
+    writer.tx("[:db/add :note/body :db/index false]");
+    Plan plan =
+        writer.rules.plan(writer.db(), EncodedRequest.of(Ledger.request(change)), early, null);
+    assertThatThrownBy(() -> turn(writer, plan)).isInstanceOf(NotPrepared.class);
+    writer.rules.rehearse(writer.db(), plan, writer.recent);
+    assertThat(turn(writer, plan).datomCount()).isPositive();
+    assertThat(serial.facts).isLessThan(40);
+  }
+
+  @Test
   void aConstraintWhoseClashWasMendedAfterItsSurveyIsSentBackForAnother() {
     ledger.tx("[:db/add :note/body :db/index true]");
     ledger.tx("{:note/body \"0\"}" + many(1000, i -> "{:note/body \"" + i + "\"}"));
@@ -178,6 +216,36 @@ class EffortTest {
 
     ledger.tx("{:db/id 2097152 :claim/notes [{:note/body \"since\"}]}");
     assertThat(apply(plan).datomCount()).as("it is not sent back again").isPositive();
+  }
+
+  @Test
+  void soIsOneWhoseEntityHasTakenAnOlderComponent() {
+    ledger.tx(
+        "{:db/ident :claim/pair :db/valueType :tuple :db/tupleTypes [:db.type/ref :db.type/long] :db/cardinality :one}");
+    ledger.tx("{:claim/code 1} {:claim/code 2} {:note/body \"old\"}");
+    ledger.tx(many(11_000, i -> "{:claim/pair [1048576 " + i + "]}") + "{:claim/pair [3145728 0]}");
+    Plan plan = rehearsed("[:db/retractEntity 2097152]");
+    ledger.tx("[:db/add 2097152 :claim/notes 3145728]");
+    assertThatThrownBy(() -> turn(ledger, plan)).isInstanceOf(NotPrepared.class);
+    ledger.rules.rehearse(ledger.db(), plan, ledger.recent);
+
+    ledger.tx(
+        "{:db/id 2097152 :claim/notes {:db/id \"n\" :note/body \"new\"}} {:claim/pair [\"n\" 0]}");
+    int pair = ledger.db().attribute("claim/pair").id();
+    assertThat(turn(ledger, plan).datoms()).filteredOn(fact -> fact.a() == pair).hasSize(2);
+    assertThat(serial.facts).isLessThan(60);
+  }
+
+  private static Plan rehearsed(Ledger writer, String operations) {
+    Plan plan = writer.rules.plan(writer.db(), EncodedRequest.of(Ledger.request(operations)));
+    writer.rules.rehearse(writer.db(), plan, writer.recent);
+    return plan;
+  }
+
+  private Frame turn(Ledger writer, Plan plan) {
+    plan.surveys.mustBeAhead = true;
+    Stamp stamp = new Stamp(writer.author, writer.position, Ledger.NOW_MICROS);
+    return writer.rules.apply(serial.of(writer.db()), plan, stamp, writer.recent).frame();
   }
 
   private static Ledger writerWith(int values, long presentBytes) {

@@ -59,11 +59,15 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
     }
     requireIndexIfLarge(reads, surveys);
     Set<Held> retracted = new HashSet<>();
+    Set<UniqueValue> sought = new HashSet<>();
     for (Change change : changes) {
       if (!change.added() && change.a() == attribute.id()) {
         retracted.add(new Held(change.e(), new UniqueValue(change.a(), change.v())));
+      } else if (change.a() == attribute.id() && lacksIndex(reads)) {
+        sought.add(new UniqueValue(change.a(), change.v()));
       }
     }
+    Set<Long> holders = new LinkedHashSet<>();
     List<Datom> passedOver = new ArrayList<>();
     long[] seen = {0};
     Predicate<Datom> isPassedOver =
@@ -74,11 +78,14 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
                   && retracted.contains(new Held(fact.e(), new UniqueValue(fact.a(), fact.v())));
           if (goes) {
             passedOver.add(fact);
+          } else if (!sought.isEmpty() && sought.contains(new UniqueValue(fact.a(), fact.v()))) {
+            holders.add(fact.e());
           }
           return goes;
         };
     Clash clash = firstClash(db, everything(), isPassedOver);
-    surveys.findings.put(subject(), new Surveys.Finding(db.t(), clash, passedOver, seen[0]));
+    surveys.findings.put(
+        subject(), new Surveys.Finding(db.t(), clash, passedOver, seen[0], sought, holders));
     if (lacksIndex(reads)) {
       reads.prepareInterimIndex(attribute.id());
     }
@@ -93,11 +100,14 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
   void check(Reads before, Frame frame, Surveys surveys) {
     Surveys.Finding found = surveys.findings.get(subject());
     if (surveys.mustBeAhead
-        && found == null
-        && !(lacksIndex(before) && surveys.needsIndex.getOrDefault(attribute.id(), false))) {
+        && lacksIndex(before)
+        && !surveys.needsIndex.containsKey(attribute.id())) {
       throw new NotPrepared();
     }
     requireIndexIfLarge(before, surveys);
+    if (surveys.mustBeAhead && found == null) {
+      throw new NotPrepared();
+    }
     Db after = before.db.with(frame);
     Clash known = found == null ? null : found.clash();
     if (known != null && kind == Kind.UNIQUE && !lacksIndex(before)) {
@@ -121,12 +131,16 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
             "the writer has no memory left to keep "
                 + attribute.ident()
                 + " unique until it is indexed: try again in a minute, or add db/index first");
-      } else if (lacksIndex(before)) {
-        sweepSince(after, found.t());
-      } else {
-        checkSince(after, found.t());
       }
-      return;
+      if (!lacksIndex(before)) {
+        checkSince(after, found.t());
+        return;
+      }
+      suspects = suspectsSince(after, found);
+      if (suspects != null) {
+        checkAmong(after, suspects);
+        return;
+      }
     }
     if (surveys.mustBeAhead) {
       throw new NotPrepared();
@@ -225,24 +239,20 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
         });
   }
 
-  /** As {@link #checkSince}, in one pass: with no index, finding one value costs as much. */
-  private void sweepSince(Db after, long t) {
-    int a = attribute.id();
-    Set<UniqueValue> asserted = new HashSet<>();
-    after
-        .history(Scan.attribute(a), t)
-        .forEachRemaining(fact -> asserted.add(new UniqueValue(a, fact.v())));
-    if (asserted.isEmpty()) {
-      return;
+  /** As {@link #suspects}, from a survey that found no clash. */
+  private @Nullable Set<Long> suspectsSince(Db after, Surveys.Finding found) {
+    Set<Long> suspects = new LinkedHashSet<>(found.holders());
+    Iterator<Datom> since = after.history(Scan.attribute(attribute.id()), found.t());
+    while (since.hasNext()) {
+      Datom fact = since.next();
+      if (fact.added()) {
+        if (!found.sought().contains(new UniqueValue(fact.a(), fact.v()))) {
+          return null;
+        }
+        suspects.add(fact.e());
+      }
     }
-    Map<UniqueValue, Datom> met = new HashMap<>();
-    after
-        .scan(Scan.attribute(a))
-        .forEachRemaining(fact -> {
-          if (asserted.contains(new UniqueValue(a, fact.v()))) {
-            meet(fact, met);
-          }
-        });
+    return suspects;
   }
 
   /** Returns the order in which facts that clash are neighbours. */

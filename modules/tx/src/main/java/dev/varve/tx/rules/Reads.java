@@ -203,9 +203,11 @@ final class Reads {
     return entities;
   }
 
-  /** As {@link CurrentValueCache#interimIndex}. A speculation has none. */
+  /** As {@link CurrentValueCache#interimIndex}. A speculation has none, and a turn fills none. */
   @Nullable InterimIndex interimIndex(int a) {
-    return present == null ? null : present.interimIndex(a);
+    return present == null || (surveys.mustBeAhead && !present.hasInterimIndex(a))
+        ? null
+        : present.interimIndex(a);
   }
 
   void prepareInterimIndex(int a) {

@@ -1,6 +1,7 @@
 package dev.varve.tx.rules;
 
 import dev.varve.model.Datom;
+import dev.varve.tx.UniqueValue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +23,16 @@ public final class Surveys {
    * @param clash two facts that break it, if any do
    * @param passedOver the facts that were left out, since the request would retract them
    * @param values how many were read
+   * @param sought the values that the request would assert, if no index finds their holders
+   * @param holders those who had one of these
    */
   public record Finding(
-      long t, Constraint.@Nullable Clash clash, List<Datom> passedOver, long values) {}
+      long t,
+      Constraint.@Nullable Clash clash,
+      List<Datom> passedOver,
+      long values,
+      Set<UniqueValue> sought,
+      Set<Long> holders) {}
 
   record Subject(int a, Constraint.Kind kind) {}
 

@@ -39,19 +39,27 @@ final class TupleRefs {
       return;
     }
     Surveys.Holders earlier = surveys.holders;
-    if (earlier != null && earlier.targets().containsAll(targets)) {
+    if (earlier != null && targets.stream().allMatch(e -> covers(earlier, e))) {
       fields.addAll(earlier.fields());
       attributes.forEach(one -> search(db.history(Scan.attribute(one.id()), earlier.t())));
-    } else if (earlier == null
-        && surveys.mustBeAhead
+    } else if (surveys.mustBeAhead
         && attributes.stream().mapToLong(one -> db.estimate(Scan.attribute(one.id()))).sum()
             > MOST_IN_TURN) {
-      // Only once: an entity that keeps gaining components would spoil every search.
       throw new NotPrepared();
     } else {
       minder.aside(() -> attributes.forEach(one -> search(db.scan(Scan.attribute(one.id())))));
     }
     surveys.holders = new Surveys.Holders(db.t(), targets, fields);
+  }
+
+  /** No tuple could refer to an entity before it was made. */
+  private boolean covers(Surveys.Holders earlier, long e) {
+    if (earlier.targets().contains(e)) {
+      return true;
+    }
+    Db then = db.asOf(earlier.t());
+    return !then.history(Scan.entity(e, Scan.ANY), -1).hasNext()
+        && !then.history(Scan.refsTo(e, Scan.ANY), -1).hasNext();
   }
 
   /** Shows each such fact, with an entity that it refers to. */
