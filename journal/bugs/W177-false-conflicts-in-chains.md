@@ -49,3 +49,19 @@ In the first run the lookup ref must get its conflict in finite time, as any doe
 
 That conflict is true: in the one order of requests the follower came first. Asking other peers would not help, since peers are not all listed and a cut-off one does not answer.
 Answering `unavailable` for every unsaved key would leave a mistyped key, or the follower of a request that was malformed, with no verdict for ever.
+
+## A new writer, or a peer that has restarted
+
+Neither knows the keys that were left open before it. `OneOfferTest.norDoesAFailover` and `aFirstThatWasGivenUpHoldsItsChainOnANewPeer` show the follower's conflict, and are expected to fail.
+
+Storing those keys would not mend it. Kill the writer, or the peer, just after K has arrived and before it has stored anything. K's caller has an unknown outcome, and will send K again.
+Every disk and every other process is then as in the run where nobody sent K, so the argument above holds. The writer also sends keys back just when it cannot store, and a peer may come back on an empty disk.
+
+Only the caller knows that K will come. Two rules would not need to know, and each was rejected:
+
+| Rule | Why not |
+| --- | --- |
+| Judge a follower only once K is saved or stored as refused | A mistyped key, or a ring, never gets a verdict. That is C286 for every unknown key |
+| Refuse K too, with its follower | Any writer could have a sound payment refused by naming its key |
+
+The follower is not saved, order is kept, and it can be sent anew.

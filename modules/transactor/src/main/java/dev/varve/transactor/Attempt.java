@@ -52,6 +52,9 @@ final class Attempt implements Applier.Work {
   /** Follows {@link #judged} once {@link Returns} has heard of that. */
   final CompletableFuture<Unit> noted = new CompletableFuture<>();
 
+  /** The keys that it names, once it has been read. */
+  @Nullable List<String> named;
+
   /** The keys that it names whose last attempts were sent back. They may be saved all the same. */
   Map<String, Returns.Return> returned = Map.of();
 

@@ -1,10 +1,11 @@
 package dev.varve.transactor;
 
+import dev.varve.tx.protocol.KeyGraph;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +19,10 @@ final class Returns {
   /**
    * How an attempt was sent back.
    *
-   * @param first the key at the head of its chain
    * @param promptUntilNs until when those that name it may be sent again at once, with no rest
-   * @param untilNs when the first is no longer waited for
+   * @param untilNs when the first of its chain is no longer waited for
    */
-  record Return(@Nullable String first, long promptUntilNs, long untilNs) {}
+  record Return(long promptUntilNs, long untilNs) {}
 
   /** The wait for a key that has no verdict: until it is sent again. */
   static final long ENDLESS_NS = Long.MAX_VALUE / 4;
@@ -35,6 +35,7 @@ final class Returns {
 
   private final LongSupplier clockNs;
   private final LinkedHashMap<String, Return> keys = new LinkedHashMap<>();
+  private final KeyGraph graph = new KeyGraph();
   private volatile long characters;
 
   Returns(LongSupplier clockNs) {
@@ -42,16 +43,20 @@ final class Returns {
   }
 
   /** Takes how long the key is to be waited for. */
-  Return now(@Nullable String key, boolean handedBack, long leftNs) {
+  Return now(boolean handedBack, long leftNs) {
     long nowNs = clockNs.getAsLong();
     return new Return(
-        key, handedBack ? nowNs + PATIENCE_NS : nowNs, nowNs + Math.max(PATIENCE_NS, leftNs));
+        handedBack ? nowNs + PATIENCE_NS : nowNs, nowNs + Math.max(PATIENCE_NS, leftNs));
   }
 
-  /** Notes how a key's attempt was sent back, or with null that it was not. */
-  void note(@Nullable String key, @Nullable Return how) {
+  /**
+   * Notes how a key's attempt was sent back, or with null that it was not.
+   *
+   * @param named the keys that it names, or null if it was not read
+   */
+  void note(@Nullable String key, @Nullable Return how, @Nullable List<String> named) {
     if (key != null && (how != null || characters > 0)) {
-      replace(key, how);
+      replace(key, how, named);
     }
   }
 
@@ -60,21 +65,34 @@ final class Returns {
     Map<String, Return> returned = new LinkedHashMap<>();
     for (String key : named) {
       Return how = keys.get(key);
-      if (how != null && !isOver(how) && !Objects.equals(how.first, asker)) {
+      if (how != null && !isOver(how)) {
         returned.put(key, how);
       }
+    }
+    if (asker != null && !returned.isEmpty()) {
+      returned
+          .keySet()
+          .retainAll(new HashSet<>(graph.outsideRings(asker, List.copyOf(returned.keySet()))));
     }
     return returned;
   }
 
-  private synchronized void replace(String key, @Nullable Return how) {
+  private synchronized void replace(
+      String key, @Nullable Return how, @Nullable List<String> named) {
+    if (how == null) {
+      graph.put(key, List.of());
+    } else if (named != null) {
+      graph.put(key, named);
+    }
     long held = characters - (keys.remove(key) == null ? 0 : weight(key));
     if (how != null) {
       keys.put(key, how);
       held += weight(key);
     }
     while (held > 0 && (held > MOST_CHARACTERS || isOver(keys.firstEntry().getValue()))) {
-      held -= weight(keys.pollFirstEntry().getKey());
+      String oldest = keys.pollFirstEntry().getKey();
+      graph.put(oldest, List.of());
+      held -= weight(oldest);
     }
     characters = held;
   }

@@ -168,7 +168,9 @@ final class WriterTerm {
       CompletableFuture<?> cleared) {
     if (!tickets.isOwn(offer.ticket())) {
       String key = offer.submit().encoded().key();
-      returns.note(key, sentBack(key, true, sending));
+      if (!Objects.equals(number, TxProtocol.Relayed.INQUIRY)) {
+        returns.note(key, sentBack(key, true, sending), null);
+      }
       return CompletableFuture.completedFuture(new TxProtocol.Answer(tickets.issue(), null, null));
     }
     boolean isKeyless = offer.waitedNs() == TxProtocol.Offer.ONLY_CALL;
@@ -235,12 +237,15 @@ final class WriterTerm {
       attempt.refuseByNs = OptionalLong.of(arrivedNs + leftNs - Math.min(REPLY_NS, leftNs / 5));
     }
     attempt.prepareAgain = () -> prepareAgain(attempt);
-    if (attempt.refusal == null && origin.equals(new Origin.Numbered(TxProtocol.Relayed.INQUIRY))) {
+    boolean isInquiry = origin.equals(new Origin.Numbered(TxProtocol.Relayed.INQUIRY));
+    if (attempt.refusal == null && isInquiry) {
       attempt.refusal = VarveException.invalid("an inquiry asks only about its key");
     }
     enter(attempt);
     attempt.judged.thenAccept(refusal -> {
-      returns.note(key, refusal.map(e -> returnOf(attempt, e)).orElse(null));
+      if (!isInquiry) {
+        returns.note(key, refusal.map(e -> returnOf(attempt, e)).orElse(null), attempt.named);
+      }
       attempt.noted.complete(Unit.UNIT);
     });
     Attempt earlier = attempt.earlier;
@@ -325,7 +330,7 @@ final class WriterTerm {
   /** A key that has been refused may come as a late copy, which nobody will send again. */
   private Returns.Return sentBack(@Nullable String key, boolean handedBack, Sending sending) {
     boolean isOpen = key != null && guard.wasNeverRefused(key);
-    return returns.now(key, handedBack, isOpen ? Returns.ENDLESS_NS : sending.call().leftNs());
+    return returns.now(handedBack, isOpen ? Returns.ENDLESS_NS : sending.call().leftNs());
   }
 
   CompletableFuture<TxProtocol.Loaded> load(TxProtocol.Load call, Author author) {
@@ -603,6 +608,7 @@ final class WriterTerm {
 
   private void offerInOrder(Attempt attempt, List<String> named) {
     attempt.preparedNs = OptionalLong.of(host.nowNs());
+    attempt.named = List.copyOf(named);
     if (named.isEmpty()) {
       VarveException refusal = attempt.plan == null ? null : attempt.plan.refusal();
       if (refusal != null) {

@@ -1,5 +1,6 @@
 package dev.varve.transactor;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Sender;
@@ -141,17 +142,7 @@ class OneOfferTest {
 
   @Test
   void aFirstWhosePeerHasDiedHoldsItsChainUntilItIsSentAgainAndNoLonger() {
-    rig.world
-        .network()
-        .hold(SimNetwork.replies(TxProtocol.SEND.name()).and(reply -> reply.to().equals("far")));
-    rig.world
-        .network()
-        .hold(SimNetwork.replies(TxProtocol.TICKET.name()).and(reply -> reply.to().equals("far")));
-    SimHost far = rig.world.host("far", Role.PEER);
-    rig.new Client(far).send(Sender.SELF, "0", "", Duration.ofSeconds(5));
-    rig.run(1000);
-    far.kill();
-    rig.run(60_000);
+    leaveWithTheWriter("0");
     assertThat(send(Rig.sender(null, 0L), "1", after("0"))).isIn("unavailable", "unknown-outcome");
     assertThat(send(Sender.SELF, "0", "")).isEqualTo("t=3");
     assertThat(send(Rig.sender(null, 0L), "1", after("0"))).isEqualTo("t=4");
@@ -179,9 +170,72 @@ class OneOfferTest {
   }
 
   @Test
-  @ExpectedToFail("C286: a peer does not see a long ring of keys that it gave up")
   void soIsALongRing() {
-    assertThat(ringAfterOutage(70, 70)).containsOnly("lookup");
+    assertThat(ringAfterOutage(700, 700)).containsOnly("lookup");
+  }
+
+  @Test
+  void soIsARingWhoseLinksNameManyOthers() {
+    chain(100, "").forEach(rig.world::await);
+    String others = IntStream.range(0, 100).mapToObj(i -> after("" + i)).collect(joining());
+    rig.outcome(client.send(Sender.SELF, "a", others + after("b"), Duration.ZERO));
+    rig.outcome(client.send(Sender.SELF, "b", others + after("a"), Duration.ZERO));
+    assertThat(send(Sender.SELF, "a", others + after("b"))).isEqualTo("lookup");
+    assertThat(send(Sender.SELF, "b", others + after("a"))).isEqualTo("lookup");
+  }
+
+  @Test
+  void soIsARingThatHasWaitedAtTheWriterForAnotherKey() {
+    leaveWithTheWriter("first");
+    String a = after("first") + after("b");
+    assertThat(send(Sender.SELF, "a", a)).isIn("unavailable", "unknown-outcome");
+    sendThrough("second", "b", after("a"));
+    assertThat(send(Sender.SELF, "first", "")).isEqualTo("t=3");
+    assertThat(send(Sender.SELF, "a", a)).isEqualTo("lookup");
+    assertThat(sendThrough("third", "b", after("a"))).isEqualTo("lookup");
+  }
+
+  @Test
+  void anInquiryDoesNotMakeTheWriterForgetAKey() {
+    leaveWithTheWriter("0");
+    assertThat(send(Rig.sender(null, -1L), "0", "")).isEqualTo("refused-before");
+    assertThat(send(Sender.SELF, "1", after("0"))).isIn("unavailable", "unknown-outcome");
+  }
+
+  @Test
+  @ExpectedToFail("W177: a new writer does not know the keys that the last one sent back")
+  void norDoesAFailover() {
+    leaveWithTheWriter("0");
+    rig.a.host.kill();
+    rig.failOver();
+    assertThat(send(Sender.SELF, "1", after("0"))).isNotEqualTo("lookup");
+  }
+
+  @Test
+  @ExpectedToFail("W177: a peer that has just started does not know the keys that were given up")
+  void aFirstThatWasGivenUpHoldsItsChainOnANewPeer() {
+    rig.outcome(client.send(Sender.SELF, "0", "", Duration.ZERO));
+    assertThat(sendThrough("restarted", "1", after("0"))).isNotEqualTo("lookup");
+  }
+
+  /** Has the writer hand a key back to a peer that dies. */
+  private void leaveWithTheWriter(String key) {
+    rig.world
+        .network()
+        .hold(SimNetwork.replies(TxProtocol.SEND.name()).and(reply -> reply.to().equals("far")));
+    rig.world
+        .network()
+        .hold(SimNetwork.replies(TxProtocol.TICKET.name()).and(reply -> reply.to().equals("far")));
+    SimHost far = rig.world.host("far", Role.PEER);
+    rig.new Client(far).send(Sender.SELF, key, "", Duration.ofSeconds(5));
+    rig.run(1000);
+    far.kill();
+    rig.run(60_000);
+  }
+
+  private String sendThrough(String peer, String key, String operations) {
+    Rig.Client other = rig.new Client(rig.world.host(peer, Role.PEER));
+    return rig.outcome(other.send(Sender.SELF, key, operations, LIMIT));
   }
 
   private List<String> ringAfterOutage(int links, int givenUp) {

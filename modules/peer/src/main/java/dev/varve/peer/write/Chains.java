@@ -3,6 +3,7 @@ package dev.varve.peer.write;
 import dev.varve.model.VarveException;
 import dev.varve.peer.write.WriterSearch.Route;
 import dev.varve.tx.Verdicts;
+import dev.varve.tx.protocol.KeyGraph;
 import dev.varve.tx.protocol.TxProtocol;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -152,7 +153,8 @@ final class Chains {
         }
         List<Link> sameKey = unanswered.get(key);
         if (sameKey != null && sameKey.remove(this)) {
-          givenUp.note(key, state == State.GIVEN_UP, namedKeys);
+          givenUp.note(key, state == State.GIVEN_UP);
+          namedByGivenUp.put(key, state == State.GIVEN_UP ? namedKeys : List.of());
           if (sameKey.isEmpty()) {
             unanswered.remove(key);
           }
@@ -168,6 +170,7 @@ final class Chains {
   // Guarded by this, as are the fields of the links.
   private final Map<String, List<Link>> unanswered = new HashMap<>();
   private final GivenUpKeys givenUp = new GivenUpKeys();
+  private final KeyGraph namedByGivenUp = new KeyGraph();
   private long offers;
 
   /** Returns a link of no chain, for a request that cannot save its key or have it refused. */
@@ -183,15 +186,19 @@ final class Chains {
   synchronized Link add(
       String key, long call, List<String> namedKeys, boolean isLarge, Runnable send) {
     Link link = new Link(key, call, namedKeys, isLarge, send);
+    List<String> ended = new ArrayList<>(0);
     for (String named : new LinkedHashSet<>(namedKeys)) {
       List<Link> inFlight = unanswered.get(named);
       if (inFlight != null) {
         link.before.addAll(inFlight);
-      } else if (givenUp.contains(named) && !givenUp.waitsFor(named, key)) {
-        Link ended = new Link(named, 0, List.of(), false, () -> {});
-        ended.state = State.GIVEN_UP;
-        link.before.add(ended);
+      } else if (givenUp.contains(named)) {
+        ended.add(named);
       }
+    }
+    for (String named : namedByGivenUp.outsideRings(key, ended)) {
+      Link earlier = new Link(named, 0, List.of(), false, () -> {});
+      earlier.state = State.GIVEN_UP;
+      link.before.add(earlier);
     }
     link.before.forEach(earlier -> earlier.followers.add(link));
     unanswered.computeIfAbsent(key, unused -> new ArrayList<>(1)).add(link);

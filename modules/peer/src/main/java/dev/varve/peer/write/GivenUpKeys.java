@@ -1,11 +1,8 @@
 package dev.varve.peer.write;
 
-import com.dynatrace.hash4j.hashing.Hashing;
-import java.util.ArrayList;
+import dev.varve.tx.protocol.KeyGraph;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -15,49 +12,22 @@ import java.util.Map;
 final class GivenUpKeys {
   static final int MOST_EXACT = 1 << 14;
   private static final int OLDER_BITS = 1 << 23;
-  private static final int MOST_NAMED = 8;
-  private static final int MOST_STEPS = 64;
 
   /** Has false only for a key that {@link #older} seems to have. */
   private final LinkedHashMap<Long, Boolean> recent = new LinkedHashMap<>();
 
-  /** The first keys that each of the recent ones named. */
-  private final Map<Long, long[]> named = new HashMap<>();
-
   private final BitSet older = new BitSet();
 
   boolean contains(String key) {
-    long hash = hash(key);
+    long hash = KeyGraph.hash(key);
     return recent.getOrDefault(hash, older.get(bit(hash)));
   }
 
-  /** Tells whether a key is known to follow the asker, which then must not wait for it. */
-  boolean waitsFor(String key, String asker) {
-    long sought = hash(asker);
-    List<Long> reached = new ArrayList<>(List.of(hash(key)));
-    for (int i = 0; i < reached.size() && i < MOST_STEPS; i++) {
-      for (long earlier : named.getOrDefault(reached.get(i), new long[0])) {
-        if (earlier == sought) {
-          return true;
-        }
-        reached.add(earlier);
-      }
-    }
-    return false;
-  }
-
-  void note(String key, boolean isGivenUp, List<String> namedKeys) {
+  void note(String key, boolean isGivenUp) {
     if (!isGivenUp && recent.isEmpty() && older.isEmpty()) {
       return;
     }
-    long hash = hash(key);
-    if (isGivenUp && !namedKeys.isEmpty()) {
-      named.put(
-          hash,
-          namedKeys.stream().distinct().limit(MOST_NAMED).mapToLong(GivenUpKeys::hash).toArray());
-    } else {
-      named.remove(hash);
-    }
+    long hash = KeyGraph.hash(key);
     if (isGivenUp || older.get(bit(hash))) {
       recent.putLast(hash, isGivenUp);
     } else {
@@ -65,15 +35,10 @@ final class GivenUpKeys {
     }
     if (recent.size() > MOST_EXACT) {
       Map.Entry<Long, Boolean> oldest = recent.pollFirstEntry();
-      named.remove(oldest.getKey());
       if (oldest.getValue()) {
         older.set(bit(oldest.getKey()));
       }
     }
-  }
-
-  private static long hash(String key) {
-    return Hashing.komihash5_0().hashCharsToLong(key);
   }
 
   private static int bit(long hash) {
