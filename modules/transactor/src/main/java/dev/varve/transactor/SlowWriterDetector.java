@@ -88,6 +88,13 @@ final class SlowWriterDetector {
     shed.increment();
   }
 
+  /** Counts one that queued until its caller's time was up, unless that was very short. */
+  void expired(long waitedNs) {
+    if (waitedNs > LATE_NS) {
+      shed();
+    }
+  }
+
   /** Call it often. While the writer is behind, about one call a second says how far. */
   synchronized @Nullable Shortfall sample() {
     Totals now = totals();

@@ -273,21 +273,23 @@ final class WriterTerm {
           slow.answered(attempt, arrivedNs);
           // Indexing that is behind would hold back any writer.
           if (verdict instanceof Admission.Admit && delayNs == 0) {
-            count(attempt, failure == null, arrivedNs);
+            count(attempt, failure, arrivedNs);
           }
         });
     return attempt;
   }
 
   /** A refusal waits to be stored one batch at a time, which no faster link would mend. */
-  private void count(Attempt answered, boolean saved, long arrivedNs) {
+  private void count(Attempt answered, @Nullable Throwable failure, long arrivedNs) {
     if (behind.equals(answered.refusal)) {
       detector.shed();
+    } else if (behind.equals(failure)) {
+      detector.expired(host.nowNs() - arrivedNs);
     } else {
       long nowNs = host.nowNs();
       detector.served(
           nowNs - arrivedNs,
-          saved ? nowNs - answered.judgedNs.orElse(nowNs) : 0,
+          failure == null ? nowNs - answered.judgedNs.orElse(nowNs) : 0,
           answered.request.body().length);
     }
   }

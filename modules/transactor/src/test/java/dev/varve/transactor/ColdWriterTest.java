@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.api.Sender;
 import dev.varve.index.run.RunConfig;
 import dev.varve.model.TxResult;
+import dev.varve.runtime.Unit;
+import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -110,6 +113,30 @@ class ColdWriterTest {
                 client.send(Sender.SELF, "late" + i, COUNT.formatted(i), Duration.ofSeconds(2)))
             .toList();
     assertThat(calls).map(rig::outcome).filteredOn("overloaded"::equals).hasSizeGreaterThan(300);
+  }
+
+  @Test
+  void thoseDoNotCountAsServed() {
+    rig.new Node("a", storage, RunConfig.defaults()).awaitWriting();
+    List<TxProtocol.Shortfall> heard = new ArrayList<>();
+    rig.world
+        .host(rig.cluster.node("b"))
+        .network()
+        .serve(
+            TxProtocol.BEHIND,
+            (_, shortfall) -> {
+              heard.add(shortfall);
+              return Unit.done();
+            });
+    rig.run(5000);
+    Rig.Client client = rig.new Client(rig.peer);
+    rig.world.await(client.send("hello", ""));
+    storage.roundTrip = Duration.ofMinutes(1);
+    for (int i = 0; i < 1500; i++) {
+      client.send(Sender.SELF, "late" + i, COUNT.formatted(i), Duration.ofSeconds(2));
+      rig.run(10);
+    }
+    assertThat(heard.getLast().rate()).isZero();
   }
 
   @Test

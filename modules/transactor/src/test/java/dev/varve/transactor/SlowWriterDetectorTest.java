@@ -31,6 +31,15 @@ class SlowWriterDetectorTest {
     assertThat(afterOneASecond(30 << 20, 4000, 3900)).isNull();
   }
 
+  @Test
+  void norCallersWhoGiveItNoTime() {
+    for (int second = 0; second < 10; second++) {
+      nowNs += 1000 * MS;
+      detector.expired(20 * MS);
+      assertThat(detector.sample()).isNull();
+    }
+  }
+
   private Shortfall afterOneASecond(int bytes, long tookMs, long forLogMs) {
     Shortfall last = null;
     for (int second = 0; second < 10; second++) {
