@@ -107,6 +107,9 @@ final class Attempt implements Applier.Work {
   /** The last of the {@link Refusals} that must be stored before it is answered. */
   long refusalNumber;
 
+  /** What a long refusal waits for besides. */
+  CompletableFuture<Unit> replyKept = Unit.done();
+
   /** When it was first worked on, was ready for the serial stage, and left that stage. */
   OptionalLong startedNs = OptionalLong.empty();
 

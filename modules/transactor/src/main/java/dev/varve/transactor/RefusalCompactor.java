@@ -109,11 +109,13 @@ final class RefusalCompactor {
       grown.add(
           new ReplyTable(job, parts, rows.size() + (last == null ? 0 : last.replies()), until));
     });
-    KeyTable table = KeyTable.plan(host.secrets(), keys.size(), keysPerPart);
-    table.segments().forEach(id -> puts.add(putSmall(id, table.encode(id.part(), keys))));
-    host.await(Unit.all(puts));
     List<KeyTable> keyTables = new ArrayList<>(before.keys());
-    keyTables.add(table);
+    if (!keys.isEmpty()) {
+      KeyTable table = KeyTable.plan(host.secrets(), keys.size(), keysPerPart);
+      table.segments().forEach(id -> puts.add(putSmall(id, table.encode(id.part(), keys))));
+      keyTables.add(table);
+    }
+    host.await(Unit.all(puts));
     replyTables.addAll(grown);
     tables.publish(new Tables(nextPage, before.recoveries(), keyTables, replyTables));
     grown.forEach(one -> growing.put(one.untilMicros(), one));

@@ -14,6 +14,7 @@ import dev.varve.tx.Author;
 import dev.varve.tx.protocol.TxProtocol;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +37,10 @@ final class RefusalGuard {
 
   private static final Codec<TxProtocol.Refusal> REFUSALS = Codec.of(TxProtocol.Refusal.class);
 
-  /** A few refusals that quote long values would otherwise hold up all others. */
+  /** In the journal, a few refusals that quote long values would hold up all others. */
   private static final int LONGEST_KEPT_BYTES = 4096;
 
+  private static final String SHORTENED = " (the rest of this refusal was too long to keep)";
   private static final int KEPT_CHARACTERS = 500;
   private static final int MOST_REFUSED_CALLS = 1 << 15;
 
@@ -99,9 +101,12 @@ final class RefusalGuard {
         || level < RefusedKey.level(number, attempt.author.admin())) {
       return null;
     }
-    return refusals
-        .reply(name, request(name, attempt, level >= RefusedKey.level(number, true)))
-        .map(bytes -> REFUSALS.decode(bytes).toException(""))
+    long request = request(name, attempt, level >= RefusedKey.level(number, true));
+    Optional<TxProtocol.Refusal> kept = refusals.reply(name, request).map(REFUSALS::decode);
+    return kept.filter(reply -> !reply.message().endsWith(SHORTENED))
+        .or(() -> refusals.longReply(whole(request)).map(REFUSALS::decode))
+        .or(() -> kept)
+        .map(reply -> reply.toException(""))
         .orElse(null);
   }
 
@@ -152,7 +157,7 @@ final class RefusalGuard {
    * writers, so that its caller may hear of it.
    */
   CompletableFuture<Unit> binding(Attempt attempt) {
-    return refusals.store(attempt.refusalNumber);
+    return refusals.store(attempt.refusalNumber).thenCompose(_ -> attempt.replyKept);
   }
 
   /** Tells whether this writer has lately refused a call, of which its peer may not have heard. */
@@ -209,10 +214,11 @@ final class RefusalGuard {
             || attempt.author.admin()
             || attempt.sending.isOnlyOffer();
     if (!(attempt.origin instanceof Origin.Call call) || call.shared()) {
+      RefusedKey refused = new RefusedKey(name, RefusedKey.level(number(attempt), bindsAdmins));
+      long request = request(name, attempt, bindsAdmins);
       attempt.refusalNumber =
-          refusals.add(
-              new RefusedKey(name, RefusedKey.level(number(attempt), bindsAdmins)),
-              keepsReply ? reply(request(name, attempt, bindsAdmins), refusal) : null);
+          keepsReply ? add(attempt, refused, request, refusal) : refusals.add(refused, null);
+      attempt.replyKept = refusals.mayBeGiven(whole(request));
     }
     // Only now, so that a lookup which began after this moment finds it.
     tickets.noteRefusal(name.hash(), bindsAdmins);
@@ -223,12 +229,22 @@ final class RefusalGuard {
     return refusal;
   }
 
-  private static @Nullable Row reply(long request, VarveException refusal) {
+  /** A call is judged afresh, so only a numbered attempt needs a long reply kept. */
+  private long add(Attempt attempt, RefusedKey key, long request, VarveException refusal) {
     byte[] told = REFUSALS.encode(TxProtocol.Refusal.of(refusal));
-    if (told.length > LONGEST_KEPT_BYTES) {
-      told = REFUSALS.encode(shortened(TxProtocol.Refusal.of(refusal)));
+    if (told.length <= LONGEST_KEPT_BYTES) {
+      return refusals.add(key, new Row(request, told));
     }
-    return told.length > LONGEST_KEPT_BYTES ? null : new Row(request, told);
+    byte[] brief = REFUSALS.encode(shortened(TxProtocol.Refusal.of(refusal)));
+    Row reply = brief.length > LONGEST_KEPT_BYTES ? null : new Row(request, brief);
+    return attempt.origin instanceof Origin.Numbered && told.length <= LongReplies.LONGEST_BYTES
+        ? refusals.add(key, reply, new Row(whole(request), told))
+        : refusals.add(key, reply);
+  }
+
+  /** Returns the hash of a request's long reply. */
+  private static long whole(long request) {
+    return request + 1;
   }
 
   /** Keeps the code, the reason and the place, and leaves out the values. */
@@ -237,7 +253,7 @@ final class RefusalGuard {
     ConflictException.Detail detail = whole.conflict();
     return new TxProtocol.Refusal(
         whole.code(),
-        new String(start, 0, start.length) + " (the rest of this refusal was too long to keep)",
+        new String(start, 0, start.length) + SHORTENED,
         detail == null
             ? null
             : new ConflictException.Detail(detail.reason(), detail.path(), null, null));

@@ -69,6 +69,10 @@ final class RefusalQueue implements AutoCloseable {
     return last();
   }
 
+  synchronized long stored() {
+    return stored;
+  }
+
   synchronized long last() {
     return stored + entries.size();
   }

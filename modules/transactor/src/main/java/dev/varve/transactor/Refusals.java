@@ -53,6 +53,7 @@ final class Refusals implements AutoCloseable {
   private final RefusalCompactor compactor;
   private final ReplyCipher cipher;
   private final ReplyExpiry expiry;
+  private final LongReplies longReplies;
 
   /** The levels that the tables may lack. */
   private final Map<Name, Long> unflushed = new ConcurrentHashMap<>();
@@ -84,6 +85,7 @@ final class Refusals implements AutoCloseable {
             host, refs, config.pageBytes(), host.await(head), tables.listed().firstPage());
     this.cipher = new ReplyCipher(host, store, clock);
     this.expiry = new ReplyExpiry(host, clock);
+    this.longReplies = new LongReplies(host, expiry);
     this.compactor =
         new RefusalCompactor(host, store, tables, filters, expiry, config.keysPerPart());
     this.queue = new RefusalQueue(host, this::awaitJournal, this::append);
@@ -101,9 +103,10 @@ final class Refusals implements AutoCloseable {
     host.spawn(() -> {
       while (!closed) {
         boolean flushed = attempt(this::flush);
+        boolean caughtUp = attempt(this::storeReplies);
         boolean swept = attempt(this::sweep);
         boolean merged = attempt(compactor::step);
-        if (!flushed && !swept && !merged) {
+        if (!flushed && !caughtUp && !swept && !merged) {
           host.await(host.delay(POLL));
         }
       }
@@ -146,18 +149,43 @@ final class Refusals implements AutoCloseable {
         .map(Row::value);
   }
 
+  /** Returns a reply that was too long for the journal, unless it has been erased. Blocks. */
+  Optional<byte[]> longReply(long hash) {
+    return longReplies
+        .find(hash)
+        .or(() -> tables.replies(hash, expiry).stream().findFirst())
+        .map(Row::value);
+  }
+
+  /** As {@link LongReplies#mayBeGiven}. */
+  CompletableFuture<Unit> mayBeGiven(long hash) {
+    return longReplies.mayBeGiven(hash);
+  }
+
   /**
    * Notes a refusal at once, and returns the number to {@link #store} it by. Throws {@code
    * OVERLOADED} if there is no room, and then it must not be given.
    */
   long add(RefusedKey key, @Nullable Row reply) {
-    if (queue.isFull() || isStuck()) {
+    requireRoom(!queue.isFull() && !isStuck());
+    raise(key);
+    return queue.add(key, reply);
+  }
+
+  /** As {@link #add(RefusedKey, Row)}, where the journal gets only a shortened reply. */
+  long add(RefusedKey key, @Nullable Row shortened, Row whole) {
+    requireRoom(!longReplies.isFull());
+    long number = add(key, shortened);
+    longReplies.add(number, whole);
+    return number;
+  }
+
+  private static void requireRoom(boolean hasRoom) {
+    if (!hasRoom) {
       throw new VarveException(
           ErrorCode.OVERLOADED,
           "this transaction would be refused, and the transactor cannot store any more refusals just now");
     }
-    raise(key);
-    return queue.add(key, reply);
   }
 
   /** Returns the number of the last refusal that was added. */
@@ -267,6 +295,17 @@ final class Refusals implements AutoCloseable {
       old = null;
     }
     return true;
+  }
+
+  private boolean storeReplies() {
+    cipher.putAgain(expiry);
+    long stored = queue.stored();
+    Period period = cipher.current();
+    return period != null
+        && longReplies.flush(
+            stored,
+            period.untilMicros(),
+            replies -> compactor.flush(List.of(), replies, tables.listed().firstPage()));
   }
 
   private boolean sweep() {

@@ -12,6 +12,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.Block;
 import dev.varve.storage.BlockRequest;
 import dev.varve.storage.SegmentId;
@@ -21,8 +22,11 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
@@ -59,6 +63,7 @@ final class ReplyCipher {
   private final SegmentStore store;
   private final LogClock clock;
   private final Map<Period, byte[]> secrets = new ConcurrentHashMap<>();
+  private final Queue<Period> unstored = new ConcurrentLinkedQueue<>();
   private volatile @Nullable Period current;
   private long begunNs;
 
@@ -87,14 +92,32 @@ final class ReplyCipher {
       begunNs = host.nowNs();
       current = period;
       secrets.put(period, secret);
-      host.awaitAtMost(
-          PUT_PATIENCE, store.put(segment(period), List.of(new Block(0, NONE, NONE, secret))));
+      host.awaitAtMost(PUT_PATIENCE, put(period, secret));
     }
     byte[] nonce = new byte[NONCE_BYTES];
     host.random().nextBytes(nonce);
     byte[] plain = Packing.pack(REPLIES.encode(new Replies(replies)));
     byte[] sealed = crypt(Cipher.ENCRYPT_MODE, secret, nonce, plain);
     return new Batch(keys, period, new ByteWriter().writeRaw(nonce).writeRaw(sealed).toArray());
+  }
+
+  private CompletableFuture<Unit> put(Period period, byte[] secret) {
+    return store
+        .put(segment(period), List.of(new Block(0, NONE, NONE, secret)))
+        .exceptionally(_ -> {
+          host.schedule(PUT_PATIENCE, () -> unstored.add(period));
+          return Unit.UNIT;
+        });
+  }
+
+  /** Offers the keepers the secrets that they have not taken. */
+  void putAgain(ReplyExpiry expiry) {
+    for (Period period = unstored.poll(); period != null; period = unstored.poll()) {
+      byte[] secret = secrets.get(period);
+      if (secret != null && !expiry.hasPassed(period.untilMicros())) {
+        put(period, secret);
+      }
+    }
   }
 
   /** Returns a batch's replies, or none if they have been erased. Blocks. */

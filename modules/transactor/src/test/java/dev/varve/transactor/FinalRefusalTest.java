@@ -164,13 +164,38 @@ class FinalRefusalTest {
     assertThat(told(rig.b.forward("copied", request, 0))).isEqualTo(first);
   }
 
-  @Test
-  void aRefusalThatIsTooLongToKeepIsRepeatedWithoutItsValues() {
-    String text = "\"" + "x".repeat(5000) + "\"";
+  @ParameterizedTest
+  @ValueSource(ints = {5000, 1_000_000})
+  void aLongRefusalIsRepeatedWholeUntilItIsErased(int length) {
+    String text = "\"" + "x".repeat(length) + "\"";
     String swap = "[:db/cas [:claim/number \"C\"] :claim/text " + text + " \"y\"]";
-    assertThat(rig.a.relay("long", swap, 0)).isEqualTo("cas");
+    TxProtocol.Refusal first = told(rig.a.forward("long", swap, 0));
+    assertThat(first.conflict().expected()).isEqualTo("x".repeat(length));
     rig.a.commit("cause", "{:claim/number \"C\" :claim/text " + text + "}");
-    assertThat(rig.a.relay("long", swap, 0)).isEqualTo("cas");
+    assertThat(told(rig.a.forward("long", swap, 0))).isEqualTo(first);
+    rig.a.host.kill();
+    rig.failOver();
+    rig.run(580_000);
+    assertThat(told(rig.b.forward("long", swap, 0))).isEqualTo(first);
+    rig.run(80_000);
+    // What is left is the secret of the copy's own period.
+    assertThat(temporaryJobs()).hasSize(1);
+    assertThat(rig.b.relay("long", swap, 0)).isEqualTo("refused-before");
+  }
+
+  @Test
+  void aFloodOfLongRefusalsHoldsUpNoShortOne() {
+    rig.a.commit("text", "{:claim/number \"C\" :claim/text \"" + "x".repeat(1_000_000) + "\"}");
+    String swap = "[:db/cas [:claim/number \"C\"] :claim/text \"a\" \"b\"]";
+    List<CompletableFuture<TxResult>> flood =
+        IntStream.range(0, 40).mapToObj(i -> rig.a.forward("long" + i, swap, 0)).toList();
+    rig.run(100);
+    long startNs = rig.peer.nowNs();
+    assertThat(rig.a.relay("short", SWAP, 0)).isEqualTo("cas");
+    assertThat(Duration.ofNanos(rig.peer.nowNs() - startNs)).isLessThan(Duration.ofMillis(100));
+    assertThat(flood).map(rig::outcome).containsOnly("cas", "overloaded");
+    rig.run(30_000);
+    assertThat(rig.a.relay("long39", swap, 0)).isEqualTo("cas");
   }
 
   @Test

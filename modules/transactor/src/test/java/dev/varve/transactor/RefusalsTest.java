@@ -26,10 +26,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /** The store of refusals alone, with tiny pages, over storage whose calls are slow and fail. */
@@ -122,6 +124,29 @@ class RefusalsTest {
     world.runFor(Duration.ofSeconds(1));
     assertThat(given).containsKey(Name.of("later"));
     assertKnowsAll(takeOver());
+  }
+
+  @Test
+  void aReplyThatWasGivenWithoutKeepersReachesASuccessorOnceTheyAreBack() {
+    assertThat(replyAfterOutage(Duration.ofSeconds(5))).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail("W257: a reply is lost with its writer if no keeper has taken it")
+  void soDoesOneWhoseWriterIsLostFirst() {
+    assertThat(replyAfterOutage(Duration.ZERO)).isPresent();
+  }
+
+  private Optional<byte[]> replyAfterOutage(Duration untilFailover) {
+    Refusals writer = takeOver();
+    segmentFailures = 1;
+    refuse(writer, "k", 1);
+    world.runFor(Duration.ofSeconds(30));
+    segmentFailures = 0;
+    world.runFor(untilFailover);
+    writer.close();
+    Name name = Name.of("k");
+    return takeOver().reply(name, ~name.hash());
   }
 
   @Test
