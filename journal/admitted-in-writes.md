@@ -9,17 +9,23 @@
 | H15 | A slow writer with few large requests stayed | Fixed as [C274](bugs/C274-slow-writer-with-few-large-requests.md) |
 | B7 | A slow commit's line had a negative time | `SlowAnswersTest` covers a request that is prepared as it arrives. By reading, each stage's time is now taken after the one before |
 | B7 | Exports lack `"policy": true` | No fault. That field warns of absent facts, and an export with a hidden fact is `forbidden` |
-| B2 | A resend lost its first reason | Fixed as [C186](bugs/C186-refusal-expires-early.md), but for the two cases below |
-| H10 | Writes are `unavailable` if every copy of a segment of refused keys is lost | Not attempted. It is past the assumed faults. A reader noted that giving the table up together with a fork would keep promise 10 |
+| B2 | A resend lost its first reason | Fixed as [C186](bugs/C186-refusal-expires-early.md) and [W257](bugs/W257-refusal-repeated-in-other-words.md), of which one case is open |
+| H10 | Writes are `unavailable` if every copy of a segment of refused keys is lost | It is past the assumed faults, and no fix can do without a fork. A salvage gives the table up with one |
 
 ## A lost segment of refused keys
 
 That segment was the only record of which keys were refused, and up to which attempt. A late copy of a refused request and a new request then look the same, so a writer that saves one saves the other.
 It must refuse both until a copy is back, as it does. A command that gives the table up would only let an operator accept that a refused payment may commit, unless it also forked the database.
 
-## What is left of a resend's first answer
+A reader held that this pair would keep promise 10. It exists, as `backup --salvage` and `restore`, and was run once on real processes. After 3,200 refusals the only copy of their table was deleted.
+A new write was `unavailable`, and a late copy got no verdict. The salvage named the table and kept all five transactions. The restored cluster saved a new write, and the late copy was `lost-history`.
 
-Neither of these was attempted. In both the request stays refused, and only the wording differs.
+No writer may do that unattended, since a fork turns every application away until it names the new database.
 
-- A refusal of over 4 KiB is repeated with its code, reason and place, and without its values.
-- If no keeper took a reply's secret before a failover, the resend gets its own error or `refused-before`. Waiting for a keeper would leave every refusal unanswered while keepers are down.
+## Tests that had been loosened
+
+| Test | Outcome |
+| --- | --- |
+| `PreparationLimiterTest` | Its bound of 200 ms failed for a cold writer, which kept 3 s of queue. That exception is deleted, with the test that asserted it. When it was added it had cut a cold writer's refusals from 55,700 to 8,100, in one run each, with no gain in commits |
+| `EffortTest` | Both cases of 0eddef55 are there, with their bound of 20 facts. Twelve attributes together may read 20 each |
+| The rivals' warm-up | It has 1,000 writes in flight again |

@@ -479,7 +479,6 @@ public final class Transactor implements AutoCloseable {
                   retries,
                   slow,
                   () -> files.isRestoring(live),
-                  () -> !warming.isWarm(),
                   config),
               applier,
               ended);
