@@ -4,6 +4,8 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.varve.index.refusal.HashSegment.Row;
 import dev.varve.index.refusal.RefusedKey;
 import dev.varve.index.refusal.RefusedKey.Name;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -12,11 +14,13 @@ import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.Author;
 import dev.varve.tx.protocol.TxProtocol;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,9 +50,11 @@ final class RefusalGuard {
 
   final Tickets tickets;
   private final Refusals refusals;
+  private final Predicate<Viewer> seesEverything;
   private final SequencedSet<Long> refusedCalls = new LinkedHashSet<>();
 
-  RefusalGuard(Tickets tickets, Refusals refusals) {
+  RefusalGuard(Tickets tickets, Refusals refusals, Predicate<Viewer> seesEverything) {
+    this.seesEverything = seesEverything;
     this.tickets = tickets;
     this.refusals = refusals;
   }
@@ -101,7 +107,22 @@ final class RefusalGuard {
         || level < RefusedKey.level(number, attempt.author.admin())) {
       return null;
     }
-    long request = request(name, attempt, level >= RefusedKey.level(number, true));
+    boolean bindsAdmins = level >= RefusedKey.level(number, true);
+    Viewer viewer = attempt.author.viewer();
+    VarveException own = reply(name, request(name, attempt, viewer, bindsAdmins));
+    if (own != null || (viewer != null && !seesEverything.test(viewer))) {
+      return own;
+    }
+    long anybodys = request(name, attempt, null, bindsAdmins);
+    return reply(
+        name,
+        refusals
+            .reply(name, pointer(anybodys))
+            .map(hash -> new ByteReader(hash).readLong())
+            .orElse(anybodys));
+  }
+
+  private @Nullable VarveException reply(Name name, long request) {
     Optional<TxProtocol.Refusal> kept = refusals.reply(name, request).map(REFUSALS::decode);
     return kept.filter(reply -> !reply.message().endsWith(SHORTENED))
         .or(() -> refusals.longReply(whole(request)).map(REFUSALS::decode))
@@ -215,9 +236,12 @@ final class RefusalGuard {
             || attempt.sending.isOnlyOffer();
     if (!(attempt.origin instanceof Origin.Call call) || call.shared()) {
       RefusedKey refused = new RefusedKey(name, RefusedKey.level(number(attempt), bindsAdmins));
-      long request = request(name, attempt, bindsAdmins);
+      long request = request(name, attempt, attempt.author.viewer(), bindsAdmins);
+      long anybodys = request(name, attempt, null, bindsAdmins);
       attempt.refusalNumber =
-          keepsReply ? add(attempt, refused, request, refusal) : refusals.add(refused, null);
+          keepsReply
+              ? add(attempt, refused, request, anybodys, refusal)
+              : refusals.add(refused, List.of());
       attempt.replyKept = refusals.mayBeGiven(whole(request));
     }
     // Only now, so that a lookup which began after this moment finds it.
@@ -230,21 +254,35 @@ final class RefusalGuard {
   }
 
   /** A call is judged afresh, so only a numbered attempt needs a long reply kept. */
-  private long add(Attempt attempt, RefusedKey key, long request, VarveException refusal) {
+  private long add(
+      Attempt attempt, RefusedKey key, long request, long anybodys, VarveException refusal) {
+    List<Row> rows = new ArrayList<>(2);
+    Past past = attempt.past;
+    if (request != anybodys && (past == null || past.level < key.level())) {
+      rows.add(new Row(pointer(anybodys), new ByteWriter(Long.BYTES).writeLong(request).toArray()));
+    }
     byte[] told = REFUSALS.encode(TxProtocol.Refusal.of(refusal));
     if (told.length <= LONGEST_KEPT_BYTES) {
-      return refusals.add(key, new Row(request, told));
+      rows.add(new Row(request, told));
+      return refusals.add(key, rows);
     }
     byte[] brief = REFUSALS.encode(shortened(TxProtocol.Refusal.of(refusal)));
-    Row reply = brief.length > LONGEST_KEPT_BYTES ? null : new Row(request, brief);
+    if (brief.length <= LONGEST_KEPT_BYTES) {
+      rows.add(new Row(request, brief));
+    }
     return attempt.origin instanceof Origin.Numbered && told.length <= LongReplies.LONGEST_BYTES
-        ? refusals.add(key, reply, new Row(whole(request), told))
-        : refusals.add(key, reply);
+        ? refusals.add(key, rows, new Row(whole(request), told))
+        : refusals.add(key, rows);
   }
 
   /** Returns the hash of a request's long reply. */
   private static long whole(long request) {
     return request + 1;
+  }
+
+  /** Returns the hash of the row that says under which hash a viewer was told first. */
+  private static long pointer(long request) {
+    return request + 2;
   }
 
   /** Keeps the code, the reason and the place, and leaves out the values. */
@@ -272,12 +310,12 @@ final class RefusalGuard {
   }
 
   /** Returns the hash that an attempt shares with its copies. */
-  private static long request(Name name, Attempt attempt, boolean bindsAdmins) {
+  private static long request(
+      Name name, Attempt attempt, @Nullable Viewer viewer, boolean bindsAdmins) {
     long hash =
         Hashing.xxh3_64().hashLongLongLongToLong(name.hash(), attempt.digest(), number(attempt));
-    Viewer viewer = attempt.author.viewer();
     if (viewer != null && !viewer.equals(Author.UNDESCRIBED)) {
-      // A reply quotes what its caller may see, so nobody else is told it.
+      // A reply quotes what its caller may see, which others may not.
       hash ^= Hashing.xxh3_64().hashCharsToLong(viewer.name());
     }
     return bindsAdmins ? hash : ~hash;

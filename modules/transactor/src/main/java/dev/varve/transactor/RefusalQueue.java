@@ -13,17 +13,15 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** Refusals on their way to storage. Those that wait together share a write. Thread-safe. */
 final class RefusalQueue implements AutoCloseable {
-  private record Entry(RefusedKey key, @Nullable Row reply) {
+  private record Entry(RefusedKey key, List<Row> replies) {
     int bytes() {
-      return 32 + (reply == null ? 0 : reply.value().length);
+      return 32 + replies.stream().mapToInt(row -> row.value().length).sum();
     }
   }
 
@@ -62,8 +60,8 @@ final class RefusalQueue implements AutoCloseable {
     return bytes >= MOST_BYTES || entries.size() >= MOST_WAITING;
   }
 
-  synchronized long add(RefusedKey key, @Nullable Row reply) {
-    Entry entry = new Entry(key, reply);
+  synchronized long add(RefusedKey key, List<Row> replies) {
+    Entry entry = new Entry(key, replies);
     entries.add(entry);
     bytes += entry.bytes();
     return last();
@@ -80,8 +78,7 @@ final class RefusalQueue implements AutoCloseable {
   synchronized List<Row> replies(RefusedKey.Name name) {
     return entries.stream()
         .filter(entry -> entry.key.name().equals(name))
-        .map(Entry::reply)
-        .filter(Objects::nonNull)
+        .flatMap(entry -> entry.replies.stream())
         .toList();
   }
 
@@ -141,7 +138,7 @@ final class RefusalQueue implements AutoCloseable {
     List<Entry> batch = nextBatch();
     write.accept(
         batch.stream().map(Entry::key).toList(),
-        batch.stream().map(Entry::reply).filter(Objects::nonNull).toList());
+        batch.stream().flatMap(entry -> entry.replies.stream()).toList());
     synchronized (this) {
       batch.forEach(_ -> bytes -= entries.remove().bytes());
       stored += batch.size();

@@ -166,14 +166,14 @@ final class Refusals implements AutoCloseable {
    * Notes a refusal at once, and returns the number to {@link #store} it by. Throws {@code
    * OVERLOADED} if there is no room, and then it must not be given.
    */
-  long add(RefusedKey key, @Nullable Row reply) {
+  long add(RefusedKey key, List<Row> replies) {
     requireRoom(!queue.isFull() && !isStuck());
     raise(key);
-    return queue.add(key, reply);
+    return queue.add(key, replies);
   }
 
-  /** As {@link #add(RefusedKey, Row)}, where the journal gets only a shortened reply. */
-  long add(RefusedKey key, @Nullable Row shortened, Row whole) {
+  /** As {@link #add(RefusedKey, List)}, where the journal gets only a shortened reply. */
+  long add(RefusedKey key, List<Row> shortened, Row whole) {
     requireRoom(!longReplies.isFull());
     long number = add(key, shortened);
     longReplies.add(number, whole);

@@ -450,7 +450,11 @@ public final class Transactor implements AutoCloseable {
         awaitUnlessClosing(AccessVersion.of(host).release(Unit.UNIT));
         progress.set(committer::committed);
         Refusals refusals = awaitUnlessClosing(inherited);
-        RefusalGuard guard = new RefusalGuard(new Tickets(writer.epoch(), host::nowNs), refusals);
+        RefusalGuard guard =
+            new RefusalGuard(
+                new Tickets(writer.epoch(), host::nowNs),
+                refusals,
+                viewer -> rules.hidesNothing(live.latest(), viewer));
         DatabaseInfo database = opened.root().database();
         try (refusals;
             Applier applier =

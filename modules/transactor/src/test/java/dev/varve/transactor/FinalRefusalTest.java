@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.varve.api.Sender;
 import dev.varve.index.refusal.RefusalJobs;
 import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
+import dev.varve.model.Viewer;
 import dev.varve.storage.SegmentId;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
@@ -20,6 +22,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -181,6 +185,41 @@ class FinalRefusalTest {
     // What is left is the secret of the copy's own period.
     assertThat(temporaryJobs()).hasSize(1);
     assertThat(rig.b.relay("long", swap, 0)).isEqualTo("refused-before");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 5000})
+  void anotherCallerIsToldTheSameIfNothingIsHiddenFromThem(int length) {
+    Rig.Client client = rig.new Client(rig.peer);
+    String swap = "[:db/cas [:claim/number \"C\"] :claim/text \"a\" \"b\"]";
+    BiFunction<String, String, TxProtocol.Refusal> send =
+        (name, key) -> {
+          Sender sender =
+              name == null
+                  ? Sender.SELF
+                  : Rig.sender(null, 0L).withViewer(new Viewer(name, List.of(name), false));
+          return told(client.send(sender, key, swap, Duration.ofMinutes(1)));
+        };
+    Consumer<String> administer =
+        operation -> rig.world.await(rig.a.send(rig.admin, operation, operation, null));
+    rig.a.commit("text", "{:claim/number \"C\" :claim/text \"" + "x".repeat(length) + "\"}");
+    TxProtocol.Refusal first = told(rig.a.forward("early", swap, 0));
+    administer.accept("[:db/enableRights]");
+    assertThat(send.apply("ann", "late")).isEqualTo(first);
+    rig.a.commit("cause", "{:claim/number \"C\" :claim/text \"a\"}");
+    List<String> keys = List.of("early", "late");
+    assertThat(keys).map(key -> send.apply("bob", key)).containsOnly(first);
+
+    administer.accept(
+        "[:db/setPolicy [{:group \"bob\" :write [\"*\"]} {:group \"nia\" :write [\"claim/number\"]}]]");
+    assertThat(keys)
+        .map(key -> send.apply("nia", key).toString())
+        .noneMatch(s -> s.contains("xxx"));
+    assertThat(keys).map(key -> send.apply("bob", key)).containsOnly(first);
+    administer.accept("[:db/withhold [:claim/number \"C\"] :claim/text 3]");
+    assertThat(keys)
+        .map(key -> send.apply("bob", key).toString())
+        .noneMatch(s -> s.contains("xxx"));
   }
 
   @Test

@@ -231,7 +231,9 @@ class RefusalsTest {
     Name name = Name.of(key);
     try {
       writer
-          .store(writer.add(new RefusedKey(name, level), new Row(~name.hash(), new byte[] {7})))
+          .store(
+              writer.add(
+                  new RefusedKey(name, level), List.of(new Row(~name.hash(), new byte[] {7}))))
           .thenRun(() -> given.merge(name, level, Math::max));
     } catch (VarveException e) {
       assertThat(e.code()).isEqualTo(ErrorCode.OVERLOADED);

@@ -242,6 +242,17 @@ public final class TxRules {
     return new WriteGuard(db, rights, policies, false);
   }
 
+  /** Tells whether a viewer sees every fact that there has been. May block. */
+  public boolean hidesNothing(Db newest, Viewer viewer) {
+    Rights rights = policies.rights(newest, viewer);
+    return rights == null
+        || (!viewer.equals(Author.UNDESCRIBED)
+            && rights.readsAll()
+            && (policies.withheld(newest).size() == 0
+                || newest.schema().attributes().stream()
+                    .allMatch(one -> rights.readsAllWithheld(one.id()))));
+  }
+
   /** Returns the entity of the transaction that has a key at the newest t, or {@link Ids#NONE}. */
   public long savedAs(Db newest, String key) {
     long saved =
