@@ -26,10 +26,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /** The store of refusals alone, with tiny pages, over storage whose calls are slow and fail. */
@@ -125,6 +127,29 @@ class RefusalsTest {
   }
 
   @Test
+  void aReplyThatWasGivenWithoutKeepersReachesASuccessorOnceTheyAreBack() {
+    assertThat(replyAfterOutage(Duration.ofSeconds(5))).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail("W257: a reply is lost with its writer if no keeper has taken it")
+  void soDoesOneWhoseWriterIsLostFirst() {
+    assertThat(replyAfterOutage(Duration.ZERO)).isPresent();
+  }
+
+  private Optional<byte[]> replyAfterOutage(Duration untilFailover) {
+    Refusals writer = takeOver();
+    segmentFailures = 1;
+    refuse(writer, "k", 1);
+    world.runFor(Duration.ofSeconds(30));
+    segmentFailures = 0;
+    world.runFor(untilFailover);
+    writer.close();
+    Name name = Name.of("k");
+    return takeOver().reply(name, ~name.hash());
+  }
+
+  @Test
   void aRecoveryThatPutsTheListBackFindsTheTablesThatReplacedItsOwn() {
     Refusals writer = takeOver();
     refuseInTurn(writer, 0, 200);
@@ -206,7 +231,9 @@ class RefusalsTest {
     Name name = Name.of(key);
     try {
       writer
-          .store(writer.add(new RefusedKey(name, level), new Row(~name.hash(), new byte[] {7})))
+          .store(
+              writer.add(
+                  new RefusedKey(name, level), List.of(new Row(~name.hash(), new byte[] {7}))))
           .thenRun(() -> given.merge(name, level, Math::max));
     } catch (VarveException e) {
       assertThat(e.code()).isEqualTo(ErrorCode.OVERLOADED);
