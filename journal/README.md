@@ -111,6 +111,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Which node answered](node-identity.md) | Proving that a connection reached the node meant, and name look-ups that cannot stall it |
 | [Whole and private exports](whole-exports.md) | Signing a claim's own history, against a tree of facts or of entities |
 | [Revocation and health](revocation.md) | Tokens and revocations through the log group, how a peer knows that it is current, and renewing keys |
+| [Outside the journal](memo.md) | What a storage node remembers when its refs are lost or put back |
 | [Schema rights](schema-rights.md) | Why the transactor checks an admin's token itself, and only when it is needed |
 | [The read log](read-log.md) | Where to record who read what, and what that costs a read |
 | [Backup and restore](backup.md) | What to copy, and why a restored database is a new one |

@@ -83,7 +83,6 @@ class OldDirectoryTest {
         assertThat(ForgedAccessTest.status(dir, secret)).isEqualTo(200);
         Thread.sleep(50);
       }
-    } finally {
       Files.delete(file);
     }
   }
