@@ -20,3 +20,4 @@ A model listed the shortfalls that the manual of 0.5.0 stated, and that were no 
 ## Leads that got no number
 
 - An interrupted backup of 0.5.0 can look like one with a gap, since it copied the newest log first. Nothing in the store tells that from a loss. `--as-of` or the next backup gets past it. This rests on reading.
+- `credentials --replace` ends as `unavailable` while a peer that was revoked earlier still runs on loopback. That is as the manual says: the peer cannot hear of the change, and the command names it.

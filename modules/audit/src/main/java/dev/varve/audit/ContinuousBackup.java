@@ -43,6 +43,9 @@ public final class ContinuousBackup {
   private long t;
   private long coveredMicros;
 
+  /** When the last step that caught up began. The log's dates stand still after clocks go back. */
+  private long caughtUpNs;
+
   ContinuousBackup(DatabaseSource source, Consumer<String> report) {
     this(source, null, report);
   }
@@ -55,6 +58,7 @@ public final class ContinuousBackup {
     this.host = source.host;
     this.clock = LogClock.start(host, source.tail);
     this.report = report;
+    this.caughtUpNs = host.nowNs();
     failures = host.metrics().counter("backup_failures", "Steps that failed and were tried again");
     host.metrics().gauge("backup_t", "The last transaction in the backup", this::lastT);
     host.metrics()
@@ -75,7 +79,9 @@ public final class ContinuousBackup {
         UPDATE_EVERY,
         () -> {
           long startMicros = nowMicros();
+          long startNs = host.nowNs();
           Backup.Result result = backup.update(_ -> {});
+          noteCaughtUp(startNs);
           reached(result.end(), startMicros);
           result.replaced().forEach(damage -> report.accept("Copied again, because " + damage));
           report.accept("The backup " + result.summary());
@@ -108,7 +114,9 @@ public final class ContinuousBackup {
     try {
       while (true) {
         long startMicros = nowMicros();
+        long startNs = host.nowNs();
         Optional<Backup.Shipment> shipment = backup.shipLog();
+        shipment.filter(shipped -> !shipped.full()).ifPresent(_ -> noteCaughtUp(startNs));
         shipment.ifPresent(shipped -> reached(shipped.end(), startMicros));
         if (shipment.filter(Backup.Shipment::full).isEmpty()) {
           return SHIP_EVERY.minusNanos(1000 * Math.max(0, nowMicros() - startMicros));
@@ -159,6 +167,10 @@ public final class ContinuousBackup {
     }
   }
 
+  private synchronized void noteCaughtUp(long startNs) {
+    caughtUpNs = startNs - caughtUpNs > 0 ? startNs : caughtUpNs;
+  }
+
   private long nowMicros() {
     return Instants.toMicros(clock.instant());
   }
@@ -168,7 +180,7 @@ public final class ContinuousBackup {
   }
 
   private synchronized double lagSeconds() {
-    return Math.max(0, nowMicros() - coveredMicros) / 1e6;
+    return Math.max((host.nowNs() - caughtUpNs) / 1000, nowMicros() - coveredMicros) / 1e6;
   }
 
   private @Nullable String trouble() {

@@ -173,12 +173,24 @@ final class ManifestWriter {
     }
     BackupManifest.generations(store).forEach(this::readOlder);
     askTime();
-    long expiredMicros = nowMicros() - GRACE.toNanos() / 1000;
+    long nowMicros = nowMicros();
+    long expiredMicros = nowMicros - GRACE.toNanos() / 1000;
     List<BackupManifest> all = List.copyOf(kept.values());
     Set<SegmentId.Job> expired = new HashSet<>();
-    for (int i = 1; i < all.size() && all.get(i).writtenMicros() < expiredMicros; i++) {
-      drop(all.get(i - 1).generation());
-      expired.addAll(all.get(i - 1).jobs());
+    // A date in the future says nothing of a manifest's age.
+    long oldestNeeded =
+        all.stream()
+            .skip(1)
+            .filter(one -> one.writtenMicros() <= nowMicros)
+            .takeWhile(one -> one.writtenMicros() < expiredMicros)
+            .mapToLong(BackupManifest::generation)
+            .max()
+            .orElse(0);
+    for (BackupManifest old : all) {
+      if (old.generation() < oldestNeeded) {
+        drop(old.generation());
+        expired.addAll(old.jobs());
+      }
     }
     List<BackupContents> left =
         Stream.concat(Stream.ofNullable(newest), kept.values().stream())

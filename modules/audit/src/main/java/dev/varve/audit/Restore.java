@@ -8,6 +8,7 @@ import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.IdRanges;
+import dev.varve.model.Instants;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.quorum.LogConfig;
@@ -25,6 +26,7 @@ import dev.varve.storage.SegmentStore;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.segment.SegmentClient;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -50,6 +52,7 @@ public final class Restore {
   private final Inheritance inheritance;
 
   private final LaterRights rights;
+  private boolean clockAccepted;
 
   private Restore(RestorePoint point) {
     this.rights = new LaterRights(point.end.t());
@@ -116,6 +119,11 @@ public final class Restore {
     return !neverHadAny && backup.gap().isPresent();
   }
 
+  /** Has it believe clocks that are behind the backup's end, as when the parent's were fast. */
+  public void acceptClock() {
+    clockAccepted = true;
+  }
+
   /** Tells whether the database comes back importing. */
   public boolean isImporting() {
     return !point.end.live();
@@ -143,14 +151,16 @@ public final class Restore {
     if (existing.version() > 0) {
       return finishedEarlier(Catalog.decode(existing).root().database());
     }
+    if (!clockAccepted && backup.acknowledged().isAfter(point.end)) {
+      awaitBackupsEnd(admin, quorum);
+    }
     if (cluster.hasZones()) {
       patiently(admin, new KeeperAdmin(admin, cluster, quorum.refs())::applyZones);
     }
     Catalog catalog =
         putSegments(admin, new SegmentClient(admin, cluster, quorum.refs()), progress);
     long restoredMicros = patiently(admin, () -> fillLog(admin, quorum, catalog.log().lastT()));
-    DatabaseInfo shared =
-        parent.upTo(point.end).restoredAs(cluster.database(), point.end, restoredMicros);
+    DatabaseInfo shared = point.parent().restoredAs(cluster.database(), point.end, restoredMicros);
     DatabaseInfo database = isNew ? shared : shared.drawn(admin.secrets());
     set(admin, quorum.refs(), IdRanges.REF, inheritance.ranges(admin.random()).encode());
     listRefusals(admin, quorum.refs());
@@ -164,6 +174,24 @@ public final class Restore {
             catalog.lease(),
             catalog.tombstones());
     return patiently(admin, () -> admin.await(restored.create(quorum.refs())));
+  }
+
+  /**
+   * The lost dates end at the present, and must take in all that the parent is known to have had.
+   */
+  private void awaitBackupsEnd(Host admin, QuorumClient quorum) {
+    Instant end = Instants.ofMicros(backup.acknowledged().settledMicros());
+    Duration behind =
+        Duration.between(
+            Instants.ofMicros(patiently(admin, () -> presentMicros(admin, quorum))), end);
+    if (behind.compareTo(LogConfig.defaults().maxClockLead()) > 0) {
+      throw VarveException.invalid(
+          "the backup goes on to %s, which no clock here has reached: set the clocks, and run this again. If they are right, give --accept-clock"
+              .formatted(Instants.format(end)));
+    }
+    if (behind.isPositive()) {
+      admin.await(admin.delay(behind));
+    }
   }
 
   private void listRefusals(Host admin, Refs refs) {

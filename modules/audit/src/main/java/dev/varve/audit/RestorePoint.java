@@ -4,6 +4,7 @@ import dev.varve.index.log.Stretch;
 import dev.varve.index.log.StretchWriter;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.run.RunRef;
+import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Instants;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
@@ -81,6 +82,25 @@ public final class RestorePoint {
   /** Returns text that tells this from any other that an interrupted restore could go on with. */
   public String fingerprint() {
     return backup.fingerprint() + (end.t() == backup.contents.end().t() ? "" : "-" + end.t());
+  }
+
+  /**
+   * Returns the backup's identity, for a log that ends here. A transaction among the dates that an
+   * earlier fork lost shows that an import went on past them. If that is cut off, the fork must
+   * lose none itself: the new one loses all from there on.
+   */
+  DatabaseInfo parent() {
+    DatabaseInfo cut = backup.catalog().root().database().upTo(end);
+    long nextMicros = end.t() < backup.lastT() ? instantOf(backup, end.t() + 1) : Long.MAX_VALUE;
+    return new DatabaseInfo(
+        cut.id(),
+        cut.lineage().stream()
+            .map(fork ->
+                nextMicros > fork.restoredMicros()
+                    ? fork
+                    : new DatabaseInfo.Fork(
+                        fork.parent(), fork.t(), fork.settledMicros(), fork.settledMicros()))
+            .toList());
   }
 
   /** Returns the runs that end in time. The new cluster indexes the rest again. */

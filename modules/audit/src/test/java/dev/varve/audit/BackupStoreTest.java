@@ -10,6 +10,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimWorld;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups to a store that has no lock: rivals, following, faults and encryption. */
 class BackupStoreTest {
@@ -280,11 +282,31 @@ class BackupStoreTest {
   }
 
   @Test
-  void aSlowClockHidesNoLag() {
-    rig.admin.jumpClock(Duration.ofHours(-1));
+  void aManifestFromTheFutureHoldsUpNoOthers() throws IOException {
+    backUp(store);
+    rig.write(80);
+    rig.settle();
+    rig.admin.jumpClock(Duration.ofDays(365));
+    Backup.run(rig.stopped(_ -> {}), store, _ -> {});
+    rig.admin.jumpClock(Duration.ofDays(-365));
+    backUp(store);
+    rig.outlastGrace();
+    int segments = backUp(store).segments();
+    assertThat(store.list(BackupPieces.FOLDER)).hasSize(segments);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSlowClockHidesNoLag(boolean everywhere) {
+    if (everywhere) {
+      rig.jumpClocks(Duration.ofHours(-1));
+    } else {
+      rig.admin.jumpClock(Duration.ofHours(-1));
+    }
     follow(store);
     world.runFor(Duration.ofSeconds(5));
-    assertThat(lagSeconds()).isLessThan(3);
+    // While the log's dates stand still, it can overstate the lag by ten seconds.
+    assertThat(lagSeconds()).isLessThan(everywhere ? 13 : 3);
     fail(1);
     world.runFor(Duration.ofSeconds(40));
     assertThat(lagSeconds()).isBetween(39.0, 43.0);

@@ -303,6 +303,49 @@ class BackupTest {
   }
 
   @Test
+  void clocksThatAreBehindTheBackupsEndAreBelievedOnlyIfTheOperatorSaysSo() throws IOException {
+    long t = rig.write(1).t();
+    rig.write(1);
+    world.runFor(Duration.ofSeconds(60));
+    rig.write(1);
+    backUp(rig, "b");
+    Rig child = new Rig(world, "child-");
+    child.jumpClocks(Duration.ofSeconds(-40));
+    Restore restore = Restore.checked(RestorePoint.asOf(open("b"), t), _ -> {});
+    assertThatThrownBy(() -> restore.into(child.admin, child.cluster, true, _ -> {}))
+        .hasMessageContaining("--accept-clock");
+    restore.acceptClock();
+    assertThat(restore.into(child.admin, child.cluster, true, _ -> {}).forks().getLast().t())
+        .isEqualTo(t);
+  }
+
+  @Test
+  void datesThatAResumedImportPassedOutlastARestoreToOneOfThem() throws IOException {
+    String dated = "[[:db/add \"db/tx\" :db/txInstant #inst \"%s-01-01T00:00:00Z\"]]";
+    Rig first = Rig.created(4, true);
+    first.peer().transact(dated.formatted(2001));
+    ObjectStore disk = new FolderStore(first.admin.disk());
+    Backup.run(first.running(), disk, _ -> {});
+    Rig second =
+        Rig.restored(
+            first.world, RestorePoint.latest(BackupSource.of(first.admin, disk)), "second-");
+    Instant dropped = second.peer().transact(dated.formatted(2003)).instant();
+    goLive(second);
+    ObjectStore later = new FolderStore(second.admin.disk());
+    Backup.run(second.running(), later, _ -> {});
+    Instant date = dropped.minusSeconds(1);
+    Rig third =
+        Rig.restored(
+            first.world, RestorePoint.asOf(BackupSource.of(second.admin, later), date), "third-");
+
+    assertThat(third.peer().db(Basis.NEWEST.asOf(date)).t()).isOne();
+    assertLost(
+        third.peer(),
+        Basis.NEWEST.asOf(dropped),
+        Basis.NEWEST.of(first.cluster.database()).asOf(date));
+  }
+
+  @Test
   void theLostDatesEndByTheClustersClock() throws IOException {
     backUp(rig, "b");
     Instant lost = rig.write(1).instant();

@@ -127,8 +127,11 @@ final class Rig {
 
   /** Moves every clock past the time for which a backup keeps what it has dropped. */
   void outlastGrace() {
-    Stream.concat(Stream.of(admin), hosts.values().stream())
-        .forEach(host -> host.jumpClock(ManifestWriter.GRACE.plusMinutes(1)));
+    jumpClocks(ManifestWriter.GRACE.plusMinutes(1));
+  }
+
+  void jumpClocks(Duration by) {
+    Stream.concat(Stream.of(admin), hosts.values().stream()).forEach(host -> host.jumpClock(by));
   }
 
   void start(Role... roles) {

@@ -71,6 +71,11 @@ public final class RestoreCommand implements Callable<Integer> {
           "With --as-of: accept the policy and withholdings of that moment, though later ones hid more.")
   private boolean earlierRights;
 
+  @Option(
+      names = "--accept-clock",
+      description = "With --as-of: the clocks are right, though the backup has later dates.")
+  private boolean acceptClock;
+
   @Mixin private final EncryptionOption encryption = new EncryptionOption();
 
   @Option(
@@ -96,6 +101,9 @@ public final class RestoreCommand implements Callable<Integer> {
       Plan plan = plan(dir, pin.applyTo(newest));
       Restore restore = plan.restore;
       checkRights(restore);
+      if (acceptClock) {
+        restore.acceptClock();
+      }
       try (LocalNodes local = new LocalNodes(dir)) {
         checkUnused(dir, plan.point);
         pin.set(plan.backup);
