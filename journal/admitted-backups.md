@@ -21,3 +21,5 @@ A model listed the shortfalls that the manual of 0.5.0 stated, and that were no 
 
 - An interrupted backup of 0.5.0 can look like one with a gap, since it copied the newest log first. Nothing in the store tells that from a loss. `--as-of` or the next backup gets past it. This rests on reading.
 - `credentials --replace` ends as `unavailable` while a peer that was revoked earlier still runs on loopback. That is as the manual says: the peer cannot hear of the change, and the command names it.
+- A provider that 0.5.0 set has all its groups again once a second one is revoked. That is the rule for a sole provider, and what the command prints. The manual's sentence was loose.
+- An interrupted `restore --credentials-from` that is run again without the option keeps the old authority. A rerun finishes the first run, and says that the credentials were kept. This rests on reading.

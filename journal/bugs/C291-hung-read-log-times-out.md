@@ -11,3 +11,4 @@ The same mistake was in the check of tokens, which read `revoked-tokens` on the 
 **Cost.** One sync of over 4 s fails the reads that wait for it, however patient they are.
 
 **Test.** `ReadLogTest.readsAreUnavailableWhileItsDiskHangs`, which failed before the fix, and `OldDirectoryTest.aFileThatIsHalfPutBackCallsNoTokenRevoked`.
+On a real peer, with a pipe for a file, reads were refused after 1.5 s, 2.4 s and then at once. Two reruns of the record, on three cores, were stopped before they reached the hung disk.
