@@ -1,40 +1,42 @@
-# W239: a stored name missed its entity in a rule (partly open)
+# W239: a stored name missed its entity
 
 Found by the model that fixed [C246](C246-sound-queries-refused.md), by running `AnyRouteTest`'s generator for 7,500 queries at a time. Release 0.5.0 gives the same wrong answers, in the shapes that were tried on it.
 
 ## How it showed
 
 `has` is a rule that takes an attribute, `:claim/status` holds keywords, and `:claim/stage` is a ref.
+`[?c :claim/stage ?k] [?d :claim/status ?k]` joins an entity with its name. The same join found nothing, and a `not` of it kept every row, if a side came from `has`,
+a variable attribute, `get-some`, or an `or` that also finds other values.
 
-| Clauses | Fault |
-| --- | --- |
-| `[?c :claim/stage ?k] [?c _ ?k] (not (has ?c :claim/stage ?k))` | It kept a claim |
-| `(has ?c :claim/status ?k)`, and an `or` of a status and a stage | The stage never matched |
-| `[?c :claim/stage ?k]`, and `(not [?c :claim/status ?k])` inside an `or` | It held, though it did not outside the `or` |
-| A keyword compared with an `or` of entities and other values | It equalled no entity |
-| An `or` of stored texts and keywords, compared with an entity | The text `":stage/old"` counted as a name |
-| An input that a branch had matched, then given to `has` | It was not read in that attribute's type |
+It looked rare: after the first fix, one query in 7,449. A test of the kind itself then failed for 466 of its 1,080 queries, 383 of them with wrong rows, in joins and comparisons as well as in `not`.
 
 ## Cause
 
-Each is a place where the checker chose how to hold a variable from only some of its sources.
+A row holds an entity as a long. The checker chose from the text whether a variable's longs were entities, but here only the row can tell.
 
 ## Fix
 
-It asks all of them (`TypeGraph.givesInput`, `Holdings.findName`, `BodyChecker.passedEntity`). Where no one way serves, it says so, and the query is divided into cases or refused.
+The first fix made the checker ask all of a variable's sources. The second lets the row tell. `NameFlows` finds the variables of the typed query in which an entity can still meet a keyword.
+Only those hold `Marks`, which tell a named entity from its id. `Marking` takes each one's value from one clause, and has every other clause test for an equal one.
+Functions and the answer get plain values. Three special cases of the first fix are gone, and so is one refusal.
 
-Still open: an entity that only a variable attribute or a branch has found matches no keyword that names it, in a data pattern inside a `not`. One that a plain pattern found does. One of the last 7,449 queries differs from the test's model in this way.
-`AnyRouteTest` draws its plans and its queries from one stream, which does not have that query. With a stream for each, seed 3 has it and fails, so a change to the planner may bring up such a query too.
+A keyword now also finds a ref through `[?c _ ?k]`, as it does through `[?c :claim/stage ?k]`.
 
 ## What was tried or rejected
 
-The model was first changed the other way, so that no entity matches a keyword. Then the plain pattern's released answers were the ones that differed.
-For the rest, a rule would have to be told in each row whether its long is an entity. That was not built.
+| Idea | Fault |
+| --- | --- |
+| No entity matches a keyword | It changes the plain pattern's released answers |
+| Take every such long for an entity | 130 days would equal the stage whose id is 130 |
+| Divide the query into cases (on paper) | Cases multiply, and it cannot follow calls or most recursion. Reports on changed values would be refused |
+
+The first version with marks had two faults of its own. It named its calls as conversions, whose last result is reused, so answers depended on the plan.
+And it let a rule give a variable names that were stored nowhere, which doubled counts. A replay beside the build before showed that, and no test had.
 
 ## Test
 
-`TypeCheckerTest.aRuleThatTakesAnAttributeFindsWhatItsPatternDoes`. Six of its nine cases were seen to fail before their fixes. `anEntityThatARuleFoundMatchesItsStoredName` is expected to fail.
+`StoredNamesTest` crosses nine ways of meeting with seven mixtures of attributes and eight ways of finding them. `TypeCheckerTest` has the first cases.
 
 ## Cost
 
-Some of these queries run once for each branch.
+Such a query is rewritten and planned for each run, and each clause of such a variable has up to four more steps. Other queries take one more pass when they are typed. Speed was not measured.

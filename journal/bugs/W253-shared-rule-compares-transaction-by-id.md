@@ -14,11 +14,7 @@ The fix of [W224](W224-paging-by-id-loses-transactions.md) took a variable for a
 ## Fix
 
 A side may be a plain number unless every caller and branch makes it an entity (`EntityKinds.isAlwaysEntity`). The comparison then fails for a row that has a transaction, if its id and its t give different results.
-The message names `tx->t` and `entid`. So the query above is now `invalid`.
-
-## What was tried or rejected
-
-Typing the rule once for each kind of its arguments could answer it. That was not tried.
+The message names `tx->t` and `entid`. That refused by the data, so [later](C296-refusals-by-the-row.md) each use got its own copy of the rule, which answers the first query. The others are refused from their text.
 
 ## Test
 

@@ -11,6 +11,7 @@ import dev.varve.query.rows.Rows;
 import dev.varve.query.typing.Arguments;
 import dev.varve.query.typing.Fork;
 import dev.varve.query.typing.LastPass;
+import dev.varve.query.typing.Marking;
 import dev.varve.query.typing.Program;
 import dev.varve.query.typing.SharedVariable;
 import dev.varve.query.typing.TypeChecker;
@@ -97,17 +98,17 @@ final class Cases {
         try {
           add(part);
         } catch (VarveException ofCase) {
-          throw fork.givesInput() || ofCase.code() != ErrorCode.INVALID ? ofCase : e;
+          boolean saysMore = fork.givesInput() && !SharedVariable.isMismatch(e);
+          throw saysMore || ofCase.code() != ErrorCode.INVALID ? ofCase : e;
         }
       }
     }
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private Case typed(Program query) {
     TypedQuery typed = TypeChecker.typed(untyped, query, given);
-    Context context =
-        new Context(
-            untyped.named(), untyped.budget(), untyped.steering(), new Bodies(typed.spellings()));
+    Context context = contextOf(typed);
     Arguments converted;
     try {
       typed.prepare(context, given);
@@ -118,6 +119,12 @@ final class Cases {
       }
     }
     LastPass.run(context, typed.body(), converted);
-    return new Case(context, typed, converted);
+    TypedQuery marked = Marking.of(context, typed);
+    return new Case(marked == typed ? context : contextOf(marked), marked, converted);
+  }
+
+  private Context contextOf(TypedQuery typed) {
+    return new Context(
+        untyped.named(), untyped.budget(), untyped.steering(), new Bodies(typed.spellings()));
   }
 }

@@ -13,9 +13,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A number beside an entity may be an id or a t, and no query guesses which. */
 class TransactionOrIdTest {
@@ -128,12 +130,16 @@ class TransactionOrIdTest {
           # The remedy for a t.
           [?e :audit/note ?n] [(t->tx ?x) ?tx] [(> ?e ?tx)] | 3 | [2]
           [?e :audit/note ?n] [(tx->t ?e) ?t] [(quot ?t 2) ?x] | 2 | [2]
-          [?c :claim/bookedIn ?e] [?c :claim/days ?t] [(> ?e ?t)] | 0 | refused
+          [?c :claim/bookedIn ?e] [?c :claim/days ?t] [(> ?e ?t)] | 0 | [2]
+          [?e :audit/note ?n] [?c :claim/days ?t] (not [(<= ?e ?t)]) | 0 | [2]
           [?c :claim/days ?t] [(> ?c ?t)] | 0 | [1 2]
           [?e :audit/note ?n] [(min ?e ?x) ?first] | 3 | refused
           # W253: one side is an entity in some rows, and a number in others.
-          [?c :claim/days _ ?tx] (after ?tx ?x) [?last :claim/number 2] (after ?last ?c) | 3 | refused
-          [?c :claim/days _ ?tx] (other ?tx ?x) [?last :claim/number 2] (other ?last ?c) | 3 | refused
+          [?c :claim/days _ ?tx] (after ?tx ?x) [?last :claim/number 2] (after ?last ?c) | 2 | [1]
+          [?c :claim/days _ ?tx] (after ?tx ?x) [?last :claim/number 2] (after ?last ?c) | 3 | []
+          [?c :claim/days _ ?tx] (after ?tx ?x) (after ?c 0) | 3 | [2]
+          [?c :claim/days _ ?tx] (other ?tx ?x) [?last :claim/number 2] (other ?last ?c) | 3 | []
+          [?c :claim/days _ ?tx] (other ?tx ?x) [?last :claim/number 2] (other ?last ?c) | 4 | [1]
           [?e :audit/note ?n] (after ?e ?x) [?last :audit/note 2] [_ :claim/number 1 ?tx] (after ?last ?tx) | 3 | refused
           [?c :claim/days _ ?tx] [(get-else $ ?tx :claim/bookedIn 3) ?b] [(> ?tx ?b)] | 0 | refused
           [?c :claim/bookedIn ?e] [(get-else $ ?e :claim/bookedIn 3) ?b] [(> ?e ?b)] | 0 | refused
@@ -168,6 +174,33 @@ class TransactionOrIdTest {
           """)
   void eachHasItsAnswerOrNamesTheRemedy(String where, String argument, String answer) {
     assertThat(ask(desk.live.latest(), "?x", where, argument)).as(where).isEqualTo(answer);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[?e :audit/note ?n] (after ?e ?x) [?last :audit/note 2] (after ?last ?c)",
+        "[?c :claim/days _ ?tx] [(get-else $ ?tx :claim/bookedIn ?x) ?b] [(> ?tx ?b)]",
+        "[?c :claim/bookedIn ?e] [(get-else $ ?e :claim/bookedIn 3) ?b] [(> ?e ?b)]",
+        "(or [?c :claim/bookedIn ?b] (and [?c :claim/days] [(ground 3) ?b])) [(> ?c ?b)]",
+        "(or [?c :claim/bookedIn ?b] (and [?c :claim/days] [(inc 2) ?b])) [(> ?c ?b)]"
+      })
+  void aBoundThatMayBeANumberIsRefusedWhateverTheData(String where) {
+    for (Db db : List.of(desk.live.latest(), desk.live.latest().asOf(2))) {
+      assertThat(ask(db, "?x", where, "3")).isEqualTo(REFUSED);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C296: an id is refused for a row that has the transaction of that number",
+      withExceptions = AssertionError.class)
+  void aTestForEqualityIsRefusedOrAnsweredWhateverTheData() {
+    String where = "[?c :claim/bookedIn ?e] [(!= ?e ?x)]";
+    Db db = desk.live.latest();
+
+    assertThat(ask(db, "?x", where, "4").equals(REFUSED))
+        .isEqualTo(ask(db.asOf(3), "?x", where, "4").equals(REFUSED));
   }
 
   private String order(Db db, String found, String ordering, String bound) {

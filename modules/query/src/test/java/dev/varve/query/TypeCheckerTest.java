@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
-import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import dev.varve.query.ast.Steering;
 import java.util.ArrayList;
@@ -15,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where two types meet, a query gets the answer that it clearly means, or is refused. */
 class TypeCheckerTest {
@@ -171,9 +169,6 @@ class TypeCheckerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C246: a sound query is refused if a tuple holds an input beside stored values",
-      withExceptions = VarveException.class)
   void anInputInATupleMayMeetAVariableAttribute() {
     assertByAnyPlan("?x :where [(tuple ?c ?x) ?t] [(untuple ?t) [_ ?v]] [?c ?a ?v]", "7", "[2]");
   }
@@ -227,9 +222,6 @@ class TypeCheckerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "W239: an entity that a variable attribute found matches no keyword that names it",
-      withExceptions = AssertionError.class)
   void anEntityThatARuleFoundMatchesItsStoredName() {
     assertByAnyPlan(
         ":where (has ?c :claim/stage ?k) (or (not [?c _ ?k]) (not (has ?c :claim/status ?k)))",

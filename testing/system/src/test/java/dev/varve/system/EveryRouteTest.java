@@ -43,6 +43,8 @@ class EveryRouteTest {
           8,
           187579958L,
           9,
+          187579958L,
+          10,
           187579958L);
 
   private static final String INVALID = "invalid";

@@ -50,6 +50,10 @@ public record Builtin(
       return new Arguments(others, db, work, room, context);
     }
 
+    public Arguments withoutNames() {
+      return new Arguments(held, null, work, room, context);
+    }
+
     public int size() {
       return held.size();
     }

@@ -101,6 +101,11 @@ public sealed interface Clause {
       return ((Term.SourceName) args.getFirst()).name();
     }
 
+    /** Returns the attributes of a function that reads a database. */
+    public List<Term> attributes() {
+      return args.subList(2, function.name().equals("get-else") ? 3 : args.size());
+    }
+
     /** Tells whether an argument, or a part of it, may come out in the result as it is. */
     public boolean passes(int place) {
       return switch (function.name()) {

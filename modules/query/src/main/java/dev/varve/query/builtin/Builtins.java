@@ -124,12 +124,18 @@ public final class Builtins {
 
   /** Returns the inputs that a test tells apart from the others, or null for any other function. */
   public static @Nullable Predicate<Object> testsFor(Builtin function) {
+    if (testsText(function)) {
+      return input -> input instanceof String text && text.isBlank();
+    }
     return switch (function.name()) {
-      case "clojure.string/blank?", "empty?" ->
-          input -> input instanceof String text && text.isBlank();
       case "not", "true?", "false?" -> Boolean.class::isInstance;
       default -> TYPE_TESTS.containsKey(function.name()) ? unused -> true : null;
     };
+  }
+
+  /** Tells whether it asks if a text is blank, which no value of another type is. */
+  public static boolean testsText(Builtin function) {
+    return function.name().equals("clojure.string/blank?") || function.name().equals("empty?");
   }
 
   /**

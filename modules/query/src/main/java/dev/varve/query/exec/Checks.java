@@ -171,11 +171,7 @@ public final class Checks {
     Db db = context.database(call);
     if (db != null && call.function().readsDatabase()) {
       resolve(db, values(call.args().get(1)));
-      int end =
-          call.function().name().equals("get-some")
-              ? call.args().size()
-              : Math.min(3, call.args().size());
-      call.args().subList(2, end).forEach(arg -> values(arg).forEach(name -> db.attribute(name)));
+      call.attributes().forEach(arg -> values(arg).forEach(name -> db.attribute(name)));
     } else if (call.function().name().equals(FullText.NAME)) {
       checkSearch(call);
     } else if (COMPARISONS.contains(call.function().name())) {

@@ -156,8 +156,24 @@ final class BodyChecker {
                     case Clause.Call call -> new CallChecker(this, call).typed();
                     case Clause.Use use -> typed(use);
                   }));
+      if (clause instanceof Clause.Pattern pattern) {
+        noteReads(pattern.source(), List.of(pattern.at(Probe.A)));
+      } else if (clause instanceof Clause.Call call && call.function().readsDatabase()) {
+        noteReads(call.read(), call.attributes());
+      }
     }
     rewriting = "the answer";
+  }
+
+  private void noteReads(Symbol source, List<Term> names) {
+    checker.flows.reads.put(
+        clauses.getLast(),
+        names.stream()
+            .map(name ->
+                new NameFlows.Read(
+                    checker.schema.attribute(body, source, name),
+                    checker.schema.inQuery(node(name))))
+            .toList());
   }
 
   private Body finished(List<Term.Variable> head) {
@@ -288,11 +304,6 @@ final class BodyChecker {
       }
       if (holdings.isGivenBy(use, arg)) {
         holding = written ? Holding.Plain.ANSWER_AS_WRITTEN : Holding.Plain.VALUE;
-      } else if (holding == Holding.Plain.ANY_FACT
-          && holdings.entityType(arg) != null
-          && graph.meetsGivenAttribute(node(arg), budget)) {
-        // It is an entity or its name, and the rule's attribute may be a ref.
-        holding = Holding.Name.OR_ENTITY;
       } else if (holding == Holding.Plain.ARGUMENT && !graph.mayBeDecimal(node(arg), budget)) {
         holding = Holding.Plain.VALUE;
       }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,7 +39,7 @@ final class CallChecker {
   static final String OF_TRANSACTIONS = " of transactions";
 
   private static final Set<String> ORDERING = Set.of("<", "<=", ">", ">=", "compare", "min", "max");
-  private static final Set<String> COMPARING =
+  static final Set<String> COMPARING =
       Set.of("=", "!=", "==", "<", "<=", ">", ">=", "compare", "min", "max", "contains?", "get");
 
   /**
@@ -62,9 +63,6 @@ final class CallChecker {
   private final boolean passesWritten;
   private final List<Term> args = new ArrayList<>();
 
-  /** The sides of a comparison that are read as a given name would be. */
-  private final BitSet names = new BitSet();
-
   private Builtin function;
 
   CallChecker(BodyChecker body, Clause.Call call) {
@@ -85,6 +83,8 @@ final class CallChecker {
       typeComparison();
     } else if (Builtins.calculates(function)) {
       typeArithmetic();
+    } else if (Builtins.testsText(function) && isInput(call.args().getFirst(), List.of())) {
+      function = unlessTyped(function);
     }
     if (call.function().equals(Builtins.find(new Symbol("identity"), 1))) {
       dropNamesOfNothing(call.args().getFirst());
@@ -99,7 +99,49 @@ final class CallChecker {
       }
       binding = binding.renamed(this::result);
     }
-    return new Clause.Call(call.text(), call.source(), function, List.copyOf(args), binding);
+    Set<Type> besideNames = besideNames();
+    if (besideNames.contains(new Type.Stored(ValueType.LONG, null))
+        && besideNames.size() > 1
+        && besideNames.stream().noneMatch(Type::mayBeEntity)) {
+      function = withoutNames(function);
+    }
+    Clause typed =
+        new Clause.Call(call.text(), call.source(), function, List.copyOf(args), binding);
+    if (besideNames.contains(new Type.AnyFact())) {
+      body.checker.flows.comparingNames.add(typed);
+    }
+    return typed;
+  }
+
+  /** Returns the types that it tests for equality with an input which may be a name. */
+  private Set<Type> besideNames() {
+    Set<Type> types = new HashSet<>();
+    if (NameFlows.equates(call, 0) && call.args().stream().anyMatch(this::mayBeGivenName)) {
+      call.args().forEach(side -> types.addAll(types(side)));
+      call.args().forEach(side -> types.addAll(body.node(side).types));
+    }
+    return types;
+  }
+
+  private boolean mayBeGivenName(Term side) {
+    return side instanceof Term.Constant(Object value)
+        ? Inputs.isName(value) || Inputs.typeOf(value) == null
+        : isInput(side, List.of());
+  }
+
+  /** An input that has been read in another type was not blank. */
+  private static Builtin unlessTyped(Builtin test) {
+    return test.with(args ->
+        switch (Inputs.typeOf(Nil.wrap(args.value(0)))) {
+          case STRING, TUPLE -> test.implementation().apply(args);
+          case null -> test.implementation().apply(args);
+          default -> false;
+        });
+  }
+
+  /** A long is no entity, so no name is looked up for it. */
+  private static Builtin withoutNames(Builtin comparison) {
+    return comparison.with(args -> comparison.implementation().apply(args.withoutNames()));
   }
 
   /**
@@ -122,6 +164,9 @@ final class CallChecker {
       }
       refuseUnlessTheyMeet(types(term), entity);
       return body.entity(term, entity.iterator().next());
+    }
+    if (Builtins.typesTested(function) != null && meetsStoredDates(term)) {
+      return body.meant(term);
     }
     if (takesOperands(call)) {
       // Beside a computed number, min and max read a text in the type that the row has.
@@ -148,6 +193,13 @@ final class CallChecker {
       case "tuple" -> body.settled(term, graph.result(call), List.of(i));
       default -> body.settled(term, i == 0 ? body.node(term) : graph.result(call), List.of());
     };
+  }
+
+  /** Other functions get such a text as it was given, and so do all beside a computed day. */
+  private boolean meetsStoredDates(Term term) {
+    return body.isWritten(term)
+        && graph.meetsAny(body.origin(term), type -> type.valueType() == ValueType.DATE, budget)
+        && !graph.meetsComputedDay(body.origin(term), budget);
   }
 
   /**
@@ -181,6 +233,10 @@ final class CallChecker {
       return body.written(term);
     }
     Conversion conversion = body.triedFirst(term, fallback(source, attribute, otherwise));
+    if (attribute.isRef() && term instanceof Term.Constant(Long id) && id > 0) {
+      conversion =
+          new Typing(graph, body.node(term), Typing.Origin.DIRECT).checking().then(conversion);
+    }
     return body.copy(term, call, conversion, body.meetsEntity(term));
   }
 
@@ -285,7 +341,7 @@ final class CallChecker {
     boolean looksUp = name.equals("contains?") || name.equals("get");
     List<Term> compared = call.args().subList(0, looksUp ? 2 : count);
     List<Set<Type>> types = compared.stream().map(this::types).toList();
-    List<Kind> kinds = compared.stream().map(this::kind).toList();
+    List<Kind> kinds = kinds(compared, types);
     BitSet transactions = new BitSet();
     for (int i = 0; i < kinds.size(); i++) {
       transactions.set(i, kinds.get(i) == Kind.TRANSACTION);
@@ -293,8 +349,8 @@ final class CallChecker {
     if (name.equals("=") || name.equals("!=")) {
       for (int i = 1; i < count; i++) {
         refuseUnlessTheyMeet(types.get(i - 1), types.get(i));
-        refuseMixedNumbers(types.get(i - 1), types.get(i));
-        refuseMixedNumbers(types.get(i), types.get(i - 1));
+        refuseMixedNumbers(compared.get(i - 1), types.get(i));
+        refuseMixedNumbers(compared.get(i), types.get(i - 1));
         lookUp(i, types.get(i - 1));
         lookUp(i - 1, types.get(i));
       }
@@ -307,26 +363,25 @@ final class CallChecker {
       function = TxArithmetic.eitherWay(function, inRows, ORDERING.contains(name), looksUp);
     }
     if (ORDERING.contains(name)) {
-      refuseNumbersBesideEntities(kinds);
+      refuseNumbersBesideEntities(kinds, inRows);
     }
     List<Side> sides = new ArrayList<>(Collections.nCopies(count, Side.PLAIN));
     for (int i = 0; i < compared.size(); i++) {
       Term term = compared.get(i);
       boolean staysWritten = passesWritten && i == 0;
-      int raw =
-          names.get(i) || isInput(term, looksUp && i == 0 ? List.of(TypeGraph.ITEM) : List.of())
-              ? i
-              : -1;
+      int raw = isInput(term, looksUp && i == 0 ? List.of(TypeGraph.ITEM) : List.of()) ? i : -1;
       if (body.isWritten(term)
           && !staysWritten
           && (graph.needsCopies(body.origin(term), budget)
+              || (term instanceof Term.Constant
+                  && NameFlows.equates(call, 0)
+                  && compared.stream().allMatch(side -> isInput(side, List.of())))
               || (mayBeAmbiguous && body.meetsEntity(term)))) {
         raw = args.size();
         args.add(body.held(term));
       }
       boolean lookedUp =
           raw >= 0
-              && !names.get(i)
               && !staysWritten
               && body.meetsEntity(term)
               && !graph.meetsAny(
@@ -364,21 +419,10 @@ final class CallChecker {
     }
   }
 
-  /** Beside an attribute that an input names, only the row tells whether a name meets an entity. */
   private void lookUp(int i, Set<Type> others) {
-    Term term = call.args().get(i);
-    Term entity = lookedUp(term, others);
+    Term entity = lookedUp(call.args().get(i), others);
     if (entity != null) {
       args.set(i, entity);
-    } else if (others.contains(new Type.AnyFact())
-        && types(term).equals(Set.of(new Type.Stored(ValueType.KEYWORD, null)))
-        && graph.meetsGivenAttribute(body.node(term), budget)) {
-      args.set(i, body.copy(term, "name", Conversion.NONE, true));
-      names.set(i);
-    } else if (others.stream().anyMatch(Type::isEntity)
-        && types(term).contains(new Type.Stored(ValueType.KEYWORD, null))
-        && !types(term).equals(others)) {
-      throw SharedVariable.ofNames();
     }
   }
 
@@ -390,8 +434,7 @@ final class CallChecker {
     }
     Set<Type> types = types(term);
     Holding holding = body.holdings.of(term);
-    if (holding == Holding.Plain.ANY_FACT
-        || (holding.equals(Holding.Name.OR_ENTITY) && types.contains(new Type.AnyFact()))) {
+    if (holding == Holding.Plain.ANY_FACT) {
       return body.entity(term, entity);
     }
     if (types.stream().noneMatch(Type::isName)) {
@@ -433,6 +476,21 @@ final class CallChecker {
         : Kind.ANY_VALUE;
   }
 
+  /** A stored number is no bound of a page, so a transaction is ordered against it by its t. */
+  private List<Kind> kinds(List<Term> sides, List<Set<Type>> types) {
+    List<Kind> kinds = sides.stream().map(this::kind).toList();
+    int number = kinds.indexOf(Kind.NONE);
+    return ORDERING.contains(name)
+            && kinds.size() == 2
+            && number >= 0
+            && !types.get(number).isEmpty()
+            && types.get(number).stream()
+                .allMatch(type -> type instanceof Type.Stored && type.isNumber())
+            && !graph.mayHoldInput(body.node(sides.get(number)), budget)
+        ? kinds.stream().map(kind -> kind == Kind.UNKNOWN ? Kind.TRANSACTION : kind).toList()
+        : kinds;
+  }
+
   /** Marks the sides that need not be entities in every row, unless all are transactions. */
   private List<Kind> inRows(List<Term> sides, List<Kind> kinds) {
     if (Set.of(Kind.NONE, Kind.TRANSACTION).containsAll(kinds)) {
@@ -462,17 +520,23 @@ final class CallChecker {
             && !Collections.disjoint(kinds, Set.of(Kind.UNKNOWN, Kind.COMPUTED, Kind.ANY_VALUE)));
   }
 
-  /**
-   * Paging by id and asking for later transactions look alike, and need different orders. A stored
-   * number is no bound of a page, and is left to its row.
-   */
-  private void refuseNumbersBesideEntities(List<Kind> kinds) {
+  /** Paging by id and asking for later transactions look alike, and need different orders. */
+  private void refuseNumbersBesideEntities(List<Kind> kinds, List<Kind> inRows) {
     for (int i = 0; i < kinds.size(); i++) {
-      List<Kind> near =
-          call.picksExtreme()
-              ? kinds
-              : kinds.subList(Math.max(0, i - 1), Math.min(kinds.size(), i + 2));
-      if (kinds.get(i) == Kind.NONE && near.contains(Kind.UNKNOWN)) {
+      Set<Kind> near = EnumSet.noneOf(Kind.class);
+      for (int other = 0; other < kinds.size(); other++) {
+        if (other != i && (call.picksExtreme() || Math.abs(other - i) == 1)) {
+          near.add(kinds.get(other));
+        }
+      }
+      budget.work(kinds.size());
+      boolean mayBeEither =
+          (kinds.get(i) == Kind.UNKNOWN && inRows.get(i) == Kind.ENTITY_OR_NUMBER)
+              || (kinds.get(i) == Kind.ANY_VALUE
+                  && types(call.args().get(i)).stream().anyMatch(Type::isEntity));
+      if (near.contains(Kind.UNKNOWN)
+          ? mayBeEither || kinds.get(i) == Kind.NONE
+          : mayBeEither && near.contains(Kind.TRANSACTION)) {
         Term side = call.args().get(i);
         if (types(side).stream()
             .anyMatch(type -> type instanceof Type.Computed && type.isNumber())) {
@@ -492,12 +556,14 @@ final class CallChecker {
   }
 
   /** A given number among stored ones has taken their type, and would equal none of another. */
-  private static void refuseMixedNumbers(Set<Type> own, Set<Type> others) {
+  private void refuseMixedNumbers(Term side, Set<Type> others) {
+    Set<Type> own = types(side);
     Set<ValueType> numbers = storedNumbers(own);
     if (own.stream().anyMatch(Type::isInput)
         && (!numbers.isEmpty() || own.contains(new Type.AnyFact()))
         && others.stream().anyMatch(type -> type instanceof Type.Stored && type.isNumber())
-        && (numbers.size() > 1 || !numbers.containsAll(storedNumbers(others)))) {
+        && (numbers.size() > 1 || !numbers.containsAll(storedNumbers(others)))
+        && graph.mayHoldInput(body.node(side), budget)) {
       throw SharedVariable.refusal(
           "an input shares a variable with stored values of another type: compare numbers of two types with ==");
     }
@@ -520,7 +586,7 @@ final class CallChecker {
         && (types.isEmpty() || !types.stream().allMatch(Type::isEntity));
   }
 
-  private static void refuseUnlessTheyMeet(Set<Type> some, Set<Type> others) {
+  private void refuseUnlessTheyMeet(Set<Type> some, Set<Type> others) {
     // An input among stored numbers has taken their type.
     boolean numbers =
         Stream.concat(some.stream(), others.stream()).allMatch(t -> t.isNumber() || t.isInput());

@@ -13,19 +13,20 @@ import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Nil;
 import dev.varve.query.value.Term;
 import dev.varve.query.value.Type;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A clause at which a query can be divided into cases: an {@code or}, a use of a rule, or a {@code
- * get-else}.
+ * get-else}. A call that takes a built tuple apart counts as one with a single branch.
  *
  * @param args what the clause has for the head of each branch
  * @param inputs the variables that it may give an input, with the types that this meets there
@@ -44,15 +45,13 @@ public record Fork(
                 new Fork(use, use.args(), use.rule().bodies, inputs);
             case Clause.Call call when keepsItsDefault(context, schema, query, given, call) ->
                 ofDefault(call, inputs);
+            case Clause.Call call -> ofSlots(query.flat(), call, inputs);
             default -> null;
           };
       if (fork == null) {
         continue;
       }
       fork.noteInputs(schema.graph, query.flat(), context.budget());
-      if (fork.mayMissNames(schema.graph, query, context.budget())) {
-        return null;
-      }
       if (fork.givesInput()) {
         if (!fork.hasTuples()) {
           return fork;
@@ -76,15 +75,7 @@ public record Fork(
       some.forEach((term, types) ->
           elsewhere.computeIfAbsent(term, unused -> new LinkedHashSet<>()).addAll(types));
     }
-    return new Program(
-        query.find(),
-        query.inputs(),
-        query.body(),
-        flat,
-        query.bound(),
-        query.rules(),
-        elsewhere,
-        new AtomicReference<>());
+    return query.with(flat, elsewhere);
   }
 
   /**
@@ -143,28 +134,6 @@ public record Fork(
     }
   }
 
-  /**
-   * Inside a {@code not}, an entity that a variable attribute has found matches no keyword that
-   * names it. Such a case could keep a row wrongly, so its query stays refused.
-   */
-  private boolean mayMissNames(TypeGraph graph, Program query, Budget budget) {
-    for (Term term : inputs.keySet()) {
-      TypeGraph.Node node = graph.node(query.flat(), term);
-      if (graph.meetsAny(node, Type.AnyFact.class::isInstance, budget)
-          && (graph.meetsGivenAttribute(node, budget)
-              || (graph.meetsAny(node, Type::isEntity, budget)
-                  && graph.meetsAny(
-                      node, type -> type.valueType() == ValueType.KEYWORD, budget)))) {
-        return Stream.concat(
-                Stream.of(query.flat()),
-                query.rules().stream().flatMap(rule -> rule.bodies.stream()))
-            .flatMap(body -> body.clauses().stream())
-            .anyMatch(one -> one instanceof Clause.Use use && use.negated());
-      }
-    }
-    return false;
-  }
-
   /** The slots of a given tuple would not take their types from another case. */
   private boolean hasTuples() {
     return inputs.values().stream()
@@ -219,6 +188,58 @@ public record Fork(
         Stream.concat(call.args().stream().skip(1), call.matched().stream()).toList(),
         List.of(new Body(head, List.of(found), names), new Body(head, missing, names)),
         inputs);
+  }
+
+  /** Returns one branch that takes slots straight from where a tuple was built, or else null. */
+  private static @Nullable Fork ofSlots(Body flat, Clause.Call call, Map<Term, Set<Type>> inputs) {
+    List<Term> slots =
+        flat.clauses().stream()
+            .filter(one ->
+                one instanceof Clause.Call built
+                    && built.function().name().equals("tuple")
+                    && built.binding() instanceof Binding.Scalar(Term tuple)
+                    && call.args().indexOf(tuple) == 0)
+            .findFirst()
+            .map(built -> ((Clause.Call) built).args())
+            .orElse(List.of());
+    Map<Integer, Binding> taken = slotsTaken(call, slots.size());
+    if (taken.isEmpty() || taken.keySet().stream().anyMatch(i -> i < 0 || i >= slots.size())) {
+      return null;
+    }
+    List<Clause> copies = new ArrayList<>();
+    taken.forEach((i, binding) -> copies.add(like(call, "ground", List.of(slots.get(i)), binding)));
+    List<Term.Variable> head =
+        Stream.concat(slots.stream(), call.matched().stream())
+            .filter(Term.Variable.class::isInstance)
+            .map(Term.Variable.class::cast)
+            .distinct()
+            .toList();
+    return new Fork(
+        call, List.copyOf(head), List.of(new Body(head, copies, flat.variables())), inputs);
+  }
+
+  private static Map<Integer, Binding> slotsTaken(Clause.Call call, int slots) {
+    Map<Integer, Binding> taken = new TreeMap<>();
+    Binding binding = call.binding();
+    if (binding != null) {
+      switch (call.function().name()) {
+        case "first" -> taken.put(0, binding);
+        case "second" -> taken.put(1, binding);
+        case "last" -> taken.put(slots - 1, binding);
+        case "nth", "get" -> {
+          if (call.args().get(1) instanceof Term.Constant(Long index)) {
+            taken.put(Math.clamp(index, -1, slots), binding);
+          }
+        }
+        case "ground" -> {
+          if (binding instanceof Binding.Tuple(List<Binding> parts)) {
+            parts.forEach(part -> taken.put(taken.size(), part));
+          }
+        }
+        default -> {}
+      }
+    }
+    return taken;
   }
 
   private static Clause like(

@@ -43,9 +43,7 @@ sealed interface Holding {
    * @param mustFit whether it is nothing but a name, so that a value that is none is an error
    * @param ambiguous whether it may also hold stored values that name nothing
    */
-  record Name(boolean isNumber, boolean mustFit, boolean ambiguous) implements Holding {
-    static final Name OR_ENTITY = new Name(false, false, false);
-  }
+  record Name(boolean isNumber, boolean mustFit, boolean ambiguous) implements Holding {}
 
   default boolean comesFromCaller() {
     return this != Plain.VALUE && this != Plain.ANSWER_AS_WRITTEN && !(this instanceof Entity);

@@ -243,7 +243,7 @@ final class Holdings {
       for (Set<Type> types : typesIn(clause, variable)) {
         seen.forEach((earlier, other) -> {
           if (!canMeet(earlier, types)) {
-            throw VarveException.invalid(
+            String message =
                 "%s is %s in %s, and %s in %s: %s"
                     .formatted(
                         ((Term.Variable) variable).name(),
@@ -251,7 +251,10 @@ final class Holdings {
                         other.text(),
                         label(types),
                         clause.text(),
-                        remedy(earlier, types)));
+                        remedy(earlier, types));
+            throw graph.givesInput(node, clause, budget) || graph.givesInput(node, other, budget)
+                ? SharedVariable.mismatch(message)
+                : VarveException.invalid(message);
           }
         });
         seen.putIfAbsent(types, clause);

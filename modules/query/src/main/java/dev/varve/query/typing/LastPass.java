@@ -1,6 +1,5 @@
 package dev.varve.query.typing;
 
-import dev.varve.model.VarveException;
 import dev.varve.query.ast.Body;
 import dev.varve.query.ast.Context;
 import dev.varve.query.ast.Rule;
@@ -101,7 +100,7 @@ public final class LastPass {
             site.kind == Meeting.Kind.ORDER
                 ? "cannot compare " + site.one.label() + " with "
                 : site.one.label() + " is never ";
-        throw VarveException.invalid(
+        throw SharedVariable.mismatch(
             "%s: %s%s: convert one of them first, with a function such as str, keyword, bigdec or entid"
                 .formatted(site.clause, cause, site.other.label()));
       }

@@ -59,7 +59,10 @@ record Meeting(Kind kind, boolean converted, Set<Object> excused) {
 
   private boolean becomes(Shape one, Shape other) {
     Set<ValueType> types = other.types();
-    boolean namesEntity = one.types().contains(ValueType.LONG) || (converted && one.is(Mark.NAME));
+    boolean namesEntity =
+        one.types().contains(ValueType.LONG)
+            || (kind != Kind.ORDER && one.types().contains(ValueType.KEYWORD))
+            || (converted && one.is(Mark.NAME));
     return !Collections.disjoint(one.types(), types)
         || (namesEntity && types.contains(ValueType.REF))
         || (one.is(Mark.INPUT)

@@ -34,4 +34,9 @@ public record Program(
     AtomicReference<@Nullable TypedQuery> typed) {
   /** One entry of {@code :in}. A source, the rules and a pull pattern have only a name. */
   public record Input(Symbol name, @Nullable Binding binding) {}
+
+  Program with(Body otherFlat, Map<Term, Set<Type>> metElsewhere) {
+    return new Program(
+        find, inputs, body, otherFlat, bound, rules, metElsewhere, new AtomicReference<>());
+  }
 }

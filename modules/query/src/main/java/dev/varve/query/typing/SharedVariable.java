@@ -5,16 +5,24 @@ import dev.varve.model.VarveException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Marks the refusal of a query that may be sound, where one variable has to hold both inputs and
+ * Marks the refusal of a query that may be sound, if one variable has to hold both inputs and
  * stored values. Its {@code Cases} keep those apart.
  */
 public final class SharedVariable extends RuntimeException {
-  private SharedVariable() {
-    super("a variable holds inputs and stored values", null, false, false);
+  private final boolean isMismatch;
+
+  private SharedVariable(boolean isMismatch) {
+    super("a variable holds values of several types", null, false, false);
+    this.isMismatch = isMismatch;
   }
 
   static VarveException refusal(String message) {
-    return new VarveException(ErrorCode.INVALID, message, new SharedVariable());
+    return new VarveException(ErrorCode.INVALID, message, new SharedVariable(false));
+  }
+
+  /** For two types that seem never to meet, which is most likely the caller's mistake. */
+  static VarveException mismatch(String message) {
+    return new VarveException(ErrorCode.INVALID, message, new SharedVariable(true));
   }
 
   static VarveException ofNames() {
@@ -25,5 +33,11 @@ public final class SharedVariable extends RuntimeException {
 
   public static boolean caused(@Nullable Throwable refusal) {
     return refusal != null && (refusal instanceof SharedVariable || caused(refusal.getCause()));
+  }
+
+  public static boolean isMismatch(@Nullable Throwable refusal) {
+    return refusal instanceof SharedVariable cause
+        ? cause.isMismatch
+        : refusal != null && isMismatch(refusal.getCause());
   }
 }

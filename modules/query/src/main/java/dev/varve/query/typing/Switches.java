@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +24,12 @@ import org.jspecify.annotations.Nullable;
  * such a branch accepts is not held against the others, which may be unable to read the input.
  */
 public final class Switches {
-  private static final Set<String> EQUALITIES = Set.of("=", "!=", "contains?");
+  static final Set<String> EQUALITIES = Set.of("=", "!=", "contains?");
 
   /** A rule with more is a table of cases, and each body would get a guard for every other. */
   private static final int MOST_SWITCHES = 4;
+
+  private static final int DEEPEST = 2;
 
   private record Parameter(Rule rule, int place) {}
 
@@ -43,7 +46,8 @@ public final class Switches {
     for (Parameter parameter : given) {
       List<Body> bodies = parameter.rule().bodies;
       int place = parameter.place();
-      List<Body> switches = bodies.stream().filter(body -> isSwitch(body, place)).toList();
+      List<Body> switches =
+          bodies.stream().filter(body -> isSwitch(parameter.rule(), body, place)).toList();
       for (Body test : switches.size() <= MOST_SWITCHES ? switches : List.<Body>of()) {
         Rule negated = newRule.apply(parameter.rule().name);
         changes.add(() -> guard(bodies, test, place, negated));
@@ -52,27 +56,29 @@ public final class Switches {
     changes.forEach(Runnable::run);
   }
 
-  /** Tells whether a rule holds for an input, whatever its other parameters are. */
+  /** Tells whether some body of a rule does nothing with an input but test it, and accepts it. */
   public static boolean holdsFor(Context context, Rule rule, int place, Object input) {
-    for (Body body : rule.bodies) {
-      if (body.clauses().size() == 1
-          && body.clauses().getFirst() instanceof Clause.Call test
-          && isTest(test, body.head().get(place))) {
-        List<@Nullable Object> sides = new ArrayList<>();
-        for (Term term : test.args()) {
-          Object value = term instanceof Term.Constant constant ? constant.value() : input;
-          sides.add(new Operand(value, value, false));
-        }
-        Builtin.Arguments args =
-            new Builtin.Arguments(sides, null, context.budget()::work, unused -> {}, context);
-        if (Builtins.isTrue(
-            Inputs.ifItFits(
-                ValueType.BOOLEAN, () -> test.function().implementation().apply(args)))) {
-          return true;
-        }
-      }
+    return rule.bodies.stream()
+        .anyMatch(body ->
+            onlyTests(body, place)
+                && usesOf(body, place).allMatch(test -> holds(context, test, input)));
+  }
+
+  private static boolean holds(Context context, Clause test, Object input) {
+    context.budget().tick();
+    if (test instanceof Clause.Use use) {
+      return holdsFor(context, use.rule(), 0, input);
     }
-    return false;
+    Clause.Call call = (Clause.Call) test;
+    List<@Nullable Object> sides = new ArrayList<>();
+    for (Term term : call.args()) {
+      Object value = term instanceof Term.Constant constant ? constant.value() : input;
+      sides.add(new Operand(value, value, false));
+    }
+    Builtin.Arguments args =
+        new Builtin.Arguments(sides, null, context.budget()::work, unused -> {}, context);
+    return Builtins.isTrue(
+        Inputs.ifItFits(ValueType.BOOLEAN, () -> call.function().implementation().apply(args)));
   }
 
   /** Finds the parameters that get an input, or something that calls make of inputs alone. */
@@ -104,10 +110,11 @@ public final class Switches {
             .filter(one -> test.clauses().stream().anyMatch(c -> c.slots().get(one.slot())))
             .toList();
     List<Clause> copies = test.clauses().stream().map(c -> c.renamed(term -> term)).toList();
+    negated.guarded = used.indexOf(test.head().get(place));
     negated.bodies.add(new Body(used, copies, test.variables()));
     bodies.replaceAll(body -> {
       Term.Variable input = body.head().get(place);
-      if (body.clauses().stream().noneMatch(c -> mayFail(c, input, copies.size() == 1))) {
+      if (body.clauses().stream().noneMatch(c -> mayFail(c, input))) {
         return body;
       }
       List<Term> args =
@@ -119,28 +126,58 @@ public final class Switches {
   }
 
   /** A data pattern gets an input that does not fit only if {@link #holdsFor} has excused that. */
-  private static boolean mayFail(Clause clause, Term.Variable input, boolean mayBeExcused) {
-    return clause instanceof Clause.Call call
-        ? call.args().contains(input)
-            && !EQUALITIES.contains(call.function().name())
-            && !isTest(call, input)
-        : mayBeExcused && clause.slots().get(input.slot());
+  private static boolean mayFail(Clause clause, Term.Variable input) {
+    return !isTest(clause, input, DEEPEST)
+        && (clause instanceof Clause.Call call
+            ? call.args().contains(input)
+                && (!EQUALITIES.contains(call.function().name()) || looksInto(call, input))
+            : clause.slots().get(input.slot()));
   }
 
-  /** Tells whether a body only tests a parameter, and perhaps asks for facts of the others. */
-  private static boolean isSwitch(Body body, int place) {
-    Term.Variable input = body.head().get(place);
+  private static boolean looksInto(Clause.Call call, Term input) {
+    return call.function().name().equals("contains?") && call.args().getFirst().equals(input);
+  }
+
+  /**
+   * Tells whether a body only tests a parameter, and can be negated: it uses no rule that could
+   * lead back to it, and matches the other parameters only as entities.
+   */
+  private static boolean isSwitch(Rule rule, Body body, int place) {
     return Set.copyOf(body.head()).size() == body.head().size()
-        && body.clauses().stream().anyMatch(Clause.Call.class::isInstance)
+        && onlyTests(body, place)
         && body.clauses().stream()
-            .allMatch(clause ->
+            .noneMatch(clause ->
                 clause instanceof Clause.Pattern pattern
-                    ? pattern.terms().stream().skip(1).noneMatch(body.head()::contains)
-                    : clause instanceof Clause.Call call && isTest(call, input));
+                    ? pattern.terms().stream().skip(1).anyMatch(body.head()::contains)
+                    : clause instanceof Clause.Call
+                        && clause.matched().stream().anyMatch(body.head()::contains))
+        && !Rule.reachableFrom(body.clauses()).contains(rule);
   }
 
-  private static boolean isTest(Clause.Call call, Term.Variable input) {
-    return call.binding() == null
+  private static boolean onlyTests(Body body, int place) {
+    return usesOf(body, place).findAny().isPresent()
+        && usesOf(body, place).allMatch(clause -> isTest(clause, body.head().get(place), DEEPEST));
+  }
+
+  private static Stream<Clause> usesOf(Body body, int place) {
+    return body.clauses().stream().filter(one -> one.slots().get(body.head().get(place).slot()));
+  }
+
+  /** Takes how deep it may be in an {@code or} or a rule of tests. */
+  private static boolean isTest(Clause clause, Term.Variable input, int depth) {
+    if (clause instanceof Clause.Use use) {
+      return depth > 0
+          && !use.negated()
+          && use.args().equals(List.of(input))
+          && use.rule().bodies.size() <= MOST_SWITCHES
+          && use.rule().bodies.stream()
+              .allMatch(body ->
+                  body.clauses().size() <= MOST_SWITCHES
+                      && body.clauses().stream()
+                          .allMatch(one -> isTest(one, body.head().getFirst(), depth - 1)));
+    }
+    return clause instanceof Clause.Call call
+        && call.binding() == null
         && (EQUALITIES.contains(call.function().name())
             || Builtins.testsFor(call.function()) != null)
         && call.slots().equals(Term.slots(List.of(input)));

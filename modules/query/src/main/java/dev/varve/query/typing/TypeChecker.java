@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites a query so that every clause meets plain values of the type that it needs, or refuses
@@ -39,6 +40,8 @@ public final class TypeChecker {
   final TypeGraph graph;
   final TypeGraphBuilder schema;
   final Context context;
+  final NameFlows flows;
+
   final IdentityHashMap<Body, Predicate<Term.Variable>> decimals = new IdentityHashMap<>();
   final Map<Term, List<TypedQuery.Copy>> arguments = new HashMap<>();
   final IdentityHashMap<Term, Conversion> names = new IdentityHashMap<>();
@@ -48,15 +51,21 @@ public final class TypeChecker {
   /** The variables whose computed numbers each clause reads in its own type. */
   final Set<TypeGraph.Node> computed = new HashSet<>();
 
+  private final Program query;
   private final Obstacles obstacles = new Obstacles();
   private final Map<Way, Rule> rules = new HashMap<>();
   private final Map<Passing, BitSet> passed = new HashMap<>();
   private final Queue<Runnable> waiting = new ArrayDeque<>();
   private int clauses;
 
-  private TypeChecker(Context context, TypeGraphBuilder schema) {
+  private TypeChecker(Context context, Program written, Map<Term, List<Object>> given) {
+    TypeGraphBuilder first = new TypeGraphBuilder(context, written, given);
+    Program apart = SharedRules.apart(written, first.graph, context.budget());
+    this.query = apart == null ? written : apart;
+
     this.context = context;
-    this.schema = schema;
+    this.schema = apart == null ? first : new TypeGraphBuilder(context, apart, given);
+    this.flows = new NameFlows(context);
     this.graph = schema.graph;
   }
 
@@ -64,8 +73,8 @@ public final class TypeChecker {
   public static TypedQuery typed(Context context, Program query, Map<Term, List<Object>> given) {
     TypedQuery typed = query.typed().get();
     if (typed == null || !typed.assumptions().holdFor(context, given)) {
-      TypeChecker checker = new TypeChecker(context, new TypeGraphBuilder(context, query, given));
-      typed = checker.check(query, given.keySet());
+      TypeChecker checker = new TypeChecker(context, query, given);
+      typed = checker.check(given.keySet());
       if (checker.clauses + typed.body().clauses().size() <= MOST_KEPT_CLAUSES && typed.isSmall()) {
         query.typed().set(typed);
       }
@@ -73,7 +82,7 @@ public final class TypeChecker {
     return typed;
   }
 
-  private TypedQuery check(Program query, Set<Term> given) {
+  private TypedQuery check(Set<Term> given) {
     Body body = new BodyChecker(this, query.flat()).ofQuery(query.find(), given);
     while (!waiting.isEmpty()) {
       waiting.remove().run();
@@ -99,7 +108,26 @@ public final class TypeChecker {
         spellings,
         graph,
         schema.assumptions,
+        mixture(body),
         new KeptPlan());
+  }
+
+  private Marking.@Nullable Mixture mixture(Body query) {
+    Map<Body, List<NameFlow>> variables = flows.ifMixed(query);
+    if (variables.isEmpty()) {
+      return null;
+    }
+    IdentityHashMap<Body, BitSet> slots = new IdentityHashMap<>();
+    decimals.forEach((body, mayBe) -> {
+      BitSet some = new BitSet();
+      for (int slot = 0; slot < body.variables().size(); slot++) {
+        some.set(slot, mayBe.test(new Term.Variable(body.variables().get(slot), slot)));
+      }
+      slots.put(body, some);
+    });
+    Map<Rule, List<Holding>> parameters = new HashMap<>();
+    rules.forEach((way, rule) -> parameters.put(rule, way.parameters()));
+    return new Marking.Mixture(variables, flows.results, slots, parameters);
   }
 
   /** Returns a rule as it runs with such parameters. Its bodies are added later. */

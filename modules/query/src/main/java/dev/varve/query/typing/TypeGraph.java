@@ -106,13 +106,15 @@ final class TypeGraph {
     /** Whether it is the value of a variable attribute that inputs name. */
     boolean isOfGivenAttribute;
 
+    boolean isComputedDay;
+
     /** Holds for the inputs that a clause tells apart here, as {@code :all} from any year. */
     @Nullable Predicate<Object> testedFor;
 
     private @Nullable Boolean isUniform;
 
     private boolean isNoted() {
-      return isOperand || isOfGivenAttribute || testedFor != null;
+      return isOperand || isOfGivenAttribute || isComputedDay || testedFor != null;
     }
   }
 
@@ -267,6 +269,10 @@ final class TypeGraph {
     return node;
   }
 
+  boolean isVariableOf(Body body, Node node) {
+    return node.isVariable && variables.getOrDefault(body, Map.of()).containsValue(node);
+  }
+
   /** Extends a path. The places that no clause names are all alike. */
   List<Integer> into(List<Integer> path, int place) {
     List<Integer> longer = new ArrayList<>(path);
@@ -408,6 +414,10 @@ final class TypeGraph {
 
   boolean meetsGivenAttribute(Node node, Budget budget) {
     return found(node, List.of(), budget).noted().stream().anyMatch(one -> one.isOfGivenAttribute);
+  }
+
+  boolean meetsComputedDay(Node node, Budget budget) {
+    return found(node, List.of(), budget).noted().stream().anyMatch(one -> one.isComputedDay);
   }
 
   /** Tells whether some clause takes a part out of a value, into a variable. */
@@ -647,8 +657,17 @@ final class TypeGraph {
    * that has been matched with a stored value on its way.
    */
   boolean givesInput(Node variable, Clause clause, Budget budget) {
+    return hasInput(givenBy(variable, clause), variable, budget);
+  }
+
+  /** As {@link #givesInput}, for any clause or caller. */
+  boolean mayHoldInput(Node node, Budget budget) {
+    return hasInput(List.of(new Visit(node, List.of())), null, budget);
+  }
+
+  private static boolean hasInput(List<Visit> from, @Nullable Node variable, Budget budget) {
     Set<Visit> seen = new HashSet<>();
-    Deque<Visit> waiting = new ArrayDeque<>(givenBy(variable, clause));
+    Deque<Visit> waiting = new ArrayDeque<>(from);
     for (Visit visit = waiting.poll(); visit != null; visit = waiting.poll()) {
       Node at = visit.node();
       if (at.equals(variable) || !seen.add(visit)) {
@@ -759,7 +778,8 @@ final class TypeGraph {
       }
       for (Edge edge : visit.node().edges) {
         Visit next = givesValue(edge) || edge.way() == Way.OUT_OF_RULE ? follow(visit, edge) : null;
-        if (next != null) {
+        if (next != null
+            && !(edge.caller() != null && edge.caller().use.rule().guarded == edge.place())) {
           waiting.add(next);
         }
       }
@@ -797,7 +817,8 @@ final class TypeGraph {
               all.noted().stream()
                   .filter(one ->
                       one.testedFor != null
-                          || notes.add(List.of(one.isOperand, one.isOfGivenAttribute)))
+                          || notes.add(
+                              List.of(one.isOperand, one.isOfGivenAttribute, one.isComputedDay)))
                   .toList());
       foundBeyond.put(exit, known);
     }

@@ -138,6 +138,15 @@ final class TypeGraphBuilder {
     return sole == null ? null : assumptions.attribute(context, source, sole).attribute();
   }
 
+  /** Returns the query's own variable that a node always stands for, or null. */
+  @Nullable Node inQuery(Node node) {
+    List<Edge> callers =
+        node.edges.stream().filter(edge -> edge.way() == Way.OUT_OF_RULE).limit(2).toList();
+    return callers.size() == 1
+        ? inQuery(callers.getFirst().to())
+        : graph.isVariableOf(top, node) ? node : null;
+  }
+
   /** Returns an attribute's id, or its name if the basis lacks it. That matches nothing. */
   Term idOf(Symbol source, Term.Constant name) {
     return assumptions.attribute(context, source, name.value())
@@ -325,7 +334,10 @@ final class TypeGraphBuilder {
       case "entid" -> result.types.add(new Stored(ValueType.REF, db));
       case "t->tx" -> result.types.add(new Stored(ValueType.REF, db, Type.Role.TRANSACTION));
       case "ident", "keyword" -> result.types.add(new Stored(ValueType.KEYWORD, db));
-      case "date" -> result.types.add(new Stored(ValueType.DATE, db));
+      case "date" -> {
+        result.types.add(new Stored(ValueType.DATE, db));
+        result.isComputedDay = true;
+      }
       default -> result.types.add(Builtins.resultOf(call.function().name()));
     }
   }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A query as the {@link TypeChecker} has rewritten it, with the conversions that each run applies
@@ -23,6 +24,7 @@ import java.util.Map;
  * @param names the constants that may name entities, by identity
  * @param lists for each pattern on a list of tuples, by identity, how its terms are filled
  * @param varying the bodies that have such constants or patterns
+ * @param mixture null unless only a row can tell whether an entity meets a keyword
  */
 public record TypedQuery(
     Body body,
@@ -34,6 +36,7 @@ public record TypedQuery(
     Spellings spellings,
     TypeGraph graph,
     Assumptions assumptions,
+    Marking.@Nullable Mixture mixture,
     KeptPlan plan) {
   /** A variable that holds an input in one type. */
   record Copy(Term.Variable variable, Conversion conversion) {}
@@ -57,6 +60,22 @@ public record TypedQuery(
       }
       context.bodies().put(each, clauses);
     }
+  }
+
+  /** Returns it with a body that has been prepared already, and serves one run. */
+  TypedQuery with(Body ready, Spellings itsSpellings) {
+    return new TypedQuery(
+        ready,
+        arguments,
+        bound,
+        Map.of(),
+        Map.of(),
+        List.of(),
+        itsSpellings,
+        graph,
+        assumptions,
+        null,
+        new KeptPlan());
   }
 
   private Clause prepared(Context context, Clause clause, Map<Term, List<Object>> given) {

@@ -1,0 +1,284 @@
+package dev.varve.query;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.db.DbConfig;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
+import dev.varve.query.ast.Steering;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * An entity equals the stored keyword that names it and the stored long that is its id, however
+ * each was found. That keyword never equals that long.
+ */
+class StoredNamesTest {
+  private static final int ROUNDS = Integer.getInteger("rounds", 60);
+  private static final String INVALID = "invalid";
+  private static final String HAS =
+      "[(has ?c ?a ?v) [?c ?a ?v]] [(has ?c ?a ?v) [?c :claim/parts ?p] (has ?p ?a ?v)]";
+
+  /** A stage, held as a ref, as a keyword in a status, or as an id in days. */
+  private record Fact(String attribute, String stage) {
+    boolean agrees(Fact other) {
+      return stage.equals(other.stage) && canMeet(attribute, other.attribute);
+    }
+  }
+
+  private static final List<List<Fact>> CLAIMS =
+      List.of(
+          List.of(new Fact("stage", "new")),
+          List.of(new Fact("status", "new")),
+          List.of(new Fact("days", "new")),
+          List.of(new Fact("stage", "old")),
+          List.of(new Fact("status", "old")),
+          List.of(new Fact("days", "old")),
+          List.of());
+
+  private static final List<List<String>> MIXTURES =
+      List.of(
+          List.of("stage"),
+          List.of("status"),
+          List.of("days"),
+          List.of("stage", "days"),
+          List.of("status", "days"),
+          List.of("stage", "status"),
+          List.of("stage", "status", "days"));
+
+  /** How the values of one claim, in ONE, meet those of another, in SAME or in OTHER. */
+  enum Meeting {
+    JOIN("ONE SAME", true),
+    NOT("ONE (not-join [?d ?k INPUTS] SAME)", false),
+    NOT_TWICE("ONE (not-join [?d ?k INPUTS] (not-join [?d ?k INPUTS] SAME))", true),
+    EQUAL("ONE OTHER [(= ?k ?j)]", true),
+    NOT_EQUAL("ONE (not-join [?d ?k INPUTS] OTHER [(= ?j ?k)])", false),
+    MEMBER("ONE OTHER [(vector ?j) ?all] [(contains? ?all ?k)]", true),
+    SLOT("ONE OTHER [(tuple ?n ?n ?k) ?x] [(tuple ?n ?n ?j) ?y] [(= ?x ?y)]", true),
+    IN_A_BRANCH("(or-join [?c ?d INPUTS] (and ONE SAME) [?c :claim/parts ?d])", true),
+    IN_A_NOT("(not-join [?c ?d INPUTS] (not-join [?c ?d INPUTS] ONE SAME))", true);
+
+    final String clauses;
+    final boolean agrees;
+
+    Meeting(String clauses, boolean agrees) {
+      this.clauses = clauses;
+      this.agrees = agrees;
+    }
+  }
+
+  private final Desk desk = new Desk(1, DbConfig.defaults());
+
+  StoredNamesTest() {
+    desk.transact(
+        """
+        [{:db/ident :claim/stage :db/valueType "ref" :db/cardinality "one"}
+         {:db/ident :stage/new} {:db/ident :stage/old}]
+        """);
+    for (int n = 0; n < CLAIMS.size(); n++) {
+      desk.transact(
+          CLAIMS.get(n).stream()
+              .map(fact -> " :claim/" + fact.attribute() + " " + stored(fact))
+              .collect(joining("", "[{:claim/number " + n, "}]")));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void valuesMeetAsThoseOfPlainPatternsDo(Meeting meeting) {
+    Random random = new Random(meeting.name().hashCode());
+    List<Datalog> plans =
+        List.of(desk.datalog(Steering.NONE), desk.datalog(Desk.atRandom(new Random(1))));
+    List<String> wrong = new ArrayList<>();
+    for (int round = 0; round < ROUNDS; round++) {
+      List<String> some = MIXTURES.get(random.nextInt(MIXTURES.size()));
+      List<String> others = MIXTURES.get(random.nextInt(MIXTURES.size()));
+      Writer writer = new Writer(random);
+      String query = writer.query(meeting, some, others);
+      String expected = expected(meeting, some, others);
+      for (Datalog datalog : plans) {
+        String answer = ask(datalog, query, writer);
+        if (!answer.startsWith(expected)) {
+          wrong.add(
+              "%n%s %s %s gave %s for %s"
+                  .formatted(query, writer.rules, writer.arguments, answer, expected));
+          break;
+        }
+      }
+    }
+    assertThat(wrong).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          # A given name is no long.
+          ?n | [?c _ ?v] [(= ?v :stage/new)] | [[0] [1]]
+          ?n | [?c _ ?v] [(contains? #{":stage/new"} ?v)] | [[0] [1]]
+          ?n | (or [?c :claim/days ?v] [?c :claim/status ?v]) [(!= ?v :stage/new)] | [[2] [4] [5]]
+          # An entity's own ident is no reference to it.
+          ?n (count ?d) | [?c :claim/stage] [?c _ ?v] [(> ?v 0)] [(!= ?v ?n)] [?d _ ?v] | [[0 3] [3 3]]
+          ?n | [?c :claim/number 0] [?c ?a ?k] [?a :db/ident :claim/stage] (not [_ :claim/status ?k]) | []
+          # Functions and the answer get the value as it was found.
+          ?n ?is | (or [?c :claim/stage ?k] [?c :claim/status ?k]) (not (has _ :claim/days ?k)) [(keyword? ?k) ?is] | [[1 true] [4 true]]
+          ?n (count ?k) | (or [?c :claim/stage ?k] [?c :claim/status ?k]) (or-join [?c ?k] (has ?c :claim/stage ?k) (has ?c :claim/adjuster ?k)) | [[0 1] [3 1]]
+          ?k (count ?d) | [?c :claim/status ?k] (or (has ?d :claim/status ?k) (has ?d :claim/stage ?k)) | [[:stage/new 2] [:stage/old 2]]
+          """)
+  void eachHasItsAnswerByAnyPlan(String find, String where, String answer) {
+    String query = "[:find %s :in $ %% :where [?c :claim/number ?n] %s]".formatted(find, where);
+    Datalog forced = desk.datalog(Desk.atRandom(new Random(1)));
+    for (int plan = 0; plan < 10; plan++) {
+      assertThat(ask(forced, query, new Writer(new Random(1)))).isEqualTo(answer);
+    }
+  }
+
+  private static String expected(Meeting meeting, List<String> some, List<String> others) {
+    if (some.stream().noneMatch(a -> others.stream().anyMatch(b -> canMeet(a, b)))) {
+      return INVALID;
+    }
+    BiPredicate<Fact, List<Fact>> holds =
+        (one, claim) ->
+            some.contains(one.attribute())
+                && meeting.agrees
+                    == claim.stream()
+                        .anyMatch(other -> others.contains(other.attribute()) && one.agrees(other));
+    List<String> rows = new ArrayList<>();
+    for (List<Fact> c : CLAIMS) {
+      for (List<Fact> d : CLAIMS) {
+        if (c.stream().anyMatch(one -> holds.test(one, d))) {
+          rows.add("[%d %d]".formatted(CLAIMS.indexOf(c), CLAIMS.indexOf(d)));
+        }
+      }
+    }
+    return "[" + String.join(" ", rows) + "]";
+  }
+
+  private static boolean canMeet(String one, String other) {
+    return one.equals(other) || Set.of(one, other).contains("stage");
+  }
+
+  /** Writes one query. */
+  private static final class Writer {
+    final List<String> arguments = new ArrayList<>();
+    final StringBuilder rules = new StringBuilder();
+    private final List<String> inputs = new ArrayList<>();
+    private final StringBuilder variables = new StringBuilder();
+    private final Random random;
+    private int names;
+
+    Writer(Random random) {
+      this.random = random;
+    }
+
+    String query(Meeting meeting, List<String> some, List<String> others) {
+      String one = finder("?c", "?k", some, true);
+      if (meeting.clauses.startsWith("ONE")) {
+        variables.setLength(0);
+      }
+      String other =
+          finder("?d", meeting.clauses.contains("SAME") ? "?k" : "?j", others, meeting.agrees);
+      return "[:find ?n ?m :in $ %% %s :where [?c :claim/number ?n] [?d :claim/number ?m] %s]"
+          .formatted(
+              String.join(" ", inputs),
+              meeting
+                  .clauses
+                  .replace("ONE", one)
+                  .replace("SAME", other)
+                  .replace("OTHER", other)
+                  .replace(" INPUTS", variables));
+    }
+
+    /**
+     * Returns clauses that give a variable the values which an entity has of some attributes.
+     *
+     * @param spreads whether an argument may make a row for each attribute
+     */
+    private String finder(String e, String v, List<String> attributes, boolean spreads) {
+      String all = each(attributes, "%s");
+      String x = "?v" + names++;
+      String rule = "(rule" + names + " ";
+      return switch (random.nextInt(13)) {
+        case 0 -> "(or " + each(attributes, "[" + e + " %s " + v + "]") + ")";
+        case 1 -> "(or " + each(attributes, "(has " + e + " %s " + v + ")") + ")";
+        case 2 -> "[(get-some $ %s %s) [_ %s]]".formatted(e, all, v);
+        case 3 -> finder(e, x, attributes, spreads) + " [(identity %s) %s]".formatted(x, v);
+        case 4 ->
+            finder(e, x, attributes, spreads)
+                + " [(tuple %s) %<st] [(first %<st) %s]".formatted(x, v);
+        case 5, 6 -> {
+          rules.append(each(attributes, "[" + rule + "?c ?v) [?c %s ?v]]"));
+          if (random.nextBoolean()) {
+            rules.append("[%s?c ?v) [?c :claim/parts ?p] %<s?p ?v)]".formatted(rule));
+          }
+          yield rule + e + " " + v + ")";
+        }
+        case 7, 8 -> naming(x, attributes, spreads) + " (has %s %s %s)".formatted(e, x, v);
+        case 9 ->
+            naming(x, attributes, spreads) + " [(get-some $ %s %s) [_ %s]]".formatted(e, x, v);
+        case 10 ->
+            "(or "
+                + each(attributes, "[" + e + " %s " + v + "]")
+                    .replace(
+                        "[%s :claim/stage %s]".formatted(e, v),
+                        "(and [%s :claim/stage] [(get-else $ %<s :claim/stage 0) %s])"
+                            .formatted(e, v))
+                + ")";
+        default -> naming(x, attributes, spreads) + " [%s %s %s]".formatted(e, x, v);
+      };
+    }
+
+    /** Returns the clauses, if it takes any, that give a variable some attributes' names. */
+    private String naming(String a, List<String> attributes, boolean spreads) {
+      String all = "[" + each(attributes, "%s") + "]";
+      switch (random.nextInt(spreads ? 3 : 2)) {
+        case 0 -> {
+          return "[(ground %s) [%s ...]]".formatted(all, a);
+        }
+        case 1 -> {
+          inputs.add("$list" + names);
+          arguments.add("[" + each(attributes, "[\"%s\"]") + "]");
+          return "[%s %s]".formatted(inputs.getLast(), a);
+        }
+        default -> {
+          inputs.add("[" + a + " ...]");
+          arguments.add(all);
+          variables.append(' ').append(a);
+          return "";
+        }
+      }
+    }
+
+    private static String each(List<String> attributes, String form) {
+      return attributes.stream().map(a -> form.replace("%s", ":claim/" + a)).collect(joining(" "));
+    }
+  }
+
+  private String stored(Fact fact) {
+    String name = ":stage/" + fact.stage();
+    String query = "[:find [?e ...] :where [?e :db/ident " + name + "]]";
+    return fact.attribute().equals("days")
+        ? Edn.print(
+            Desk.ask(desk.datalog(Steering.NONE), desk.live.latest(), query).toList().getFirst())
+        : name;
+  }
+
+  private String ask(Datalog datalog, String query, Writer writer) {
+    List<Object> arguments = new ArrayList<>(List.of("[" + HAS + writer.rules + "]"));
+    arguments.addAll(Edn.parseAll(String.join(" ", writer.arguments)));
+    try {
+      return Edn.print(Desk.ask(datalog, desk.live.latest(), query, arguments.toArray()).toList());
+    } catch (VarveException e) {
+      return (e.code() == ErrorCode.INVALID ? INVALID : "failed") + ": " + e.getMessage();
+    }
+  }
+}
