@@ -106,16 +106,13 @@ final class WriterTerm {
       Retries retries,
       SlowAnswers slow,
       BooleanSupplier isAlmostWarm,
-      BooleanSupplier isCold,
       TransactorConfig config) {
     this.host = host;
     this.epoch = epoch;
     this.planning =
-        new PreparationLimiter(
-            PREPARED_AT_ONCE, PREPARED_AT_ONCE, host::nowNs, isAlmostWarm, () -> false);
+        new PreparationLimiter(PREPARED_AT_ONCE, PREPARED_AT_ONCE, host::nowNs, isAlmostWarm);
     this.fetching =
-        new PreparationLimiter(
-            PREPARED_AT_ONCE, FETCHED_WHILE_WARMING, host::nowNs, isAlmostWarm, isCold);
+        new PreparationLimiter(PREPARED_AT_ONCE, FETCHED_WHILE_WARMING, host::nowNs, isAlmostWarm);
     this.live = live;
     this.preparation = new Preparation(host, live, rules, new Prefetcher(host, live), applier);
     this.retries = retries;
@@ -168,7 +165,9 @@ final class WriterTerm {
       CompletableFuture<?> cleared) {
     if (!tickets.isOwn(offer.ticket())) {
       String key = offer.submit().encoded().key();
-      returns.note(key, sentBack(key, true, sending));
+      if (!Objects.equals(number, TxProtocol.Relayed.INQUIRY)) {
+        returns.note(key, sentBack(key, true, sending), null);
+      }
       return CompletableFuture.completedFuture(new TxProtocol.Answer(tickets.issue(), null, null));
     }
     boolean isKeyless = offer.waitedNs() == TxProtocol.Offer.ONLY_CALL;
@@ -235,12 +234,15 @@ final class WriterTerm {
       attempt.refuseByNs = OptionalLong.of(arrivedNs + leftNs - Math.min(REPLY_NS, leftNs / 5));
     }
     attempt.prepareAgain = () -> prepareAgain(attempt);
-    if (attempt.refusal == null && origin.equals(new Origin.Numbered(TxProtocol.Relayed.INQUIRY))) {
+    boolean isInquiry = origin.equals(new Origin.Numbered(TxProtocol.Relayed.INQUIRY));
+    if (attempt.refusal == null && isInquiry) {
       attempt.refusal = VarveException.invalid("an inquiry asks only about its key");
     }
     enter(attempt);
     attempt.judged.thenAccept(refusal -> {
-      returns.note(key, refusal.map(e -> returnOf(attempt, e)).orElse(null));
+      if (!isInquiry) {
+        returns.note(key, refusal.map(e -> returnOf(attempt, e)).orElse(null), attempt.named);
+      }
       attempt.noted.complete(Unit.UNIT);
     });
     Attempt earlier = attempt.earlier;
@@ -268,21 +270,23 @@ final class WriterTerm {
           slow.answered(attempt, arrivedNs);
           // Indexing that is behind would hold back any writer.
           if (verdict instanceof Admission.Admit && delayNs == 0) {
-            count(attempt, failure == null, arrivedNs);
+            count(attempt, failure, arrivedNs);
           }
         });
     return attempt;
   }
 
   /** A refusal waits to be stored one batch at a time, which no faster link would mend. */
-  private void count(Attempt answered, boolean saved, long arrivedNs) {
+  private void count(Attempt answered, @Nullable Throwable failure, long arrivedNs) {
     if (behind.equals(answered.refusal)) {
       detector.shed();
+    } else if (behind.equals(failure)) {
+      detector.expired(host.nowNs() - arrivedNs);
     } else {
       long nowNs = host.nowNs();
       detector.served(
           nowNs - arrivedNs,
-          saved ? nowNs - answered.judgedNs.orElse(nowNs) : 0,
+          failure == null ? nowNs - answered.judgedNs.orElse(nowNs) : 0,
           answered.request.body().length);
     }
   }
@@ -325,7 +329,7 @@ final class WriterTerm {
   /** A key that has been refused may come as a late copy, which nobody will send again. */
   private Returns.Return sentBack(@Nullable String key, boolean handedBack, Sending sending) {
     boolean isOpen = key != null && guard.wasNeverRefused(key);
-    return returns.now(key, handedBack, isOpen ? Returns.ENDLESS_NS : sending.call().leftNs());
+    return returns.now(handedBack, isOpen ? Returns.ENDLESS_NS : sending.call().leftNs());
   }
 
   CompletableFuture<TxProtocol.Loaded> load(TxProtocol.Load call, Author author) {
@@ -603,6 +607,7 @@ final class WriterTerm {
 
   private void offerInOrder(Attempt attempt, List<String> named) {
     attempt.preparedNs = OptionalLong.of(host.nowNs());
+    attempt.named = List.copyOf(named);
     if (named.isEmpty()) {
       VarveException refusal = attempt.plan == null ? null : attempt.plan.refusal();
       if (refusal != null) {
