@@ -2,6 +2,7 @@ package dev.varve.indexer;
 
 import dev.varve.index.log.StretchWriter;
 import dev.varve.index.run.RunConfig;
+import dev.varve.index.run.write.MergeMemory;
 import dev.varve.model.VarveException;
 import java.time.Duration;
 
@@ -67,7 +68,7 @@ public record IndexerConfig(
             Duration.ofSeconds(3),
             Duration.ofMinutes(5)),
         new Limits(4 << 20, Math.min(64 << 20, heapBytes / 32), Math.clamp(room, 1, 8), 40 << 20),
-        new Tiering(4, 500_000, 200_000_000),
+        new Tiering(4, 500_000, 200_000_000, MergeMemory.mostRuns(heapBytes)),
         new Tiering(16, 16 << 20, 1L << 30),
         RunConfig.defaults(),
         StretchWriter.Sizes.defaults());

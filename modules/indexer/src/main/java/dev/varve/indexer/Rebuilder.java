@@ -157,7 +157,8 @@ final class Rebuilder {
    * bound the memory taken.
    */
   private final class Flushes {
-    private final int fanIn = config.runTiers().fanIn() * config.runTiers().fanIn();
+    private final int fanIn =
+        config.runTiers().widened(config.runTiers().fanIn() * config.runTiers().fanIn());
     private final List<RunRef> runs = new ArrayList<>();
     private final List<Frame> frames = new ArrayList<>();
     private long bytes;

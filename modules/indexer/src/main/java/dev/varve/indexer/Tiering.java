@@ -17,8 +17,9 @@ import java.util.List;
  * of runs follows the logarithm of the store.
  *
  * @param largeSize {@link #due} leaves a piece this large alone, so it makes none of twice the size
+ * @param widest the most pieces that an import or a rebuild merges at once, if above the fan-in
  */
-public record Tiering(int fanIn, long smallSize, long largeSize) {
+public record Tiering(int fanIn, long smallSize, long largeSize, long widest) {
   /** Pieces from one index, included, to another, excluded. */
   record Merge(int from, int to, int tier) {}
 
@@ -36,9 +37,19 @@ public record Tiering(int fanIn, long smallSize, long largeSize) {
     }
   }
 
+  public Tiering(int fanIn, long smallSize, long largeSize) {
+    this(fanIn, smallSize, largeSize, Long.MAX_VALUE);
+  }
+
+  /** Returns the fan-in for a merge that would skip tiers. */
+  int widened(int wanted) {
+    return Math.clamp(widest, Math.min(fanIn, wanted), wanted);
+  }
+
   /** Returns the policy for a bulk import, which takes large flushes to large size in one merge. */
   Tiering forImport() {
-    return new Tiering(Math.min(IMPORT_FAN_IN, fanIn * fanIn * fanIn), smallSize, largeSize);
+    return new Tiering(
+        widened(Math.min(IMPORT_FAN_IN, fanIn * fanIn * fanIn)), smallSize, largeSize);
   }
 
   /** As {@link #due}, for imported pieces. Once the import has ended, the last ones become one. */

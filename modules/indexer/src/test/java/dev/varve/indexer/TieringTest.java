@@ -23,6 +23,16 @@ class TieringTest {
   }
 
   @Test
+  void anImportMergesNoMoreRunsAtOnceThanTheHeapHasRoomFor() {
+    long[] sizes = new long[64];
+
+    assertThat(IndexerConfig.forHeap(512 << 20).runTiers().dueInImport(sizes, true))
+        .extracting(merge -> merge.to() - merge.from())
+        .containsExactly(10, 10, 10, 10, 10, 10, 4);
+    assertThat(IndexerConfig.forHeap(3L << 30).runTiers().dueInImport(sizes, true)).hasSize(1);
+  }
+
+  @Test
   void stragglersJoinALargerSuccessor() {
     assertThat(due(1, 1, 100)).isEqualTo("0-3");
   }

@@ -65,6 +65,7 @@ public final class BlockStream {
 
   private @Nullable Map<Extent, LargeBlocks> largeInRun;
   private boolean isPutOff;
+  private boolean isMerged;
 
   private @Nullable CompletableFuture<BlockRequest.Reply> pending;
 
@@ -173,6 +174,16 @@ public final class BlockStream {
     return this;
   }
 
+  /** As {@link #bulk}, with a call for each sign of large blocks, before it fetches more. */
+  BlockStream merged(Runnable beforeLarge) {
+    room = unused -> beforeLarge.run();
+    isMerged = true;
+    if (large != null) {
+      beforeLarge.run();
+    }
+    return bulk();
+  }
+
   /** Tells whether the rest of the stream is in memory, so that reading it cannot block. */
   boolean isFetched() {
     return current == extents.size();
@@ -221,6 +232,10 @@ public final class BlockStream {
             return false;
           }
           rows = BlockDecoder.decode(block.payload());
+          if (isMerged && room != null && rows.values.size() >= LARGEST_READ_BYTES) {
+            // A block that compresses well shows its size only now.
+            room.accept(rows.values.size());
+          }
           at = Key.compare(block.firstKey(), from) >= 0 ? 0 : countBelow(from);
           end = Key.compare(block.lastKey(), to) < 0 ? rows.size : countBelow(to);
         }

@@ -206,6 +206,13 @@ public final class OpenRun implements RunInput, FilteredRun {
   }
 
   @Override
+  public List<Cursor> cursors(Order order, byte[] from, byte[] to, Runnable beforeLarge) {
+    return List.of(
+        blocks(order.live(), from, to).merged(beforeLarge).rows(order),
+        blocks(order.retired(), from, to).merged(beforeLarge).rows(order));
+  }
+
+  @Override
   public String toString() {
     return "the run (" + ref.afterT() + ", " + ref.lastT() + "] of " + ref.job();
   }

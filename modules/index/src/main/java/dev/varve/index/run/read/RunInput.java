@@ -18,4 +18,9 @@ public interface RunInput {
 
   /** Returns sorted cursors that between them have the rows with keys in [from, to). */
   List<Cursor> cursors(Order order, byte[] from, byte[] to);
+
+  /** Takes a call that may block. Each cursor makes it before it holds a second large block. */
+  default List<Cursor> cursors(Order order, byte[] from, byte[] to, Runnable beforeLarge) {
+    return cursors(order, from, to);
+  }
 }

@@ -32,6 +32,7 @@ public final class RunBuilder {
   private static final int FILTER_SORTS = 16;
 
   private final RunOutput output;
+  private final MergeMemory memory;
   private final Layout layout;
   private final List<? extends RunInput> sources;
   private final FilterWriter filters;
@@ -55,7 +56,9 @@ public final class RunBuilder {
       RunOutput output,
       Schema schema,
       List<? extends RunInput> sources,
-      Map<Integer, Long> counts) {
+      Map<Integer, Long> counts,
+      MergeMemory memory) {
+    this.memory = memory;
     this.output = output;
     this.layout = Layout.of(schema);
     this.sources = sources;
@@ -77,7 +80,11 @@ public final class RunBuilder {
       byte[] start = Key.LOWEST;
       for (byte[] end : cuts(order, rowsPerTask)) {
         byte[] from = start;
-        tasks.add(() -> add(write(order, from, end)));
+        tasks.add(() -> {
+          try (MergeMemory.Share share = memory.share(sources.size())) {
+            return add(write(order, from, end, share));
+          }
+        });
         start = end;
       }
     }
@@ -137,9 +144,9 @@ public final class RunBuilder {
     return new Key().number(first).start();
   }
 
-  private Part write(Order order, byte[] from, byte[] to) {
+  private Part write(Order order, byte[] from, byte[] to, MergeMemory.Share share) {
     List<Cursor> cursors = new ArrayList<>();
-    sources.forEach(source -> cursors.addAll(source.cursors(order, from, to)));
+    sources.forEach(source -> cursors.addAll(source.cursors(order, from, to, share::take)));
     Cursor all = Cursor.merge(order, cursors);
     Part part = new Part(new OrderCheck(layout), new Census());
     try (BlockEncoder encoder = new BlockEncoder()) {

@@ -39,6 +39,7 @@ public final class RunWriter {
   private final SegmentStore store;
   private final RunConfig config;
   private final BlockFetcher fetcher;
+  private final MergeMemory memory;
 
   /** Paces a merge. Its workers call it concurrently. */
   public interface Throttle {
@@ -59,6 +60,7 @@ public final class RunWriter {
     this.host = host;
     this.store = store;
     this.config = config;
+    this.memory = new MergeMemory(host);
     this.fetcher = new BlockFetcher(host, store, 0);
   }
 
@@ -89,7 +91,7 @@ public final class RunWriter {
             frames.getFirst().instantMicros(),
             frames.getLast().instantMicros());
     RunOutput output = new RunOutput(host, store, config, job, span.datoms(), Throttle.NONE);
-    return new RunBuilder(output, schemaAfter, sorted, counts)
+    return new RunBuilder(output, schemaAfter, sorted, counts, memory)
         .build(job, span, fullText.among(counts.keySet(), schemaAfter, List.of()), host.cores());
   }
 
@@ -142,7 +144,7 @@ public final class RunWriter {
             runs.getFirst().firstInstantMicros,
             runs.getLast().lastInstantMicros);
     RunOutput output = new RunOutput(host, store, config, job, span.datoms(), throttle);
-    return new RunBuilder(output, schema, sources, counts)
+    return new RunBuilder(output, schema, sources, counts, memory)
         .build(
             job, span, fullText.among(counts.keySet(), schema, runs), throttle.share(host.cores()));
   }
