@@ -240,22 +240,20 @@ class StoredNamesTest {
     /** Returns the clauses, if it takes any, that give a variable some attributes' names. */
     private String naming(String a, List<String> attributes, boolean spreads) {
       String all = "[" + each(attributes, "%s") + "]";
-      switch (random.nextInt(spreads ? 3 : 2)) {
-        case 0 -> {
-          return "[(ground %s) [%s ...]]".formatted(all, a);
-        }
+      return switch (random.nextInt(spreads ? 3 : 2)) {
+        case 0 -> "[(ground %s) [%s ...]]".formatted(all, a);
         case 1 -> {
           inputs.add("$list" + names);
           arguments.add("[" + each(attributes, "[\"%s\"]") + "]");
-          return "[%s %s]".formatted(inputs.getLast(), a);
+          yield "[%s %s]".formatted(inputs.getLast(), a);
         }
         default -> {
           inputs.add("[" + a + " ...]");
           arguments.add(all);
           variables.append(' ').append(a);
-          return "";
+          yield "";
         }
-      }
+      };
     }
 
     private static String each(List<String> attributes, String form) {

@@ -158,7 +158,7 @@ final class BodyChecker {
                   }));
       if (clause instanceof Clause.Pattern pattern) {
         noteReads(pattern.source(), List.of(pattern.at(Probe.A)));
-      } else if (clause instanceof Clause.Call call && call.function().readsDatabase()) {
+      } else if (clause instanceof Clause.Call call && call.function().name().startsWith("get-")) {
         noteReads(call.read(), call.attributes());
       }
     }

@@ -91,7 +91,7 @@ final class BodyMarking {
               .filter(i -> ready.get(i).canRun(given))
               .findFirst()
               .orElseThrow();
-      left.remove(next);
+      left.remove(/* element */ next);
       rewriting = ready.get(next).text();
       Clause marked =
           switch (ready.get(next)) {
@@ -252,10 +252,11 @@ final class BodyMarking {
                 flow.at(0).isMixed() ? Marks.ofEntity(context, source, a) : a,
                 Marks.ofValue(context, source, attribute, flow.at(1), fact.getLast()));
           }
-          if (function.name().equals("get-else")
-              && found != null
-              && db.attributeEver(Nil.wrap(args.value(2))) instanceof Attribute attribute) {
-            return Marks.ofValue(context, source, attribute, flow, found);
+          if (function.name().equals("get-else") && found != null) {
+            Attribute attribute = db.attributeEver(Nil.wrap(args.value(2)));
+            return attribute == null
+                ? found
+                : Marks.ofValue(context, source, attribute, flow, found);
           }
           return flow.isMixed() ? Marks.ofEntity(context, source, found) : found;
         });
