@@ -28,4 +28,4 @@ No writer may do that unattended, since a fork turns every application away unti
 | --- | --- |
 | `PreparationLimiterTest` | Its bound of 200 ms failed for a cold writer, which kept 3 s of queue. That exception is deleted, with the test that asserted it. When it was added it had cut a cold writer's refusals from 55,700 to 8,100, in one run each, with no gain in commits |
 | `EffortTest` | Both cases of 0eddef55 are there, with their bound of 20 facts. Twelve attributes together may read 20 each |
-| The rivals' warm-up | It has 1,000 writes in flight again |
+| The rivals' warm-up | It has 1,000 writes in flight again. A new store took them all, in one run on three crowded cores |
