@@ -26,6 +26,16 @@ No writer may do that unattended, since a fork turns every application away unti
 
 | Test | Outcome |
 | --- | --- |
-| `PreparationLimiterTest` | Its bound of 200 ms failed for a cold writer, which kept 3 s of queue. That exception is deleted, with the test that asserted it. When it was added it had cut a cold writer's refusals from 55,700 to 8,100, in one run each, with no gain in commits |
+| `PreparationLimiterTest` | Its cases of 0eddef55 are unchanged. A cold writer is exempt from their bound of 200 ms, and a further case holds it to 3 s. See below |
 | `EffortTest` | Both cases of 0eddef55 are there, with their bound of 20 facts. Twelve attributes together may read 20 each |
 | The rivals' warm-up | It has 1,000 writes in flight again. A new store took them all, in one run on three crowded cores |
+
+### A cold writer's queue
+
+Holding a cold writer to 200 ms too was tried, and undone, because it brought [C158](cold-writer-catches-up.md) back. Those whom it refuses come again, and refusing them takes the writer's time.
+These are three alternated runs of `cold_writer.py --facts 115000000 --peers 12 --round-trip 2 --ramp 20`, on an idle 32-core machine. The second build also had the fixes of W250, W255 to W258, C177, C286 and C292.
+
+| Queue | Failed first tries of 210,000 | Worst 10 s after 30 s, tx/s | The check |
+| --- | --- | --- | --- |
+| 3 s, at 6ee13088 | 7,589; 9,308; 8,591 | 3,000 in each | Passed |
+| 200 ms, at 4a057b08 | 78,368; 83,492; 82,354 | 2,149; 1,752; 2,101 | Failed |

@@ -71,7 +71,7 @@ The JVM had quietly refused the start-up cache in every node that runs ZGC, sinc
 
 ## Cost
 
-The warm-ups can end up to two minutes later, which is the most that they wait. A cold writer refused after 3 s where it did after 0.2 s, which [has been undone](admitted-in-writes.md#tests-that-had-been-loosened).
+The warm-ups can end up to two minutes later, which is the most that they wait. A cold writer refuses after 3 s where it did after 0.2 s.
 A component that is changed with an entity other than its owner can take two more round trips. A build takes about 15 s longer.
 
 The profile is now flat. Compilers take 23% of the writer's first 40 s, the collector 7%, decoding and merging blocks 8% and the filters' files 3%.

@@ -23,6 +23,12 @@ final class PreparationLimiter {
   private static final long BACKLOG_NS = Duration.ofSeconds(3).toNanos();
   static final long OVERLOAD_NS = Duration.ofMillis(200).toNanos();
 
+  /**
+   * How long a queue is kept in an overload that will pass, as a cold writer's does. A request that
+   * waits costs nothing, and one that is refused comes again. This leaves time to answer it.
+   */
+  private static final long PASSING_OVERLOAD_NS = Duration.ofSeconds(3).toNanos();
+
   /** By then a sender with the default timeout is about to give up. */
   static final long ABANDONED_NS = Duration.ofSeconds(4).toNanos();
 
@@ -45,6 +51,7 @@ final class PreparationLimiter {
 
   private final LongSupplier clockNs;
   private final BooleanSupplier isPaused;
+  private final BooleanSupplier willPass;
   private final int places;
   private final int placesWhilePaused;
   private final Deque<Waiter> waiting = new ArrayDeque<>();
@@ -73,13 +80,19 @@ final class PreparationLimiter {
    * Makes one that nobody has entered.
    *
    * @param isPaused whether the work will soon be cheap. A long queue is no overload meanwhile
+   * @param willPass whether the work gets cheaper as it is done
    */
   PreparationLimiter(
-      int places, int placesWhilePaused, LongSupplier clockNs, BooleanSupplier isPaused) {
+      int places,
+      int placesWhilePaused,
+      LongSupplier clockNs,
+      BooleanSupplier isPaused,
+      BooleanSupplier willPass) {
     this.placesWhilePaused = placesWhilePaused;
     this.places = places;
     this.clockNs = clockNs;
     this.isPaused = isPaused;
+    this.willPass = willPass;
     this.pausedNs = clockNs.getAsLong();
     this.fullNs = pausedNs - LULL_NS;
   }
@@ -128,7 +141,10 @@ final class PreparationLimiter {
   }
 
   private long longestWaitNs() {
-    return overloaded ? OVERLOAD_NS : ABANDONED_NS;
+    if (!overloaded) {
+      return ABANDONED_NS;
+    }
+    return willPass.getAsBoolean() ? PASSING_OVERLOAD_NS : OVERLOAD_NS;
   }
 
   private synchronized @Nullable Waiter next() {

@@ -483,6 +483,7 @@ public final class Transactor implements AutoCloseable {
                   retries,
                   slow,
                   () -> files.isRestoring(live),
+                  () -> !warming.isWarm(),
                   config),
               applier,
               ended);

@@ -106,13 +106,16 @@ final class WriterTerm {
       Retries retries,
       SlowAnswers slow,
       BooleanSupplier isAlmostWarm,
+      BooleanSupplier isCold,
       TransactorConfig config) {
     this.host = host;
     this.epoch = epoch;
     this.planning =
-        new PreparationLimiter(PREPARED_AT_ONCE, PREPARED_AT_ONCE, host::nowNs, isAlmostWarm);
+        new PreparationLimiter(
+            PREPARED_AT_ONCE, PREPARED_AT_ONCE, host::nowNs, isAlmostWarm, () -> false);
     this.fetching =
-        new PreparationLimiter(PREPARED_AT_ONCE, FETCHED_WHILE_WARMING, host::nowNs, isAlmostWarm);
+        new PreparationLimiter(
+            PREPARED_AT_ONCE, FETCHED_WHILE_WARMING, host::nowNs, isAlmostWarm, isCold);
     this.live = live;
     this.preparation = new Preparation(host, live, rules, new Prefetcher(host, live), applier);
     this.retries = retries;

@@ -12,8 +12,9 @@ import org.junit.jupiter.api.Test;
 class PreparationLimiterTest {
   private long nowMs;
   private boolean paused;
+  private boolean willPass;
   private final PreparationLimiter turnstile =
-      new PreparationLimiter(1, 1, () -> nowMs * 1_000_000, () -> paused);
+      new PreparationLimiter(1, 1, () -> nowMs * 1_000_000, () -> paused, () -> willPass);
   private final List<Long> waitsMs = new ArrayList<>();
   private CompletableFuture<Unit> running = Unit.done();
   private int refused;
@@ -70,6 +71,17 @@ class PreparationLimiterTest {
     assertThat(waitsMs).hasSize(1001);
     assertThat(waitsMs.subList(110, 1001)).allMatch(ms -> ms <= 200);
     assertThat(refused).isBetween(1900, 2000);
+  }
+
+  @Test
+  void anOverloadThatWillPassRefusesOnlyWhatItCouldNotAnswerInTime() {
+    willPass = true;
+    for (int i = 0; i < 1000; i++) {
+      step(i < 200 ? 3 : 0);
+    }
+
+    assertThat(waitsMs).hasSizeBetween(495, 505).allMatch(ms -> ms <= 3000);
+    assertThat(refused).isEqualTo(600 - waitsMs.size());
   }
 
   @Test
