@@ -11,7 +11,7 @@ from itertools import accumulate, zip_longest
 from math import inf
 from typing import Any
 
-from model import Effect, Model
+from model import TX_BASE, Effect, Fact, Model
 from record import HANDSHAKE_S, KEYLESS, NOT_SENT, SILENCE, TIMEOUT_MS, Call, is_embedded
 from support import Json
 from workload import imported
@@ -30,6 +30,8 @@ CLOCK_NOTICED_S = 3
 IMPORT_PATIENCE_S = 180
 
 Span = tuple[float, float]
+Life = tuple[str, int]
+"""One process of a peer: its name, and how often it had been started."""
 PASSING_ERRORS = {"silence", "not-sent", "not-ready", "unavailable", "overloaded", "timeout"}
 NUMBERED = {
     "LOST_WRITE": 1, "ALTERED_WRITE": 1, "UNSENT_WRITE": 1, "GAP": 2, "WRONG_ANSWER": 2,
@@ -61,6 +63,8 @@ PROMISE = {kind: f"promise {number}" for kind, number in NUMBERED.items()} | {
     "BACKUP_FAILED": "docs/backup.md",
     "RESTORE_WRONG": "docs/backup.md",
     "EXPORT_WRONG": "docs/audit.md",
+    "POLICY_NOT_TOLD": "docs/rights.md, reading",
+    "REFUSAL_NOT_REPEATED": "docs/edge-cases.md, refused keys",
     "PATH_NOT_TAKEN": "docs/read-path.md, or of this harness's layout",
 }
 
@@ -107,11 +111,13 @@ class Known:
 
 
 class Checker:
+    model_kind = Model
+
     def __init__(self, log: list[Json], events: list[Json], given: dict[str, list[str]]) -> None:
         """Takes the final log, what the harness did, and the lines that each subscriber wrote."""
         self.found = Findings(faults=[event for event in events if event["event"] == "fault"])
         self.events = events
-        self.model = Model(log)
+        self.model = self.model_kind(log)
         self.t_of_key: dict[str, int] = {}
         self.attempts: dict[str, list[Call]] = defaultdict(list)
         self.reads: list[Call] = []
@@ -121,6 +127,10 @@ class Checker:
         self.hungers = self._spans(("starve",), ("feed",))
         self.logless = self._spans(("read log fails",), ("read log mended",))
         self.stops = self._spans(("SIGTERM",), ("stopped",))
+        self.starts: dict[str, list[float]] = defaultdict(list)
+        for event in events:
+            if event["event"] == "start":
+                self.starts[event["node"]].append(event["at"])
         self.replied, self.late = defaultdict(list), []
         self._check_order([tx["t"] for tx in log])
         self._check_subscribers(log, given)
@@ -179,9 +189,11 @@ class Checker:
             counts[f"basis {'date' if isinstance(body.get('asOf'), str) else basis or 'newest'}"] += 1
             counts[f"answered {call.call}"] += 1
             counts["asked again"] += "again" in call.tags
-        expected = ("ok", "conflict", "unknown-outcome") if call.call == "transact" else ("ok",)
-        if call.code not in PASSING_ERRORS and call.code not in expected:
+        if call.code not in PASSING_ERRORS and call.code not in self._expected_codes(call):
             self.found.add("UNEXPECTED_ERROR", call.code, call)
+
+    def _expected_codes(self, call: Call) -> tuple[str, ...]:
+        return ("ok", "conflict", "unknown-outcome") if call.call == "transact" else ("ok",)
 
     def _check_time(self, call: Call) -> None:
         """Every call ends within its limit, which for a paused peer counts from its waking."""
@@ -223,7 +235,7 @@ class Checker:
     # The log by itself.
 
     def _check_subscribers(self, log: list[Json], given: dict[str, list[str]]) -> None:
-        texts = (json.dumps(tx, separators=(",", ":")).encode() for tx in log if given)
+        texts = (json.dumps(tx, separators=(",", ":"), ensure_ascii=False).encode() for tx in log if given)
         right = [f"{t} {zlib.crc32(text)}" for t, text in enumerate(texts, start=1)]
         for name, lines in given.items():
             self.found.counts["given to subscribers"] += len(lines)
@@ -302,21 +314,30 @@ class Checker:
         light: Json = {key: body[key] for key in ("sync", "asOf", "to", "cursor") if key in body}
         self.reads.append(Call(call.call, call.peer, light, call.sent, call.done, 200, {}, {"t": t}))
 
-    def _check_answer(self, call: Call, t: int) -> None:
-        model, body = self.model, call.body
+    def _result(self, call: Call) -> Any:
         given: Any = call.reply.get("result", call.reply.get("checkpoint"))
         if call.call == "datoms":
             given = [line["row"] for line in call.reply["lines"] if "row" in line]
             if call.reply["lines"][len(given) :] != [{"end": True, "rows": len(given)}]:
                 self.found.add("STREAM_NOT_WHOLE", "its last chunk came without its end", call)
-        question = {k: v for k, v in body.items() if k not in ("asOf", "minT", "sync")}
+        return given
+
+    def _check_answer(self, call: Call, t: int) -> None:
+        given = self._result(call)
+        question = {k: v for k, v in call.body.items() if k not in ("asOf", "minT", "sync")}
         asked, answer = hash(json.dumps([call.call, question, t])), hash(json.dumps(given))
         if self.answers.setdefault(asked, answer) != answer:
             self.found.add("CHANGED_ANSWER", "another call got another answer", call)
-        e = model.lookup(body["entity"], t) if "entity" in body else None
+        if wrong := self._mistake(self.model, call, given):
+            self.found.add(*wrong, call)
+
+    def _mistake(self, model: Model, call: Call, given: Any) -> tuple[str, str] | None:
+        """The kind of violation and its reason, if the model gives another result."""
+        body, t = call.body, call.reply["t"]
+        e = model.subject(body["entity"], t) if "entity" in body else None
         right: Any = given
         if call.call == "pull":
-            right = model.pull(e, body["pattern"], t)
+            right = model.pull(model.lookup(body["entity"], t), body["pattern"], t)
         elif call.call == "query":
             right = model.query(body["query"], body["args"], t, page=int("cursor" in body))
         elif call.call == "history":
@@ -326,18 +347,19 @@ class Checker:
         elif call.call == "log":
             right = [model.transaction(at) for at in range(body["from"], t + 1)]
         elif call.call == "diff":
-            true = [row for row in given if self._is_change(row, body["from"], t)]
+            true = [row for row in given if self._is_change(model, row, body["from"], t)]
             right = sorted(model.diff(e, body["from"], t), key=repr)
             given = sorted(map(model.fact, true), key=repr) if true == given else given
-        if given != right:
-            kind = "WRONG_HISTORY" if call.call in ("history", "diff", "log") else "WRONG_ANSWER"
-            self.found.add(kind, f"the model has {json.dumps(right)}", call)
+        if given == right:
+            return None
+        kind = "WRONG_HISTORY" if call.call in ("history", "diff", "log") else "WRONG_ANSWER"
+        return kind, f"the model has {json.dumps(right)}"
 
-    def _is_change(self, row: Json, since: int, t: int) -> bool:
-        model, at, fact = self.model, row["t"], self.model.fact(row)
+    def _is_change(self, model: Model, row: Json, since: int, t: int) -> bool:
+        at, fact = row["t"], model.fact(row)
         if not since < at <= t or fact not in model.facts[at]:
             return False
-        return row == model.shown(fact, at, t) | model.about[at]
+        return row == model.shown(fact, at, t) | model.provenance(at)
 
     # Calls against each other.
 
@@ -373,7 +395,7 @@ class Checker:
                     continue
                 before, sent[t] = t, event["began"]
                 found.counts["imported"] += 1
-                facts = sorted((f for f in model.facts[t] if f[0] != 2**52 + t), key=repr)
+                facts = sorted(self._changes(t), key=repr)
                 by = [model.about[t][part] for part in ("author", "user", "reason")]
                 meant = sorted(Effect(model, tx["data"], t - 1).facts, key=repr)
                 if facts != meant or by != ["admin", tx["user"], tx["reason"]]:
@@ -413,6 +435,9 @@ class Checker:
         """The last t whose request, and every earlier one, had been sent by then."""
         return bisect_right(self.earliest, moment) - 1
 
+    def _effect(self, call: Call, t: int) -> Effect:
+        return Effect(self.model, call.body["data"], t)
+
     def _check_key(self, t: int | None, calls: list[Call]) -> None:
         found, body = self.found, calls[0].body
         same = [call for call in calls if call.body == body]
@@ -422,7 +447,7 @@ class Checker:
                 found.add("KEY_TWICE", "a key was accepted with another request", call)
             elif call.body != body and call.status == 409 and call.reply["error"]["actual"] != t:
                 found.add("REPLY_DIFFERS", f"the key was used at t={t}", call)
-            elif call.body == body and call.status == 409:
+            elif call.body == body and call.conflict:
                 self._check_conflict(call, t, same)
         if any(call.is_open for call in same):
             found.counts[f"in doubt, then {'saved' if t else 'not saved'}"] += 1
@@ -438,7 +463,8 @@ class Checker:
             refused_first = savers[0] is not same[0]
             kind = "REFUSED_BUT_SAVED" if refused_first else "OUT_OF_ORDER"
             found.add(kind, f"it is t={t}, but {known} was known before it was sent", savers[0])
-        effect = Effect(self.model, body["data"], t - 1)
+        saver = next((call for call in savers if call.author == self.model.about[t]["author"]), calls[0])
+        effect = self._effect(saver, t - 1)
         self._check_saved(t, effect, savers or same)
         for ack in acks:
             if ack.reply["t"] != t or ack.reply["instant"] != self.model.about[t]["instant"]:
@@ -446,9 +472,12 @@ class Checker:
             elif ack.reply != acks[0].reply or ack.reply["tempids"] != effect.tempids:
                 found.add("REPLY_DIFFERS", f"{acks[0].reply}, {effect.tempids}", ack)
 
+    def _changes(self, t: int) -> list[Fact]:
+        return [fact for fact in self.model.facts[t] if fact[0] != TX_BASE + t]
+
     def _check_saved(self, t: int, effect: Effect, calls: list[Call]) -> None:
         about, body = self.model.about[t], calls[0].body
-        facts = [fact for fact in self.model.facts[t] if fact[0] != 2**52 + t]
+        facts = self._changes(t)
         if effect.conflicts:
             self.found.add("SAVED_DESPITE_CONFLICT", f"t={t}: {effect.conflicts}", calls[0])
         elif set(facts) != effect.facts or len(facts) != len(effect.facts):
@@ -470,9 +499,13 @@ class Checker:
         first = self.known.before(judged)
         last = min(self._possible_by(call.done), (saved_t or 2**62) - 1)
         states = range(first, last + 1)
-        if not any(cause in Effect(self.model, call.body["data"], t).conflicts for t in states):
+        if not any(cause in self._effect(call, t).conflicts for t in states):
             self.found.add("FALSE_CONFLICT", f"no t in {first}..{last} gives it", call)
-        elif saved_t and saved_t <= self.known.before(call.sent):
+        else:
+            self._check_final(call, saved_t, same)
+
+    def _check_final(self, call: Call, saved_t: int | None, same: list[Call]) -> None:
+        if saved_t and saved_t <= self.known.before(call.sent):
             self.found.add("FALSE_CONFLICT", f"its key was known to be saved as t={saved_t}", call)
         elif saved_t and not any(self._may_follow(c, call, saved_t) for c in same):
             story = [(c.peer, round(c.sent, 3), round(c.done, 3), c.code, c.tags.get("late")) for c in same]
@@ -490,27 +523,20 @@ class Checker:
         possible = attempt.status == 200 or attempt.is_open
         return possible and attempt.sent >= conflict.sent and saved_t > self.known.before(attempt.sent)
 
+    def _life(self, peer: str, moment: float) -> Life:
+        return peer, bisect_left(self.starts[peer], moment)
+
+    def _known_by_life(self, answered: Iterable[Call]) -> dict[Life, Known]:
+        replies: dict[Life, list[tuple[float, int]]] = defaultdict(list)
+        for call in answered:
+            if (life := self._life(call.peer, call.sent)) == self._life(call.peer, call.done):
+                replies[life].append((call.done, call.reply["t"]))
+        return {life: Known(its) for life, its in replies.items()}
+
     def _check_freshness(self, writes: list[Call]) -> None:
-        starts: dict[str, list[float]] = defaultdict(list)
-        for event in self.events:
-            if event["event"] == "start":
-                starts[event["node"]].append(event["at"])
-
-        def life(peer: str, moment: float) -> tuple[str, int]:
-            return peer, bisect_left(starts[peer], moment)
-
-        acked: dict[tuple[str, int], list[tuple[float, int]]] = defaultdict(list)
-        for call in writes:
-            if life(call.peer, call.sent) == life(call.peer, call.done):
-                acked[life(call.peer, call.sent)].append((call.done, call.reply["t"]))
-        own = {process: Known(replies) for process, replies in acked.items()}
-        shown: dict[tuple[str, int], list[tuple[float, int]]] = defaultdict(list)
+        own, reached = self._known_by_life(writes), self._known_by_life(self.reads)
         for call in self.reads:
-            if life(call.peer, call.sent) == life(call.peer, call.done):
-                shown[life(call.peer, call.sent)].append((call.done, call.reply["t"]))
-        reached = {process: Known(replies) for process, replies in shown.items()}
-        for call in self.reads:
-            t, process = call.reply["t"], life(call.peer, call.done)
+            t, process = call.reply["t"], self._life(call.peer, call.done)
             if t > self._possible_by(call.done):
                 self.found.add("UNCOMMITTED_READ", "that transaction had not been sent", call)
             if call.body == {"sync": True} and t < self.known.before(call.sent):
@@ -522,6 +548,9 @@ class Checker:
                 why = f"this peer had answered at {reached[process].before(call.sent)}"
                 self.found.add("BASIS_WENT_BACK", why, call)
 
+    def _is_always_called(self, peer: str) -> bool:
+        return True
+
     def longest_stop(self, began: float, ended: float) -> float:
         """On any peer, the longest wait from a moment until a write sent after it is saved."""
         by_peer: dict[str, list[tuple[float, float]]] = defaultdict(list)
@@ -530,8 +559,8 @@ class Checker:
                 if call.status == 200 and "first" in call.tags and call.sent >= began:
                     by_peer[call.peer].append((call.sent, call.done))
         worst = 0.0
-        for acks in by_peer.values():
-            acks.sort()
+        for peer in filter(self._is_always_called, by_peer):
+            acks = sorted(by_peer[peer])
             soonest = list(accumulate((done for _, done in reversed(acks)), min))[::-1]
             moments = [began, *(sent for sent, _ in acks)]
             waits = (done - at for at, done in zip(moments, soonest, strict=False) if at < ended)

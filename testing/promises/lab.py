@@ -18,6 +18,7 @@ import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from itertools import cycle
 from pathlib import Path
 from typing import Any
 
@@ -29,6 +30,7 @@ NET = "10.77.0"
 APP, APP_PORT = "dev.varve.faults.app.App", 7490
 SHARED_MEMORY = "8g"
 STOP_S = 30
+ZONES = "abc"
 PROMISE_BYTES = "115-119"
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 
@@ -65,7 +67,7 @@ class Lab:
     application with a peer inside.
     """
 
-    def __init__(self, folder: Path, options: argparse.Namespace) -> None:
+    def __init__(self, folder: Path, options: argparse.Namespace, zones: bool = False) -> None:
         self.folder, self.options = folder, options
         self.dir = folder / "cluster"
         allowed = sorted(os.sched_getaffinity(0))
@@ -87,8 +89,11 @@ class Lab:
         )
         roles = {"storage": storage, "transactors": transactors, "indexers": indexers}
         roles |= {"relays": relays, "peers": [*relays, *alone]}
-        flags = [f"--{role}={','.join(hosts)}" for role, hosts in roles.items()]
-        cli("init", "--dir", self.dir, "--one-zone", *flags, *["--importing"] * options.importing)
+        self.zone_of = {host: zone for hosts in roles.values() for host, zone in zip(hosts, cycle(ZONES))}
+        placed = {host: f"{host}@{zone}" if zones else host for host, zone in self.zone_of.items()}
+        flags = [f"--{role}={','.join(placed[host] for host in hosts)}" for role, hosts in roles.items()]
+        flags += ["--one-zone"] * (not zones) + ["--importing"] * options.importing
+        cli("init", "--dir", self.dir, *flags)
         self.token = (self.dir / "token").read_text().strip()
         self.authority = self.dir / "credentials" / "authority.crt"
         self.tls = ssl.create_default_context(cafile=self.authority)

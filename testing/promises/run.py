@@ -24,6 +24,7 @@ import tempfile
 import time
 from collections import Counter, defaultdict
 from pathlib import Path
+from typing import Any
 
 import beside
 import faults
@@ -33,7 +34,7 @@ import workload
 from check import PROMISE, Checker
 from importer import Importer, OrderedImporter
 from lab import FAKETIME, Lab, Node, until
-from record import Recorder, is_embedded, read_calls
+from record import Call, Recorder, is_embedded, read_calls
 from support import Json, Stuck, cli, finish
 from watchers import Watchers
 
@@ -60,6 +61,7 @@ def arguments() -> argparse.Namespace:
     add("--alone", action="store_true", help="adds no fault of a reader beside those chosen")
     add("--clocks", action="store_true", help="gives each node a clock of its own, a little wrong")
     add("--disks", action="store_true", help="gives nodes disks of their own, which can fail")
+    add("--zones", action="store_true", help="deals the nodes of each role round three zones")
     add("--no-watchers", action="store_true", help="no backups, exports, tokens or large writes")
     add("--lulls", action="store_true", help="clients only read from before a fault to its end")
     add("--no-import", action="store_true", help="runs no import beside the load")
@@ -80,6 +82,7 @@ def arguments() -> argparse.Namespace:
         parser.error(f"no such faults: {sorted(unknown)}")
     options.clocks |= bool(chosen & {"clocks", *faults.CLOCKS})
     options.disks |= bool(chosen & {"disks", *faults.DISKS})
+    options.zones |= bool(chosen & {"zones", *faults.ZONES})
     if chosen & {"both", *faults.BOTH}:
         options.disks = options.clocks = True
     return options
@@ -88,10 +91,13 @@ def arguments() -> argparse.Namespace:
 class Trial:
     """One cluster's life: the load, the faults, and the reading of the final log."""
 
+    client_kind = workload.Client
+    checker_kind = Checker
+
     def __init__(self, options: argparse.Namespace, folder: Path) -> None:
         self.options, self.folder = options, folder
         self.rng = random.Random(options.seed)
-        self.lab = Lab(folder, options)
+        self.lab = Lab(folder, options, options.zones)
         self.access = self.lab.access()
         self.lull = multiprocessing.get_context("fork").Event()
         self.serial, self.importing = itertools.count(), options.importing
@@ -236,18 +242,27 @@ class Trial:
         with contextlib.suppress(Stuck):  # The checker reports it.
             until("", lambda: all(f"\n{last} " in path.read_text() for path in files), 60)
 
+    def found(self, first: list[list[Any]]) -> int:
+        """Saves the transactions that come before the load, and returns how many they are."""
+        bodies = [{"key": f"founding-{t}", "data": data} for t, data in enumerate(first, start=1)]
+        self.insist([("peer-1", "transact", body) for body in bodies])
+        return len(first)
+
+    @staticmethod
+    def plant(checker: Checker, log: list[Json], calm: list[Call]) -> tuple[int, list[str]]:
+        """Plants errors in a record that has been checked. Returns how many, and those that were missed."""
+        return len(plant.PLANTS), plant.missed(log, calm)
+
     def run(self) -> None:
         lab, options = self.lab, self.options
         lab.create()
-        first = workload.founding()
-        bodies = [{"key": f"founding-{t}", "data": data} for t, data in enumerate(first, start=1)]
-        self.insist([("peer-1", "transact", body) for body in bodies])
+        founded = self.found(workload.founding())
         self.recover()
         self.until_peers_are_home()
         spawn = multiprocessing.get_context("fork")
         shared = workload.Shared(
             spawn.RawArray("q", workload.CLIENTS),
-            spawn.RawArray("q", [len(first)] * workload.CLIENTS),
+            spawn.RawArray("q", [founded] * workload.CLIENTS),
             spawn.RawValue("q"),
             spawn.Event(),
             spawn.Event(),
@@ -258,7 +273,7 @@ class Trial:
             spawn.Process(
                 target=workload.client,
                 daemon=True,
-                args=(i, options.seed, rate, shared, self.access, self.folder / f"calls-{i}.gz"),
+                args=(self.client_kind, i, options.seed, rate, shared, self.access, self.folder / f"calls-{i}.gz"),
             )
             for i in range(workload.CLIENTS)
         ]
@@ -321,7 +336,7 @@ class Trial:
             finish(False, "a client failed, so the record is not whole")
 
 
-def judge(folder: Path) -> None:
+def judge(folder: Path, trial: type[Trial]) -> None:
     gc.disable()
     events = json.loads((folder / "events.json").read_text())
     if not (folder / "log.gz").exists():
@@ -335,7 +350,7 @@ def judge(folder: Path) -> None:
     calm_end = next(e["at"] for e in events if e["event"] == "load") + CALM_S - 1
     calm = [call for path in records for call in itertools.takewhile(lambda c: c.done < calm_end, read_calls(path))]
     given = {path.stem: path.read_text().splitlines() for path in folder.glob("given-*.txt")}
-    checker = Checker(log, events, given)
+    checker = trial.checker_kind(log, events, given)
     found = checker.run(call for path in records for call in read_calls(path))
     logs = (path.read_text(errors="replace") for path in folder.glob("reads/*/*.jsonl"))
     logged = (line for text in logs for line in text.split("\n")[:-1])
@@ -365,8 +380,9 @@ def judge(folder: Path) -> None:
         stops = f"; writes stopped for {max(waits)} s at most"
     kinds = f" ({', '.join(found.violations)})" if found.violations else ""
     in_restores = [event for event in events if event["event"] == "planted"]
-    missed = plant.missed(log, calm) + ["RESTORE_WRONG" for event in in_restores if not event["caught"]]
-    planted = len(plant.PLANTS) + len(in_restores)
+    planted, missed = trial.plant(checker, log, calm)
+    planted += len(in_restores)
+    missed += ["RESTORE_WRONG" for event in in_restores if not event["caught"]]
     caught = f"{planted - len(missed)} of {planted} planted errors caught"
     finish(
         not found.total and not missed,
@@ -389,7 +405,7 @@ def in_private_namespaces(options: argparse.Namespace) -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
     java = f"{SMALL_HOST} {os.environ.get('VARVE_JAVA_OPTS', '')}"
     command = "setpriv --pdeathsig KILL unshare --net --pid --mount-proc --fork --kill-child".split()
-    command += [sys.executable, __file__, *sys.argv[1:], "--inside", str(folder.resolve())]
+    command += [sys.executable, *sys.argv, "--inside", str(folder.resolve())]
     inner = subprocess.Popen(command, env=os.environ | {"VARVE_JAVA_OPTS": java})
     try:
         sys.exit(inner.wait())
@@ -401,19 +417,19 @@ def in_private_namespaces(options: argparse.Namespace) -> None:
         shutil.rmtree(folder / "cluster" if options.keep else folder, ignore_errors=True)
 
 
-def main() -> None:
+def main(trial: type[Trial]) -> None:
     options = arguments()
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
     if options.recheck:
-        judge(options.recheck)
+        judge(options.recheck, trial)
     elif not options.inside:
         in_private_namespaces(options)
     elif os.getpid() != 1:
         finish(False, "--inside is only for the namespaces that this program makes")
     else:
-        Trial(options, options.inside).run()
-        judge(options.inside)
+        trial(options, options.inside).run()
+        judge(options.inside, trial)
 
 
 if __name__ == "__main__":
-    main()
+    main(Trial)

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from lab import Lab
 
 from faults.clocks import Clocks
+from faults.files import Files
 from faults.members import Members
 from faults.network import Network
 from faults.power import Power
@@ -14,9 +15,10 @@ from faults.readers import Readers
 from faults.retries import Retries
 from faults.storage import Storage
 from faults.writers import Writers
+from faults.zones import Zones
 
 
-class Faults(Writers, Storage, Readers, Clocks, Retries, Network, Power, Members):
+class Faults(Writers, Storage, Readers, Clocks, Retries, Network, Power, Members, Zones, Files):
     """Every fault, by its name."""
 
 
@@ -118,6 +120,8 @@ NETWORK = [
     "reset_connections", "reset_writers_connections", "lose_packets", "writer_loses_large_packets",
     "one_storage_node_loses_large_packets", "one_storage_node_loses_packets",
 ]  # fmt: skip
+ZONES = ["kill_zone", "pause_zone", "cut_zone", "cut_zone_one_way", "wipe_zone"]
+SPOIL = ["spoil_relay_files", "spoil_shared_file", "spoil_running_writer_files"]
 BOTH = ["power_sets_clocks_back", "old_disk_and_clocks_back"]
 """These need disks and clocks."""
 GROUPS = {
@@ -125,6 +129,8 @@ GROUPS = {
     "network": NETWORK,
     "backlog": ["lose_indexers_for_long"],
     "disks": DISKS,
+    "zones": ZONES,
+    "spoil": SPOIL,
     "sizes": ["resize_log_group"],
 }
 GROUPS |= {"writers": WRITERS_ONLY, "storage": STORAGE, "readers": READERS, "members": MEMBERS}
@@ -145,7 +151,8 @@ HARMLESS = {
     "fill_one_disk", "fill_transactor_disks", "fill_read_log", "hang_one_disk", "hang_writers_disk",
     "hang_standbys_disk_and_lose_writer", "hang_read_log", "kill_one_disk", "kill_writers_disk",
     "writer_loses_large_packets", "one_storage_node_loses_large_packets",
-    "one_storage_node_loses_packets", "lose_indexers_for_long",
+    "one_storage_node_loses_packets", "lose_indexers_for_long", "kill_zone", "pause_zone", "wipe_zone",
+    *SPOIL,
 }  # fmt: skip
 """By docs/operations.md, reads go on through these, on every peer that is itself running."""
 
@@ -156,7 +163,7 @@ ALONE = {
     "fill_one_disk", "fill_one_disk_and_lose_writer", "fill_transactor_disks", "hang_one_disk",
     "hang_writers_disk", "hang_standbys_disk_and_lose_writer", "kill_one_disk", "kill_writers_disk",
     "resize_log_group", "writer_loses_large_packets", "one_storage_node_loses_large_packets",
-    "one_storage_node_loses_packets", *BOTH,
+    "one_storage_node_loses_packets", *BOTH, *ZONES,
 }  # fmt: skip
 
 
