@@ -37,3 +37,24 @@ and gave the embedded build's outcomes, messages included. Those queries have in
 They also ran case and seven regular expressions over every code point from U+0020 to U+1FFFF, and agreed. Two patterns with names from Unicode 16 were answered only on Java 25 ([W246](bugs/W246-names-by-java-version.md)).
 
 A relay still declines such queries from a peer on another Java. A peer may run on any later JDK, and only these two have been compared.
+
+## After the second fix of W239
+
+The model that made it recorded the generators again, and replayed them through the query module of each build.
+
+| Queries | Beside 0.5.0 | Beside 6ee13088 |
+| --- | --- | --- |
+| Same answer | 6,088 | 6,337 |
+| Refused by both | 886 | 1,032 |
+| Newly answered | 345 | 96 |
+| Another answer | 0 | 0 |
+| Newly refused | 146 | 0 |
+
+These are of `AnySpellingTest`, `AnyOrderTest`, `AnyPlanTest` and `AnyRouteTest`, with 500 rounds a seed and seed 1 twice. `EveryRouteTest` has the checksum that it had at 6ee13088.
+
+The model read all 101 different new refusals. In each, some value meets a type that it can never have. In about a tenth that concerns only one branch, and 0.5.0 gave the rows of the others.
+
+Another 2,500 queries joined variable attributes, rules and two sources, with aggregates and pages, each by four plans. At first 22 had another answer than at 6ee13088, which was a fault of the fix.
+With that mended, they have the same. One is newly refused, for a long that meets a decimal, and 69 are newly answered.
+
+`bin/compare-datomic 8000 1 3` found no mismatch. Java 21 was not tried again.
