@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A fetch brings a whole transaction, and nothing says beforehand how large that is. So there
  * are only as many places as a quarter of the heap has room for at the largest size.
+ *
+ * <p>Readers of a part of the log that nobody serves must not fill those places. So once a fetch
+ * has been slow, each reader first waits, without a place, for its source to answer a probe.
  */
 final class LogFetcher {
   /** A transaction is held as it came, decompressed, and as a frame. */
@@ -30,6 +33,7 @@ final class LogFetcher {
   private static final int MOST_PLACES = 8;
   private static final int SHARED_BYTES = 1 << 20;
   private static final Duration SLOW = Duration.ofSeconds(1);
+  private static final long DOUBT_NS = Duration.ofMinutes(1).toNanos();
   private static final String HELD = "a slow fetch of the log";
 
   private final Host host;
@@ -40,9 +44,12 @@ final class LogFetcher {
   /** The large frames that some reader may still hold, by t. A crowd holds one copy of each. */
   private final Map<Long, WeakReference<Frame>> shared = new ConcurrentHashMap<>();
 
+  private volatile long troubleNs;
+
   LogFetcher(Host host, StoredDatabase stored) {
     this.host = host;
     this.stored = stored;
+    troubleNs = host.nowNs() - DOUBT_NS;
     places = new WeightedSemaphore(Math.clamp(host.heapBytes() / 4 / FETCH_BYTES, 1, MOST_PLACES));
   }
 
@@ -52,14 +59,35 @@ final class LogFetcher {
    * @param ahead whether the caller holds memory while it waits, and so goes first
    */
   CompletableFuture<List<Frame>> start(long afterT, int maxBytes, boolean ahead) {
-    CompletableFuture<Unit> turn = places.enter(1, ahead);
+    enter(ahead);
+    Frame held = held(afterT + 1);
+    if (held == null && host.nowNs() - troubleNs < DOUBT_NS) {
+      places.leave(1);
+      CompletableFuture<Unit> probe = stored.probeLog(afterT);
+      CompletableFuture<Unit> over = probe.handle((unused, unused2) -> Unit.UNIT);
+      over.thenRun(host.schedule(SLOW, () -> troubleNs = host.nowNs())::cancel);
+      host.await(over);
+      if (probe.isCompletedExceptionally()) {
+        return CompletableFuture.failedFuture(probe.exceptionNow());
+      }
+      enter(ahead);
+      held = held(afterT + 1);
+    }
     try {
-      host.await(turn);
-      Frame held = held(afterT + 1);
       return inPlace(
           held != null
               ? CompletableFuture.completedFuture(List.of(held))
               : stored.log(afterT, maxBytes).thenApply(batch -> share(batch.frames())));
+    } catch (RuntimeException | Error e) {
+      places.leave(1);
+      throw e;
+    }
+  }
+
+  private void enter(boolean ahead) {
+    CompletableFuture<Unit> turn = places.enter(1, ahead);
+    try {
+      host.await(turn);
     } catch (RuntimeException | Error e) {
       if (!turn.cancel(false)) {
         places.leave(1);
@@ -70,7 +98,7 @@ final class LogFetcher {
 
   /**
    * Keeps a place until a fetch ends. One slow fetch is counted in the heap's budget instead, so
-   * that a stretch of the log which cannot be reached does not stop the readers of the rest.
+   * that the one which meets a fault does not stop the other readers.
    */
   private CompletableFuture<List<Frame>> inPlace(CompletableFuture<List<Frame>> fetch) {
     AtomicBoolean hasPlace = new AtomicBoolean(true);
@@ -84,6 +112,7 @@ final class LogFetcher {
   }
 
   private void stepAside(CompletableFuture<Unit> over, Runnable leave) {
+    troubleNs = host.nowNs();
     if (!aside.tryAcquire()) {
       return;
     }

@@ -6,6 +6,7 @@ import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.Batch;
 import dev.varve.model.Position;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
 import java.lang.reflect.Proxy;
@@ -27,7 +28,10 @@ class LogFetcherTest {
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {StoredDatabase.class},
-            (_, _, _) -> {
+            (_, method, _) -> {
+              if (method.getName().equals("probeLog")) {
+                return Unit.done();
+              }
               begun.add(new CompletableFuture<>());
               return begun.getLast();
             });

@@ -52,6 +52,12 @@ public final class SealedReader {
     return frames;
   }
 
+  /** Returns once a keeper of the segment that holds t has answered a read of no block. */
+  public void probe(SealedLog log, long t) {
+    byte[] beyond = LogBlock.key(Long.MAX_VALUE);
+    var unused = read(new BlockRequest(partHolding(log.holding(t), t), beyond, beyond, 0, 1));
+  }
+
   /** Returns the tree of every transaction before a stretch, as the stretch records it. */
   public Frontier treeBefore(Stretch stretch) {
     long t = stretch.afterT() + 1;
@@ -151,8 +157,12 @@ public final class SealedReader {
 
   /** Returns the block that holds t, and perhaps some that follow it. */
   private List<Block> fetch(Stretch stretch, long t, int maxBytes) {
+    return fetch(partHolding(stretch, t), t, maxBytes);
+  }
+
+  private SegmentId partHolding(Stretch stretch, long t) {
     int part = stretch.parts() == 1 ? 0 : fetch(stretch.directory(), t, 1).getFirst().number();
-    return fetch(Stretch.part(stretch.job(), part), t, maxBytes);
+    return Stretch.part(stretch.job(), part);
   }
 
   private List<Block> fetch(SegmentId segment, long t, int maxBytes) {

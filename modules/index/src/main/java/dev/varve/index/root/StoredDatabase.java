@@ -3,6 +3,7 @@ package dev.varve.index.root;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Batch;
 import dev.varve.model.Position;
+import dev.varve.runtime.Unit;
 import java.util.concurrent.CompletableFuture;
 
 /** What storage holds of a database, for a reader. Needs no writer and no quorum. Thread-safe. */
@@ -23,6 +24,11 @@ public interface StoredDatabase {
 
   /** Reads committed transactions as {@link dev.varve.storage.LogTail#read} does, sealed or not. */
   CompletableFuture<Batch> log(long afterT, int maxBytes);
+
+  /** Completes once a node that {@link #log} would ask has answered, and fetches no transaction. */
+  default CompletableFuture<Unit> probeLog(long afterT) {
+    return logEnd().thenApply(unused -> Unit.UNIT);
+  }
 
   /** Finds the furthest committed position that a copy knows of, and fetches no transaction. */
   default CompletableFuture<Position> logEnd() {

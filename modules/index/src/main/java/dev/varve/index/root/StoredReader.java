@@ -9,6 +9,7 @@ import dev.varve.model.Frame;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.LogTail;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentReader;
@@ -75,6 +76,11 @@ public final class StoredReader implements StoredDatabase {
     return host.spawn(() -> outlastCollection(known(), catalog -> log(catalog, afterT, maxBytes)));
   }
 
+  @Override
+  public CompletableFuture<Unit> probeLog(long afterT) {
+    return host.spawn(() -> outlastCollection(known(), catalog -> probeLog(catalog, afterT)));
+  }
+
   /**
    * Hands over the transactions in ({@code afterT}, {@code lastT}], sealed or not. Blocks. Storage
    * may learn of a commit a moment after a peer does, so it waits a while for one that is missing.
@@ -126,6 +132,17 @@ public final class StoredReader implements StoredDatabase {
     // The root ends at or before afterT, so it can add to the position but cannot skip a frame.
     Batch batch = host.await(tail.read(afterT, maxBytes));
     return new Batch(batch.frames(), catalog.root().indexed().max(batch.end()));
+  }
+
+  /** What an old catalog leaves to the tail may since have been sealed. */
+  private Unit probeLog(Catalog known, long afterT) {
+    Catalog catalog = afterT < known.log().lastT() ? known : host.await(catalog());
+    if (afterT < catalog.log().lastT()) {
+      sealed.probe(catalog.log(), afterT + 1);
+    } else {
+      host.await(tail.read(Long.MAX_VALUE, 0));
+    }
+    return Unit.UNIT;
   }
 
   <T> T outlastCollection(Catalog first, Function<Catalog, T> read) {
