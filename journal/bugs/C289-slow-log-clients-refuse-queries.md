@@ -1,6 +1,6 @@
 # C289: slow clients of the log make a peer refuse queries over large values
 
-This bug is open. The fix of [C194](C194-crowd-on-a-large-transaction.md) caused it.
+The fix of [C194](C194-crowd-on-a-large-transaction.md) caused it.
 
 ## Found by
 
@@ -14,15 +14,16 @@ On 4aad3429 and on 0.5.0, all 40 passed.
 
 ## Cause
 
-This rests on reading. `Api.logPage` counts a long page until it is sent, in the 80 MiB that all fetches share, and unsent pages have no smaller bound.
-It also counts the frame once for each client, although they share one copy. So 72 MB are counted for 12 MB.
+`Api.logPage` counted a long page until it was sent, in the 80 MiB that all fetches share.
 
 ## Fix
 
-None was tried, for lack of time. A lead is a bound of their own for unsent pages, as `ExportReplies` has. Two of the largest transactions,
-which the manual says a peer sends at once, would still take most of the 80 MiB. Counting a shared frame once would not help where clients read different transactions.
-The fix of C194 stays, since that bug ended the peer.
+Once a page is made, it moves to a bound of its own, also of 80 MiB, within the heap's budget. A frame that clients share still counts once for each, since each also decodes and encodes its values.
 
-## Test
+## Cost
 
-`slow_log_clients_refuse_queries.py` is expected to fail.
+Reads and unsent pages together may take 80 MiB more from the caches.
+
+## Tests
+
+`LogMemoryTest` fills the bound with six slow clients, and then takes room for a large read. It failed before the fix. Its first version made a query instead, and passed without the fix. `slow_log_clients_refuse_queries.py` passes.

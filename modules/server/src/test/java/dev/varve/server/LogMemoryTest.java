@@ -1,12 +1,15 @@
 package dev.varve.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.varve.api.Connection;
 import dev.varve.api.Fact;
+import dev.varve.db.memory.Allowance;
 import dev.varve.model.TxRequest;
 import dev.varve.model.Viewer;
 import dev.varve.node.Embedded;
+import dev.varve.peer.FilteredConnection;
 import dev.varve.server.http.ServerConfig;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,26 +34,44 @@ class LogMemoryTest {
 
   @Test
   @Timeout(120)
-  void aLongPageCountsAsAReadUntilItsClientHasGone() throws IOException, InterruptedException {
+  void longPagesHaveARoomOfTheirOwnUntilTheirClientsHaveGone()
+      throws IOException, InterruptedException {
     try (Connection connection = Embedded.open(dir.resolve("db"));
         TestServer http = new TestServer(dir, connection, ServerConfig.defaults())) {
       // Each character takes six bytes of the reply, so no socket's buffers hold it all.
       List<?> docs =
           IntStream.range(0, 4).mapToObj(_ -> Map.of("db/doc", "\1".repeat(3 << 20))).toList();
       connection.transactAsync(TxRequest.of(docs), null, MINUTE).join();
-      try (Socket slow = new Socket()) {
-        slow.setReceiveBufferSize(4096);
-        slow.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), http.server.port()));
-        String call = "GET /v1/log?timeoutMs=60000 HTTP/1.1\r\nAuthorization: Bearer ";
-        slow.getOutputStream()
-            .write((call + http.token + "\r\n\r\n").getBytes(StandardCharsets.US_ASCII));
-        assertThat(slow.getInputStream().readNBytes(12)).asString().endsWith("200");
-        assertThat(readBytes(connection)).isGreaterThan(12 << 20);
+      List<Socket> slow = Stream.generate(Socket::new).limit(7).toList();
+      try {
+        for (int i = 0; i < 6; i++) {
+          assertThat(askForTheLog(http, slow.get(i))).endsWith("200");
+          assertThat(readBytes(connection)).isGreaterThan((i + 1) * (12 << 20));
+        }
+        assertThat(askForTheLog(http, slow.getLast())).endsWith("503");
+        try (Allowance read = new FilteredConnection(connection, null).allowance()) {
+          assertThatNoException().isThrownBy(() -> read.hold().need(40 << 20));
+        }
+      } finally {
+        for (Socket socket : slow) {
+          socket.close();
+        }
       }
       while (readBytes(connection) > 0) {
         Thread.sleep(10);
       }
     }
+  }
+
+  /** Reads the reply only as far as its status. */
+  private static String askForTheLog(TestServer http, Socket socket) throws IOException {
+    socket.setReceiveBufferSize(4096);
+    socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), http.server.port()));
+    String call = "GET /v1/log?timeoutMs=60000 HTTP/1.1\r\nAuthorization: Bearer ";
+    socket
+        .getOutputStream()
+        .write((call + http.token + "\r\n\r\n").getBytes(StandardCharsets.US_ASCII));
+    return new String(socket.getInputStream().readNBytes(12), StandardCharsets.US_ASCII);
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.varve.runtime.NonBlockingAttempt;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -132,6 +133,19 @@ public final class Allowance implements AutoCloseable {
   /** Counts a datom, with its value and its place in a list. */
   public void take(Datom datom) {
     take(HeapSize.ofDatom(datom));
+  }
+
+  /**
+   * Counts a reply in place of what the read has fetched. It takes no room from other reads, since
+   * its client decides how long it lasts. It outlasts this, until the result is run.
+   *
+   * @throws dev.varve.model.VarveException overloaded, if other replies hold the room
+   */
+  public Runnable keepUntilSent(long bytes) {
+    keepHolds(0);
+    memory.addUnsent(bytes);
+    AtomicLong kept = new AtomicLong(bytes);
+    return () -> memory.removeUnsent(kept.getAndSet(0));
   }
 
   @Override

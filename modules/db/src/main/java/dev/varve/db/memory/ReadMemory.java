@@ -19,6 +19,7 @@ public final class ReadMemory {
   static final long SMALL_READ_BYTES = 1 << 20;
 
   private static final String HELD = "reads";
+  private static final String UNSENT = "unsent replies";
 
   final LongAdder shortReads = new LongAdder();
 
@@ -35,6 +36,7 @@ public final class ReadMemory {
   private final LongAdder refusals;
   private final HeapBudget.Account heap;
   private long takenBytes;
+  private long unsentBytes;
 
   public ReadMemory(long readBytes, Host host) {
     Metrics metrics = host.metrics();
@@ -46,7 +48,7 @@ public final class ReadMemory {
     metrics.gauge(
         "db_read_bytes",
         "Heap held by reads in progress",
-        () -> (double) (takenBytes() + histories.bytes()));
+        () -> (double) (ownBytes() + histories.bytes()));
   }
 
   /** Opens a hold for a backend's own use, which must close it. */
@@ -97,6 +99,20 @@ public final class ReadMemory {
     heap.hold(HELD, takenBytes);
   }
 
+  /** Unsent replies have a limit of their own, as large as one read's. One alone always fits it. */
+  synchronized void addUnsent(long bytes) {
+    if ((unsentBytes > 0 && unsentBytes + bytes > readBytes)
+        || !heap.tryHold(UNSENT, unsentBytes + bytes)) {
+      throw refusal("this peer has no room for another large reply");
+    }
+    unsentBytes += bytes;
+  }
+
+  synchronized void removeUnsent(long bytes) {
+    unsentBytes -= bytes;
+    heap.hold(UNSENT, unsentBytes);
+  }
+
   private VarveException refuse(long heldBytes, String cause) {
     release(heldBytes);
     return refusal(cause);
@@ -107,7 +123,7 @@ public final class ReadMemory {
     return new VarveException(ErrorCode.OVERLOADED, cause + ": try again");
   }
 
-  private synchronized long takenBytes() {
-    return takenBytes;
+  private synchronized long ownBytes() {
+    return takenBytes + unsentBytes;
   }
 }

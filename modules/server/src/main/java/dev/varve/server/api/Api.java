@@ -280,17 +280,9 @@ final class Api {
         .build();
   }
 
-  /** A page counts as a read until it is encoded, and a long one until it has been sent. */
   Object log(Request request) {
-    Allowance memory = peer.allowance();
-    Object reply = null;
-    try {
-      reply = logPage(request, memory);
-      return reply;
-    } finally {
-      if (!(reply instanceof LongReply)) {
-        memory.close();
-      }
+    try (Allowance memory = peer.allowance()) {
+      return logPage(request, memory);
     }
   }
 
@@ -335,7 +327,9 @@ final class Api {
             .withOptional("next", next <= db.t() ? next : null)
             .build();
     // A page ends with a whole transaction, which may have a million facts.
-    return bytes > 2 * LOG_PAGE_BYTES ? new LongReply(reply, memory::close) : reply;
+    return bytes > 2 * LOG_PAGE_BYTES
+        ? new LongReply(reply, memory.keepUntilSent(heapBytes))
+        : reply;
   }
 
   /** A step of the log has the usual limit, and the request may have more. */
