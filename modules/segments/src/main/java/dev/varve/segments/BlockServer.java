@@ -95,7 +95,13 @@ final class BlockServer implements AutoCloseable {
     workers.close();
   }
 
-  /** Belongs to the thread that received it, and then to at most one worker. */
+  private enum Room {
+    NOT_ASKED,
+    GIVEN,
+    REFUSED
+  }
+
+  /** Belongs to the thread that received it, and then to one worker at a time. */
   private final class Message {
     private final CompletableFuture<List<Answer>> done = new CompletableFuture<>();
     private final List<Range> ranges;
@@ -106,8 +112,8 @@ final class BlockServer implements AutoCloseable {
     private int finished;
     private int budgetBytes;
 
-    /** Gives back the room of a large reply. */
-    private @Nullable CompletableFuture<Unit> served;
+    /** The budget lets a message have only one large block. */
+    private volatile Room room = Room.NOT_ASKED;
 
     Message(List<Range> ranges, boolean urgent) {
       this.ranges = ranges;
@@ -130,41 +136,47 @@ final class BlockServer implements AutoCloseable {
       }
       if (!waiting.isEmpty()) {
         waitCount.add(urgent ? waiting.size() : 0);
-        workers.submit(urgent, () -> serveFromDisk(waiting));
+        workers.submit(
+            urgent,
+            () -> {
+              waiting.subList(1, waiting.size()).forEach(Lookup::prefetch);
+              serveFromDisk(waiting);
+            });
       }
       return done;
     }
 
     private void serveFromDisk(List<Lookup> waiting) {
-      try {
-        waiting.subList(1, waiting.size()).forEach(Lookup::prefetch);
-        waiting.forEach(Lookup::serveFromDisk);
-      } finally {
-        if (served != null) {
-          served.complete(Unit.UNIT);
+      for (int i = 0; i < waiting.size(); i++) {
+        int largeBytes = waiting.get(i).serveFromDisk();
+        if (largeBytes > 0) {
+          resumeWithRoom(largeBytes, waiting.subList(i, waiting.size()));
+          return;
         }
       }
     }
 
-    /** Blocks until there is room for a large block. The budget lets a message have only one. */
-    private boolean awaitRoom(int bytes) {
-      if (served != null || !ReplyRoom.isNeededFor(bytes)) {
-        return true;
-      }
-      CompletableFuture<Unit> entered = new CompletableFuture<>();
-      CompletableFuture<Unit> end = new CompletableFuture<>();
-      served = end;
-      CompletableFuture<Unit> made =
-          ReplyRoom.of(host)
-              .make(
-                  bytes,
-                  false,
-                  () -> {
-                    entered.complete(Unit.UNIT);
-                    return end;
-                  });
-      host.await(CompletableFuture.anyOf(entered, made.exceptionally(_ -> Unit.UNIT)));
-      return entered.isDone();
+    /** Waits without a worker, and keeps the room until the reply has been encoded. */
+    private void resumeWithRoom(int bytes, List<Lookup> rest) {
+      ReplyRoom.of(host)
+          .make(bytes, false, () -> resume(Room.GIVEN, rest))
+          .exceptionallyCompose(
+              _ -> room == Room.NOT_ASKED ? resume(Room.REFUSED, rest) : Unit.done());
+    }
+
+    private CompletableFuture<Unit> resume(Room verdict, List<Lookup> rest) {
+      room = verdict;
+      CompletableFuture<Unit> served = new CompletableFuture<>();
+      workers.submit(
+          urgent,
+          () -> {
+            try {
+              serveFromDisk(rest);
+            } finally {
+              served.complete(Unit.UNIT);
+            }
+          });
+      return served;
     }
 
     /** One range, which holds its segment from when it is located until it is answered. */
@@ -208,30 +220,27 @@ final class BlockServer implements AutoCloseable {
         }
       }
 
-      void serveFromDisk() {
+      /** Returns 0 once it has answered, or else the bytes for which it first needs room. */
+      int serveFromDisk() {
         if (!localStore.has(id)) {
           finish(absent());
-          return;
-        }
-        Located at;
-        try {
-          at = located != null ? located : locate(localStore.open.open(id));
-        } catch (IOException | VarveException e) {
-          finish(failed(e));
-          return;
-        }
-        if (!awaitRoom(at.bytes())) {
-          // Its caller asks again.
-          finish(checked(new Located(at.segment(), NO_BLOCKS, Outcome.CUT), NONE));
-          return;
+          return 0;
         }
         try {
+          Located at = located != null ? located : locate(localStore.open.open(id));
+          if (room != Room.GIVEN && ReplyRoom.isNeededFor(at.bytes())) {
+            if (room == Room.NOT_ASKED) {
+              return at.bytes();
+            }
+            at = new Located(at.segment(), NO_BLOCKS, Outcome.CUT); // Its caller asks again.
+          }
           finish(
               checked(
                   at, at.bytes() == 0 ? NONE : at.segment().file.read(at.position(), at.bytes())));
         } catch (IOException | VarveException e) {
           finish(failed(e));
         }
+        return 0;
       }
 
       private Located locate(Segment segment) {

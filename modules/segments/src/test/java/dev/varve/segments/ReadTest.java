@@ -11,7 +11,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Network;
 import dev.varve.runtime.Unit;
+import dev.varve.runtime.flow.ReplyRoom;
 import dev.varve.simhost.SimHost;
 import dev.varve.storage.Backoff;
 import dev.varve.storage.Block;
@@ -63,6 +65,35 @@ class ReadTest {
     w.check(w.client, requests, SHORT);
     assertThat(w.total("segment_read_requests")).isEqualTo(1);
     assertThat(metric(w.indexer, "segment_client_joined")).isEqualTo(9);
+  }
+
+  @Test
+  void readsThatWaitForRoomHoldNoDiskThread() {
+    SegmentWorld w = new SegmentWorld(1, 1);
+    SegmentId small = w.put(1, 0);
+    SegmentId large = id(2, 0);
+    w.world.await(w.client.put(large, blocks(w.world.random(), 1, Network.LARGE_MESSAGE)));
+    SimHost keeper = w.hosts.values().iterator().next();
+    CompletableFuture<Unit> inTheRoom = new CompletableFuture<>();
+    ReplyRoom.of(keeper).make(keeper.heapBytes(), false, () -> inTheRoom);
+    List<CompletableFuture<List<BlockRequest.Reply>>> waiting =
+        IntStream.range(0, SegmentConfig.defaults().readThreads() / 2)
+            .mapToObj(i ->
+                w.staleReader("p" + i)
+                    .read(List.of(whole(small), whole(large), range(small, 0, 9)), SCAN))
+            .toList();
+    w.world.runFor(Duration.ofMillis(100));
+
+    CompletableFuture<?> scan = w.client.read(List.of(whole(small)), SCAN);
+    w.world.runFor(Duration.ofMillis(100));
+    assertThat(scan).isCompleted();
+
+    w.world.runFor(Duration.ofSeconds(3));
+    assertThat(waiting).noneMatch(CompletableFuture::isDone);
+    inTheRoom.complete(Unit.UNIT);
+    for (var read : waiting) {
+      assertThat(w.world.await(read)).map(reply -> reply.blocks().size()).containsExactly(20, 1, 1);
+    }
   }
 
   /** It outlasts the call timeout. Only small reads are refused, after six seconds. */
