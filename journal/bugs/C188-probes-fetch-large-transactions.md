@@ -47,4 +47,4 @@ A member of under 1.5 GB thus makes one of the largest replies at a time. The sc
 The second kept its logs: no node had exited, peers had left their lagging relay, and the indexers' reads of the log timed out.
 Peers' reads of the tail now go last, and the wait is 2 s, so that a reply which is made is still awaited. With both changes one run passed. Its slowest write took 43 s.
 
-Left: idle peers that leave a relay still fetch every transaction, from every member. Reads of segments do not put peers last.
+Idle peers that had left a relay still fetched every transaction, which is [C304](C304-idle-peers-fetch-every-transaction.md). Reads of segments do not put peers last.

@@ -11,9 +11,11 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.AccessVersion;
+import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * and let go once nothing has used them for a while. Thread-safe.
  */
 final class Direct implements AutoCloseable {
-  private static final Duration IDLE = Duration.ofSeconds(30);
+  static final Duration IDLE = Duration.ofSeconds(30);
   private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(30);
 
   record Opened(DatabaseInfo database, TieredDb db, Follower follower) {}
@@ -35,7 +37,7 @@ final class Direct implements AutoCloseable {
   private final FeedConfig feedConfig;
   private final ReadMemory readMemory;
   private @Nullable CompletableFuture<Opened> opening;
-  private long usedNs;
+  private volatile long usedNs;
   private boolean closed;
 
   Direct(
@@ -51,15 +53,34 @@ final class Direct implements AutoCloseable {
     this.dbConfig = dbConfig;
     this.feedConfig = feedConfig;
     this.readMemory = readMemory;
+    usedNs = host.nowNs() - IDLE.toNanos();
   }
 
-  /** Blocks until the runs are open. */
+  /** Counts as a use at some moment. */
+  synchronized void use(long atNs) {
+    usedNs = atNs - usedNs > 0 ? atNs : usedNs;
+  }
+
+  /** Tells whether its follower takes only roots, and what somebody waits for. */
+  boolean isIdle() {
+    return host.nowNs() - usedNs >= IDLE.toNanos();
+  }
+
+  /** Blocks until the runs are open. This does not count as a use. */
   Opened open() {
     return host.await(start());
   }
 
+  /** As {@link #open}, or null if they are still being opened. */
+  @Nullable Opened openWithin(Duration limit) {
+    CompletableFuture<Opened> started = start();
+    host.awaitAtMost(limit, started);
+    return started.isDone() ? host.await(started) : null;
+  }
+
   /** Blocks until the runs and novelty reach a transaction that is known to be committed. */
   TieredDb reaching(long t) {
+    use(host.nowNs());
     Opened opened = open();
     if (opened.follower.position().t() < t) {
       CompletableFuture<Position> reached = opened.follower.reach(t);
@@ -91,7 +112,7 @@ final class Direct implements AutoCloseable {
   }
 
   synchronized void closeIfIdle() {
-    if (host.nowNs() - usedNs > IDLE.toNanos()) {
+    if (isIdle()) {
       letGo();
     }
   }
@@ -118,7 +139,6 @@ final class Direct implements AutoCloseable {
       throw new VarveException(
           ErrorCode.UNAVAILABLE, host.network().era().closed("the connection"));
     }
-    usedNs = host.nowNs();
     if (opening == null || opening.isCompletedExceptionally()) {
       opening =
           host.within(
@@ -132,7 +152,20 @@ final class Direct implements AutoCloseable {
 
   private Opened follow(StoredDatabase.Opened root) {
     TieredDb db = new TieredDb(host, root.runs(), stored::newestRuns, dbConfig, readMemory);
+    List<Address> servers = Follower.usualServers(host, cluster);
+    Follower.Route route =
+        new Follower.Route() {
+          @Override
+          public List<Address> servers() {
+            return servers;
+          }
+
+          @Override
+          public boolean isIdle() {
+            return Direct.this.isIdle();
+          }
+        };
     return new Opened(
-        root.root().database(), db, Follower.start(host, cluster, stored, root, db, feedConfig));
+        root.root().database(), db, Follower.start(host, stored, root, db, feedConfig, route));
   }
 }
