@@ -38,9 +38,9 @@ The wary mode is deleted. It did three jobs:
 
 ## Left
 
-A read that has turned to storage because no relay was left stays there, even if a relay then returns.
+A read that had turned to storage because no relay was left stayed there, even if a relay then returned. That is [C305](C305-a-read-stayed-with-silent-storage.md).
 
 ## Tests
 
 `SoundSourceTest` and `ReadLimiterTest`. `PeerOverloadTest.refusalsBringFewRetriesAndMoveNoPeerToStorage` required reads to fail while storage was sound, so two tests replace it.
-With sound storage no read may fail. With silent storage the bound on calls is the same, and refusals must be as prompt, but from the eighth second in place of the sixth.
+With sound storage no read may fail. With silent storage the bound on calls is the same, and refusals must be as prompt, but from the eighth second in place of the sixth. That hid [C307](C307-refusing-relays-got-twice-the-calls.md).

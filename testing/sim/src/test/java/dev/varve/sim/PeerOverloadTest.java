@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 class PeerOverloadTest {
   private static final long BYTES_A_SECOND = 30_000;
   private static final int USUAL = 200;
+  private static final int STORAGE_TURNS = 32;
   private static final Duration PROMPT = Duration.ofMillis(50);
 
   @Test
@@ -246,26 +247,29 @@ class PeerOverloadTest {
   @Test
   void refusalsBringFewRetriesAndMoveNoPeerWhileStorageAnswers() {
     whileRelaysRefuse(load -> {
-      List<CompletableFuture<Result>> reads = load.offer(USUAL, 6);
+      List<CompletableFuture<Result>> reads = load.offer(USUAL, 5);
+      assertThat(load.figure("peer_relay_calls")).isLessThan(1.3 * reads.size());
+      assertThat(load.results(load.offer(USUAL, 1)))
+          .as("once retries have long been in vain")
+          .allMatch(Result::isPrompt);
       assertThat(load.results(reads)).allMatch(Result::isAnswered);
       assertThat(load.figure("peer_relays_passed")).isZero();
-      // A number that nobody has takes two fetches, unless a relay answers the first.
-      assertThat(load.figure("peer_relay_calls")).isLessThan(1.3 * 2 * reads.size());
+      assertThat(load.figure("segment_client_requests")).isLessThanOrEqualTo(STORAGE_TURNS);
     });
   }
 
   @Test
   void refusalsBringFewRetriesAndArePassedOnWhileStorageIsSilent() {
     whileRelaysRefuse(load -> {
-      try (var _ = load.stage.network.hold(Stage.from("p1", "segments.read"))) {
+      try (var held = load.stage.network.hold(Stage.from("p1", "segments.read"))) {
         List<CompletableFuture<Result>> reads = load.offer(USUAL, 5);
         assertThat(load.figure("peer_relays_passed")).isZero();
         assertThat(load.figure("peer_relay_calls")).isLessThan(1.3 * reads.size());
-        reads.addAll(load.offer(USUAL, 2));
         assertThat(load.results(load.offer(USUAL, 1)))
             .as("once retries and storage have long been in vain")
             .allMatch(r -> r.failure == ErrorCode.OVERLOADED && r.took.compareTo(PROMPT) <= 0);
         load.results(reads);
+        assertThat(held.caught()).isLessThanOrEqualTo(STORAGE_TURNS);
       }
     });
   }

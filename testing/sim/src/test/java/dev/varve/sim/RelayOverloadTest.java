@@ -9,8 +9,10 @@ import dev.varve.feed.RelayLoad;
 import dev.varve.feed.RelayProtocol.Heard;
 import dev.varve.feed.RelayProtocol.Read;
 import dev.varve.feed.Timed;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Instants;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.storage.Backoff;
@@ -26,6 +28,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Counts the work that reads cause while storage keeps relay r1 waiting. Old transactions' own
@@ -146,8 +150,9 @@ class RelayOverloadTest {
     });
   }
 
-  @Test
-  void aQueryThatIsDeclinedIsAskedOfNoOtherRelayAndMovesNoPeer() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aQueryThatIsDeclinedOrFailsIsAskedOfNoOtherRelayAndMovesNoPeer(boolean fails) {
     Stage.play(
         1,
         stage -> {
@@ -164,6 +169,9 @@ class RelayOverloadTest {
                     QueryProtocol.TIMED_QUERY,
                     (_, _) -> {
                       asked.add(relay);
+                      if (fails) {
+                        throw new VarveException(ErrorCode.UNAVAILABLE, "storage does not answer");
+                      }
                       return CompletableFuture.completedFuture(Optional.empty());
                     });
           }

@@ -9,6 +9,7 @@ import dev.varve.feed.RelayLoad;
 import dev.varve.feed.Timed;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimNetwork;
@@ -22,8 +23,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -75,6 +78,39 @@ class SoundSourceTest {
           for (int perSecond : List.of(50, 100, 400)) {
             run.offer(perSecond, 3);
           }
+          run.finish();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SILENT", "COLD", "FAILING"})
+  void readsThatWaitForSilentStorageGoBackToARelayThatRecovers(State state) {
+    Stage.play(
+        Integer.getInteger("seeds", 1),
+        () -> Setup.plain(1),
+        stage -> {
+          Run run = new Run(stage);
+          run.traps.add(stage.network.drop(Stage.from("p1", "segments.read")));
+          run.hurt("r1", state);
+          stage.world.runFor(Duration.ofSeconds(4));
+          run.offer(50, 1);
+          stage.rig.start("r1");
+          run.offer(50, 1);
+          run.finish();
+        });
+  }
+
+  @Test
+  void aLongReadStaysWithASoundRelayThatIsFarAway() {
+    Stage.play(
+        1,
+        () -> Setup.plain(1),
+        stage -> {
+          Run run = new Run(stage);
+          stage.network.distance((_, to) -> Duration.ofMillis(to.equals("p1") ? 30 : 0));
+          run.pull("many fetches", 700, Duration.ofSeconds(30));
+          stage.world.await(run.calls.getFirst());
+          assertThat(stage.rig.figure("p1", "segment_client_requests")).isZero();
           run.finish();
         });
   }
@@ -184,8 +220,12 @@ class SoundSourceTest {
           });
     }
 
-    /** Each new claim number takes a fetch. */
     private void pull(String kind, int fetches) {
+      pull(kind, fetches, Basis.DEFAULT_TIMEOUT);
+    }
+
+    /** Each new claim number takes a fetch. */
+    private void pull(String kind, int fetches, Duration limit) {
       start(
           kind,
           () -> {
@@ -193,7 +233,7 @@ class SoundSourceTest {
             client
                 .host()
                 .limited(
-                    Basis.DEFAULT_TIMEOUT,
+                    limit,
                     () -> new VarveException(ErrorCode.TIMEOUT, "late"),
                     () ->
                         IntStream.range(1, fetches)
@@ -225,7 +265,7 @@ class SoundSourceTest {
       assertThat(failures).as("failed reads").isEmpty();
       traps.forEach(SimNetwork.Trap::close);
       crawling.clear();
-      List.of("r1", "r2").forEach(stage.rig::start);
+      stage.rig.setup.names(Role.RELAY).forEach(stage.rig::start);
     }
   }
 }

@@ -7,6 +7,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Deadline;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.runtime.Refusal;
 import dev.varve.runtime.RetryBudget;
 import dev.varve.runtime.Rpc;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A call that fails is sent to the next relay, and one that is refused to a relay with room,
  *       after a {@link Backoff}.
  *   <li>Storage is asked once three fifths of the read's time have gone, or no relay is left to
- *       try.
+ *       try. While it gives no answer, the relays are tried again.
  * </ul>
  *
  * <p>The peer's own delay, by its {@link PauseDetector}, does not count towards these waits.
@@ -51,6 +52,9 @@ final class HedgedRead<T> implements Relays.Via {
 
   private static final double HEDGE_SHARE = 0.4;
   private static final double STORAGE_SHARE = 0.6;
+
+  /** A call's share of the time left once storage is due: at the usual limit, {@link #LATE_NS}. */
+  private static final double LATE_SHARE = LATE_NS / ((1 - STORAGE_SHARE) * LONGEST_LIMIT_NS);
 
   /** To open storage costs a peer more than a read with a very short limit is worth. */
   private static final long SOONEST_STORAGE_NS = Duration.ofSeconds(1).toNanos();
@@ -77,6 +81,9 @@ final class HedgedRead<T> implements Relays.Via {
           ErrorCode.GONE,
           ErrorCode.UNAUTHORIZED);
 
+  private static final Set<ErrorCode> PASSING =
+      EnumSet.of(ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE);
+
   /** What a peer's reads have in common. */
   static final class Shared {
     final LongAdder calls;
@@ -101,8 +108,16 @@ final class HedgedRead<T> implements Relays.Via {
 
   /** Unwinds the relayed way of making a read, so that the direct way can answer. */
   private static final class NoRelay extends RuntimeException {
+    /** Whether a relay only lacked room. */
+    final boolean wasRefused;
+
     NoRelay() {
+      this(false);
+    }
+
+    NoRelay(boolean wasRefused) {
       super(null, null, false, false);
+      this.wasRefused = wasRefused;
     }
   }
 
@@ -113,6 +128,7 @@ final class HedgedRead<T> implements Relays.Via {
   private final @Nullable Deadline deadline;
   private volatile @Nullable CompletableFuture<T> fromStorage;
   private volatile boolean ended;
+  private int waitsForRoom;
 
   /** Takes the way to read without a relay, or null if the caller can do without an answer. */
   HedgedRead(Shared shared, @Nullable Supplier<T> direct) {
@@ -142,26 +158,55 @@ final class HedgedRead<T> implements Relays.Via {
 
   T make(Function<Relays.Via, T> relayed) {
     try {
-      while (true) {
+      for (boolean isRetry = false; ; isRetry = true) {
         try {
-          return relayed.apply(this);
-        } catch (NoRelay e) {
-          CompletableFuture<T> begun = fromStorage;
-          if (begun != null && !begun.isCompletedExceptionally()) {
-            return host.await(begun);
+          T answer = relayed.apply(this);
+          if (isRetry) {
+            shared.budget.refund();
           }
-          boolean noneInUse = relays.inUse() == null;
-          try (ReadLimiter.Turn turn = shared.limiter.enterStorage()) {
-            // A relay may have come back during the wait for a turn.
-            if (!noneInUse || relays.inUse() == null) {
-              return readStorage(turn);
-            }
+          return answer;
+        } catch (NoRelay e) {
+          NonBlockingAttempt.beforeSlowWork();
+          CompletableFuture<T> stored = awaitStorage(e.wasRefused);
+          if (stored != null) {
+            return host.await(stored);
           }
         }
       }
     } finally {
       ended = true;
     }
+  }
+
+  /**
+   * Returns storage's outcome, or null once another try of the relays is due and paid for. Storage
+   * may be out of this peer's reach, while a relay comes back or finds room.
+   */
+  private @Nullable CompletableFuture<T> awaitStorage(boolean wasRefused) {
+    if (!succeeded(fromStorage)) {
+      host.checkDeadline();
+    }
+    CompletableFuture<T> stored = askStorage();
+    CompletableFuture<Unit> over = stored.handle((unused, unused2) -> Unit.UNIT);
+    do {
+      host.awaitAtMost(BUDGET_WATCH, over);
+      if (stored.isDone()) {
+        if (!wasRefused || !isWorthWaitingForRoom(stored)) {
+          return stored;
+        }
+        host.await(host.delay(BUDGET_WATCH));
+      }
+    } while (relays.inUse() == null || !shared.budget.trySpend());
+    return null;
+  }
+
+  /** Tells whether to bear storage's failure, while there is still time to report it. */
+  private boolean isWorthWaitingForRoom(CompletableFuture<T> stored) {
+    return stored.state() == Future.State.FAILED
+        && PASSING.contains(VarveException.from(stored.exceptionNow()).code())
+        && ++waitsForRoom * BUDGET_WATCH.toNanos() < LONGEST_LIMIT_NS
+        && host.timeLeftNs() > 2 * BUDGET_WATCH.toNanos()
+        && !shared.budget.isExhausted();
   }
 
   /** Waits for another read's fetch, which may have more time than this read has. */
@@ -235,7 +280,8 @@ final class HedgedRead<T> implements Relays.Via {
       return mostNs;
     }
     long shareNs = Math.max(SOONEST_STORAGE_NS, (long) (STORAGE_SHARE * deadline.limitNs()));
-    return Math.clamp(shareNs - (host.nowNs() - deadline.startNs()), LATE_NS, mostNs);
+    long leastNs = Math.clamp((long) (LATE_SHARE * host.timeLeftNs()), LATE_NS, mostNs);
+    return Math.clamp(shareNs - (host.nowNs() - deadline.startNs()), leastNs, mostNs);
   }
 
   private boolean isStarved() {
@@ -387,7 +433,9 @@ final class HedgedRead<T> implements Relays.Via {
 
     /** Returns what ends the tries of relays. Their failure stands only if storage is no use. */
     private RuntimeException leaveRelays(VarveException failure) {
-      return fromStorage == null && shared.limiter.isStorageJammed() ? failure : new NoRelay();
+      return fromStorage == null && shared.limiter.isStorageJammed()
+          ? failure
+          : new NoRelay(failure.code() == ErrorCode.OVERLOADED);
     }
 
     /** Only a read with a long limit gets here. */

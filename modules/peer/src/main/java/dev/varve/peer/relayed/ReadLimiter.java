@@ -43,7 +43,8 @@ public final class ReadLimiter {
 
   private static final long LONGEST_LIMIT_NS = Duration.ofSeconds(10).toNanos();
 
-  private static final long JAMMED_NS = Duration.ofSeconds(3).toNanos();
+  /** A fetch that gives up sooner than this proves nothing about its source. */
+  private static final long FAIR_TRY_NS = Duration.ofSeconds(1).toNanos();
 
   private static final class Lane {
     final int width;
@@ -58,6 +59,9 @@ public final class ReadLimiter {
 
     /** When a fetch was last answered, or none was owed. */
     long answeredNs;
+
+    /** Whether a fetch has had a fair try since then, in vain. */
+    boolean isMute;
 
     Lane(int width) {
       this.width = width;
@@ -190,9 +194,12 @@ public final class ReadLimiter {
     return storage.held.size() < storage.width;
   }
 
-  /** Tells whether storage has no room, and has given no answer for seconds. */
+  /**
+   * Tells whether storage has no room, and has answered nothing since it let a fetch run out of
+   * time.
+   */
   synchronized boolean isStorageJammed() {
-    return !hasRoomInStorage() && host.nowNs() - storage.answeredNs > JAMMED_NS;
+    return !hasRoomInStorage() && storage.isMute;
   }
 
   private synchronized int inStorage() {
@@ -223,7 +230,10 @@ public final class ReadLimiter {
     Lane lane = turn.lane;
     congestion.advance(turn.sinceNs);
     open++;
-    lane.answeredNs = lane.inFlight == 0 ? turn.sinceNs : lane.answeredNs;
+    if (lane.inFlight == 0) {
+      lane.answeredNs = turn.sinceNs;
+      lane.isMute = false;
+    }
     if (lane.held.size() < lane.width) {
       hold(turn);
       turn.granted.complete(Unit.UNIT);
@@ -335,6 +345,8 @@ public final class ReadLimiter {
     public void close() {
       List<Turn> next = new ArrayList<>();
       synchronized (ReadLimiter.this) {
+        long silentNs = Math.min(host.nowNs() - sinceNs, host.nowNs() - lane.answeredNs);
+        lane.isMute = !answered && (lane.isMute || (holds && silentNs > FAIR_TRY_NS));
         lane.inFlight -= holds || isOvertaken ? 1 : 0;
         release(this, next);
         open--;

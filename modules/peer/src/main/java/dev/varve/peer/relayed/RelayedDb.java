@@ -334,6 +334,12 @@ final class RelayedDb implements Backend {
   private record Fetched(Key key, History history) {}
 
   private Fetched fetchOne(Key key, Held held, long t, boolean holderWillDo) {
+    // What storage has just given is not in this cache, and the same read may need it again.
+    TieredDb own = direct.ifReaching(t);
+    History stored = own == null ? null : own.peek(key, t);
+    if (stored != null) {
+      return new Fetched(key, stored);
+    }
     Want want = want(key, held, t, null, holderWillDo);
     return relays.read(
         relay -> keepOne(ask(relay, List.of(want), t, null), want, held, t),
