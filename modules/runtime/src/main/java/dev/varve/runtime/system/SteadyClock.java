@@ -192,7 +192,15 @@ public final class SteadyClock implements InstantSource, ClockDoubt {
   }
 
   private boolean isPast(Duration step, Instant shown, Instant expected, Trust last) {
-    return dates && shown.isAfter(expected.plus(last.setBack).plus(step));
+    return dates && shown.isAfter(expected.plus(undone(shown, expected, last)).plus(step));
+  }
+
+  /** A large step that ends far short of where the clock once was is no undoing of anything. */
+  private static Duration undone(Instant shown, Instant expected, Trust last) {
+    return shown.isAfter(expected.plus(Jump.LARGE))
+            && shown.isBefore(expected.plus(last.setBack).minus(Jump.LARGE))
+        ? Duration.ZERO
+        : last.setBack;
   }
 
   private static Duration behind(Instant one, Instant other) {

@@ -168,4 +168,17 @@ class SteadyClockTest {
     assertThat(dating.instant()).isEqualTo(truth().plus(error));
     assertThat(dating.jump()).isNull();
   }
+
+  @Test
+  void aStepBackOfLongAgoExcusesNoLargeStepOfAnotherSize() {
+    error = YEAR;
+    SteadyClock dating = dating();
+    for (Duration step : List.of(Duration.ZERO, Duration.ofDays(30))) {
+      error = step;
+      dating.jump();
+      awake = awake.plusMinutes(2);
+      assertThat(dating.instant()).isEqualTo(truth());
+    }
+    assertThat(dating.jump().isLarge()).isTrue();
+  }
 }
