@@ -124,8 +124,12 @@ final class LocalSegmentStore implements AutoCloseable {
     requireAnsweringDisk();
     Disk.Room room = disk.room();
     Failure misfit = ifRecent(lastMisfit);
+    Failure failure = ifRecent(lastFailure);
+    // Room that has been made since is no sign of a worse fault.
+    boolean wasFull =
+        failure != null && failure.cause.contains("No space left") && probe.trouble() == null;
     if (room.totalBytes() > 0
-        && room.freeBytes() - reserve(room) < (misfit == null ? 1 : misfit.bytes)) {
+        && (wasFull || room.freeBytes() - reserve(room) < (misfit == null ? 1 : misfit.bytes))) {
       return new Disk.Room(room.totalBytes(), 0);
     }
     String trouble = trouble();

@@ -89,4 +89,13 @@ class SickKeeperTest {
     w.world.runFor(Duration.ofSeconds(3));
     assertThat(w.hosts.get("s0").metrics().troubles()).isEmpty();
   }
+
+  @Test
+  void oneWhoseDiskWasLatelyFullIsDrainedAndNotStruckOff() {
+    SegmentWorld w = new SegmentWorld(1, 4);
+    fillBeside(Sickness.FULL, w);
+    w.world.disk("s0").capacity(1L << 40);
+    w.world.runFor(Duration.ofSeconds(3));
+    assertThat(w.admin.release("s0", () -> {}).named("s0")).isPresent();
+  }
 }
