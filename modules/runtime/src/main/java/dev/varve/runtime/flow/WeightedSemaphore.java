@@ -12,6 +12,7 @@ public final class WeightedSemaphore {
 
   private final long capacity;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private final Deque<Waiter> urgent = new ArrayDeque<>();
   private long taken;
 
   public WeightedSemaphore(long capacity) {
@@ -31,7 +32,7 @@ public final class WeightedSemaphore {
     Waiter waiter = new Waiter(size, new CompletableFuture<>());
     synchronized (this) {
       if (ahead) {
-        waiters.addFirst(waiter);
+        urgent.addLast(waiter);
       } else {
         waiters.addLast(waiter);
       }
@@ -48,11 +49,12 @@ public final class WeightedSemaphore {
 
   private synchronized @Nullable Waiter admit(long freed) {
     taken -= freed;
-    Waiter first = waiters.peek();
+    Deque<Waiter> line = urgent.isEmpty() ? waiters : urgent;
+    Waiter first = line.peek();
     if (first == null || (taken > 0 && taken + first.size() > capacity)) {
       return null;
     }
     taken += first.size();
-    return waiters.remove();
+    return line.remove();
   }
 }

@@ -26,4 +26,15 @@ class WeightedSemaphoreTest {
     room.leave(3);
     assertThat(third).isDone();
   }
+
+  @Test
+  void thoseThatGoAheadKeepTheirOwnOrder() {
+    WeightedSemaphore room = new WeightedSemaphore(10);
+    assertThat(room.enter(10)).isDone();
+    CompletableFuture<Unit> first = room.enter(10, true);
+    CompletableFuture<Unit> second = room.enter(10, true);
+    room.leave(10);
+    assertThat(first).isDone();
+    assertThat(second).isNotDone();
+  }
 }
