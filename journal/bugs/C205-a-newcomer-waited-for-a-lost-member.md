@@ -11,3 +11,6 @@ Found by a model that tested storage.
 **Test.** `GroupChangeTest.writesOutlastAMemberThatIsLostJustAsAnotherIsReplaced`.
 
 **Cost.** One new call, `log.welcome`. A newcomer of 0.5.0 waits as before.
+
+**The script that found it** kills a member as soon as a journal names the newcomer. Since [L30](L30-a-founder-with-an-old-cluster-file.md), the command recorded that name before it started the node, so the kill came before any change, and the script ended for want of the node's log.
+Clients of three or more members wait for no single unknown node. So a newcomer on this machine is now recorded first only where they would wait, and otherwise only if it fails to start.

@@ -25,6 +25,7 @@ import dev.varve.segments.KeeperAdmin;
 import dev.varve.server.Server;
 import dev.varve.storage.segment.Keepers;
 import dev.varve.storage.tail.Group;
+import dev.varve.storage.tail.Growth;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -402,7 +403,12 @@ public final class Members {
         dir.set(ADDING + node.name(), old == null ? true : null);
       }
       if (Server.isLoopback(node.address())) {
-        Start.start(dir, local, node);
+        try {
+          Start.start(dir, local, node);
+        } catch (VarveException | IOException notStarted) {
+          noteListing(dir, node);
+          throw notStarted;
+        }
       } else if (!new Client(dir).health(node).isUp()) {
         throw new VarveException(
             ErrorCode.NOT_READY,
@@ -459,12 +465,29 @@ public final class Members {
     Cluster.Node node =
         new Cluster.Node(
             name, Role.STORAGE, address, http, false, false, zoneOf(dir, newcomer, old));
-    try (Admin admin = Admin.of(dir)) {
-      admin.host().await(admin.quorum().noteListing(new Group.Member(name, address)));
+    if (!Server.isLoopback(address) || wouldBeAwaited(dir, name)) {
+      noteListing(dir, node);
     }
     nodes.add(node);
     dir.update(Layout.sorted(nodes));
     return node;
+  }
+
+  /** Tells whether clients would wait for a listed node of which the members have not heard. */
+  private static boolean wouldBeAwaited(ClusterDir dir, String name) {
+    try (Admin admin = Admin.of(dir)) {
+      Set<String> unknown = new TreeSet<>(Set.of(name));
+      dir.nodes(Role.STORAGE).forEach(node -> unknown.add(node.name()));
+      unknown.removeAll(admin.onDuty());
+      return Growth.mayBeHiddenBy(
+          unknown, admin.host().await(admin.quorum().steadyGroup()), dir.cluster());
+    }
+  }
+
+  private static void noteListing(ClusterDir dir, Cluster.Node node) {
+    try (Admin admin = Admin.of(dir)) {
+      admin.host().await(admin.quorum().noteListing(new Group.Member(node.name(), node.address())));
+    }
   }
 
   private static void checkFree(ClusterDir dir, List<Address> places) {
