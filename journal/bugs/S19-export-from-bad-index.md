@@ -41,3 +41,10 @@ No stored format or protocol changes, so a checker cannot tell an earlier releas
 
 `ExportTest`: `anExportThatLacksWhatAnIndexHidesIsNotSigned`, `anIndexCannotHideThatAnAttributeHasComponents`, `anIndexCannotHideThatAnAttributeWasRenamed`.
 `LedgerTest`. The check `export_from_bad_index`.
+
+## The check had to change
+
+It first relied on two runs from one image giving two segments the same name. That is itself a way to lose data: in [L42](L42-an-old-host-outranked-the-majority.md), a keeper kept the other history's segment as a sound copy.
+The two runs begin from the same bytes, and either group may grow afterwards, so only chance can keep their names apart. The first script's control therefore cannot pass on a sound product.
+
+`testing/checks/export_from_bad_index.py` gives the false segment the real one's name and checksums instead. Its steps and its verdict are otherwise the same.
