@@ -15,6 +15,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [The transactor's pipeline](transactor-pipeline.md) | Rehearsing a transaction in parallel, so that the one serial thread does little |
 | [The commit path](commit-path.md) | The collector's pauses, thread hops, and what a commit's tail is made of |
 | [Stops of commits](commit-stops.md) | One large array that stopped the whole writer, and log members that deleted together |
+| [Admitted faults in storage](admitted-storage.md) | What became of each |
 | [Admitted faults in writes](admitted-in-writes.md) | What became of each, and why a lost segment of refused keys has no fix |
 | [Failover](failover.md) | A standby that rehearses, what it tells storage, and why overload keeps a short queue |
 | [What an import has saved](import-order.md) | Inserted transactions and renamed files. Superseded |

@@ -74,6 +74,5 @@ By reading:
 - An inquiry with `attempt: -1` clears a key from the writer's `Returns`. `SlowWriterDetector` counts a write that was refused for its deadline as served.
 - A refusal of over 4 KiB, or one whose secret was lost in a failover, is repeated in other words.
 - A cold relay's first refusal sends a read to storage for good. Late in a long read, every call of over 15 ms also goes to storage.
-- `WeightedSemaphore` serves its waiters newest first, so a member that is catching up can be passed. `BlockServer.awaitRoom` holds a disk thread.
-- A draining keeper whose disk was lately full may be struck off. `SteadyClock.setBack` lasts until a reboot.
+- `BlockServer.awaitRoom` holds a disk thread.
 - A peer reads `revoked-tokens` on its network thread. Python's `datoms` gives up if a run of hidden facts outlasts its timeout.

@@ -1,5 +1,4 @@
 # C281: a change of the access list on an old image stops service
-Status: open
 
 Found by a model that tried the fix of [L42](L42-an-old-host-outranked-the-majority.md).
 
@@ -7,6 +6,10 @@ Found by a model that tried the fix of [L42](L42-an-old-host-outranked-the-major
 
 **Cause.** The version that a node has heard of only rises, and goes with every reply.
 
-**Remedy, not tried.** Count the generation in that version, as recoveries are counted, so that the present group's outranks it. Nodes of 0.5.0 could never hold such a version, so it must wait for the end of a rolling upgrade. The old member must also drop the list that it holds.
+**Fix.** A node that lacks a version asks every member. If a quorum of voters, with nothing unsettled, has no such version, this group never committed it. The node then numbers the present list on from there, so the next true change still outranks all that anybody holds.
 
-**Test.** `FormerGroupTest.theirChangeOfTheAccessListHoldsNobodyUp`, which is expected to fail.
+**Rejected, by reasoning.** Counting the generation in the version: nodes of 0.5.0 could never hold it. Only ceasing to wait: the next revocation would get a number that nodes already hold.
+
+**Cost.** One more call to each member when a fetch takes over 50 ms. After this fault, every start of a process takes that long more. A node of 0.5.0 still waits.
+
+**Tests.** `FormerGroupTest.theirChangeOfTheAccessListHoldsNobodyUp` failed before, and the test after it was added. The first case held on the real programs, in one run.

@@ -6,7 +6,7 @@ Found by a model that tried the fix of [L42](L42-an-old-host-outranked-the-major
 
 **Fix.** It also starts afresh if every member of the group that it believed has since started in a later generation, or empty.
 
-**Limit.** The client asks once. A member that is down then tells it nothing.
+**Missed.** The client asked once, and only those members: see [W261](W261-a-client-asked-once.md).
 
 **Cost.** See [C282](C282-an-old-disk-closed-a-connection.md).
 

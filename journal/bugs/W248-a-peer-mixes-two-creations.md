@@ -1,5 +1,4 @@
 # W248: a peer that ran on across a second `create` mixed the two databases
-Status: open
 
 Found by a model that tried the fix of W225.
 
@@ -7,6 +6,11 @@ Found by a model that tried the fix of W225.
 
 **Cause,** by reading. The greeting between nodes has only the cluster's identity and the era, which the two share. Why the writer accepts the first one's name was not traced.
 
-**Left to try.** Have the greeting carry the identity that `create` drew. No fix has been attempted.
+**Fix.** The greeting carries the identity with which the database was put into the cluster. A member reads it from its catalog. Every other node, connection, import and continuous backup takes it from the first member that says one.
+Two that differ exchange nothing, also on a connection that was made before one of them knew. A member with no catalog takes no write from a client that has a database. A client starts afresh when most members that answer are of another.
 
-**Test.** `testing/checks/peer_mixes_two_creations.py` is expected to fail.
+**Rejected, by reasoning.** Checking where the catalog is read: the old indexer's trim and the old peer's writes read none first.
+
+**Cost.** Sixteen bytes in the greeting, which 0.5.0 passes over. Nodes that connected before `create` connect once more.
+
+**Tests.** `testing/checks/peer_mixes_two_creations.py` failed before. With `--all`, the transactor and the indexers stay up too. `TlsNetworkTest` and `CreateTest` have the parts. No test keeps a relay or a backup up.

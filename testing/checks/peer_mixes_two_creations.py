@@ -3,10 +3,12 @@
 
 As in W225, nodes are emptied and `create` is run from an image of the operator's directory of just after `init`.
 The trigger is that one peer, as in an application, runs on meanwhile. In the control it is restarted.
+With `--all`, so do the transactor and the indexer.
 """
 
 import os
 import shutil
+import sys
 import time
 
 from host_support import scratch
@@ -40,7 +42,7 @@ def main() -> None:
             if seconds_until(lambda: (nodes.metric("indexer-1", "indexer_indexed_t") or 0) >= first["t"], 90) is None:
                 give_up("the indexer did not catch up")
             peer.ok("query", query=DOCS, timeoutMs=30_000)
-            lost = [name for name in nodes.known if name != "peer-1"]
+            lost = ["storage-1"] if "--all" in sys.argv else [name for name in nodes.known if name != "peer-1"]
             nodes.kill(*lost)
             for name in lost:
                 shutil.rmtree(folder / name, ignore_errors=True)

@@ -113,6 +113,14 @@ public record DatabaseInfo(UUID id, List<Fork> lineage) {
             id, new Position(last.t, last.settledMicros, true), last.restoredMicros);
   }
 
+  /** Returns the identity with which it was put into its cluster, which no recovery changes. */
+  public UUID origin() {
+    return isRecovered()
+        ? new DatabaseInfo(lineage.getLast().parent, lineage.subList(0, lineage.size() - 1))
+            .origin()
+        : id;
+  }
+
   private boolean isRecovered() {
     return !lineage.isEmpty() && id.getMostSignificantBits() == heirOf(lineage.getLast().parent);
   }

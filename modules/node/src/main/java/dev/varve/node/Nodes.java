@@ -164,7 +164,9 @@ public final class Nodes {
   }
 
   private static Running storage(Host host, Cluster cluster, NodeConfig config) {
-    LogNode log = LogNode.start(host, cluster, config.log());
+    LogNode.Origin origin =
+        new LogNode.Origin(Catalog.REF, ref -> Catalog.decode(ref).root().database().origin());
+    LogNode log = LogNode.start(host, cluster, config.log(), origin);
     SegmentNode segments =
         SegmentNode.start(
             host, cluster, new QuorumClient(host, cluster, config.log()).refs(), config.segments());

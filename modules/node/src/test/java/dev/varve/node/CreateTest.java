@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.index.root.Catalog;
 import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.QuorumClient;
+import dev.varve.runtime.Acquaintances;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Network;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimHost;
@@ -39,6 +41,28 @@ class CreateTest {
   @Test
   void aSecondCreationOnEmptiedNodesHasAnotherIdentity() {
     assertThat(createdIn(new SimWorld(1))).isNotEqualTo(createdIn(new SimWorld(2)));
+  }
+
+  @Test
+  void anEmptiedMemberTakesNoWriteFromAClientOfTheFirstDatabase() {
+    SimWorld world = new SimWorld(1);
+    Address address = new Address("storage", 1);
+    Cluster.Node node = new Cluster.Node("storage", Role.STORAGE, address, address, true, true);
+    Cluster cluster = new Cluster(new UUID(0, 1), List.of(node));
+    SimHost storage = world.host(node);
+    Nodes.start(storage, cluster, Role.STORAGE, NodeConfig.defaults());
+    SimHost admin = world.host("admin", Role.ADMIN);
+    world.runFor(Duration.ofSeconds(1));
+    Nodes.found(admin, cluster);
+    world.runFor(Duration.ofSeconds(1));
+
+    var first = new Network.Caller("indexer", Role.INDEXER, 0, new UUID(1, 1), false, () -> false);
+    QuorumClient stayed = new QuorumClient(world.host(first, null), cluster, LogConfig.defaults());
+    assertThatThrownBy(() -> world.await(stayed.log().trim(9)))
+        .hasMessageContaining("holds nothing of the database");
+
+    UUID second = Nodes.create(admin, cluster, false, null, false).id();
+    assertThat(Acquaintances.of(storage).origin()).isEqualTo(second);
   }
 
   private static UUID createdIn(SimWorld world) {

@@ -8,9 +8,11 @@ import dev.varve.linux.DirectoryDisk;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.AccessVersion;
+import dev.varve.runtime.Acquaintances;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Era;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Refusal;
 import dev.varve.runtime.Revocations;
@@ -480,6 +482,43 @@ class TlsNetworkTest {
     // After a failed attempt, the next waits for a moment.
     peer.await(peer.delay(Duration.ofMillis(100)));
     assertThat(call(peer, WHO, "")).isEqualTo(" client PEER");
+  }
+
+  @Test
+  void aClientLearnsItsDatabaseOnceThereIsOneAndThenCallsNoMemberOfAnother() {
+    Credentials own = authority.issue("client", Role.PEER, List.of());
+    Host peer =
+        track(SystemHost.start("client", cluster, null, null, own, Revocations.NONE, Era.first()));
+    Acquaintances known = Acquaintances.of(peer);
+    call(peer, WHO, "");
+    Acquaintances.of(server).belongTo(new UUID(1, 1));
+    assertThat(isAnswered(peer)).isFalse();
+    call(peer, WHO, "");
+    assertThat(known.origin()).isEqualTo(new UUID(1, 1));
+
+    server.close();
+    Acquaintances.of(serve(Role.STORAGE)).belongTo(new UUID(2, 2));
+    while (known.kindOf("server") != Acquaintances.Kind.OTHER_DATABASE) {
+      assertThat(isAnswered(peer)).isFalse();
+    }
+  }
+
+  @Test
+  void aConnectionEndsWhenEitherEndTurnsOutToBeOfAnotherDatabase() {
+    Host early = client(Role.INDEXER);
+    Acquaintances.of(early).belongTo(new UUID(1, 1));
+    call(early, WHO, "");
+    Acquaintances.of(server).belongTo(new UUID(2, 2));
+    assertThat(isAnswered(early)).isFalse();
+
+    Host caller = client(Role.PEER);
+    call(caller, WHO, "");
+    Acquaintances.of(caller).belongTo(new UUID(1, 1));
+    assertThat(isAnswered(caller)).isFalse();
+  }
+
+  private boolean isAnswered(Host from) {
+    return from.await(from.network().call(address, WHO, "", PATIENT).handle((_, e) -> e == null));
   }
 
   private Host serve(Role role) {

@@ -43,7 +43,7 @@ class KeyRenewalTest {
                 host ->
                     new TlsNetwork(
                         host,
-                        new Greeting(cluster.database(), Era.ANY),
+                        new Greeting(cluster.database(), Era.ANY, Acquaintances.of(host)),
                         null,
                         calling,
                         Revocations.NONE,

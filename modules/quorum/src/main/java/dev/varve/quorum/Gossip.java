@@ -196,6 +196,9 @@ final class Gossip {
               || !report.stamp().node().equals(member.name())
               || isOutdated(report)) {
             heard.remove(member.name());
+          } else if (standing.isImpostor(report.stamp())) {
+            heard.remove(member.name());
+            standing.absorb(report.stamp());
           } else if (store.hasFailed()) {
             trimmedElsewhereT = Math.max(trimmedElsewhereT, report.trimmedT());
           } else {

@@ -3,6 +3,7 @@ package dev.varve.quorum;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.AccessVersion;
+import dev.varve.runtime.Acquaintances;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
@@ -19,6 +20,9 @@ import dev.varve.storage.tail.TailProtocol;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
@@ -40,7 +44,15 @@ public final class LogNode implements AutoCloseable {
   /** A disk gets so many tries to come back, before what it cannot read is given up. */
   private static final int TRIES_BEFORE_SALVAGE = 5;
 
+  private static final Set<Rpc<?, ?>> WRITES =
+      Set.of(Protocol.PROMISE, Protocol.APPEND, Protocol.BEAT, Protocol.TRIM, Protocol.REF);
+
+  /** The ref that says which database the log is of, as {@link Acquaintances#origin} does. */
+  public record Origin(String ref, Function<RefReader.Ref, UUID> read) {}
+
   private final Host host;
+  private final @Nullable Origin origin;
+  private final Acquaintances acquaintances;
   private final Cluster cluster;
   private final LogConfig config;
   private final GroupView view;
@@ -60,8 +72,10 @@ public final class LogNode implements AutoCloseable {
   private volatile OtherCopies otherCopies;
   private boolean hasVoted;
 
-  private LogNode(Host host, Cluster cluster, LogConfig config) {
+  private LogNode(Host host, Cluster cluster, LogConfig config, @Nullable Origin origin) {
     this.host = host;
+    this.origin = origin;
+    this.acquaintances = Acquaintances.of(host);
     this.cluster = cluster;
     this.config = config;
     this.view = GroupView.of(host, cluster);
@@ -74,7 +88,12 @@ public final class LogNode implements AutoCloseable {
   }
 
   public static LogNode start(Host host, Cluster cluster, LogConfig config) {
-    LogNode node = new LogNode(host, cluster, config);
+    return start(host, cluster, config, null);
+  }
+
+  public static LogNode start(
+      Host host, Cluster cluster, LogConfig config, @Nullable Origin origin) {
+    LogNode node = new LogNode(host, cluster, config, origin);
     node.serve();
     node.exportGauges();
     node.diskLoop.execute(node::load);
@@ -124,6 +143,10 @@ public final class LogNode implements AutoCloseable {
 
   /** No former group can have run before the change that left it behind. */
   private TailProtocol.Past past(Acceptor current, TailProtocol.Belief belief) {
+    if (current.store().group().generation() < belief.generation() + 2) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, host.name() + " has not heard of that change");
+    }
     RefReader.Ref changed = current.store().refs().accepted(Protocol.CHANGED_REF);
     return changed.version() > 0
             && !current.store().damage().isFormer()
@@ -162,6 +185,7 @@ public final class LogNode implements AutoCloseable {
   private <Q, R> void serveCaller(
       Rpc<Q, R> rpc,
       Function<Network.Caller, BiFunction<Acceptor, Q, CompletableFuture<R>>> handler) {
+    boolean writes = WRITES.contains(rpc);
     host.network()
         .serve(
             rpc,
@@ -186,8 +210,34 @@ public final class LogNode implements AutoCloseable {
               }
               current();
               return Unit.done()
-                  .thenComposeAsync(_ -> handler.apply(caller).apply(current(), request), loop);
+                  .thenComposeAsync(
+                      _ -> handler.apply(caller).apply(admit(caller, writes), request), loop);
             });
+  }
+
+  private Acceptor admit(Network.Caller caller, boolean writes) {
+    Acceptor current = current();
+    Upgrades.check(caller, current.store(), writes);
+    UUID theirs = caller.origin();
+    if (!Objects.equals(findOrigin(current), theirs) && theirs != null && writes) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, host.name() + " holds nothing of the database " + theirs);
+    }
+    return current;
+  }
+
+  private @Nullable UUID findOrigin(Acceptor current) {
+    if (origin != null && acquaintances.origin() == null) {
+      RefReader.Ref chosen = current.copyRef(origin.ref).chosen().toRef();
+      if (chosen.version() > 0) {
+        try {
+          acquaintances.belongTo(origin.read.apply(chosen));
+        } catch (VarveException illegible) {
+          // Those who read the ref report that, and its next version may do.
+        }
+      }
+    }
+    return acquaintances.origin();
   }
 
   private Acceptor current() {
@@ -268,6 +318,7 @@ public final class LogNode implements AutoCloseable {
   private void tick() {
     Acceptor current = acceptor;
     if (current != null) {
+      findOrigin(current);
       current.tick();
       caretaker.tick(current.isStranded());
       trimmedElsewhereT = current.gossip().trimmedElsewhereT();

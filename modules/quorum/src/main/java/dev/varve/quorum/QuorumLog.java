@@ -123,6 +123,7 @@ final class QuorumLog implements LogStore {
       }
       throw promises.unavailable("epoch " + claim.epoch());
     }
+    electorate.view().believe(promises.group());
     electorate.view().requireSameEra();
     Mark recovered = promises.ayes().stream().map(Vote::mark).reduce(Mark.ORIGIN, Mark::max);
     EpochWriter writer =

@@ -171,6 +171,7 @@ final class QuorumRefs implements Refs {
     Outcome<RefVote> outcome =
         guard.check(host.await(electorate.ask(Protocol.REF, call, RefVote::granted)));
     if (outcome.won()) {
+      electorate.view().believe(outcome.group());
       electorate.view().requireSameEra();
     }
     for (RefVote vote : outcome.replies()) {

@@ -218,6 +218,12 @@ final class Store {
     saveState();
   }
 
+  /** The same for a journal that is known to have replaced a later one. */
+  void hideAsLost() {
+    damage = damage.with(Damage.EVERYTHING);
+    hide();
+  }
+
   void showAgain() {
     damage = damage.without(Damage.FORMER);
     saveState();

@@ -13,6 +13,7 @@ import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimHost;
+import dev.varve.simhost.SimNetwork;
 import dev.varve.storage.LogWriter;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.AccessWatch;
@@ -32,13 +33,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All of a former group, a minority of the present one, come back on disks from before it grew. */
 class FormerGroupTest {
   /** Two transactions were saved by the founders, whose disks were then copied. */
-  private record Grown(
-      Rig rig, LogWriter writer, Map<String, SimDisk.Image> old, List<String> later) {
+  record Grown(Rig rig, LogWriter writer, Map<String, SimDisk.Image> old, List<String> later) {
     static Grown from(long seed, int founders) {
       Rig rig = new Rig(seed, founders, founders + 1);
       List<String> all = rig.cluster.nodes().stream().map(Cluster.Node::name).toList();
@@ -204,7 +203,7 @@ class FormerGroupTest {
   }
 
   /** Returns the client of a former group that has taken transactions 3 to 9 of its own. */
-  private static QuorumClient fork(Grown grown) {
+  static QuorumClient fork(Grown grown) {
     Rig rig = grown.rig;
     rig.await(rig.admin().refs().compareAndSet("r", 0, Rig.bytes("true")));
     rig.write(grown.writer, 3, 5);
@@ -220,7 +219,7 @@ class FormerGroupTest {
     return old;
   }
 
-  private static List<String> givenUp(Rig rig, String name) {
+  static List<String> givenUp(Rig rig, String name) {
     return rig.world.disk(name).copy().files().entrySet().stream()
         .filter(file -> file.getKey().endsWith(".given-up"))
         .map(file -> new String(file.getValue(), StandardCharsets.ISO_8859_1))
@@ -405,9 +404,28 @@ class FormerGroupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "L53: a former member of 0.5.0 shows its log under the later generation",
-      withExceptions = AssertionError.class)
+  void theirPeerStartsAfreshThoughTheFounderIsDownOrHasNotHeard() {
+    for (boolean isDown : List.of(true, false)) {
+      Grown grown = Grown.from(1, 1);
+      Rig rig = grown.rig;
+      Group present = rig.await(rig.admin().steadyGroup());
+      fork(grown);
+      Era era = Era.first();
+      SimHost host = rig.world.host("peer", Role.PEER);
+      SimNetwork.holdTo(host, era);
+      rig.await(new TailClient(host, rig.fileOf(1)).glance(AccessList.REF, 0));
+      rig.world.network().partition(List.of("s1"), grown.later);
+      if (isDown) {
+        rig.host("s1").kill();
+      }
+      grown.later.forEach(rig::start);
+      GroupView.of(host, rig.cluster).learn(present);
+      rig.run(5000);
+      assertThat(era.hasPassed()).isTrue();
+    }
+  }
+
+  @Test
   void oneThatHidesNothingOutranksNothing() {
     Grown grown = Grown.from(1, 1);
     Rig rig = grown.rig;
@@ -433,18 +451,25 @@ class FormerGroupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C281: nodes wait for a version of the access list that only a former group had",
-      withExceptions = AssertionError.class)
   void theirChangeOfTheAccessListHoldsNobodyUp() {
     Rig rig = meetAfterAChangeOfAccess();
     assertThat(AccessVersion.of(rig.host("s2")).isHeld()).isTrue();
   }
 
   @Test
+  void theNextTrueChangeOfTheAccessListStillOutranksTheirs() {
+    Rig rig = meetAfterAChangeOfAccess();
+    rig.await(rig.admin().refs().compareAndSet(AccessList.REF, 0, AccessList.EMPTY.encode()));
+    rig.run(10_000);
+    assertThat(List.of("s1", "s2", "s3"))
+        .map(name -> AccessVersion.of(rig.host(name)))
+        .allMatch(access -> access.isHeld() && access.heard() == 2);
+  }
+
+  @Test
   void aNodeThatStartsAsTheyMeetDoesNotTakeTheirAccessList() {
     Rig rig = meetAfterAChangeOfAccess();
-    assertThat(AccessVersion.of(rig.host("s2")).held()).isZero();
+    assertThat(rig.figure("s2", "access_version")).isZero();
     assertThat(rig.figure("s1", "access_version")).as("and their member drops it").isZero();
   }
 

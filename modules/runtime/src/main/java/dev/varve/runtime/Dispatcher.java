@@ -24,7 +24,7 @@ public final class Dispatcher {
       ErrorCode code, String message, ConflictException.@Nullable Detail conflict) {}
 
   private record Route<Q, R>(Rpc<Q, R> rpc, Network.Handler<Q, R> handler) {
-    CompletableFuture<byte[]> run(Network.Caller caller, byte[] request, AccessVersion access) {
+    CompletableFuture<byte[]> run(Network.Caller caller, byte[] request, Dispatcher node) {
       if (!rpc.callers().contains(caller.role())) {
         throw new VarveException(
             ErrorCode.FORBIDDEN, "a " + caller.role().label() + " may not call " + rpc.name());
@@ -35,9 +35,7 @@ public final class Dispatcher {
             ByteWriter out = SCRATCH.get();
             out.truncate(0);
             rpc.reply().write(out.writeByte(OK), reply);
-            if (access.heard() > 0) {
-              out.writeVarLong(access.heard());
-            }
+            node.writeTrailer(out);
             if (out.size() > MOST_SCRATCH_BYTES) {
               SCRATCH.remove();
             }
@@ -58,14 +56,21 @@ public final class Dispatcher {
   private static final int OK = 0;
   private static final int FAILED = 1;
   private static final Codec<Failure> FAILURE = Codec.of(Failure.class);
+  private static final Failure OF_FORMER_GROUP =
+      new Failure(
+          ErrorCode.UNKNOWN_OUTCOME,
+          "the node that answered has missed a change of the log group",
+          null);
 
   private final String node;
   private final AccessVersion access;
+  private final Footing footing;
   private final Map<String, Route<?, ?>> routes = new ConcurrentHashMap<>();
 
-  public Dispatcher(String node, AccessVersion access) {
-    this.node = node;
-    this.access = access;
+  public Dispatcher(Host host) {
+    this.node = host.name();
+    this.access = AccessVersion.of(host);
+    this.footing = Footing.of(host);
     serve(
         AccessVersion.TELL,
         (unused, version) -> {
@@ -92,7 +97,7 @@ public final class Dispatcher {
       if (route == null) {
         throw new VarveException(ErrorCode.UNAVAILABLE, node + " is not serving " + rpc);
       }
-      return route.run(caller, request, access).exceptionally(failure -> encode(rpc, failure));
+      return route.run(caller, request, this).exceptionally(failure -> encode(rpc, failure));
     } catch (RuntimeException e) {
       return CompletableFuture.completedFuture(encode(rpc, e));
     }
@@ -121,12 +126,14 @@ public final class Dispatcher {
     try {
       if (in.readByte() == OK) {
         R reply = rpc.reply().read(in);
-        if (in.remaining() > 0) {
-          access.hear(in.readVarLong());
+        if (takeTrailer(in)) {
+          return reply;
         }
-        return reply;
+        failure = OF_FORMER_GROUP;
+      } else {
+        Failure told = FAILURE.read(in);
+        failure = in.remaining() == 0 || footing.admits(in.readVarLong()) ? told : OF_FORMER_GROUP;
       }
-      failure = FAILURE.read(in);
     } catch (RuntimeException e) {
       throw new VarveException(
           ErrorCode.UNKNOWN_OUTCOME, "the reply to " + rpc.name() + " does not parse", e);
@@ -136,12 +143,31 @@ public final class Dispatcher {
         : new ConflictException(failure.message(), failure.conflict());
   }
 
+  private void writeTrailer(ByteWriter out) {
+    long own = footing.own();
+    if (own != Footing.UNSTATED) {
+      out.writeVarLong(access.heard()).writeVarLong(own);
+    } else if (access.heard() > 0) {
+      out.writeVarLong(access.heard());
+    }
+  }
+
+  /** Tells whether the reply before it may be used. */
+  private boolean takeTrailer(ByteReader in) {
+    long version = in.remaining() > 0 ? in.readVarLong() : 0;
+    boolean admitted = in.remaining() == 0 || footing.admits(in.readVarLong());
+    if (admitted) {
+      access.hear(version);
+    }
+    return admitted;
+  }
+
   public static VarveException noReply(Address from, Rpc<?, ?> rpc, String reason) {
     return new VarveException(
         ErrorCode.UNKNOWN_OUTCOME, "no reply to " + rpc.name() + " from " + from + ": " + reason);
   }
 
-  private static byte[] encode(String rpc, Throwable thrown) {
+  private byte[] encode(String rpc, Throwable thrown) {
     VarveException e = VarveException.from(thrown);
     if (e.code() == ErrorCode.INTERNAL) {
       LOG.error("{} failed", rpc, e);
@@ -153,6 +179,10 @@ public final class Dispatcher {
             e.code(),
             e.getMessage(),
             e instanceof ConflictException conflict ? conflict.detail() : null));
+    long own = footing.own();
+    if (own != Footing.UNSTATED) {
+      out.writeVarLong(own);
+    }
     return out.toArray();
   }
 }

@@ -60,7 +60,7 @@ public final class Era {
     }
   }
 
-  /** Ends this era for one host, which may hold what a former log group told it. */
+  /** Ends this era for one host, which may hold what a former log group or database told it. */
   public void startAfresh() {
     if (number >= 0) {
       next.complete(new Era(number));

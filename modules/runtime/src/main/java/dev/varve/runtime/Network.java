@@ -2,6 +2,7 @@ package dev.varve.runtime;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +24,21 @@ public interface Network {
    * Who made a call, as its credentials say.
    *
    * @param era the number of its {@link Era}, or a negative one if it is held to none
+   * @param origin that of its database, as in {@link Acquaintances}, if it knew it as it connected
+   * @param isEarlyRelease whether it runs 0.5.0 or earlier
    * @param isRevoked tells whether this node has by now heard that its certificate is revoked
    */
-  record Caller(String name, Role role, long era, BooleanSupplier isRevoked) {
+  record Caller(
+      String name,
+      Role role,
+      long era,
+      @Nullable UUID origin,
+      boolean isEarlyRelease,
+      BooleanSupplier isRevoked) {
+    public Caller(String name, Role role, long era, BooleanSupplier isRevoked) {
+      this(name, role, era, null, false, isRevoked);
+    }
+
     public Caller(String name, Role role, long era) {
       this(name, role, era, () -> false);
     }

@@ -6,6 +6,7 @@ import dev.varve.model.TxRequest;
 import dev.varve.peer.Peer;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Era;
 import dev.varve.runtime.Role;
 import dev.varve.segments.KeeperAdmin;
 import dev.varve.simhost.SimDisk;
@@ -113,7 +114,7 @@ public final class GrowthSimulation implements LongFunction<Outcome> {
     Rig rig = trial.rig;
     RandomGenerator random = rig.world.random();
     rig.world.runFor(Chance.upTo(random, 1000));
-    switch (random.nextInt(6)) {
+    switch (rig.isLateSeed ? 5 : random.nextInt(6)) {
       case 0, 1 -> putBack(trial, founders(rig, steps.getFirst()));
       case 2 -> putBack(trial, founders(rig, Chance.among(random, steps)));
       case 3 -> putBack(trial, anyMinority(rig, steps));
@@ -152,7 +153,8 @@ public final class GrowthSimulation implements LongFunction<Outcome> {
 
   /**
    * The founders run with a transactor, an indexer and a peer as old as themselves, which write,
-   * merge and delete. They may lose power again while they learn better.
+   * merge and delete. They may lose power again while they learn better. In late seeds the three
+   * live on, and must find out for themselves that their history is gone.
    */
   private static void runApart(Trial trial, Map<String, Copy> copies) {
     Rig rig = trial.rig;
@@ -164,6 +166,12 @@ public final class GrowthSimulation implements LongFunction<Outcome> {
     apart.addAll(clients);
     SimHost caller = rig.world.host("old-peer", Role.PEER);
     apart.add(caller.name());
+    Map<String, Era> eras = new TreeMap<>();
+    if (rig.isLateSeed) {
+      clients.forEach(name -> eras.put(name, Era.first()));
+      SimNetwork.holdTo(caller, eras.computeIfAbsent(caller.name(), _ -> Era.first()));
+      caller.network().era().next().thenRun(() -> rig.admin.schedule(Duration.ZERO, caller::kill));
+    }
     List<String> storage = trial.operator.storage();
     Predicate<SimNetwork.Message> crosses = m -> apart.contains(m.from()) != apart.contains(m.to());
     clients.forEach(rig::powerLoss);
@@ -172,7 +180,8 @@ public final class GrowthSimulation implements LongFunction<Outcome> {
     try (var _ = rig.world.network().drop(crosses)) {
       rig.world.runFor(Duration.ofMillis(100));
       copies.forEach((name, copy) -> rig.world.disk(name).restore(copy.disk));
-      Stream.concat(copies.keySet().stream(), clients.stream()).forEach(n -> rig.start(n, file));
+      copies.keySet().forEach(name -> rig.start(name, file));
+      clients.forEach(name -> rig.start(name, file, eras.getOrDefault(name, Era.ANY)));
       rig.world.await(
           rig.spawn(
               caller,
@@ -185,8 +194,10 @@ public final class GrowthSimulation implements LongFunction<Outcome> {
               }));
       rig.referee.count("former group ran");
       rig.world.runFor(Chance.upTo(random, 8000));
-      caller.kill();
-      clients.forEach(name -> rig.host(name).kill());
+      if (eras.isEmpty()) {
+        caller.kill();
+        clients.forEach(name -> rig.host(name).kill());
+      }
     }
     storage.stream().filter(name -> !rig.host(name).alive()).forEach(rig::start);
     for (int cuts = random.nextInt(4); cuts > 0; cuts--) {
@@ -198,6 +209,11 @@ public final class GrowthSimulation implements LongFunction<Outcome> {
     trial.recovery.await(
         "the founders to hear of the present group",
         () -> copies.keySet().stream().allMatch(name -> generationOn(rig, name) > 0));
+    eras.forEach((name, era) -> {
+      trial.recovery.await(name + " to drop the former group's history", era::hasPassed);
+      rig.referee.count("old client started afresh");
+    });
+    caller.kill();
     rig.ledger.disown(Set.of());
     clients.forEach(rig::start);
     trial.recovery.demand();

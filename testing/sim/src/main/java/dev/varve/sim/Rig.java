@@ -5,10 +5,13 @@ import dev.varve.node.Nodes;
 import dev.varve.peer.Peer;
 import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Era;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimHost;
+import dev.varve.simhost.SimNetwork;
 import dev.varve.simhost.SimWorld;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +49,9 @@ final class Rig {
   /** Whether p2 makes its offers as release 0.5.0 did. */
   boolean hasEarlierPeer;
 
+  /** Whether the database draws its identity, and a former group's clients outlive that group. */
+  boolean isLateSeed;
+
   final Model model;
   final Ledger ledger;
 
@@ -71,7 +77,7 @@ final class Rig {
   /** Starts everything, and waits until every peer can read. */
   void startAll() {
     setup.everyone().forEach(this::start);
-    Nodes.create(admin, setup.cluster(), setup.importing(), null, true);
+    Nodes.create(admin, setup.cluster(), setup.importing(), null, !isLateSeed);
     world.runUntil(() -> clients.size() == setup.peers().size());
   }
 
@@ -82,6 +88,11 @@ final class Rig {
 
   /** As that, for a node with a cluster file of its own. */
   void start(String name, Cluster file) {
+    start(name, file, Era.ANY);
+  }
+
+  /** As that, for a node that starts afresh whenever its era ends, as a real one does. */
+  void start(String name, Cluster file, Era era) {
     LOG.info("starting {}", name);
     tally(name);
     clients.remove(name);
@@ -89,6 +100,10 @@ final class Rig {
       Cluster.Node node = setup.cluster().node(name);
       SimHost host = world.host(node);
       hosts.put(name, host);
+      SimNetwork.holdTo(host, era);
+      if (era.number() >= 0) {
+        era.next().thenAccept(next -> admin.schedule(Duration.ZERO, () -> start(name, file, next)));
+      }
       running.put(name, Nodes.start(host, file, node.role(), setup.nodes()));
       return;
     }

@@ -13,6 +13,9 @@ import java.util.random.RandomGenerator;
 
 /** A running cluster that has its schema, with everyone who uses it, for a script to work on. */
 final class Trial {
+  /** Lower seeds keep the courses that they had before more was simulated. */
+  private static final long FIRST_LATE_SEED = 1_000_000;
+
   final Rig rig;
   final Writers writers;
   final Readers readers;
@@ -38,6 +41,7 @@ final class Trial {
                 referee.require(
                     Invariant.NO_INTERNAL_ERROR, !isBug(logged), "%s", trace(logged)))) {
       Trial trial = new Trial(new Rig(world, setup.apply(world.random()), referee));
+      trial.rig.isLateSeed = seed >= FIRST_LATE_SEED;
       trial.rig.startAll();
       trial.write("p1", Claims.SCHEMA);
       script.accept(trial);

@@ -28,6 +28,17 @@ class GrowingClusterTest {
             "taken away");
   }
 
+  @Test
+  void aFormerGroupsClientsLiveOnAndMisleadNobody() {
+    List<Outcome> outcomes =
+        LongStream.of(1_000_009, 1_000_011, 1_000_030, 1_000_034, 1_000_043)
+            .parallel()
+            .mapToObj(SOUND::runGrowing)
+            .toList();
+    assertThat(outcomes).filteredOn(outcome -> outcome.broken() != null).isEmpty();
+    assertThat(outcomes).anyMatch(run -> run.coverage().containsKey("old client started afresh"));
+  }
+
   @ParameterizedTest
   @CsvSource({
     "WRITING_TO_A_FORMER_GROUP,false",

@@ -6,6 +6,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Dispatcher;
+import dev.varve.runtime.Era;
 import dev.varve.runtime.Network;
 import dev.varve.runtime.Refusal;
 import dev.varve.runtime.Rpc;
@@ -78,16 +79,22 @@ public final class SimNetwork {
     long lastArrivalNs;
   }
 
+  /** Holds a process to an era, which it can then end. The network does not enforce it. */
+  public static void holdTo(SimHost host, Era era) {
+    ((Endpoint) host.network()).era = era;
+  }
+
   /** A host's view of the network. */
   final class Endpoint implements Network {
     private final SimHost host;
     private final Dispatcher dispatcher;
     private final Set<Runnable> unanswered = new LinkedHashSet<>();
     private boolean silent;
+    private Era era = Era.ANY;
 
     private Endpoint(SimHost host) {
       this.host = host;
-      dispatcher = new Dispatcher(host.name(), AccessVersion.of(host));
+      dispatcher = new Dispatcher(host);
     }
 
     @Override
@@ -109,6 +116,11 @@ public final class SimNetwork {
         call.send();
       }
       return call.result;
+    }
+
+    @Override
+    public Era era() {
+      return era;
     }
 
     /** Nodes whose names end alike share a machine, though they fail apart. */

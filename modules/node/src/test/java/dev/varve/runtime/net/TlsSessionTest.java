@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.ByteReader;
 import dev.varve.node.CertificateAuthority;
+import dev.varve.runtime.Acquaintances;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
@@ -119,7 +120,7 @@ class TlsSessionTest {
   }
 
   private BlockingConnection connection(boolean boringSsl) throws IOException {
-    Greeting greeting = new Greeting(cluster.database(), Era.ANY);
+    Greeting greeting = new Greeting(cluster.database(), Era.ANY, Acquaintances.of(client));
     return new BlockingConnection(
         new Connector(client, greeting, calling, Revocations.NONE, boringSsl), address);
   }

@@ -4,24 +4,32 @@ import dev.varve.model.ByteReader;
 import dev.varve.model.ByteWriter;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Acquaintances;
+import dev.varve.runtime.Acquaintances.Kind;
 import dev.varve.runtime.Era;
 import dev.varve.runtime.Network;
 import dev.varve.runtime.Role;
+import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** What the two ends of a {@link Wire} must have in common, which each says first. */
-public record Greeting(UUID database, Era era) {
+public record Greeting(UUID database, Era era, Acquaintances known) {
   static final int REVOKED = 0x52564B44;
 
   private static final int MAGIC = 0x56525645;
   private static final int VERSION = 1;
+  private static final UUID UNKNOWN = new UUID(0, 0);
 
   ByteWriter write(ByteWriter out) {
+    UUID origin = Objects.requireNonNullElse(known.origin(), UNKNOWN);
     return out.writeInt(MAGIC)
         .writeByte(VERSION)
         .writeLong(database.getMostSignificantBits())
         .writeLong(database.getLeastSignificantBits())
-        .writeLong(era.number());
+        .writeLong(era.number())
+        .writeLong(origin.getMostSignificantBits())
+        .writeLong(origin.getLeastSignificantBits());
   }
 
   /**
@@ -42,10 +50,37 @@ public record Greeting(UUID database, Era era) {
       throw VarveException.invalid("it belongs to database " + theirs + ", not " + database);
     }
     long theirEra = in.remaining() == 0 ? Era.ANY.number() : in.readLong();
+    boolean isEarly = in.remaining() == 0;
+    UUID said = isEarly ? UNKNOWN : new UUID(in.readLong(), in.readLong());
+    UUID origin = said.equals(UNKNOWN) ? null : said;
+    if (sender.role() == Role.STORAGE) {
+      if (origin != null && era.number() >= 0) {
+        known.belongTo(origin);
+      }
+      Kind release = isEarly ? Kind.EARLY_RELEASE : Kind.ALIKE;
+      known.note(sender.name(), admits(origin) ? release : Kind.OTHER_DATABASE);
+    }
+    require(origin);
     if (sender.role() != Role.PEER) {
       era.hear(theirEra);
     }
     era.require(theirEra, "it");
-    return new Network.Caller(sender.name(), sender.role(), theirEra);
+    return new Network.Caller(
+        sender.name(), sender.role(), theirEra, origin, isEarly, sender.isRevoked());
+  }
+
+  /** Throws if the other end is of another database, which this one may have learnt only since. */
+  void require(@Nullable UUID origin) {
+    if (!admits(origin)) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "the cluster has been given a database twice: it belongs to %s, and this node to %s"
+              .formatted(origin, known.origin()));
+    }
+  }
+
+  private boolean admits(@Nullable UUID origin) {
+    UUID own = known.origin();
+    return origin == null || own == null || own.equals(origin);
   }
 }

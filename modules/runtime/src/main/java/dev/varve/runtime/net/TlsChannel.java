@@ -233,6 +233,7 @@ final class TlsChannel implements AutoCloseable {
       }
     }
     requireNotRevoked();
+    connector.greeting.require(Objects.requireNonNull(holder).origin());
     byte[] message = arriving;
     arriving = null;
     arrived = 0;
@@ -288,8 +289,8 @@ final class TlsChannel implements AutoCloseable {
     }
     byte[] theirs = stage == Stage.GREETING ? next() : null;
     if (theirs != null) {
-      Credentials.checkServer(
-          to, connector.greeting.check(new ByteReader(theirs), Objects.requireNonNull(holder)));
+      holder = connector.greeting.check(new ByteReader(theirs), Objects.requireNonNull(holder));
+      Credentials.checkServer(to, holder);
       stage = Stage.OPEN;
     }
   }

@@ -89,7 +89,7 @@ public final class TlsNetwork implements Transport {
     this.renewals =
         host.metrics().counter("network_key_renewals", "Connections replaced to renew their keys");
     this.connector = new Connector(host, greeting, credentials, revoked, OpenSsl.isAvailable());
-    this.dispatcher = new Dispatcher(host.name(), AccessVersion.of(host));
+    this.dispatcher = new Dispatcher(host);
     this.accessToTell =
         AccessVersion.TELL.callers().contains(credentials.holder().role())
             ? AccessVersion.of(host)::heard

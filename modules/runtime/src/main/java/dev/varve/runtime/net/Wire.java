@@ -34,13 +34,16 @@ import org.jspecify.annotations.Nullable;
  * One end of a connection between nodes. Inside TLS, each message is a 32-bit length and a body:
  *
  * <pre>
- * greeting = "VRVE" version:u8 database:uuid [era:i64]   first, from both ends
+ * greeting = "VRVE" version:u8 database:uuid [era:i64 [origin:uuid]]
+ *                                                        first, from both ends
  * refusal  = "RVKD"                                      in its place, to a revoked certificate
  * request  = id:varint name:string arguments
- * reply    = id:varint outcome [access:varint]           in any order
+ * reply    = id:varint outcome [access:varint] [footing:varint]
+ *                                                        in any order
  * </pre>
  *
- * <p>A successful reply ends with its sender's {@code AccessVersion}, unless that is 0.
+ * <p>Only a successful reply has its sender's {@code AccessVersion}, which is left out if it is 0
+ * and no {@code Footing} follows.
  */
 abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int MAX_HEADER = 256;
@@ -62,6 +65,7 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private final Revocations revoked;
   private Network.@Nullable Caller other;
   private BigInteger serial = BigInteger.ZERO;
+  private boolean toldOrigin;
 
   Wire(Greeting greeting, Revocations revoked, Metrics metrics) {
     this.revoked = revoked;
@@ -130,6 +134,7 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
         send(context.channel(), new ByteWriter().writeInt(Greeting.REVOKED), new byte[0]);
         return;
       }
+      toldOrigin = greeting.known().origin() != null;
       send(context.channel(), greeting.write(new ByteWriter()), new byte[0]);
     }
   }
@@ -147,15 +152,35 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     receivedBytes.add(message.readableBytes());
     ByteReader in = new ByteReader(ByteBufUtil.getBytes(message));
     if (other != null) {
-      received(context.channel(), other, in.readVarLong(), in);
+      greeting.require(other.origin());
+      if (owesOrigin(other)) {
+        context.close();
+      } else {
+        received(context.channel(), other, in.readVarLong(), in);
+      }
       return;
     }
     Network.Caller holder = greeting.check(in, Credentials.holder(certificate(context)));
     Network.Caller who =
         new Network.Caller(
-            holder.name(), holder.role(), holder.era(), new IsRevoked(revoked, serial));
+            holder.name(),
+            holder.role(),
+            holder.era(),
+            holder.origin(),
+            holder.isEarlyRelease(),
+            new IsRevoked(revoked, serial));
     greeted(context.channel(), who);
     other = who;
+  }
+
+  /** A client that came before this member had a database learns of it by connecting again. */
+  private boolean owesOrigin(Network.Caller caller) {
+    return !toldOrigin
+        && greeting.known().origin() != null
+        && greeting.era().number() < 0
+        && caller.era() >= 0
+        && caller.origin() == null
+        && !caller.isEarlyRelease();
   }
 
   private static X509Certificate certificate(ChannelHandlerContext context)

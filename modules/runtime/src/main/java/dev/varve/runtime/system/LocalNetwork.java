@@ -3,7 +3,6 @@ package dev.varve.runtime.system;
 import dev.varve.model.ByteReader;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.DataDirectory;
 import dev.varve.runtime.Dispatcher;
@@ -62,7 +61,7 @@ public final class LocalNetwork {
       this.host = host;
       this.self = self;
       this.address = address;
-      this.dispatcher = new Dispatcher(self.name(), AccessVersion.of(host));
+      this.dispatcher = new Dispatcher(host);
       this.inbox = host.newLoop("network");
     }
 

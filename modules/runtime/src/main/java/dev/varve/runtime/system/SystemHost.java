@@ -3,6 +3,7 @@ package dev.varve.runtime.system;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Instants;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Acquaintances;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.ClockDoubt;
 import dev.varve.runtime.Cluster;
@@ -187,7 +188,11 @@ public final class SystemHost implements TransportHost {
             judge == null ? believing : judge,
             host ->
                 new TlsNetwork(
-                    host, new Greeting(cluster.database(), era), listen, credentials, revoked));
+                    host,
+                    new Greeting(cluster.database(), era, Acquaintances.of(host)),
+                    listen,
+                    credentials,
+                    revoked));
     revoked.follow(started);
     if (judge != null) {
       judge.keepOn(started);

@@ -74,6 +74,7 @@ public final class AccessWatch implements RevokedTokens {
   private final AccessVersion access;
   private final CompletableFuture<Unit> answered = new CompletableFuture<>();
   private final SealedLines sealed;
+  private final LostVersions lost;
   private volatile @Nullable AccessList list;
   private volatile @Nullable AccessList accepted;
   private volatile boolean lacksSeal;
@@ -104,6 +105,7 @@ public final class AccessWatch implements RevokedTokens {
     this.revoked = revoked;
     this.sealed = new SealedLines(tail, cluster.database(), revoked, authority);
     this.access = AccessVersion.of(host);
+    this.lost = new LostVersions(host, cluster);
   }
 
   /** Starts following, and adds each revoked certificate to those that the host refuses. */
@@ -263,6 +265,7 @@ public final class AccessWatch implements RevokedTokens {
         pause,
         () -> {
           if (!held.isDone()) {
+            lost.look(() -> version);
             glance();
             cluster.nodes(Role.TRANSACTOR).forEach(this::ask);
             cluster.nodes(Role.RELAY).forEach(this::ask);
@@ -377,7 +380,7 @@ public final class AccessWatch implements RevokedTokens {
       lacksSeal = awaited;
     }
     // This only rises, even when a recovery puts the ref back.
-    access.hold(recoveries << Integer.SIZE | version);
+    access.hold(lost.accessVersion(recoveries, version));
     heardNs = askedNs - heardNs > 0 ? askedNs : heardNs;
     if (isReliable(answers)) {
       if (askedNs - currentNs > 0) {

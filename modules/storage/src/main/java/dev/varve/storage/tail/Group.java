@@ -63,6 +63,11 @@ public record Group(long generation, List<Member> members, List<Member> next) {
     return recoveries() == earlier.recoveries() && steadyAt >= earlierSteadyAt + 2;
   }
 
+  /** Tells whether this group may have {@linkplain #hasLeftBehind left one behind}. */
+  public boolean hasChanged() {
+    return generation % (1 << 24) >= 2;
+  }
+
   /** Returns the number of the {@link dev.varve.runtime.Era} that the last recovery began. */
   public long era() {
     return eraAfter(recoveries());

@@ -4,6 +4,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Footing;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,11 @@ public final class GroupView {
   private static final Duration INQUIRY_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(1);
 
+  /** A node that reaches any member has heard of a change by then. */
+  private static final Duration SPREADING = Duration.ofSeconds(5);
+
   private final Host host;
+  private final Footing footing;
   private final Cluster cluster;
   private final AtomicReference<Group> group;
 
@@ -36,11 +40,13 @@ public final class GroupView {
 
   private volatile CompletableFuture<Unit> beliefChecked = Unit.done();
   private volatile long believedNs;
+  private volatile boolean hasHeard;
   private volatile long ranApartIn = -1;
   private final AtomicLong firstServed = new AtomicLong(Long.MAX_VALUE);
 
   private GroupView(Host host, Cluster cluster) {
     this.host = host;
+    this.footing = Footing.of(host);
     this.nextInquiryNs = new AtomicLong(host.nowNs());
     this.nextLookBackNs = new AtomicLong(host.nowNs());
     this.cluster = cluster;
@@ -70,8 +76,11 @@ public final class GroupView {
   }
 
   public void learn(Group heard) {
-    checkBelief(heard);
-    group.updateAndGet(known -> heard.generation() > known.generation() ? heard : known);
+    BeliefCheck check =
+        !hasHeard || heard.generation() > group().generation() ? advance(heard) : null;
+    if (check != null) {
+      check.start();
+    }
     host.network().era().hear(heard.era());
     if (mayOutliveARecovery(heard) && isDue(nextLookBackNs)) {
       returnIfAllVote(heard);
@@ -117,39 +126,45 @@ public final class GroupView {
   }
 
   /** Notes that this node has taken a group's word for some of the log or a ref. */
-  void believe(Group source) {
+  public void believe(Group source) {
     believedNs = host.nowNs();
     believed = source;
+    BeliefCheck check = group().hasLeftBehind(source) ? advance(group()) : null;
+    if (check != null) {
+      check.start();
+    }
   }
 
-  /**
-   * A node starts afresh if the group that it believed was a former one, or no member can deny it.
-   */
-  private void checkBelief(Group heard) {
+  /** Takes in a group that may be news, and returns the check that this calls for, if any. */
+  private synchronized @Nullable BeliefCheck advance(Group heard) {
     Group earlier = believed;
-    if (earlier == null || !heard.hasLeftBehind(earlier)) {
-      return;
+    BeliefCheck check = null;
+    if (earlier != null && heard.hasLeftBehind(earlier) && host.network().era().number() >= 0) {
+      check = new BeliefCheck(host, this, earlier, believedNs);
+      beliefChecked = Unit.all(List.of(beliefChecked, check.over()));
+      believed = null;
     }
-    CompletableFuture<Unit> checked = new CompletableFuture<>();
-    beliefChecked = checked;
-    believed = null;
-    var belief = new TailProtocol.Belief(earlier.generation(), (host.nowNs() - believedNs) / 1000);
-    AtomicInteger mayVouch = new AtomicInteger(earlier.everyone().size());
-    for (Group.Member member : earlier.everyone()) {
-      host.network()
-          .call(address(member), TailProtocol.PAST, belief, INQUIRY_TIMEOUT)
-          .whenComplete((past, failure) -> {
-            if (past == Past.RAN_APART
-                || (past == Past.UNKNOWN && mayVouch.decrementAndGet() == 0)) {
-              host.network().era().startAfresh();
-              checked.complete(Unit.UNIT);
-            } else if (past == Past.SERVED
-                || (failure != null && TailProtocol.PAST.isNotServed(failure))) {
-              checked.complete(Unit.UNIT);
-            }
-          });
+    group.updateAndGet(known -> heard.generation() > known.generation() ? heard : known);
+    hasHeard = true;
+    if (heard.hasChanged()) {
+      long least = heard.generation() - (heard.isChanging() ? 2 : 1);
+      footing.require(least);
+      if (earlier == null) {
+        footing.requireOfAll(least);
+      } else {
+        host.schedule(SPREADING, () -> footing.requireOfAll(least));
+      }
     }
-    host.schedule(CHECK_TIMEOUT, () -> checked.complete(Unit.UNIT));
+    beliefChecked.thenRun(this::stateFooting);
+    return check;
+  }
+
+  private synchronized void stateFooting() {
+    if (beliefChecked.isDone() && !host.network().era().hasPassed()) {
+      cluster.nodes().stream()
+          .filter(node -> node.name().equals(host.name()) && node.role() != Role.STORAGE)
+          .forEach(self -> footing.restOn(group().generation(), self.role() != Role.TRANSACTOR));
+    }
   }
 
   /** Notes that this node has been a member of a group whose generation had already passed. */
@@ -178,7 +193,14 @@ public final class GroupView {
   public void requireSameEra() {
     CompletableFuture<Unit> checked = beliefChecked;
     if (!checked.isDone()) {
-      host.await(checked);
+      host.await(
+          host.within(
+              INQUIRY_TIMEOUT,
+              checked,
+              () ->
+                  new VarveException(
+                      ErrorCode.UNAVAILABLE,
+                      host.name() + " has yet to learn whether its log group was a former one")));
     }
     host.network().era().require(group().era(), "the log group");
     if (host.network().era().hasPassed()) {

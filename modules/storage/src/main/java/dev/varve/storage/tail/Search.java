@@ -2,6 +2,8 @@ package dev.varve.storage.tail;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Acquaintances;
+import dev.varve.runtime.Acquaintances.Kind;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Timer;
@@ -73,8 +75,31 @@ final class Search<Q, R extends Answer> {
     for (Member member : fresh) {
       host.network()
           .call(view.address(member), rpc, request, TIMEOUT)
+          .thenCompose(answer -> vouchedFor(member, answer))
           .whenComplete((answer, failure) -> heard(member, answer, failure));
     }
+  }
+
+  /**
+   * A member of 0.5.0 may show a former group's log under the present generation. The other members
+   * then refuse its polls, so it is believed only while it hears from a quorum.
+   */
+  private CompletableFuture<R> vouchedFor(Member member, R answer) {
+    if (!answer.group().hasChanged()
+        || !answer.group().includes(member.name())
+        || Acquaintances.of(host).kindOf(member.name()) != Kind.EARLY_RELEASE) {
+      return CompletableFuture.completedFuture(answer);
+    }
+    view.learn(answer.group());
+    return host.network()
+        .call(view.address(member), TailProtocol.GLANCE, new TailProtocol.Glance("", 0), TIMEOUT)
+        .thenApply(glanced -> {
+          if (!glanced.suffices()) {
+            throw new VarveException(
+                ErrorCode.UNAVAILABLE, "it runs an earlier release, and no quorum vouches for it");
+          }
+          return answer;
+        });
   }
 
   private void heard(Member member, @Nullable R answer, @Nullable Throwable failure) {
@@ -139,12 +164,22 @@ final class Search<Q, R extends Answer> {
   private void finish() {
     List<R> found;
     String causes;
+    long strangers;
     synchronized (this) {
       found =
           answers.values().stream()
               .filter(answer -> !isAcrossARecovery(answer) && !isOfFormerGroup(answer))
               .toList();
       causes = String.join("; ", failures.stream().sorted().toList());
+      strangers =
+          failures.isEmpty()
+              ? 0
+              : asked.stream()
+                  .filter(name -> Acquaintances.of(host).kindOf(name) == Kind.OTHER_DATABASE)
+                  .count();
+    }
+    if (strangers > found.size()) {
+      host.network().era().startAfresh();
     }
     if (found.isEmpty()) {
       view.inquire();

@@ -1,0 +1,20 @@
+# What the manual admitted of storage
+
+A model listed the shortfalls that the manual and the journal of 0.5.0 stated. This is what became of each.
+
+| Row | Shortfall | Outcome |
+| --- | --- | --- |
+| D3 | `recover` beside an old disk loses transactions | No fix exists: [D3](bugs/D3-recover-beside-an-old-disk.md) |
+| D5 | A lone member sets its only journal aside | Fixed: [D5](bugs/D5-a-lone-member-joined-old-disks.md) |
+| D6 | A second `create` repeats an identity | Fixed: [W225](bugs/W225-a-second-database-with-one-identity.md) and [W248](bugs/W248-a-peer-mixes-two-creations.md) |
+| A8 | Most clocks are fast for a while | Fixed: [W173](bugs/W173-a-lasting-jump-dated-writes-ahead.md), [W237](bugs/W237-small-steps-of-the-clocks.md) and [W262](bugs/W262-an-old-step-back-excused-a-jump.md) |
+| A8 | Most clocks are fast from boot, or are slewed | No fix exists. The first gives the nodes the same readings as a long shutdown. A slew moves their timers too |
+| H1 | With one member down, a restart of another stops writes | No fix exists: [H1](bugs/H1-a-restart-while-a-zone-is-down.md) |
+| H11 | A process waits for a recovery that nobody saved | Fixed: [C251](bugs/C251-waiting-for-an-unsaved-recovery.md) |
+| H16 | With many idents, a new indexer needs old runs | Fixed: [C252](bugs/C252-a-large-schema-needs-old-runs.md) |
+| H19 | Nine failures have no proved cause | Neither fixed nor disproved. [None was reproduced](unexplained-failures.md), and this round did not try again. [C184](bugs/C184-repairs-starve.md) could explain the wait for storage, but no log shows that |
+
+## Leads that got no number
+
+- `BlockServer.awaitRoom` holds a disk thread, for at most 2 s and only for a block of 2 MiB or more. This rests on reading, and is not changed.
+- A Java application once printed nothing for 20 s after a pause through a change of the group. It was not traced.
