@@ -2,7 +2,7 @@
 
 Found by the simulation, once a former group's clients lived on: seeds 1,000,009, 11, 30 and 43 of the first 50 with `--growth`.
 
-**How it showed.** A host ran from an image of the time before its group grew. A sound peer acknowledged writes through its transactor, under numbers that were taken, and passed on its conflicts.
+**How it showed.** A host ran from an image of the time before its group grew. A sound peer acknowledged writes through its transactor, under numbers that were taken, and passed on its conflicts. On the real programs, in one run, it acknowledged two writes that were then lost.
 
 **Cause.** Only the members' replies named their group. [L42](L42-an-old-host-outranked-the-majority.md) took every client of a former group for one that knew no better.
 
