@@ -52,6 +52,9 @@ final class Attempt implements Applier.Work {
   /** Follows {@link #judged} once {@link Returns} has heard of that. */
   final CompletableFuture<Unit> noted = new CompletableFuture<>();
 
+  /** The keys that it names, once it has been read. */
+  @Nullable List<String> named;
+
   /** The keys that it names whose last attempts were sent back. They may be saved all the same. */
   Map<String, Returns.Return> returned = Map.of();
 
@@ -103,6 +106,9 @@ final class Attempt implements Applier.Work {
 
   /** The last of the {@link Refusals} that must be stored before it is answered. */
   long refusalNumber;
+
+  /** What a long refusal waits for besides. */
+  CompletableFuture<Unit> replyKept = Unit.done();
 
   /** When it was first worked on, was ready for the serial stage, and left that stage. */
   OptionalLong startedNs = OptionalLong.empty();

@@ -4,6 +4,8 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.varve.index.refusal.HashSegment.Row;
 import dev.varve.index.refusal.RefusedKey;
 import dev.varve.index.refusal.RefusedKey.Name;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -12,10 +14,13 @@ import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.Author;
 import dev.varve.tx.protocol.TxProtocol;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,17 +41,20 @@ final class RefusalGuard {
 
   private static final Codec<TxProtocol.Refusal> REFUSALS = Codec.of(TxProtocol.Refusal.class);
 
-  /** A few refusals that quote long values would otherwise hold up all others. */
+  /** In the journal, a few refusals that quote long values would hold up all others. */
   private static final int LONGEST_KEPT_BYTES = 4096;
 
+  private static final String SHORTENED = " (the rest of this refusal was too long to keep)";
   private static final int KEPT_CHARACTERS = 500;
   private static final int MOST_REFUSED_CALLS = 1 << 15;
 
   final Tickets tickets;
   private final Refusals refusals;
+  private final Predicate<Viewer> seesEverything;
   private final SequencedSet<Long> refusedCalls = new LinkedHashSet<>();
 
-  RefusalGuard(Tickets tickets, Refusals refusals) {
+  RefusalGuard(Tickets tickets, Refusals refusals, Predicate<Viewer> seesEverything) {
+    this.seesEverything = seesEverything;
     this.tickets = tickets;
     this.refusals = refusals;
   }
@@ -99,9 +107,27 @@ final class RefusalGuard {
         || level < RefusedKey.level(number, attempt.author.admin())) {
       return null;
     }
-    return refusals
-        .reply(name, request(name, attempt, level >= RefusedKey.level(number, true)))
-        .map(bytes -> REFUSALS.decode(bytes).toException(""))
+    boolean bindsAdmins = level >= RefusedKey.level(number, true);
+    Viewer viewer = attempt.author.viewer();
+    VarveException own = reply(name, request(name, attempt, viewer, bindsAdmins));
+    if (own != null || (viewer != null && !seesEverything.test(viewer))) {
+      return own;
+    }
+    long anybodys = request(name, attempt, null, bindsAdmins);
+    return reply(
+        name,
+        refusals
+            .reply(name, pointer(anybodys))
+            .map(hash -> new ByteReader(hash).readLong())
+            .orElse(anybodys));
+  }
+
+  private @Nullable VarveException reply(Name name, long request) {
+    Optional<TxProtocol.Refusal> kept = refusals.reply(name, request).map(REFUSALS::decode);
+    return kept.filter(reply -> !reply.message().endsWith(SHORTENED))
+        .or(() -> refusals.longReply(whole(request)).map(REFUSALS::decode))
+        .or(() -> kept)
+        .map(reply -> reply.toException(""))
         .orElse(null);
   }
 
@@ -152,7 +178,7 @@ final class RefusalGuard {
    * writers, so that its caller may hear of it.
    */
   CompletableFuture<Unit> binding(Attempt attempt) {
-    return refusals.store(attempt.refusalNumber);
+    return refusals.store(attempt.refusalNumber).thenCompose(_ -> attempt.replyKept);
   }
 
   /** Tells whether this writer has lately refused a call, of which its peer may not have heard. */
@@ -209,10 +235,14 @@ final class RefusalGuard {
             || attempt.author.admin()
             || attempt.sending.isOnlyOffer();
     if (!(attempt.origin instanceof Origin.Call call) || call.shared()) {
+      RefusedKey refused = new RefusedKey(name, RefusedKey.level(number(attempt), bindsAdmins));
+      long request = request(name, attempt, attempt.author.viewer(), bindsAdmins);
+      long anybodys = request(name, attempt, null, bindsAdmins);
       attempt.refusalNumber =
-          refusals.add(
-              new RefusedKey(name, RefusedKey.level(number(attempt), bindsAdmins)),
-              keepsReply ? reply(request(name, attempt, bindsAdmins), refusal) : null);
+          keepsReply
+              ? add(attempt, refused, request, anybodys, refusal)
+              : refusals.add(refused, List.of());
+      attempt.replyKept = refusals.mayBeGiven(whole(request));
     }
     // Only now, so that a lookup which began after this moment finds it.
     tickets.noteRefusal(name.hash(), bindsAdmins);
@@ -223,12 +253,36 @@ final class RefusalGuard {
     return refusal;
   }
 
-  private static @Nullable Row reply(long request, VarveException refusal) {
-    byte[] told = REFUSALS.encode(TxProtocol.Refusal.of(refusal));
-    if (told.length > LONGEST_KEPT_BYTES) {
-      told = REFUSALS.encode(shortened(TxProtocol.Refusal.of(refusal)));
+  /** A call is judged afresh, so only a numbered attempt needs a long reply kept. */
+  private long add(
+      Attempt attempt, RefusedKey key, long request, long anybodys, VarveException refusal) {
+    List<Row> rows = new ArrayList<>(2);
+    Past past = attempt.past;
+    if (request != anybodys && (past == null || past.level < key.level())) {
+      rows.add(new Row(pointer(anybodys), new ByteWriter(Long.BYTES).writeLong(request).toArray()));
     }
-    return told.length > LONGEST_KEPT_BYTES ? null : new Row(request, told);
+    byte[] told = REFUSALS.encode(TxProtocol.Refusal.of(refusal));
+    if (told.length <= LONGEST_KEPT_BYTES) {
+      rows.add(new Row(request, told));
+      return refusals.add(key, rows);
+    }
+    byte[] brief = REFUSALS.encode(shortened(TxProtocol.Refusal.of(refusal)));
+    if (brief.length <= LONGEST_KEPT_BYTES) {
+      rows.add(new Row(request, brief));
+    }
+    return attempt.origin instanceof Origin.Numbered && told.length <= LongReplies.LONGEST_BYTES
+        ? refusals.add(key, rows, new Row(whole(request), told))
+        : refusals.add(key, rows);
+  }
+
+  /** Returns the hash of a request's long reply. */
+  private static long whole(long request) {
+    return request + 1;
+  }
+
+  /** Returns the hash of the row that says under which hash a viewer was told first. */
+  private static long pointer(long request) {
+    return request + 2;
   }
 
   /** Keeps the code, the reason and the place, and leaves out the values. */
@@ -237,7 +291,7 @@ final class RefusalGuard {
     ConflictException.Detail detail = whole.conflict();
     return new TxProtocol.Refusal(
         whole.code(),
-        new String(start, 0, start.length) + " (the rest of this refusal was too long to keep)",
+        new String(start, 0, start.length) + SHORTENED,
         detail == null
             ? null
             : new ConflictException.Detail(detail.reason(), detail.path(), null, null));
@@ -256,12 +310,12 @@ final class RefusalGuard {
   }
 
   /** Returns the hash that an attempt shares with its copies. */
-  private static long request(Name name, Attempt attempt, boolean bindsAdmins) {
+  private static long request(
+      Name name, Attempt attempt, @Nullable Viewer viewer, boolean bindsAdmins) {
     long hash =
         Hashing.xxh3_64().hashLongLongLongToLong(name.hash(), attempt.digest(), number(attempt));
-    Viewer viewer = attempt.author.viewer();
     if (viewer != null && !viewer.equals(Author.UNDESCRIBED)) {
-      // A reply quotes what its caller may see, so nobody else is told it.
+      // A reply quotes what its caller may see, which others may not.
       hash ^= Hashing.xxh3_64().hashCharsToLong(viewer.name());
     }
     return bindsAdmins ? hash : ~hash;
