@@ -22,6 +22,8 @@ import dev.varve.runtime.SmallFiles;
 import dev.varve.runtime.Unit;
 import dev.varve.runtime.system.LocalNetwork;
 import dev.varve.runtime.system.SystemHost;
+import dev.varve.storage.tail.Group;
+import dev.varve.storage.tail.Growth;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -310,6 +312,9 @@ class TlsNetworkTest {
     server.network().serve(probe, (caller, _) -> CompletableFuture.completedFuture(caller.name()));
     assertThat(call(storage, probe, "")).isEqualTo("client");
     assertFails(() -> call(thief, probe, ""), ErrorCode.UNAVAILABLE, "has not yet heard");
+    Growth.Known known = new Growth.Known(new Group(0, List.of(), List.of()), List.of("retired"));
+    server.network().serve(Growth.KNOWN, (_, _) -> CompletableFuture.completedFuture(known));
+    assertThat(call(storage, Growth.KNOWN, Unit.UNIT)).isEqualTo(known);
     Credentials fresh = authority.issue(Revocations.RECOVERY, Role.ADMIN, List.of());
     assertThat(call(track(SystemHost.start("operator", cluster, null, null, fresh)), WHO, ""))
         .isEqualTo(" (recovery) ADMIN");

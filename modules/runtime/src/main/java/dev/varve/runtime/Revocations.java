@@ -43,7 +43,15 @@ public final class Revocations {
 
   /** The calls by which log members find each other and catch up. */
   private static final Set<String> FORMING =
-      Set.of("log.probe", "log.poll", "log.copy", "log.glance", "ref.copy", "ref.peek");
+      Set.of(
+          "log.probe",
+          "log.poll",
+          "log.copy",
+          "log.glance",
+          "log.outsiders",
+          "log.legible-group",
+          "ref.copy",
+          "ref.peek");
 
   private static final String HEADER = "varve-revoked 1";
   private static final Pattern ENTRY = Pattern.compile("[0-9a-f]{1,40} .+");
