@@ -2,7 +2,7 @@
 
 Admitted as a limit of [W244](W244-a-peer-kept-a-former-groups-history.md). Seed 1,000,034 of the simulation also left an indexer with such a history.
 
-**Cause.** The client asked only the earlier members, once, and went on after a second. One that had not heard of the later group vouched for the former. Votes did not count as belief at all.
+**Cause.** The client asked only the earlier members, once, and went on after a second. One that had not heard of the later group vouched for the former. Votes, and the answers of members that were catching up, did not count as belief at all. Seed 1,000,032 showed that last part, after a first fix.
 
 **Fix.** It asks the present members too, and again, until one can deny that its group was a former one. If those that answer cannot, it starts afresh. A member that has not heard of the change gives no verdict.
 

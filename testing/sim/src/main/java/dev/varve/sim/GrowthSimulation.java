@@ -13,6 +13,7 @@ import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.storage.tail.Group;
+import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -176,7 +177,7 @@ public final class GrowthSimulation implements LongFunction<Outcome> {
     Predicate<SimNetwork.Message> crosses = m -> apart.contains(m.from()) != apart.contains(m.to());
     clients.forEach(rig::powerLoss);
     (random.nextBoolean() ? copies.keySet() : storage).forEach(rig::powerLoss);
-    rig.ledger.disown(apart);
+    rig.ledger.disown(name -> apart.contains(name) && !hasRejoined(rig, name, eras));
     try (var _ = rig.world.network().drop(crosses)) {
       rig.world.runFor(Duration.ofMillis(100));
       copies.forEach((name, copy) -> rig.world.disk(name).restore(copy.disk));
@@ -214,9 +215,16 @@ public final class GrowthSimulation implements LongFunction<Outcome> {
       rig.referee.count("old client started afresh");
     });
     caller.kill();
-    rig.ledger.disown(Set.of());
+    rig.ledger.disown(_ -> false);
     clients.forEach(rig::start);
     trial.recovery.demand();
+  }
+
+  private static boolean hasRejoined(Rig rig, String name, Map<String, Era> eras) {
+    return eras.getOrDefault(name, Era.ANY).hasPassed()
+        && rig.setup.everyone().contains(name)
+        && !rig.host(name).network().era().hasPassed()
+        && GroupView.of(rig.host(name), rig.setup.cluster()).group().hasChanged();
   }
 
   private static long generationOn(Rig rig, String name) {

@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +50,7 @@ final class Ledger {
   private final Map<String, Map<Long, Frame>> proposed = new HashMap<>();
   private final NavigableMap<Long, Frame> frames = new TreeMap<>();
   private final Map<Long, Long> settledAfter = new HashMap<>();
-  private Set<String> disowned = Set.of();
+  private Predicate<String> disowned = _ -> false;
   private long unbrokenT;
   private long shownT;
   private long proposedT;
@@ -91,7 +92,7 @@ final class Ledger {
   }
 
   /** Names the processes of a former group that runs by itself. What they say is no history. */
-  void disown(Set<String> names) {
+  void disown(Predicate<String> names) {
     disowned = names;
   }
 
@@ -128,7 +129,7 @@ final class Ledger {
   }
 
   private void appended(SimNetwork.Message message, Object append, @Nullable Object reply) {
-    if (reply != null || disowned.contains(message.from())) {
+    if (reply != null || disowned.test(message.from())) {
       return;
     }
     Object claim = Parts.get(append, "beat.claim", Object.class);
@@ -145,7 +146,7 @@ final class Ledger {
 
   private void answered(SimNetwork.Message message, Object request, @Nullable Object reply) {
     String by = message.from();
-    if (disowned.contains(by)) {
+    if (disowned.test(by)) {
       return;
     }
     switch (reply) {

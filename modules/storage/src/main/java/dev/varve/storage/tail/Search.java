@@ -11,6 +11,8 @@ import dev.varve.storage.tail.Group.Member;
 import dev.varve.storage.tail.TailProtocol.Answer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -130,7 +132,6 @@ final class Search<Q, R extends Answer> {
         && answer != null
         && answer.suffices()
         && answer.group().generation() == view.group().generation()) {
-      view.believe(answer.group());
       finish();
     }
     if (result.isDone()) {
@@ -185,7 +186,10 @@ final class Search<Q, R extends Answer> {
       view.inquire();
       result.completeExceptionally(
           new VarveException(ErrorCode.UNAVAILABLE, "no log node answered (" + causes + ")"));
-    } else {
+    } else if (!result.isDone()) {
+      view.believe(
+          Collections.min(found, Comparator.comparingLong(one -> one.group().generation()))
+              .group());
       result.complete(found);
     }
   }
