@@ -1,5 +1,6 @@
 package dev.varve.audit;
 
+import dev.varve.index.log.StretchWriter;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Instants;
 import dev.varve.model.Position;
@@ -7,6 +8,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.access.LogClock;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -31,6 +33,7 @@ public final class ContinuousBackup {
   private final DatabaseSource source;
   private final Host host;
   private final LogClock clock;
+  private final @Nullable X509Certificate authority;
   private final Consumer<String> report;
   private final LongAdder failures;
   private final CompletableFuture<VarveException> ended = new CompletableFuture<>();
@@ -40,12 +43,22 @@ public final class ContinuousBackup {
   private long t;
   private long coveredMicros;
 
+  /** When the last step that caught up began. The log's dates stand still after clocks go back. */
+  private long caughtUpNs;
+
+  ContinuousBackup(DatabaseSource source, Consumer<String> report) {
+    this(source, null, report);
+  }
+
   /** Exports its metrics through the source's host, and gives {@code report} its news. */
-  public ContinuousBackup(DatabaseSource source, Consumer<String> report) {
+  public ContinuousBackup(
+      DatabaseSource source, @Nullable X509Certificate authority, Consumer<String> report) {
+    this.authority = authority;
     this.source = source;
     this.host = source.host;
     this.clock = LogClock.start(host, source.tail);
     this.report = report;
+    this.caughtUpNs = host.nowNs();
     failures = host.metrics().counter("backup_failures", "Steps that failed and were tried again");
     host.metrics().gauge("backup_t", "The last transaction in the backup", this::lastT);
     host.metrics()
@@ -66,7 +79,9 @@ public final class ContinuousBackup {
         UPDATE_EVERY,
         () -> {
           long startMicros = nowMicros();
+          long startNs = host.nowNs();
           Backup.Result result = backup.update(_ -> {});
+          noteCaughtUp(startNs);
           reached(result.end(), startMicros);
           result.replaced().forEach(damage -> report.accept("Copied again, because " + damage));
           report.accept("The backup " + result.summary());
@@ -78,7 +93,7 @@ public final class ContinuousBackup {
   private Backup begin(ObjectStore target) {
     while (true) {
       try {
-        return new Backup(source, target);
+        return new Backup(source, target, StretchWriter.Sizes.defaults(), authority);
       } catch (VarveException e) {
         if (!PassingFaults.isPassing(e)) {
           throw e;
@@ -99,7 +114,9 @@ public final class ContinuousBackup {
     try {
       while (true) {
         long startMicros = nowMicros();
+        long startNs = host.nowNs();
         Optional<Backup.Shipment> shipment = backup.shipLog();
+        shipment.filter(shipped -> !shipped.full()).ifPresent(_ -> noteCaughtUp(startNs));
         shipment.ifPresent(shipped -> reached(shipped.end(), startMicros));
         if (shipment.filter(Backup.Shipment::full).isEmpty()) {
           return SHIP_EVERY.minusNanos(1000 * Math.max(0, nowMicros() - startMicros));
@@ -150,6 +167,10 @@ public final class ContinuousBackup {
     }
   }
 
+  private synchronized void noteCaughtUp(long startNs) {
+    caughtUpNs = startNs - caughtUpNs > 0 ? startNs : caughtUpNs;
+  }
+
   private long nowMicros() {
     return Instants.toMicros(clock.instant());
   }
@@ -159,7 +180,7 @@ public final class ContinuousBackup {
   }
 
   private synchronized double lagSeconds() {
-    return Math.max(0, nowMicros() - coveredMicros) / 1e6;
+    return Math.max((host.nowNs() - caughtUpNs) / 1000, nowMicros() - coveredMicros) / 1e6;
   }
 
   private @Nullable String trouble() {

@@ -51,7 +51,8 @@ public final class Revocations {
           "log.outsiders",
           "log.legible-group",
           "ref.copy",
-          "ref.peek");
+          "ref.peek",
+          "access.revoked");
 
   private static final String HEADER = "varve-revoked 1";
   private static final Pattern ENTRY = Pattern.compile("[0-9a-f]{1,40} .+");

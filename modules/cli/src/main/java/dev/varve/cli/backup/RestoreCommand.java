@@ -19,6 +19,7 @@ import dev.varve.cli.output.Console;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Instants;
+import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.node.Embedded;
 import dev.varve.runtime.Cluster;
@@ -70,6 +71,11 @@ public final class RestoreCommand implements Callable<Integer> {
           "With --as-of: accept the policy and withholdings of that moment, though later ones hid more.")
   private boolean earlierRights;
 
+  @Option(
+      names = "--accept-clock",
+      description = "With --as-of: the clocks are right, though the backup has later dates.")
+  private boolean acceptClock;
+
   @Mixin private final EncryptionOption encryption = new EncryptionOption();
 
   @Option(
@@ -95,6 +101,9 @@ public final class RestoreCommand implements Callable<Integer> {
       Plan plan = plan(dir, pin.applyTo(newest));
       Restore restore = plan.restore;
       checkRights(restore);
+      if (acceptClock) {
+        restore.acceptClock();
+      }
       try (LocalNodes local = new LocalNodes(dir)) {
         checkUnused(dir, plan.point);
         pin.set(plan.backup);
@@ -270,7 +279,9 @@ public final class RestoreCommand implements Callable<Integer> {
               .formatted(
                   importing
                       ? "the last that is imported"
-                      : Instants.format(Instants.ofMicros(fork.settledMicros())),
+                      : fork.settledMicros() == Position.NEVER
+                          ? "its creation"
+                          : Instants.format(Instants.ofMicros(fork.settledMicros())),
                   Instants.format(Instants.ofMicros(fork.restoredMicros()))));
     }
     Console.note(DatabaseOption.advice(database));
