@@ -498,6 +498,7 @@ final class GroupAdmin {
 
   private void checkClocks(Group from, List<Member> next) {
     List<Probed> probed = probe(new Group(0, from.members(), next).everyone());
+    checkNoNewcomerIsAhead(from, reports(probed));
     // The members count one that is down with its last time, which only the log's dates show.
     long now =
         reports(probed).stream()
@@ -509,6 +510,25 @@ final class GroupAdmin {
           ErrorCode.UNAVAILABLE,
           "the new group would refuse writes, since too many of its clocks are %d ms behind: set them first"
               .formatted((now - then) / 1000));
+    }
+  }
+
+  /** A node that starts during a false jump believes it, and the members would take its word. */
+  private void checkNoNewcomerIsAhead(Group from, List<Report> reports) {
+    long fastest =
+        reports.stream()
+            .filter(report -> from.includes(report.stamp().node()))
+            .mapToLong(Report::wallMicros)
+            .max()
+            .orElse(Long.MAX_VALUE);
+    long slack = electorate.config().maxClockLead().plus(PROBE_TIMEOUT).toNanos() / 1000;
+    for (Report report : reports) {
+      if (report.wallMicros() - slack > fastest) {
+        throw new VarveException(
+            ErrorCode.UNAVAILABLE,
+            "the clock of %s is %d s ahead of every member's: set the clocks first, or if a jump was right, run \"varve accept-clock\""
+                .formatted(report.stamp().node(), (report.wallMicros() - fastest) / 1_000_000));
+      }
     }
   }
 

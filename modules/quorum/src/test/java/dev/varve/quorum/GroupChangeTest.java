@@ -15,6 +15,7 @@ import dev.varve.storage.LogStore;
 import dev.varve.storage.LogWriter;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.TailClient;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -251,5 +252,16 @@ class GroupChangeTest {
     }
     group.run(6000);
     assertThat(group.writer("b").start().t()).isEqualTo(3);
+  }
+
+  @Test
+  void aNewcomerWhoseClockIsAheadOfEveryMembersJoinsOnlyOnceItIsSet() {
+    Rig lone = new Rig(1, 1, 1);
+    lone.run(500);
+    lone.host("s2").jumpClock(Duration.ofDays(1));
+    assertThat(lone.failure(lone.admin().changeGroup(lone.members("s1", "s2"))))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    lone.host("s2").jumpClock(Duration.ofDays(-1));
+    assertThat(lone.failure(lone.admin().changeGroup(lone.members("s1", "s2")))).isNull();
   }
 }
