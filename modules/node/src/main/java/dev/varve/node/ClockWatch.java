@@ -8,10 +8,14 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.tail.Group;
+import dev.varve.storage.tail.GroupView;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Reports a jump of a node's clock, and follows it on an operator's or a quorum's word. */
@@ -19,6 +23,10 @@ public final class ClockWatch {
   /** Gives a node the right time in microseconds, and returns what came of it. */
   public static final Rpc<Long, Verdict> ACCEPT =
       Rpc.restricted("clock.accept", Long.class, Verdict.class);
+
+  /** Asks a member whether it doubts a large jump, through which writes still go on. */
+  private static final Rpc<Unit, Boolean> DOUBTS =
+      Rpc.restricted("clock.doubts", Unit.class, Boolean.class, Role.TRANSACTOR);
 
   private static final Duration PACE = Duration.ofSeconds(2);
   private static final Duration TOLERANCE = Duration.ofMinutes(1);
@@ -42,6 +50,14 @@ public final class ClockWatch {
   static void start(Host host, Cluster cluster, Role role, LogConfig config) {
     ClockDoubt clock = ClockDoubt.of(host);
     host.network().serve(ACCEPT, (_, micros) -> host.spawn(() -> follow(clock, micros)));
+    host.network()
+        .serve(
+            DOUBTS,
+            (_, _) ->
+                host.spawn(() -> {
+                  ClockDoubt.Jump jump = clock.jump();
+                  return jump != null && jump.isLarge() && !jump.stopsWrites();
+                }));
     host.metrics()
         .watch(() -> {
           ClockDoubt.Jump jump = clock.jump();
@@ -66,7 +82,10 @@ public final class ClockWatch {
                     .clockMicros()
                     .thenAccept(micros -> {
                       if (isNew.getAndSet(false)) {
-                        join(clock, Duration.of(ownMicros - micros, ChronoUnit.MICROS));
+                        join(
+                            host,
+                            GroupView.of(host, cluster),
+                            Duration.of(ownMicros - micros, ChronoUnit.MICROS));
                       }
                     });
               }
@@ -76,9 +95,22 @@ public final class ClockWatch {
   /**
    * A transactor that starts after a step has not seen it, and the members would refuse its dates.
    */
-  private static void join(ClockDoubt clock, Duration lead) {
-    if (lead.compareTo(SKEW) > 0 && lead.compareTo(ClockDoubt.Jump.LARGE) <= 0) {
-      clock.doubt(lead);
+  private static void join(Host host, GroupView view, Duration lead) {
+    CompletableFuture<Unit> isStep = new CompletableFuture<>();
+    isStep.thenRun(() -> ClockDoubt.of(host).doubt(lead));
+    if (lead.compareTo(ClockDoubt.Jump.LARGE) > 0) {
+      // Unless one has seen the step, the members may be the ones that are wrong.
+      for (Group.Member member : view.group().everyone()) {
+        host.network()
+            .call(view.address(member), DOUBTS, Unit.UNIT, PACE)
+            .thenAccept(doubts -> {
+              if (doubts) {
+                isStep.complete(Unit.UNIT);
+              }
+            });
+      }
+    } else if (lead.compareTo(SKEW) > 0) {
+      isStep.complete(Unit.UNIT);
     }
   }
 

@@ -98,4 +98,15 @@ class ClockWatchTest {
     world.runFor(Duration.ofSeconds(10));
     assertThat(transactor.step).isBetween(Duration.ofSeconds(29), Duration.ofSeconds(30));
   }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void afterALargeOneItDoesSoOnlyIfAMemberHasSeenTheStep(boolean seen) {
+    Duration day = Duration.ofDays(1);
+    List<Machine> machines = start(1);
+    machines.getFirst().step = seen ? day : Duration.ZERO;
+    machines.getLast().host.jumpClock(day);
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(machines.getLast().step.isZero()).isEqualTo(!seen);
+  }
 }
