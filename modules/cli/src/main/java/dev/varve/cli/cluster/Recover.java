@@ -78,12 +78,13 @@ public final class Recover implements Callable<Integer> {
       List<Client.Health> nodes = client.health(dir.nodes());
       Recovery recovery = new Recovery(host, dir.cluster());
       if (!before.hasQuorum() || !recovery.isUnfinished()) {
-        if (!host.await(admin.quorum().recoverWithout(name, seen(nodes)))) {
+        if (host.await(admin.quorum().recoverWithout(name, seen(nodes)))) {
+          reportGivenUp(before);
+          awaitQuorum(admin);
+        } else if (!recovery.isUnfinished()) {
           Console.print("Writes do not wait for " + name + ", so nothing was given up.");
           return 0;
         }
-        reportGivenUp(before);
-        awaitQuorum(admin);
       }
       // A member on an old disk may lack revocations that this directory has.
       PassingFaults.patiently(host, () -> AccessSync.merge(dir, host));
