@@ -8,9 +8,11 @@ import dev.varve.linux.DirectoryDisk;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.AccessVersion;
+import dev.varve.runtime.Acquaintances;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Era;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Refusal;
 import dev.varve.runtime.Revocations;
@@ -20,6 +22,8 @@ import dev.varve.runtime.SmallFiles;
 import dev.varve.runtime.Unit;
 import dev.varve.runtime.system.LocalNetwork;
 import dev.varve.runtime.system.SystemHost;
+import dev.varve.storage.tail.Group;
+import dev.varve.storage.tail.Growth;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -308,6 +312,9 @@ class TlsNetworkTest {
     server.network().serve(probe, (caller, _) -> CompletableFuture.completedFuture(caller.name()));
     assertThat(call(storage, probe, "")).isEqualTo("client");
     assertFails(() -> call(thief, probe, ""), ErrorCode.UNAVAILABLE, "has not yet heard");
+    Growth.Known known = new Growth.Known(new Group(0, List.of(), List.of()), List.of("retired"));
+    server.network().serve(Growth.KNOWN, (_, _) -> CompletableFuture.completedFuture(known));
+    assertThat(call(storage, Growth.KNOWN, Unit.UNIT)).isEqualTo(known);
     Credentials fresh = authority.issue(Revocations.RECOVERY, Role.ADMIN, List.of());
     assertThat(call(track(SystemHost.start("operator", cluster, null, null, fresh)), WHO, ""))
         .isEqualTo(" (recovery) ADMIN");
@@ -480,6 +487,43 @@ class TlsNetworkTest {
     // After a failed attempt, the next waits for a moment.
     peer.await(peer.delay(Duration.ofMillis(100)));
     assertThat(call(peer, WHO, "")).isEqualTo(" client PEER");
+  }
+
+  @Test
+  void aClientLearnsItsDatabaseOnceThereIsOneAndThenCallsNoMemberOfAnother() {
+    Credentials own = authority.issue("client", Role.PEER, List.of());
+    Host peer =
+        track(SystemHost.start("client", cluster, null, null, own, Revocations.NONE, Era.first()));
+    Acquaintances known = Acquaintances.of(peer);
+    call(peer, WHO, "");
+    Acquaintances.of(server).belongTo(new UUID(1, 1));
+    assertThat(isAnswered(peer)).isFalse();
+    call(peer, WHO, "");
+    assertThat(known.origin()).isEqualTo(new UUID(1, 1));
+
+    server.close();
+    Acquaintances.of(serve(Role.STORAGE)).belongTo(new UUID(2, 2));
+    while (known.kindOf("server") != Acquaintances.Kind.OTHER_DATABASE) {
+      assertThat(isAnswered(peer)).isFalse();
+    }
+  }
+
+  @Test
+  void aConnectionEndsWhenEitherEndTurnsOutToBeOfAnotherDatabase() {
+    Host early = client(Role.INDEXER);
+    Acquaintances.of(early).belongTo(new UUID(1, 1));
+    call(early, WHO, "");
+    Acquaintances.of(server).belongTo(new UUID(2, 2));
+    assertThat(isAnswered(early)).isFalse();
+
+    Host caller = client(Role.PEER);
+    call(caller, WHO, "");
+    Acquaintances.of(caller).belongTo(new UUID(1, 1));
+    assertThat(isAnswered(caller)).isFalse();
+  }
+
+  private boolean isAnswered(Host from) {
+    return from.await(from.network().call(address, WHO, "", PATIENT).handle((_, e) -> e == null));
   }
 
   private Host serve(Role role) {

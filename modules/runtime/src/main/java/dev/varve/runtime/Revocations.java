@@ -48,6 +48,8 @@ public final class Revocations {
           "log.poll",
           "log.copy",
           "log.glance",
+          "log.outsiders",
+          "log.legible-group",
           "ref.copy",
           "ref.peek",
           "access.revoked");

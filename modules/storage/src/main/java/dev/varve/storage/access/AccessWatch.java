@@ -76,6 +76,7 @@ public final class AccessWatch implements RevokedTokens {
   private final AccessVersion access;
   private final CompletableFuture<Unit> answered = new CompletableFuture<>();
   private final SealedLines sealed;
+  private final LostVersions lost;
   private final Recall recall;
   private volatile @Nullable AccessList list;
   private volatile @Nullable AccessList accepted;
@@ -108,6 +109,7 @@ public final class AccessWatch implements RevokedTokens {
     this.sealed = new SealedLines(tail, cluster.database(), revoked, authority);
     this.recall = new Recall(host.name(), GroupView.of(host, cluster), REVOKED, this::askRevoked);
     this.access = AccessVersion.of(host);
+    this.lost = new LostVersions(host, cluster);
   }
 
   /** Starts following, and adds each revoked certificate to those that the host refuses. */
@@ -264,6 +266,7 @@ public final class AccessWatch implements RevokedTokens {
         pause,
         () -> {
           if (!held.isDone()) {
+            lost.look(() -> version);
             glance();
             cluster.nodes(Role.TRANSACTOR).forEach(this::ask);
             cluster.nodes(Role.RELAY).forEach(this::ask);
@@ -392,7 +395,7 @@ public final class AccessWatch implements RevokedTokens {
       lacksSeal = awaited;
     }
     // This only rises, even when a recovery puts the ref back.
-    access.hold(recoveries << Integer.SIZE | version);
+    access.hold(lost.accessVersion(recoveries, version));
     heardNs = askedNs - heardNs > 0 ? askedNs : heardNs;
     if (reliable) {
       if (askedNs - currentNs > 0) {
