@@ -1,5 +1,6 @@
 package dev.varve.extract;
 
+import dev.varve.api.Bookmark;
 import dev.varve.audit.StoredSnapshot;
 import dev.varve.db.Db;
 import dev.varve.db.rights.PolicyCache;
@@ -46,7 +47,7 @@ public final class Extract {
    * What to extract. A moment is a transaction's number or an instant.
    *
    * @param asOf a moment, or null for all that has been acknowledged
-   * @param since a moment or {@link #LAST}, or null for a whole extract
+   * @param since a moment, a {@link Bookmark} or {@link #LAST}, or null for a whole extract
    * @param database the identity that the caller names
    * @param decimals for an attribute's name, its column's decimal places, or "text"
    * @param groups those whose rights to use, or null for an admin's
@@ -95,6 +96,7 @@ public final class Extract {
       }
       Decimals decimals = Decimals.of(request.decimals(), source.db().schema(), since, last);
       if (last != null && last.t() == t && (since == t || since == last.start())) {
+        checkStillTrue(last, source.db(), decimals, folder.pathOf(last));
         return new Result(folder.pathOf(last), last, false);
       }
       if (last != null && last.t() != since) {
@@ -133,10 +135,59 @@ public final class Extract {
   }
 
   private static long since(StoredSnapshot source, Request request, @Nullable Manifest last) {
-    if (LAST.equals(request.since())) {
+    Object since = request.since();
+    if (LAST.equals(since)) {
       return last == null ? BEGINNING : last.t();
     }
-    return request.since() == null ? BEGINNING : source.tAt(request.since(), request.database());
+    return switch (since) {
+      case null -> BEGINNING;
+      case Bookmark saved -> loadedT(source, saved.t(), saved.database());
+      case Long number -> {
+        long t = Ids.number(number);
+        yield loadedT(
+            source, t, last != null && (t == last.t() || t == last.start()) ? last.db() : null);
+      }
+      default -> source.tAt(since, request.database());
+    };
+  }
+
+  /**
+   * Checks the number that a warehouse has reached. The request's database does not vouch for it,
+   * since that must be the newest, whichever the warehouse was loaded from.
+   */
+  private static long loadedT(StoredSnapshot source, long t, @Nullable UUID from) {
+    try {
+      return source.tAt(t, from);
+    } catch (VarveException e) {
+      if (e.code() != ErrorCode.LOST_HISTORY) {
+        throw e;
+      }
+      throw new VarveException(
+          e.code(),
+          from == null
+              ? "--since: after a restore or a recovery, %1$d may be another database's number. Give it as %1$d@DB, with the db of the last manifest that was loaded. If that is not known, extract to a new folder, and load the warehouse afresh"
+                  .formatted(t)
+              : "--since: a restore or a recovery has lost t = %d of database %s. Extract to a new folder, and load the warehouse afresh"
+                  .formatted(t, from),
+          e);
+    }
+  }
+
+  /** Refuses to give an earlier extract for a request that would now write another. */
+  private static void checkStillTrue(Manifest last, Db newest, Decimals decimals, Path path) {
+    Db then = newest.asOf(last.t());
+    Withheld.changedAfter(newest, last.withheldT())
+        .forEach((e, attributes) -> {
+          if (attributes.stream().anyMatch(a -> then.scan(Scan.entity(e, a)).hasNext())) {
+            throw VarveException.invalid(
+                "a fact of entity %d has been withheld or released since %s was written. Extract to a new folder, or with --since last up to a later moment"
+                    .formatted(e, path));
+          }
+        });
+    if (!decimals.chosen().equals(last.decimals())) {
+      throw VarveException.invalid(
+          "--decimal: there is nothing to add, so no extract would remember the choice. Give it to the first run that adds one");
+    }
   }
 
   private static void checkSameHistory(Manifest last, DatabaseInfo database, Path folder) {
@@ -175,7 +226,10 @@ public final class Extract {
       throw VarveException.invalid("the policy has no rule for " + groups);
     }
     Db db = rights == null ? whole : rights.filter(whole);
-    NavigableMap<Long, Set<Integer>> restated = Withheld.changedAfter(source.db(), since);
+    // The extract before may have applied a later release, which a restore has lost.
+    boolean crossesFork = source.info().forks().stream().anyMatch(fork -> fork.t() >= since);
+    NavigableMap<Long, Set<Integer>> restated =
+        Withheld.changedAfter(source.db(), crossesFork ? BEGINNING : since);
     Tables tables =
         new Tables(db.schema(), db.schema().asOf(since == BEGINNING ? t : since), typing);
     TableFiles files = new TableFiles(folder, source.info().id(), t, since);

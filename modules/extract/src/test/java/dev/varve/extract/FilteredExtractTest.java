@@ -44,6 +44,25 @@ class FilteredExtractTest {
   }
 
   @Test
+  void anExtractIsNotGivenAgainOnceAFactOfItsTimeIsWithheldOrReleased() throws Exception {
+    warehouse.extract(2L, null);
+    var later = warehouse.open(varve -> varve.transact("[{:db/id \"c\" :claim/text \"later\"}]"));
+    warehouse.transact(
+        "[[:db/withhold %d :claim/text %d]]".formatted(later.tempids().get("c"), later.t()));
+    assertThat(warehouse.extract(2L, null).isNew()).isFalse();
+
+    warehouse.transact("[[:db/withhold %d :claim/text 2]]".formatted(FIRST));
+    assertThatThrownBy(() -> warehouse.extract(2L, null)).hasMessageContaining("withheld");
+    assertThatThrownBy(() -> warehouse.extract(2L, Extract.LAST)).hasMessageContaining("withheld");
+    warehouse.extract(3L, Extract.LAST);
+    assertThat(claims()).containsExactly("n|null", "s|hail");
+    assertThat(warehouse.extract(3L, 2L).isNew()).isFalse();
+
+    warehouse.transact("[[:db/release %d :claim/text 2]]".formatted(FIRST));
+    assertThatThrownBy(() -> warehouse.extract(3L, 2L)).hasMessageContaining("released");
+  }
+
+  @Test
   void aRuleForEverybodyBringsNoWithheldFactIntoTheWarehouse() throws Exception {
     warehouse.transact(
         "[[:db/withhold %d :claim/text 2]]".formatted(FIRST),

@@ -4,6 +4,7 @@ import static dev.varve.extract.Warehouse.attribute;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.api.Bookmark;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.api.Fact;
@@ -334,7 +335,7 @@ class IncrementalTest {
             "[[:db/withhold %s]]".formatted(fact));
     backUp();
     warehouse.transact("[[:db/release %s]]".formatted(fact));
-    warehouse.extract(t, null);
+    Path first = warehouse.extract(t, null).path();
 
     warehouse.database = dir.resolve("restored");
     UUID restored = Embedded.restore(dir.resolve("backup"), warehouse.database).id();
@@ -342,6 +343,61 @@ class IncrementalTest {
         new Extract.Request(warehouse.books, null, Extract.LAST, restored, Map.of());
     assertThatThrownBy(() -> warehouse.extract(nightly))
         .hasMessageContaining("has lost what came after t = " + t);
+
+    UUID parent = Manifest.read(first.resolve("manifest.json")).db();
+    try (Connection connection = Embedded.open(warehouse.database, restored)) {
+      connection.transact("[]");
+    }
+    loadFromNewFolder(new Bookmark(parent, t), restored);
+    assertThat(warehouse.sql("SELECT number, status FROM books('claim')"))
+        .containsExactly("1|null");
+  }
+
+  @Test
+  void aWarehousesNumberIsNotTakenForARestoredDatabases() throws Exception {
+    long kept = warehouse.transact("[{:claim/number 1}]");
+    UUID parent = warehouse.extract(null, null).manifest().db();
+    backUp();
+    long lost = warehouse.transact("[{:claim/number 2}]");
+
+    warehouse.database = dir.resolve("restored");
+    UUID restored = Embedded.restore(dir.resolve("backup"), warehouse.database).id();
+    try (Connection connection = Embedded.open(warehouse.database, restored)) {
+      connection.transact("[{:claim/number 3}]");
+    }
+    for (Object since : List.of(lost, Ids.transaction(lost), new Bookmark(parent, lost))) {
+      assertThatThrownBy(() -> loadFromNewFolder(since, restored))
+          .hasMessageContaining("load the warehouse afresh");
+    }
+    assertThatThrownBy(() -> loadFromNewFolder(new Bookmark(UUID.randomUUID(), kept), restored))
+        .hasMessageContaining("this is " + restored);
+    loadFromNewFolder(kept, restored);
+    try (Connection connection = Embedded.open(warehouse.database, restored)) {
+      connection.transact("[{:claim/number 4}]");
+    }
+    loadFromNewFolder(new Bookmark(restored, lost), restored);
+    assertThat(warehouse.sql("SELECT number FROM books('claim') ORDER BY 1"))
+        .containsExactly("1", "3", "4");
+    for (long known : List.of(lost, lost + 1)) {
+      Extract.Request again = new Extract.Request(warehouse.books, null, known, restored, Map.of());
+      assertThat(warehouse.extract(again).isNew()).isFalse();
+    }
+  }
+
+  @Test
+  void aChoiceOfPlacesIsRefusedIfNoExtractWouldRememberIt() throws Exception {
+    long t = warehouse.extract(null, null).manifest().t();
+    warehouse.transact("[" + attribute("fx/rate", "bigdec", "") + "]");
+    Extract.Request again =
+        new Extract.Request(warehouse.books, t, Extract.LAST, null, Map.of("fx/rate", "18"));
+    assertThatThrownBy(() -> warehouse.extract(again)).hasMessageContaining("--decimal");
+  }
+
+  private void loadFromNewFolder(Object since, UUID database) throws IOException {
+    Path folder = Files.createTempDirectory(dir, "new");
+    Path made =
+        warehouse.extract(new Extract.Request(folder, null, since, database, Map.of())).path();
+    Files.createSymbolicLink(warehouse.books.resolve(made.getFileName()), made);
   }
 
   private void backUp() throws IOException {

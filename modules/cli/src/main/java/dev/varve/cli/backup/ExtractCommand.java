@@ -1,5 +1,6 @@
 package dev.varve.cli.backup;
 
+import dev.varve.api.Bookmark;
 import dev.varve.audit.StoredSnapshot;
 import dev.varve.cli.client.DatabaseOption;
 import dev.varve.cli.data.Reads;
@@ -38,7 +39,7 @@ public final class ExtractCommand implements Callable<Integer> {
 
   @Option(
       names = "--since",
-      paramLabel = "WHEN|last",
+      paramLabel = "WHEN|T@DB|last",
       description =
           "Only what changed after this. \"last\" is the folder's newest extract, or the beginning if it has none.")
   private @Nullable String since;
@@ -61,9 +62,8 @@ public final class ExtractCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Object start = Extract.LAST.equals(since) ? since : moment("--since", since);
     Extract.Request request =
-        new Extract.Request(to, moment("--as-of", asOf), start, database.get(), decimals, groups);
+        new Extract.Request(to, moment("--as-of", asOf), start(), database.get(), decimals, groups);
     try (Sources sources = new Sources()) {
       StoredSnapshot snapshot = StoredSnapshot.of(sources.oneHistory(dir.get(), rate));
       Extract.Result result = Extract.run(snapshot, request, Console::note);
@@ -76,6 +76,13 @@ public final class ExtractCommand implements Callable<Integer> {
       Console.print(result.path().toString());
     }
     return 0;
+  }
+
+  private @Nullable Object start() {
+    if (since != null && since.contains("@")) {
+      return Bookmark.parse(since);
+    }
+    return Extract.LAST.equals(since) ? since : moment("--since", since);
   }
 
   private static @Nullable Object moment(String option, @Nullable String text) {
