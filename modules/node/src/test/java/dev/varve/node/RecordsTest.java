@@ -488,6 +488,44 @@ class RecordsTest {
   }
 
   @Test
+  void aListOfTuplesReadsAnAttributeThatHasOneOrMany() {
+    record Spots(
+        @Ident("claim/spot") List<Spot> list,
+        @Ident("claim/spot") Set<Spot> set,
+        @Ident("claim/spot") List<List<Object>> plain) {}
+    Spot spot = new Spot(7, "roof");
+    TxRequest many =
+        TxRequest.of(List.of(Map.of("db/ident", "claim/spot", "db/cardinality", "many")));
+
+    for (Database db : List.of(connection.db(), connection.db().with(many).after())) {
+      assertThat(db.pull(Spots.class, CLAIM))
+          .isEqualTo(new Spots(List.of(spot), Set.of(spot), List.of(List.of(7L, "roof"))));
+    }
+  }
+
+  @Test
+  void aListOfPlainValuesReadsATuplesSlots() {
+    record Route(@Ident("claim/route") List<Keyword> stops) {}
+    Map<String, String> route =
+        Map.of(
+            "db/ident",
+            "claim/route",
+            "db/valueType",
+            "tuple",
+            "db/tupleType",
+            "keyword",
+            "db/cardinality",
+            "one");
+    Database db = connection.db().with(TxRequest.of(List.of(route))).after();
+    db =
+        db.with(TxRequest.of(List.of(List.of("db/add", CLAIM, "claim/route", List.of("a", "b")))))
+            .after();
+
+    assertThat(db.pull(Route.class, CLAIM).stops())
+        .containsExactly(Keyword.of("a"), Keyword.of("b"));
+  }
+
+  @Test
   void aCycleIsRefusedAndNotCutShortWithNulls() {
     Object shop = List.of("party/name", "Shop");
     TxRequest loop = TxRequest.of(List.of(Map.of("party/name", "Group", "party/parent", shop)));

@@ -56,6 +56,14 @@ final class ComponentReader {
     return target == Keyword.class || target == String.class || target.isEnum();
   }
 
+  /** Tells a collection of tuples from one of a tuple's slots, of which some are records too. */
+  boolean takesTuples() {
+    return (declared == List.class || declared == Set.class)
+        && (Collection.class.isAssignableFrom(target)
+            || (target.isRecord()
+                && !target.getPackageName().equals(Keyword.class.getPackageName())));
+  }
+
   /** A record would otherwise take several values for a tuple. */
   void checkTakesSeveral() {
     if (target.isRecord() && declared != List.class && declared != Set.class) {

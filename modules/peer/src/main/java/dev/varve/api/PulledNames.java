@@ -3,6 +3,7 @@ package dev.varve.api;
 import dev.varve.model.Attribute;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
+import dev.varve.model.ValueType;
 
 /**
  * What a record needs to know of the names in a result.
@@ -32,6 +33,11 @@ record PulledNames(Schema schema, Schema newest) {
   boolean isMany(Keyword name) {
     Attribute attribute = schema.attribute(name);
     return attribute != null && attribute.many();
+  }
+
+  boolean isOneTuple(Keyword name) {
+    Attribute attribute = schema.attribute(atBasis(name));
+    return attribute != null && !attribute.many() && attribute.type() == ValueType.TUPLE;
   }
 
   /** Returns the name under which a wildcard gave an attribute. */

@@ -237,6 +237,14 @@ final class RecordShape {
                 || (key instanceof Keyword name && names.isMany(PulledEntity.nameOf(map, name))))) {
           component.reader().checkTakesSeveral();
         }
+        if (!isRow
+            && component.reader().takesTuples()
+            && value instanceof List<?> slots
+            && !slots.isEmpty()
+            && key instanceof Keyword name
+            && names.isOneTuple(PulledEntity.nameOf(map, name))) {
+          return List.of(value);
+        }
         return value;
       }
     }
