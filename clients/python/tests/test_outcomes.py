@@ -170,3 +170,27 @@ def test_a_used_iterator_is_not_sent_as_empty(
 def test_a_new_generator_may_be_empty(connection: Connection, claim: Entity) -> None:
     connection.transact([{"db/id": claim, "claim/reserve": 1, "claim/notes": (letter for letter in "")}])
     assert connection.pull(["claim/reserve", "claim/notes"], claim) == {"claim/reserve": 1}
+
+
+@pytest.fixture(scope="module")
+def reader(cluster: Cluster) -> str:
+    return cluster.run("token", "add", "demoted", "--role", "read")
+
+
+@pytest.mark.parametrize("step", [None, *STEPS])
+def test_a_resend_without_the_role_settles_nothing(
+    cluster: Cluster, connection: Connection, proxy: Proxy, claim: Entity, reader: str, step: str | None
+) -> None:
+    key = refused_key(connection, claim) if step else str(claim)
+    proxy.faults += [pass_on] * (2 if step else 0) + [proxy.hold]
+    with pytest.raises(varve.UnknownOutcomeError):
+        cluster.connect(proxy.url, retry_for=0).transact(note(claim), key=key)
+    tokens = iter([cluster.token] * STEPS.index(step or STEPS[0]))
+    with pytest.raises(varve.UnknownOutcomeError) as raised:
+        cluster.connect(token=lambda: next(tokens, reader)).transact(note(claim), key=key)
+    assert isinstance(raised.value.__cause__, varve.ForbiddenError)
+    proxy.held[0]()
+    connection.transact(note(claim), key=raised.value.key)
+    assert notes(connection, claim) == 1
+    with pytest.raises(varve.ForbiddenError):
+        cluster.connect(token=reader).transact(note(claim))

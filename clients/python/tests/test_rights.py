@@ -58,6 +58,9 @@ def test_the_three_roles(guarded: Cluster) -> None:
         for other in set(callers) - {writer}:
             with pytest.raises(varve.ForbiddenError):
                 other.transact(change)
+        for _ in range(2):
+            with pytest.raises(varve.ForbiddenError):
+                (nia if writer is ann else ann).transact(change, key=notes)
         writer.transact(change)
 
 

@@ -1,6 +1,5 @@
 """The way in."""
 
-import ssl
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import datetime
 from os import PathLike
@@ -13,6 +12,7 @@ from varve._peer import Peer
 from varve._reads import Reads
 from varve._results import TxResult
 from varve._session import Session
+from varve._trust import Trust
 from varve._values import Bookmark, Moment
 from varve._writes import Write
 
@@ -85,13 +85,10 @@ def connect(
         timeout: The seconds that one peer has for a call.
         retry_for: The seconds for which a call is tried again after its first failure. Each peer gets one try anyway.
     """
-    tls = ssl.create_default_context(cafile=ca_file) if ca_file or crl_file else None
-    if tls and crl_file:
-        tls.load_verify_locations(crl_file)
-        tls.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+    trust = Trust(ca_file, crl_file) if ca_file or crl_file else None
     urls = [peers] if isinstance(peers, str) else peers
     current_token = (lambda: token) if isinstance(token, str) else token
     identity = UUID(database) if isinstance(database, str) else database
     return Connection(
-        Session(Peers([Peer(url, current_token, tls) for url in urls]), identity, timeout, retry_for), None
+        Session(Peers([Peer(url, current_token, trust) for url in urls]), identity, timeout, retry_for), None
     )

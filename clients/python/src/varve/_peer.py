@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 
 from varve import _codec
 from varve._errors import InvalidError, UnauthorizedError, UnavailableError, VarveError, from_reply
+from varve._trust import Trust
 
 _CONNECT_SECONDS = 2.0
 _GRACE_SECONDS = 2.0  # A peer stops a read one second after its limit, and then has to say so.
@@ -39,14 +40,14 @@ class UntrustedError(UnavailableError):
 class Peer:
     """Keeps a socket for each call that has been under way at once. Thread-safe."""
 
-    def __init__(self, url: str, token: Callable[[], str], tls: ssl.SSLContext | None) -> None:
+    def __init__(self, url: str, token: Callable[[], str], trust: Trust | None) -> None:
         self._url = url
         self._parts = urlsplit(url.rstrip("/"))
         if self._parts.scheme not in ("http", "https") or not self._parts.hostname:
             raise ValueError(f"{url!r} is not a URL such as https://10.0.0.7:7400")
         self._address = (self._parts.hostname, self._parts.port or (443 if self._parts.scheme == "https" else 80))
         self._token = token
-        self._tls = tls
+        self._trust = trust if self._parts.scheme == "https" else None
         # By process, since a fork that used its parent's sockets could read its parent's replies.
         self._idle: defaultdict[int, list[HTTPConnection]] = defaultdict(list)
 
@@ -62,7 +63,8 @@ class Peer:
             "Content-Type": _codec.MEDIA_TYPE,
             "Accept": _codec.MEDIA_TYPE,
         }
-        connection = self._reuse() or self._connect()
+        tls = self._trust.context() if self._trust else None
+        connection = self._reuse(tls) or self._connect(tls)
         try:
             connection.sock.settimeout(timeout + _GRACE_SECONDS)
             connection.request("GET" if body is None else "POST", self._parts.path + path, body, headers)
@@ -80,7 +82,7 @@ class Peer:
             raise refusal
 
     def close(self) -> None:
-        while connection := self._reuse():
+        while connection := self._reuse(None):
             connection.close()
 
     def _current_token(self) -> str:
@@ -92,19 +94,19 @@ class Peer:
             raise UnauthorizedError("the token is not one line of ASCII text")
         return token.strip()
 
-    def _reuse(self) -> HTTPConnection | None:
+    def _reuse(self, tls: ssl.SSLContext | None) -> HTTPConnection | None:
         while True:
             try:
                 connection = self._idle[os.getpid()].pop()
             except IndexError:
                 return None
-            if _is_open(connection):
+            if _is_open(connection) and (tls is None or getattr(connection.sock, "context", None) is tls):
                 return connection
             connection.close()
 
-    def _connect(self) -> HTTPConnection:
+    def _connect(self, tls: ssl.SSLContext | None) -> HTTPConnection:
         connection = (
-            HTTPSConnection(*self._address, timeout=_CONNECT_SECONDS, context=self._tls)
+            HTTPSConnection(*self._address, timeout=_CONNECT_SECONDS, context=tls)
             if self._parts.scheme == "https"
             else HTTPConnection(*self._address, timeout=_CONNECT_SECONDS)
         )

@@ -3,7 +3,14 @@
 from typing import Any
 
 from varve import _codec
-from varve._errors import ConflictError, UnauthorizedError, UnavailableError, UnknownOutcomeError, VarveError
+from varve._errors import (
+    ConflictError,
+    ForbiddenError,
+    UnauthorizedError,
+    UnavailableError,
+    UnknownOutcomeError,
+    VarveError,
+)
 from varve._failover import is_transient
 from varve._peer import NoReplyError
 from varve._results import TxResult
@@ -45,7 +52,9 @@ class Write:
             if isinstance(outcome, dict):
                 return outcome
             is_verdict = is_fresh and _highest_refused(outcome) is None
-            if (is_verdict and not self._in_doubt) or _has_reason(outcome, "key-reused"):
+            if (is_verdict and not self._in_doubt and not self._hides_key(outcome)) or _has_reason(
+                outcome, "key-reused"
+            ):
                 break
             # The refusal may repeat what an earlier call was told, or come from a peer that never passed this one on.
             inquiry = self._send(_INQUIRY)
@@ -55,6 +64,8 @@ class Write:
                 raise inquiry
             highest = _highest_refused(inquiry)
             if highest is None or highest < attempt:
+                for refusal in filter(self._hides_key, (outcome, inquiry)):
+                    self._in_doubt, outcome = True, refusal
                 raise outcome
             if is_verdict:
                 break
@@ -62,6 +73,10 @@ class Write:
             attempt, is_fresh = highest + 1, True
         self._in_doubt = False
         raise outcome
+
+    def _hides_key(self, refusal: VarveError) -> bool:
+        """A peer turns a token without the role away unread, whatever an earlier call has done with the key."""
+        return isinstance(refusal, ForbiddenError) and not self._key_is_new
 
     def _send(self, attempt: int) -> dict[str, Any] | VarveError:
         """Returns a reply or a refusal, and raises if none comes in time."""
