@@ -49,7 +49,6 @@ The readers found these tests looser than they should be:
 - `AnyRouteTest` lost its exact counts, and accepts an answer to a query that its model calls a mistake. Plans and queries share one random stream, and the model changed with the product.
 - The two tests that replace one of `PeerOverloadTest` allow twice the calls to relays, bound no calls to storage, and leave two seconds unchecked.
 - `PreparationLimiterTest` still lets a cold writer queue for 3 s.
-- The simulation of growth kills old clients before the groups meet. No simulation has a drawn identity.
 
 Nobody else has read the changes to `SteadyClockTest`, `RevocationsTest`, `TakenPortTest`, `RepairTest`, `WorkersTest`, `WriterClientRaceTest`, `CallsTest`, one case of `FormerGroupTest`, or the plant `BELIEVING_A_HUNG_MEMBER`.
 

@@ -8,4 +8,4 @@ Found by a model that tested the operator's tools.
 
 **Cost.** One call, `clock.doubts`. If the jump was true, writes can be dated by the timers for up to ten minutes, and not five.
 
-**Test.** `ClockWatchTest.afterALargeOneItDoesSoOnlyIfAMemberHasSeenTheStep`, which was written with the fix.
+**Test.** `ClockWatchTest.afterALargeOneItDoesSoOnlyIfAMemberHasSeenTheStep`, which was written with the fix. The first case then held on the real programs, in one run.

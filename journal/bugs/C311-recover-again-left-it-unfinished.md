@@ -8,4 +8,4 @@ Found by a model that tested the operator's tools.
 
 **Fix.** It asks before it says so.
 
-**Test.** The finder's script, which depends on a window of 2 s, and so is not in the build.
+**Test.** The finder's script, which depends on a window of 2 s, and so is not in the build. The first case then held on the real programs, in one run.

@@ -12,4 +12,4 @@ Found by a model that tested the operator's tools.
 
 **Limit.** A member that is started on an empty disk during a jump has not seen it either. That was not tried.
 
-**Test.** `GroupChangeTest.aNewcomerWhoseClockIsAheadOfEveryMembersJoinsOnlyOnceItIsSet`, which was written with the fix.
+**Test.** `GroupChangeTest.aNewcomerWhoseClockIsAheadOfEveryMembersJoinsOnlyOnceItIsSet`, which was written with the fix. The first case then held on the real programs, in one run.
