@@ -69,6 +69,9 @@ public final class BackupSource extends DatabaseSource {
   private final UnlistedLog later;
   private final AccessCopies revocations;
 
+  /** The backup that this is a part of, if any. */
+  private final @Nullable BackupSource cutFrom;
+
   /** Opens the newest backup in a store, with any log that follows its manifest. */
   public static BackupSource of(Host host, ObjectStore store) {
     List<String> damage = new ArrayList<>();
@@ -91,7 +94,8 @@ public final class BackupSource extends DatabaseSource {
         pieces,
         damage,
         later,
-        AccessCopies.in(patient, newest.database(), contents));
+        AccessCopies.in(patient, newest.database(), contents),
+        null);
   }
 
   /** Holds just these contents. */
@@ -102,7 +106,8 @@ public final class BackupSource extends DatabaseSource {
         pieces,
         List.of(),
         new UnlistedLog(contents.chain(host, pieces), List.of(), null),
-        new AccessCopies(pieces.store, contents.catalog().root().database().stored().id()));
+        new AccessCopies(pieces.store, contents.catalog().root().database().stored().id()),
+        null);
   }
 
   private BackupSource(
@@ -111,7 +116,8 @@ public final class BackupSource extends DatabaseSource {
       BackupPieces pieces,
       List<String> manifestDamage,
       UnlistedLog later,
-      AccessCopies revocations) {
+      AccessCopies revocations,
+      @Nullable BackupSource cutFrom) {
     super(
         host, later.chain(), name -> CompletableFuture.completedFuture(contents.ref(name)), pieces);
     this.contents = contents;
@@ -119,6 +125,7 @@ public final class BackupSource extends DatabaseSource {
     this.manifestDamage = manifestDamage;
     this.later = later;
     this.revocations = revocations;
+    this.cutFrom = cutFrom;
   }
 
   /** Returns the identity in the cluster file of the database that was backed up. */
@@ -178,7 +185,8 @@ public final class BackupSource extends DatabaseSource {
         pieces,
         manifestDamage,
         new UnlistedLog(rest.chain(), List.of(), gap),
-        revocations);
+        revocations,
+        this);
   }
 
   /** Returns what {@link #asPinned} takes. */
@@ -206,7 +214,8 @@ public final class BackupSource extends DatabaseSource {
         pieces,
         manifestDamage,
         UnlistedLog.after(earlier, host, pieces, Set.of()),
-        revocations);
+        revocations,
+        this);
   }
 
   /** Returns text that tells this backup from any other that a restore could mix it up with. */
@@ -244,6 +253,12 @@ public final class BackupSource extends DatabaseSource {
   /** Says what shows that it once went further than it does, if anything. */
   Optional<String> gap() {
     return Optional.ofNullable(later.gap());
+  }
+
+  /** Returns how far the database is known to have got, even in log that cannot be restored. */
+  Position reached() {
+    Position own = gap().isPresent() ? later.chain().lastSeen() : acknowledged();
+    return cutFrom == null ? own : own.max(cutFrom.reached());
   }
 
   /** Says what it is known or feared to have lost of its log, revocations and refusals. */

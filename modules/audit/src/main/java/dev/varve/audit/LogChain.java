@@ -98,6 +98,18 @@ final class LogChain implements LogTail {
     return parts.stream().mapToLong(Part::lastT).reduce(end.t(), Math::max);
   }
 
+  /** Returns the end, or that of any sound log beyond a gap. */
+  Position lastSeen() {
+    return parts.stream()
+        .filter(part -> part.lastT > end.t())
+        .sorted(Comparator.comparingLong(Part::lastT).reversed())
+        .flatMap(part -> segments.apply(part.id).reversed().stream())
+        .filter(block -> !LogBlock.isDirectoryEntry(block))
+        .findFirst()
+        .map(block -> end.max(after(LogBlock.decode(block).frames().getLast())))
+        .orElse(end);
+  }
+
   /** Says what is wrong with the segments that might have held more. */
   Map<SegmentId, String> damage() {
     return damage;
@@ -105,6 +117,11 @@ final class LogChain implements LogTail {
 
   /** Notes which of these segments reach past the end. Of other jobs it reads only the last. */
   void survey(Collection<SegmentId> ids) {
+    survey(ids, Long.MAX_VALUE);
+  }
+
+  /** As that, for segments that may be of another history after {@code sharedT}. */
+  void survey(Collection<SegmentId> ids, long sharedT) {
     Set<SegmentId.Job> passed = new HashSet<>();
     Comparator<SegmentId> order =
         Comparator.comparing(SegmentId::job, Tombstones.AGE).thenComparingInt(SegmentId::part);
@@ -115,7 +132,7 @@ final class LogChain implements LogTail {
       try {
         Part part = Part.of(id, segments.apply(id));
         if (part.lastT > end.t()) {
-          parts.add(part);
+          parts.add(new Part(id, part.afterT, Math.min(part.lastT, sharedT)));
         } else {
           passed.add(id.job());
         }
@@ -141,13 +158,14 @@ final class LogChain implements LogTail {
   private void follow(Part part) {
     Link link = (t, maxBytes) -> framesIn(part.id, t, maxBytes);
     for (Block stored : segments.apply(part.id)) {
-      if (lastT(stored) > end.t() && !LogBlock.isDirectoryEntry(stored)) {
+      long lastT = Math.min(lastT(stored), part.lastT);
+      if (lastT > end.t() && !LogBlock.isDirectoryEntry(stored)) {
         LogBlock block = LogBlock.decode(stored);
         int known = (int) (end.t() - block.before().size());
         if (known < 0 || !block.before().plus(block.frames().subList(0, known)).equals(tree)) {
           return;
         }
-        add(link, block.frames().subList(known, block.frames().size()));
+        add(link, block.frames().stream().skip(known).filter(one -> one.t() <= lastT).toList());
       }
     }
   }

@@ -134,9 +134,11 @@ public final class NodeMemo {
               Root root = Catalog.decode(catalog).root();
               // A member that lags may not have heard of a recovery.
               if (database == null || root.database().era() >= database.era()) {
+                // A recovery may have lost the end of an import.
+                live &= root.database().equals(database);
+                live |= root.indexed().live() || log.end().live();
                 database = root.database();
               }
-              live |= root.indexed().live() || log.end().live();
             },
             loop)
         .whenCompleteAsync(

@@ -151,8 +151,9 @@ public final class Restore {
     if (existing.version() > 0) {
       return finishedEarlier(Catalog.decode(existing).root().database());
     }
-    if (!clockAccepted && backup.acknowledged().isAfter(point.end)) {
-      awaitBackupsEnd(admin, quorum);
+    Position reached = backup.reached();
+    if (!clockAccepted && reached.isAfter(point.end)) {
+      awaitBackupsEnd(admin, quorum, Instants.ofMicros(reached.settledMicros()));
     }
     if (cluster.hasZones()) {
       patiently(admin, new KeeperAdmin(admin, cluster, quorum.refs())::applyZones);
@@ -179,8 +180,7 @@ public final class Restore {
   /**
    * The lost dates end at the present, and must take in all that the parent is known to have had.
    */
-  private void awaitBackupsEnd(Host admin, QuorumClient quorum) {
-    Instant end = Instants.ofMicros(backup.acknowledged().settledMicros());
+  private static void awaitBackupsEnd(Host admin, QuorumClient quorum, Instant end) {
     Duration behind =
         Duration.between(
             Instants.ofMicros(patiently(admin, () -> presentMicros(admin, quorum))), end);

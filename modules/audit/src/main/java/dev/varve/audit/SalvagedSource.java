@@ -6,6 +6,7 @@ import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.run.RunRef;
+import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Instants;
 import dev.varve.model.Position;
 import dev.varve.quorum.JournalRemains;
@@ -44,7 +45,7 @@ public final class SalvagedSource extends DatabaseSource {
   static SalvagedSource of(StoppedSource folders, StoppedLog log, JournalRemains remains) {
     Catalog whole = folders.catalog();
     List<String> risks = new ArrayList<>(folders.losses());
-    if (folders.host.await(log.peek(Catalog.REF)).version() == 0) {
+    if (!folders.isCurrent(folders.host.await(log.peek(Catalog.REF)))) {
       risks.add(
           "No folder has the newest catalog, so this is taken for database %s after %d restores and recoveries. Any others are forgotten, and the dates that they lost will not be lost-history"
               .formatted(whole.root().database().id(), whole.root().database().forks().size()));
@@ -66,7 +67,16 @@ public final class SalvagedSource extends DatabaseSource {
             folders::soundBlocks,
             CatalogPrefix.stretchesUpTo(sealedT, whole.log(), folders),
             CatalogPrefix.positionAt(sealedT, folders));
-    chain.survey(segmentsIn(folders));
+    // A folder from before a recovery may have transactions that it lost.
+    Optional<DatabaseInfo.Fork> fork = folders.forkFromJournals();
+    long sharedT = fork.map(DatabaseInfo.Fork::t).orElse(Long.MAX_VALUE);
+    chain.survey(segmentsIn(folders.holders()), sharedT);
+    if (fork.isPresent()) {
+      chain.survey(segmentsIn(folders.recovered()));
+      risks.add(
+          "Every journal is from before a recovery, so those folders count only up to t = "
+              + sharedT);
+    }
     Position certain = folders.certain();
     for (long reached = -1; reached < chain.end().t(); ) {
       reached = chain.end().t();
@@ -74,13 +84,14 @@ public final class SalvagedSource extends DatabaseSource {
       folders.holders().stream()
           .flatMap(holder -> Stream.ofNullable(holder.tail()))
           .forEach(tail -> chain.follow(tail, certain.t()));
-      chain.follow(remains, remains.lastT());
+      chain.follow(remains, Math.min(remains.lastT(), sharedT));
       chain.followSegments();
     }
     chain.settle(certain);
     chain.settle(
         Position.start(
-            remains.isLive() || folders.memos().stream().anyMatch(NodeMemo.Content::live)));
+            (fork.isEmpty() && remains.isLive())
+                || folders.isRememberedLive(whole.root().database())));
     chain.settle(whole.root().indexed());
 
     long endT = chain.end().t();
@@ -89,7 +100,7 @@ public final class SalvagedSource extends DatabaseSource {
       risks.add(
           "Transactions up to %d were committed, but these folders lack transaction %d"
               .formatted(committedT, endT + 1));
-    } else if (log.lastT() > endT) {
+    } else if (Math.min(log.lastT(), sharedT) > endT) {
       risks.add(
           "Transactions %d to %d are left out, since the lost members may have committed others with those numbers"
               .formatted(endT + 1, log.lastT()));
@@ -142,7 +153,7 @@ public final class SalvagedSource extends DatabaseSource {
     RefusalRefs.Snapshot listed = folders.refusals();
     Map<SegmentId.Job, KeyTable> tables = new LinkedHashMap<>();
     listed.tables().forEach(table -> tables.put(table.job(), table));
-    UnlistedLog.wholeTables(segmentsIn(folders))
+    UnlistedLog.wholeTables(segmentsIn(folders.holders()))
         .forEach(table -> tables.putIfAbsent(table.job(), table));
     tables
         .values()
@@ -150,9 +161,9 @@ public final class SalvagedSource extends DatabaseSource {
     return new RefusalRefs.Snapshot(listed.journal(), List.copyOf(tables.values()));
   }
 
-  private static Set<SegmentId> segmentsIn(StoppedSource folders) {
+  private static Set<SegmentId> segmentsIn(List<Holder> holders) {
     Set<SegmentId> ids = new LinkedHashSet<>();
-    folders.holders().forEach(holder -> ids.addAll(holder.segments()));
+    holders.forEach(holder -> ids.addAll(holder.segments()));
     return ids;
   }
 

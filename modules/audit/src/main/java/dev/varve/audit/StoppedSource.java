@@ -26,6 +26,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -160,7 +161,7 @@ public final class StoppedSource extends DatabaseSource {
     // After a recovery, a higher version may be one that was given up.
     boolean comparable = replayed.version() == 0 || log.group().recoveries() == 0;
     RefReader.Ref newest = comparable && found.version() > replayed.version() ? found : replayed;
-    return newest.version() > 0 ? newest : whenLost(name);
+    return name.equals(Catalog.REF) && !isCurrent(newest) ? emptyCatalog() : newest;
   }
 
   /**
@@ -182,21 +183,50 @@ public final class StoppedSource extends DatabaseSource {
   }
 
   /** The log can be found without a catalog. */
-  private RefReader.Ref whenLost(String ref) {
-    if (!ref.equals(Catalog.REF)) {
-      return RefReader.Ref.ABSENT;
-    }
-    List<NodeMemo.Content> memos = memos();
+  private RefReader.Ref emptyCatalog() {
     boolean importing =
-        (log.lastT() > 0 || !memos.isEmpty())
-            && !log.certain().live()
-            && memos.stream().noneMatch(NodeMemo.Content::live);
-    DatabaseInfo database =
-        memos.stream()
-            .flatMap(memo -> Stream.ofNullable(memo.database()))
-            .max(Comparator.comparingLong(DatabaseInfo::era))
-            .orElse(new DatabaseInfo(cluster.database()));
-    return new RefReader.Ref(1, Catalog.empty(database, importing).encode());
+        (log.lastT() > 0 || !memos().isEmpty())
+            && !(log.certain().live() && forkFromJournals().isEmpty())
+            && !isRememberedLive(rememberedDatabase());
+    return new RefReader.Ref(1, Catalog.empty(rememberedDatabase(), importing).encode());
+  }
+
+  /** Tells whether a catalog exists, and has every recovery that a memo records. */
+  boolean isCurrent(RefReader.Ref catalog) {
+    return catalog.version() > 0
+        && Catalog.decode(catalog).root().database().era() >= rememberedDatabase().era();
+  }
+
+  private DatabaseInfo rememberedDatabase() {
+    return memos().stream()
+        .flatMap(memo -> Stream.ofNullable(memo.database()))
+        .max(Comparator.comparingLong(DatabaseInfo::era))
+        .orElse(new DatabaseInfo(cluster.database()));
+  }
+
+  /** A recovery may have lost the end of an import, so earlier memos do not count. */
+  boolean isRememberedLive(DatabaseInfo database) {
+    return memos().stream().anyMatch(memo -> memo.live() && database.equals(memo.database()));
+  }
+
+  /** Returns where the database left the journals' history, if they are all from before that. */
+  Optional<DatabaseInfo.Fork> forkFromJournals() {
+    DatabaseInfo.Fork fork = null;
+    for (DatabaseInfo at = rememberedDatabase();
+        log.hasJournal() && at.era() > log.group().era(); ) {
+      fork = at.lineage().getLast();
+      at = new DatabaseInfo(fork.parent(), at.lineage().subList(0, at.lineage().size() - 1));
+    }
+    return Optional.ofNullable(fork);
+  }
+
+  /** Returns the folders whose memos have every recovery. */
+  List<Holder> recovered() {
+    DatabaseInfo database = rememberedDatabase();
+    return folders.stream()
+        .filter(one -> database.equals(NodeMemo.read(one.disk, cluster.database()).database()))
+        .map(Holder.class::cast)
+        .toList();
   }
 
   /** Returns those of the nodes that had seen the database. */
@@ -240,7 +270,15 @@ public final class StoppedSource extends DatabaseSource {
    */
   Position certain() {
     Position certain = log.certain();
-    return catalog().root().database().era() < log.group().era()
+    long era = catalog().root().database().era();
+    DatabaseInfo.Fork fork = era > log.group().era() ? forkFromJournals().orElse(null) : null;
+    if (fork != null) {
+      return new Position(
+          Math.min(certain.t(), fork.t()),
+          Math.min(certain.settledMicros(), fork.settledMicros()),
+          false);
+    }
+    return era < log.group().era()
         ? new Position(certain.t(), Position.NEVER, certain.live())
         : certain;
   }

@@ -86,6 +86,30 @@ class LostFilesTest {
     assertEndsEarly(21, "log up to t = 25");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theClocksAreHeldAgainstLogThatCannotBeRestored(boolean listed) {
+    rig.stop(Role.INDEXER);
+    Map<String, byte[]> earlier = backUp();
+    Backup backup = new Backup(rig.running(), store);
+    rig.write(1);
+    backup.shipLog();
+    SegmentId piece = open().contents.log().stretches().getLast().segments().getFirst();
+    rig.world.runFor(Duration.ofSeconds(60));
+    rig.write(1);
+    backup.shipLog();
+    files.put(BackupPieces.FOLDER + "/" + SegmentFolder.fileName(piece), new byte[100]);
+    if (!listed) {
+      loseManifestsSince(earlier);
+    }
+    BackupSource part = listed ? open().soundPart() : open();
+    Restore restore = Restore.checked(RestorePoint.asOf(part, part.lastT()), _ -> {});
+    Rig child = new Rig(rig.world, "child-");
+    child.jumpClocks(Duration.ofSeconds(-40));
+    assertThatThrownBy(() -> restore.into(child.admin, child.cluster, true, _ -> {}))
+        .hasMessageContaining("--accept-clock");
+  }
+
   private void assertEndsEarly(long t, String why) {
     assertThat(Rig.problems(open())).singleElement().asString().contains(why);
     assertThatThrownBy(() -> RestorePoint.latest(open()))

@@ -76,6 +76,55 @@ class RecoveryTest {
     assertThat(next.tempids().get("c")).isGreaterThan(lost.tempids().get("c"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSalvageTakesNothingThatWasLostFromAFolderOfBefore(boolean sealed) throws IOException {
+    Map<String, SimDisk.Image> old = copyDisks();
+    if (!sealed) {
+      rig.stop(Role.INDEXER);
+    }
+    rig.write(3);
+    rig.settle();
+    SimDisk.Image before = rig.world.disk("storage-1").copy();
+    recoverOn(old);
+    DatabaseInfo child = finish();
+    SalvageTest.keepMemo(rig, "storage-2");
+    TxResult next = restart().transact("[]");
+    rig.settle();
+    rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    rig.world.disk("storage-1").restore(before);
+    SalvageTest.loseJournal(rig, "storage-2");
+
+    BackupSource backup = SalvageTest.salvage(rig, "storage-1", "storage-2");
+    assertThat(backup.catalog().root().database()).isEqualTo(child);
+    assertThat(backup.lastT()).isEqualTo(next.t());
+    assertThat(CatalogPrefix.positionAt(next.t(), backup).settledMicros())
+        .isEqualTo(Instants.toMicros(next.instant()));
+    assertThat(backup.acknowledged().live()).isTrue();
+  }
+
+  @Test
+  void aMemoForgetsTheEndOfAnImportThatWasLost() {
+    Rig importing = Rig.created(4, true);
+    importing.peer().transact("[]");
+    Map<String, SimDisk.Image> old = copyDisks(importing);
+    SalvageTest.keepMemo(importing, "storage-2");
+    BackupTest.goLive(importing);
+    importing.settle();
+    assertThat(isLiveByMemo(importing)).isTrue();
+    byte[] memo = importing.world.disk("storage-2").copy().files().get(NodeMemo.PATH);
+    old.values().forEach(image -> image.files().put(NodeMemo.PATH, memo));
+    recoverOn(importing, old);
+    new Recovery(importing.admin, importing.cluster).finish();
+    SalvageTest.keepMemo(importing, "storage-2");
+    importing.world.runFor(Duration.ofSeconds(5));
+    assertThat(isLiveByMemo(importing)).isFalse();
+  }
+
+  private static boolean isLiveByMemo(Rig rig) {
+    return NodeMemo.read(rig.host("storage-2").disk(), rig.cluster.database()).live();
+  }
+
   @Test
   void aTryThatFailsHalfWayStillLosesTheSameDates() {
     Map<String, SimDisk.Image> old = copyDisks();
@@ -496,6 +545,10 @@ class RecoveryTest {
   }
 
   private Map<String, SimDisk.Image> copyDisks() {
+    return copyDisks(rig);
+  }
+
+  private static Map<String, SimDisk.Image> copyDisks(Rig rig) {
     rig.settle();
     return Map.of(
         "storage-2", rig.world.disk("storage-2").copy(),
@@ -503,6 +556,10 @@ class RecoveryTest {
   }
 
   private void recoverOn(Map<String, SimDisk.Image> disks) {
+    recoverOn(rig, disks);
+  }
+
+  private static void recoverOn(Rig rig, Map<String, SimDisk.Image> disks) {
     rig.peer().close();
     rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
     disks.forEach((name, image) -> rig.world.disk(name).restore(image));

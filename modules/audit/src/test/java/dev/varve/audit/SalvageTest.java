@@ -136,7 +136,7 @@ class SalvageTest {
     rig.world.runFor(Duration.ofMillis(20));
     rig.world.await(rig.quorum.found());
     rig.world.runFor(Duration.ofSeconds(2));
-    keepMemo(rig);
+    keepMemo(rig, "storage-1");
     DatabaseInfo drawn = new DatabaseInfo(rig.cluster.database()).drawn(rig.world.random());
     rig.world.await(Catalog.create(rig.quorum.refs(), drawn, true));
     rig.start(Role.TRANSACTOR, Role.INDEXER);
@@ -159,7 +159,7 @@ class SalvageTest {
   @Test
   void aDamagedMemoIsReportedAndMended() throws IOException {
     Rig rig = Rig.withClaims(3, 5);
-    keepMemo(rig);
+    keepMemo(rig, "storage-1");
     rig.settle();
     rig.world.disk("storage-1").flipByte(NodeMemo.PATH, 10);
     assertThat(Rig.problems(rig.stopped(_ -> {})))
@@ -170,8 +170,8 @@ class SalvageTest {
     assertThat(Rig.problems(rig.running())).isEmpty();
   }
 
-  private static void keepMemo(Rig rig) {
-    Host node = rig.host("storage-1");
+  static void keepMemo(Rig rig, String name) {
+    Host node = rig.host(name);
     NodeMemo.keep(node, rig.cluster, AccessWatch.start(node, rig.cluster, Revocations.NONE));
   }
 
@@ -192,13 +192,13 @@ class SalvageTest {
         });
   }
 
-  private static void loseJournal(Rig rig, String node) {
+  static void loseJournal(Rig rig, String node) {
     SimDisk.Image image = rig.world.disk(node).copy();
     image.files().keySet().removeIf(name -> name.startsWith("log/"));
     rig.world.disk(node).restore(image);
   }
 
-  private static BackupSource salvage(Rig rig, String... survivors) throws IOException {
+  static BackupSource salvage(Rig rig, String... survivors) throws IOException {
     Map<String, Disk> disks = new TreeMap<>();
     for (String name : survivors) {
       disks.put(name, rig.world.host(name, Role.ADMIN).disk());

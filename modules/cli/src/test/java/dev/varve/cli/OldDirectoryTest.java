@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.bouncycastle.asn1.x509.Extension;
@@ -67,6 +68,27 @@ class OldDirectoryTest {
   }
 
   @Test
+  void aRestoreBelievesAClockThatWasSetSinceItsNodesLastRan() throws Exception {
+    String backup = home.resolve("b").toString();
+    varve.ok("backup", "--to=" + backup);
+    Shell restored = new Shell(Files.createDirectories(home.resolve("new")));
+    restored.ok(
+        "init",
+        "--port=0",
+        "--storage=127.0.0.1",
+        "--transactors=127.0.0.1",
+        "--indexers=127.0.0.1");
+    // The boot's id, and then two instants.
+    String[] clock = Files.readString(home.resolve("db/storage-1/clock")).split(" ", -1);
+    for (int i = 1; i <= 2; i++) {
+      clock[i] = Instant.parse(clock[i]).minusSeconds(3600).toString();
+    }
+    Path data = Files.createDirectories(home.resolve("new/db/storage-1"));
+    Files.writeString(data.resolve("clock"), String.join(" ", clock));
+    assertThat(restored.ok("restore", "--from=" + backup).out()).contains("Restored database");
+  }
+
+  @Test
   void aFileThatIsHalfPutBackCallsNoTokenRevoked() throws Exception {
     ClusterDir dir = new ClusterDir(home.resolve("db"));
     Files.writeString(dir.revokedTokens().path(), "varve-");
@@ -88,9 +110,11 @@ class OldDirectoryTest {
   }
 
   private static int statusAfter(int before, ClusterDir dir, String secret) throws Exception {
+    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(10);
     while (true) {
+      boolean isLast = System.nanoTime() - deadlineNs > 0;
       int status = ForgedAccessTest.status(dir, secret);
-      if (status != before) {
+      if (status != before || isLast) {
         return status;
       }
       Thread.sleep(20);

@@ -103,6 +103,11 @@ public final class StoppedLog implements LogTail, RefReader {
     return group;
   }
 
+  /** Tells whether any member's folder has a journal. */
+  public boolean hasJournal() {
+    return !members.isEmpty();
+  }
+
   /** Says what a member is known to have lost. */
   public List<String> lost(String name) {
     Member member = members.get(name);

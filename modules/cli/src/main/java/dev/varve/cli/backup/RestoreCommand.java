@@ -25,6 +25,7 @@ import dev.varve.node.Embedded;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.system.SteadyClock;
 import dev.varve.server.Server;
 import dev.varve.server.auth.Person;
 import java.io.IOException;
@@ -250,6 +251,10 @@ public final class RestoreCommand implements Callable<Integer> {
       if (isNew) {
         Up.startNewStorage(dir, local);
       } else {
+        // The clock may have been set since the last try. A new directory would believe it too.
+        for (Cluster.Node node : own) {
+          SteadyClock.forget(dir.data(node.name()));
+        }
         Up.check(dir, local.start(own, Up.PATIENCE, () -> client.firstUnhealthy(own)));
       }
       try (Host admin = dir.admin()) {

@@ -103,6 +103,11 @@ public final class SteadyClock implements InstantSource, ClockDoubt {
     return clock;
   }
 
+  /** Has the next clock in a directory believe the machine's. */
+  public static void forget(Path directory) throws IOException {
+    Files.deleteIfExists(directory.resolve(FILE));
+  }
+
   void resume(String line, String bootId) {
     String[] fields = line.split(" ", -1);
     if (fields.length < 4 || !fields[0].equals(bootId)) {
