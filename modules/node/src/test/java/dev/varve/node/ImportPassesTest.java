@@ -74,6 +74,16 @@ class ImportPassesTest {
     }
   }
 
+  @Test
+  void aTransactionThatWasSavedUnderTheBareNameIsNotSavedAgain() {
+    try (Connection varve = Embedded.open(folder)) {
+      varve.transact(item(0).request().withKey("docs"));
+      assertThatThrownBy(() -> passes(varve, 1)).hasMessageContaining("was saved at t = 1");
+      assertThatThrownBy(() -> passes(varve, 2)).hasMessageContaining("was saved at t = 1");
+      assertThat(varve.importAll(Import.of("docs", List.of(item(1)))).t()).isEqualTo(2);
+    }
+  }
+
   private static int passes(Connection varve, int count) {
     AtomicInteger passes = new AtomicInteger();
     Iterable<ImportItem> items =

@@ -48,6 +48,9 @@ final class ImportCheck {
 
   /** Passes what need not be sent: all that the mark covers, and an ordered input's prefix. */
   Import.Progress passSaved() {
+    if (input.hasNext()) {
+      requireNotSavedAlone(input.peek().entry(), encoder, writer);
+    }
     passMarked();
     while (job.ordered() && input.hasNext() && input.peek().saved().t() > 0) {
       pass(unchanged(input.next()));
@@ -73,6 +76,9 @@ final class ImportCheck {
     AtomicBoolean isChecked = new AtomicBoolean();
     return () -> {
       Entry entry = source.get();
+      if (entry != null) {
+        requireNotSavedAlone(entry, encoder, writer);
+      }
       if (entry != null && !isChecked.get() && encoder.hasOwnKey(entry)) {
         String key = encoder.keyOf(entry.number());
         long t = writer.saved(List.of(key)).getFirst().t();
@@ -92,6 +98,23 @@ final class ImportCheck {
       checked.accept(ImportEncoder.batch(() -> nextAfter(first)));
     }
     encoder.throwAnyFailure();
+  }
+
+  /** {@code varve transact --key} saves a lone transaction under the bare name. */
+  private static void requireNotSavedAlone(Entry entry, ImportEncoder encoder, Importer writer) {
+    if (entry.number() != 1 || encoder.hasOwnKey(entry)) {
+      return;
+    }
+    String name = entry.key().substring(0, entry.key().lastIndexOf('/'));
+    var saved = writer.saved(List.of(name, entry.key()));
+    long t = saved.getFirst().t();
+    if (new Found(entry, saved.getFirst(), 0).isSaved() && saved.getLast().t() == 0) {
+      throw PlaceKeys.conflict(
+          "%s: this was saved at t = %s, with the key %s itself. Leave it out of the import"
+              .formatted(entry.place(), t, Coercion.describe(name)),
+          name,
+          t);
+    }
   }
 
   /** A mark may come from another database, or from before a restore. */
