@@ -37,6 +37,13 @@ export function identity() {
   return database;
 }
 
+let peerMs = 0;
+
+/** Returns the time of the peer's last reply, by its own clock and to the second. */
+export function peerTimeMs() {
+  return peerMs;
+}
+
 let filtered = false;
 
 /** Tells whether the peer last said that a policy applies. */
@@ -121,6 +128,7 @@ export async function send(path, body, { edn = false, patienceMs = PATIENCE_MS }
     throw new Error("The peer that serves this page does not answer.", { cause });
   };
   const reply = await fetch(request).catch(silence);
+  peerMs = Date.parse(reply.headers.get("Date") ?? "") || 0;
   const content = await new Response(reply.body?.pipeThrough(heard)).blob().catch(silence);
   clearTimeout(timer);
   if (token() !== caller) {
@@ -150,7 +158,8 @@ export async function call(path, body, options = {}) {
 }
 
 /**
- * Fixes a moment as a transaction number, with the schema of that time.
+ * Fixes a moment as a transaction number, with the schema of that time. The basis is of the database
+ * that was named, though a restored one may have answered, so reads at it cannot pass the fork.
  * @param {number | string} [asOf] a number or an instant; the newest basis by default
  * @param {string} [from] the database that the number comes from
  * @returns {Promise<Basis>}
@@ -158,11 +167,15 @@ export async function call(path, body, options = {}) {
 export async function basis(asOf, from) {
   const given = Object.entries({ asOf, db: from }).filter(([, value]) => value !== undefined);
   const query = new URLSearchParams(given.map(([name, value]) => [name, String(value)]));
-  /** @type {{t: number, db: string, policy?: true, result: Attribute[]}} */
-  const { t, db, policy, result } = await call(`v1/schema?${query}`);
+  /** @type {{t: number, db: string, origin?: string, policy?: true, result: Attribute[]}} */
+  const { t, db, origin, policy, result } = await call(`v1/schema?${query}`);
   database = db;
   filtered = policy === true;
-  return { t, db, attributes: new Map(result.map((attribute) => [attribute.ident, attribute])) };
+  return {
+    t,
+    db: from ?? origin ?? db,
+    attributes: new Map(result.map((attribute) => [attribute.ident, attribute])),
+  };
 }
 
 /** Returns the newest basis. A database that has forked must be named, and no number is sent here. */

@@ -72,26 +72,37 @@ export function searchFor(attribute, condition, typed) {
         { "?part": typed },
       );
   }
-  const [first, last] = span(attribute, typed);
+  const { first, last, under, over } = span(attribute, typed);
+  const least = `[(>= ?v ?first)]${notBetween(under)}`;
+  const most = `[(<= ?v ?last)]${notBetween(over)}`;
   switch (condition) {
     case "least":
-      return byValue(attribute, "[(>= ?v ?first)]", { "?first": first });
+      return byValue(attribute, least, { "?first": first });
     case "most":
-      return byValue(attribute, "[(<= ?v ?last)]", { "?last": last });
+      return byValue(attribute, most, { "?last": last });
     default:
       // A range gives a decimal back as it was stored, and not as it was typed.
       return ["instant", "bigdec"].includes(type)
-        ? byValue(attribute, "[(>= ?v ?first)] [(<= ?v ?last)]", { "?first": first, "?last": last })
+        ? byValue(attribute, `${least} ${most}`, { "?first": first, "?last": last })
         : byValue(attribute, "", { "?v": first });
   }
 }
 
-/** Returns the first and the last value that a text stands for. @param {Attribute} attribute @param {string} typed */
+/** @param {string[] | undefined} gap */
+function notBetween(gap) {
+  return gap ? ` (not [(> ?v #inst "${gap[0]}")] [(< ?v #inst "${gap[1]}")])` : "";
+}
+
+/**
+ * Returns the values that a text stands for.
+ * @param {Attribute} attribute @param {string} typed
+ * @returns {{first: unknown, last: unknown, under?: string[], over?: string[]}}
+ */
 function span(attribute, typed) {
   const { type } = attribute;
   try {
     const value = typedAs(type, type === "string" ? typed : typed.trim());
-    return type === "instant" ? parseSpan(typed, zone()) : [value, value];
+    return type === "instant" ? parseSpan(typed, zone()) : { first: value, last: value };
   } catch (cause) {
     throw new Misfit(attribute, typed, cause);
   }

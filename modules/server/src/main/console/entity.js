@@ -21,10 +21,9 @@ import {
   tenureBy,
   tenures,
 } from "./holders.js";
-import { parseMoment } from "./moments.js";
 import { parentNotice } from "./parents.js";
-import { go, link, zone } from "./place.js";
-import { changesOf, resolve, Story } from "./record.js";
+import { go, link } from "./place.js";
+import { changesOf, readMoment, resolve, Story } from "./record.js";
 import { referrers } from "./referrers.js";
 import { othersNotice } from "./suggestions.js";
 import { namedChangesCsv, names, text } from "./values.js";
@@ -57,11 +56,15 @@ export async function entityPage(view, params, left) {
   const newest = await newestBasis();
   if (params.db !== newest.db) {
     // The peer refuses unless the link's moment lies in a history that both databases share.
-    await basis(parseMoment(params[view.moment] ?? "", zone()).asOf, params.db);
+    await basis((await readMoment(params[view.moment], newest)).asOf, params.db);
   }
   const story = await Story.of(e, newest);
   if (story.steps.length === 0) {
     return factlessPage(story, params);
+  }
+  if (params.db !== newest.db) {
+    // An id that was given after the fork may have been another record's.
+    await basis(story.steps[0].first.t, params.db);
   }
   // The page itself reports a moment that cannot be read.
   const shown = await resolve(params[view.moment], newest, params.db).catch(() => newest);

@@ -87,7 +87,9 @@ async function search({ q, only, at, db, all }, newest, left) {
   if (isSole && !others) {
     const [{ e, by, is }] = found;
     left.throwIfAborted();
-    location.replace(link("timeline", { e, by, is, at, q: isWide && isSettled ? q : undefined }));
+    location.replace(
+      link("timeline", { e, by, is, at, db, q: isWide && isSettled ? q : undefined }),
+    );
     return null;
   }
   const known = await names(

@@ -14,7 +14,7 @@ import { queryPage } from "./query.js";
 import { readsPage } from "./reads.js";
 import { referrers } from "./referrers.js";
 import { timeline } from "./timeline.js";
-import { hasToken, setToken, shareToken, signOut, token } from "./token.js";
+import { hasToken, keepTokenOverLoads, setToken, shareToken, signOut, token } from "./token.js";
 
 /** @typedef {(params: Record<string, string>, left: AbortSignal) => Promise<Child[]>} Page */
 
@@ -152,7 +152,7 @@ async function signIn(refusal) {
       h(
         "p",
         { class: "quiet" },
-        "The console only reads, and keeps the token until its last tab closes. An operator makes one with ",
+        "The console only reads, and keeps the token only while some tab shows it. An operator makes one with ",
         h("code", {}, "varve token add --dir D NAME --role read"),
       ),
     ),
@@ -230,5 +230,6 @@ addEventListener("keydown", (event) => {
     followArrows();
   }
 });
+keepTokenOverLoads();
 shareToken(refresh);
 show();

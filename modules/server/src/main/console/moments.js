@@ -29,15 +29,34 @@ function offsetMs(ms, zone) {
  */
 function lastSecondAt(readingMs, zone) {
   const notPassed = (/** @type {number} */ ms) => ms + offsetMs(ms, zone) <= readingMs;
-  let [early, late] = [-DAY_MS, DAY_MS]
-    .map((shift) => readingMs - offsetMs(readingMs + shift, zone))
-    .sort((a, b) => a - b);
-  if (notPassed(late)) {
-    return late;
+  const [early, late] = candidates(readingMs, zone).sort((a, b) => a - b);
+  return notPassed(late) ? late : lastSecond(notPassed, [early, late]);
+}
+
+/** Places a reading by the offsets of the day before and the day after. @param {number} readingMs @param {string} zone */
+function candidates(readingMs, zone) {
+  return [-DAY_MS, DAY_MS].map((shift) => readingMs - offsetMs(readingMs + shift, zone));
+}
+
+/**
+ * If clocks showed a reading twice, returns both times, and when they were put back.
+ * @param {number} readingMs @param {string} zone
+ */
+function repetition(readingMs, zone) {
+  const [first, second] = candidates(readingMs, zone);
+  if (first === second || [first, second].some((ms) => ms + offsetMs(ms, zone) !== readingMs)) {
+    return undefined;
   }
+  const unchanged = (/** @type {number} */ ms) => offsetMs(ms, zone) === offsetMs(first, zone);
+  return { first, second, back: lastSecond(unchanged, [first, second]) + SECOND_MS };
+}
+
+/** Finds where a test that holds at the start of a range stops. @param {(ms: number) => boolean} holds @param {number[]} range */
+function lastSecond(holds, range) {
+  let [early, late] = range;
   while (late - early > SECOND_MS) {
     const middle = early + Math.floor((late - early) / 2 / SECOND_MS) * SECOND_MS;
-    [early, late] = notPassed(middle) ? [middle, late] : [early, middle];
+    [early, late] = holds(middle) ? [middle, late] : [early, middle];
   }
   return early;
 }
@@ -49,9 +68,9 @@ function lastSecondAt(readingMs, zone) {
  * @param {string} typed
  * @param {string} zone
  * @param {number} nowMs
- * @returns {{asOf?: number | string, meaning: string}} without `asOf`, the newest basis
+ * @returns {{asOf?: number | string, meaning: string, toCome?: true}} without `asOf`, the newest basis
  */
-export function parseMoment(typed, zone, nowMs = Date.now()) {
+export function parseMoment(typed, zone, nowMs = Date.parse(LAST_INSTANT)) {
   const text = typed.trim();
   if (/^(now)?$/i.test(text)) {
     return { meaning: "Now" };
@@ -72,17 +91,19 @@ export function parseMoment(typed, zone, nowMs = Date.now()) {
         reading + offset.toUpperCase().replace(/(\d\d):?(\d\d)?/, (_, h, m) => `${h}:${m ?? "00"}`),
       )
     : lastSecondAt(readingMs, zone);
-  const asOf = `${new Date(ms).toISOString().slice(0, -5)}${exact ? (fraction ?? "") : ".999999"}Z`;
+  const asOf = instantAt(ms, exact ? fraction : ".999999");
   const meaning = exact
     ? `${formatExactly(asOf, zone)} in ${zone}`
     : `End of ${date}${time ? ` ${time}${seconds ?? ""}` : ""} in ${zone}`;
   return Date.parse(asOf) > nowMs
-    ? { meaning: `${meaning} is still to come, so this is now, and may yet change` }
+    ? { meaning: `${meaning} is still to come, so this is now, and may yet change`, toCome: true }
     : { asOf, meaning };
 }
 
 /**
- * Returns the first and the last instant of a day, a minute or a second in a zone.
+ * Returns the first and the last instant of a day, a minute or a second in a zone. If clocks were put
+ * back between the two, they may have shown earlier times in `under`, and later ones in `over`. Each
+ * of those lies strictly between its two instants.
  * @param {string} typed @param {string} zone
  */
 export function parseSpan(typed, zone) {
@@ -92,18 +113,30 @@ export function parseSpan(typed, zone) {
   }
   const last = String(parseMoment(typed, zone, Number.POSITIVE_INFINITY).asOf);
   const startMs = Date.parse(`${date}T${time ?? "00:00"}${seconds ?? ":00"}Z`);
-  const firstMs = lastSecondAt(startMs - SECOND_MS, zone) + SECOND_MS;
-  const first = fraction || offset ? last : new Date(firstMs).toISOString();
+  const endMs = Date.parse(`${date}T${time ?? "23:59"}${seconds ?? (fraction ? ":00" : ":59")}Z`);
+  const [start, end] = offset ? [] : [startMs, endMs].map((ms) => repetition(ms, zone));
+  const firstMs = start?.first ?? lastSecondAt(startMs - SECOND_MS, zone) + SECOND_MS;
+  const first = offset || (fraction && !start) ? last : instantAt(firstMs, fraction ?? ".000");
   // A year outside 0000 to 9999 is written with a sign, and no stored instant has one.
   if (first.startsWith("+") || last.startsWith("-")) {
     throw new Error(
       `"${typed}" is outside the years 0000 to 9999 in UTC, where every instant lies.`,
     );
   }
-  return [
-    first.startsWith("-") ? FIRST_INSTANT : first,
-    last.startsWith("+") ? LAST_INSTANT : last,
-  ];
+  return {
+    first: first.startsWith("-") ? FIRST_INSTANT : first,
+    last: last.startsWith("+") ? LAST_INSTANT : last,
+    under: start && [
+      instantAt(start.back - SECOND_MS, ".999999"),
+      instantAt(start.second, fraction),
+    ],
+    over: end && [instantAt(end.first, fraction ?? ".999999"), instantAt(end.back)],
+  };
+}
+
+/** @param {number} ms a whole second */
+function instantAt(ms, fraction = "") {
+  return `${new Date(ms).toISOString().slice(0, -5)}${fraction}Z`;
 }
 
 /** Offers the readings of a date whose year comes last. @param {string} text */

@@ -2,7 +2,7 @@
 
 /** @import { Basis, Change, Value } from "./api.js" */
 /** @import { Row } from "./rows.js" */
-import { allPages, basis, call } from "./api.js";
+import { allPages, basis, call, peerTimeMs } from "./api.js";
 import { h } from "./dom.js";
 import { formatInstant, parseMoment } from "./moments.js";
 import { here, link, zone } from "./place.js";
@@ -99,7 +99,7 @@ async function writes(entities, { t, db }) {
  * @param {string | undefined} from the database that a number comes from, if that is known
  */
 export async function resolve(typed, newest, from) {
-  const { asOf, meaning } = parseMoment(typed ?? "", zone());
+  const { asOf, meaning } = await readMoment(typed, newest);
   const db = from ?? newest.db;
   if (typeof asOf === "number" && asOf > newest.t && db === newest.db) {
     throw new Error(
@@ -115,13 +115,29 @@ export async function resolve(typed, newest, from) {
 }
 
 /** Says when a basis's last transaction was saved. @param {Basis} basis */
-async function recorded({ t, db }) {
-  if (t === 0) {
-    return "before anything was recorded";
-  }
+async function recorded(basis) {
+  return basis.t === 0
+    ? "before anything was recorded"
+    : `recorded ${formatInstant(await lastInstant(basis), zone())} in ${zone()}`;
+}
+
+/**
+ * Reads a typed moment. It is still to come only if neither the peer's clock nor a transaction has
+ * passed it.
+ * @param {string | undefined} typed @param {Basis} newest
+ */
+export async function readMoment(typed, newest) {
+  const byClock = parseMoment(typed ?? "", zone(), peerTimeMs());
+  return byClock.toCome && newest.t > 0
+    ? parseMoment(typed ?? "", zone(), Date.parse(await lastInstant(newest)))
+    : byClock;
+}
+
+/** @param {Basis} basis @returns {Promise<string>} */
+async function lastInstant({ t, db }) {
   const request = { entity: FIRST_TRANSACTION + t, pattern: ["db/txInstant"], asOf: t, db };
   const { result } = await call("v1/pull", request);
-  return `recorded ${formatInstant(result["db/txInstant"], zone())} in ${zone()}`;
+  return result["db/txInstant"];
 }
 
 /**

@@ -1,22 +1,47 @@
-// The token is kept by each open tab. A new tab asks the others for it.
+// The token is in the memory of each tab that shows the console. A new tab asks the others for it.
+// A browser's storage outlives the tab and hears of no sign-out, so that only carries it over a load.
 
 const TOKEN = "varve.token";
+const HANDOVER = "varve.handover";
+const CLOCK_ROUNDING_MS = 200;
+
+/** @type {string | null} */
+let held = null;
 
 export function token() {
-  return sessionStorage.getItem(TOKEN);
+  return held;
 }
 
 export function hasToken() {
-  return token() !== null;
+  return held !== null;
 }
 
 /** @param {string | null} secret */
 export function setToken(secret) {
-  if (secret === null) {
-    sessionStorage.removeItem(TOKEN);
-  } else {
-    sessionStorage.setItem(TOKEN, secret);
+  held = secret;
+}
+
+/**
+ * Takes the token from the page that this one replaced, and will leave it for the next. A page has
+ * started to load by the time that it replaces another, and one that is reopened later has not.
+ */
+export function keepTokenOverLoads() {
+  const left = JSON.parse(sessionStorage.getItem(HANDOVER) ?? "null");
+  sessionStorage.removeItem(HANDOVER);
+  if (
+    left?.ms >= performance.timeOrigin - CLOCK_ROUNDING_MS &&
+    left.ms <= Date.now() + CLOCK_ROUNDING_MS
+  ) {
+    held = left.token;
   }
+  // Where a browser tells, nothing is left when a tab closes or goes to another site.
+  const tells = "onpageswap" in globalThis && "navigation" in globalThis;
+  addEventListener(tells ? "pageswap" : "pagehide", (event) => {
+    if (Reflect.get(event, "activation") !== null) {
+      sessionStorage.setItem(HANDOVER, JSON.stringify({ token: held, ms: Date.now() }));
+    }
+  });
+  addEventListener("pagehide", () => setToken(null));
 }
 
 /** Signs every tab out, since any that kept the token would hand it back. */
@@ -27,7 +52,7 @@ export function signOut() {
 /** @param {() => void} signedIn runs if another tab signs this one in */
 export function shareToken(signedIn) {
   const tabs = new BroadcastChannel(TOKEN);
-  let waiting = !hasToken();
+  let waiting = false;
   tabs.addEventListener("message", ({ data }) => {
     if (data.signOut) {
       setToken(null);
@@ -40,5 +65,10 @@ export function shareToken(signedIn) {
       signedIn();
     }
   });
-  tabs.postMessage({ ask: waiting });
+  const ask = () => {
+    waiting = !hasToken();
+    tabs.postMessage({ ask: waiting });
+  };
+  addEventListener("pageshow", ({ persisted }) => persisted && ask());
+  ask();
 }

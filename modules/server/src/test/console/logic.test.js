@@ -10,13 +10,15 @@ import { align, differences } from "../../main/console/rows.js";
 import { findShape, kindOf, tabulate } from "../../main/console/shape.js";
 
 test("a day to search in runs from its first instant to its last, however long it was", () => {
-  assert.deepEqual(parseSpan("2024-03-10", "America/New_York"), [
+  /** @param {string} typed @param {string} zone */
+  const ends = (typed, zone) => [parseSpan(typed, zone).first, parseSpan(typed, zone).last];
+  assert.deepEqual(ends("2024-03-10", "America/New_York"), [
     "2024-03-10T05:00:00.000Z",
     "2024-03-11T03:59:59.999999Z",
   ]);
   // Midnight was skipped.
-  assert.equal(parseSpan("2017-10-15", "America/Sao_Paulo")[0], "2017-10-15T03:00:00.000Z");
-  assert.deepEqual(parseSpan("2999-01-01 10:30", "UTC"), [
+  assert.equal(ends("2017-10-15", "America/Sao_Paulo")[0], "2017-10-15T03:00:00.000Z");
+  assert.deepEqual(ends("2999-01-01 10:30", "UTC"), [
     "2999-01-01T10:30:00.000Z",
     "2999-01-01T10:30:59.999999Z",
   ]);
@@ -250,7 +252,6 @@ test("a reply is given up for its silence, and not for its length", async (t) =>
     setTimeout(() => limit.abort(), ms);
     return limit.signal;
   });
-  Object.assign(globalThis, { sessionStorage: { getItem: () => "token" } });
   /** @param {number} gapMs */
   const download = (gapMs) => {
     t.mock.method(globalThis, "fetch", async (/** @type {Request} */ { signal }) => {

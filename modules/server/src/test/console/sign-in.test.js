@@ -46,7 +46,7 @@ async function call(token, path, body) {
 
 /** @param {string} name */
 async function logIn(name, place = "") {
-  const page = await browser.newPage();
+  const page = await (await browser.newContext()).newPage();
   await page.goto(`${peer}/${place}`);
   await page.getByRole("link", { name: "Continue with corp" }).waitFor();
   await page.screenshot({ path: "target/screenshots/providers.png", caret: "initial" });
@@ -60,7 +60,8 @@ async function logIn(name, place = "") {
 async function tokenOf(name) {
   const page = await logIn(name);
   await page.getByRole("button", { name: "Sign out" }).waitFor();
-  const token = await page.evaluate(() => sessionStorage.getItem("varve.token") ?? "");
+  const [request] = await Promise.all([page.waitForRequest("**/v1/token"), page.reload()]);
+  const token = request.headers().authorization.replace("Bearer ", "");
   await page.close();
   return token;
 }
@@ -91,6 +92,42 @@ test("an auditor signs in, and comes back to the page of the link", async () => 
   await page.getByText("Repairs paid in full").first().waitFor();
   const policy = (await fetch(peer)).headers.get("Content-Security-Policy");
   assert.match(policy ?? "", /connect-src 'self';/);
+});
+
+/** Returns the first heading, once the page is drawn. @param {import("playwright-core").Page} page */
+const heading = (page) => page.locator('main[aria-busy="false"] h1').textContent();
+
+/** No person leaves a page and is back sooner. A longer wait changes nothing. */
+const aMoment = () => setTimeout(500);
+
+test("a tab that was elsewhere during a sign-out comes back signed out", async () => {
+  const page = await logIn("auditors-1");
+  await page.getByText("Latest transactions").waitFor();
+  const away = await page.context().newPage();
+  await away.goto(peer);
+  await away.getByText("Latest transactions").waitFor();
+  await away.goto(`${peer}/health`);
+  await aMoment();
+  await away.goBack();
+  await away.getByText("Latest transactions").waitFor();
+
+  await away.goto(`${peer}/health`);
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await page.getByLabel("Token").waitFor();
+  await aMoment();
+  await away.goBack();
+  assert.equal(await heading(away), "Sign in");
+});
+
+test("a token outlasts a reload, and is not in what a browser keeps to reopen a tab", async () => {
+  const page = await logIn("auditors-1");
+  await page.getByText("Latest transactions").waitFor();
+  await page.reload();
+  assert.equal(await heading(page), "Find a record");
+  assert.deepEqual(
+    await page.evaluate(() => Object.keys({ ...sessionStorage, ...localStorage })),
+    [],
+  );
 });
 
 test("a sign-in that fails says why", async () => {

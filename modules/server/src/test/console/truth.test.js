@@ -7,9 +7,11 @@ import { test } from "node:test";
 import {
   dir,
   follow,
+  home,
   list,
   page,
   press,
+  restore,
   saved,
   see,
   start,
@@ -245,4 +247,99 @@ test("a value that does not fit gets an example, and no Datalog", async () => {
   assert.deepEqual(await texts(".problem"), [
     '"1,200.50" is no bigdec, as claim/reserve needs. Type one such as 1200.50.',
   ]);
+});
+
+test("a time that clocks showed twice lists records by the time that is shown for them", async () => {
+  await save(attribute("storm/at", "instant"));
+  const times = ["00:59-04", "01:20-04", "01:45-04", "01:20-05", "01:45-05", "02:00-05"];
+  await save(
+    ...times.map((time, i) => ({
+      "claim/number": `N${i}`,
+      "storm/at": `2024-11-03T${time.replace("-", ":00.25-")}:00`,
+    })),
+  );
+  await chooseZone("America/New_York");
+  for (const [condition, time, expected] of [
+    ["is", "01:00", ""],
+    ["is", "01:45", "N2,N4"],
+    ["is", "01:20:00.25", "N1,N3"],
+    ["is", "", "N0,N1,N2,N3,N4,N5"],
+    ["is at least", "01:45", "N2,N4,N5"],
+    ["is at most", "01:20:00", "N0,N1,N3"],
+  ]) {
+    const found = await list("storm/at", condition, `2024-11-03 ${time}`);
+    assert.deepEqual(
+      [found.join(), await texts(".problem")],
+      [expected, []],
+      `${condition} ${time}`,
+    );
+  }
+});
+
+test("no wrong clock makes a past moment now, and the browser's plays no part", async () => {
+  await save(attribute("clock/reading", "long"));
+  const { instant, tempids } = await save({ "db/id": "c", "clock/reading": 100 });
+  await save(["db/add", tempids.c, "clock/reading", 777]);
+  const soon = new Date(Date.now() + 86_400_000).toISOString();
+  for (const year of ["2001", "2999"]) {
+    const tab = await page.context().browser()?.newPage();
+    assert.ok(tab);
+    await tab.clock.setFixedTime(year);
+    await tab.route("**/v1/**", async (route) => {
+      const response = await route.fetch();
+      await route.fulfill({ response, headers: { date: new Date("2001").toUTCString() } });
+    });
+    await tab.goto(`${start.origin}/#token=${readFileSync(join(dir, "token"), "utf8").trim()}`);
+    await tab.getByText("Latest transactions").waitFor();
+    const q = "[:find ?r :where [_ :clock/reading ?r]]";
+    for (const [at, expected] of [
+      [instant, "100"],
+      [soon, "777"],
+    ]) {
+      await tab.goto(`${start.origin}/#/query?${new URLSearchParams({ q, at })}`);
+      await tab.getByRole("cell", { name: expected, exact: true }).waitFor();
+    }
+    await tab.goto(`${start.origin}/#/reads?before=9999-12-30`);
+    await tab.getByRole("heading", { level: 1, name: /read/i }).waitFor();
+    assert.deepEqual(await tab.locator(".problem").allTextContents(), []);
+    await tab.close();
+  }
+});
+
+test("after a restore, an old link gives its old answer or is refused", {
+  timeout: 180_000,
+}, async () => {
+  const { db, t: kept, tempids } = await save({ "db/id": "c", "clock/reading": 1 });
+  varve("backup", "--to", join(home, "backup"));
+  await restore(join(home, "backup"));
+  await see("Latest transactions");
+  const later = await transact({
+    db: JSON.parse(varve("status", "--json")).db,
+    data: [["db/add", tempids.c, "clock/reading", 2], { "db/id": "n", "claim/number": "R-1" }],
+  });
+  /** @param {string} name @param {Record<string, string>} params */
+  const openOld = (name, params) =>
+    open(`/${name}?${new URLSearchParams({ at: kept, db, ...params })}`);
+  const q = `[:find ?r :in $ $then :where [$then ${tempids.c} :clock/reading ?r]]`;
+  for (const named of [db, ""]) {
+    const link = (/** @type {number} */ t) =>
+      `/query?${new URLSearchParams({ q, args: `{"asOf": ${t}}`, at: kept })}${named && `&db=${named}`}`;
+    await open(link(kept));
+    assert.deepEqual(await texts("td"), ["1"]);
+    await open(link(later.t));
+    assert.match(await shown(), /from before a restore/);
+  }
+  await openOld("timeline", { e: later.tempids.n });
+  assert.match(await shown(), /from before a restore/);
+  for (const name of ["timeline", "referrers", "compare"]) {
+    await openOld(name, { e: tempids.c, to: kept });
+    assert.deepEqual(await texts(".problem"), []);
+  }
+  await openOld("find", { q: later.tempids.n });
+  await see("from before a restore");
+
+  await list("claim/number", "starts with", "P-", `t${kept}`);
+  await turn(() => page.goto(page.url().replace(later.db, db)));
+  await turn(() => follow("Next page"));
+  assert.deepEqual(await texts("tbody td:first-child"), ["P-99"]);
 });
