@@ -129,6 +129,7 @@ final class HedgedRead<T> implements Relays.Via {
   private volatile @Nullable CompletableFuture<T> fromStorage;
   private volatile boolean ended;
   private int waitsForRoom;
+  private boolean hasPaid;
 
   /** Takes the way to read without a relay, or null if the caller can do without an answer. */
   HedgedRead(Shared shared, @Nullable Supplier<T> direct) {
@@ -158,10 +159,10 @@ final class HedgedRead<T> implements Relays.Via {
 
   T make(Function<Relays.Via, T> relayed) {
     try {
-      for (boolean isRetry = false; ; isRetry = true) {
+      while (true) {
         try {
           T answer = relayed.apply(this);
-          if (isRetry) {
+          if (hasPaid) {
             shared.budget.refund();
           }
           return answer;
@@ -179,8 +180,8 @@ final class HedgedRead<T> implements Relays.Via {
   }
 
   /**
-   * Returns storage's outcome, or null once another try of the relays is due and paid for. Storage
-   * may be out of this peer's reach, while a relay comes back or finds room.
+   * Returns storage's outcome, or null once another try of the relays is due. Storage may be out of
+   * this peer's reach, while a relay comes back or finds room.
    */
   private @Nullable CompletableFuture<T> awaitStorage(boolean wasRefused) {
     if (!succeeded(fromStorage)) {
@@ -189,6 +190,11 @@ final class HedgedRead<T> implements Relays.Via {
     CompletableFuture<T> stored = askStorage();
     CompletableFuture<Unit> over = stored.handle((unused, unused2) -> Unit.UNIT);
     do {
+      if (relays.inUse() == null) {
+        // No timer wakes this read: on full cores, each waking may cost it seconds.
+        host.await(CompletableFuture.anyOf(over, relays.whenInUse()));
+        return stored.isDone() ? stored : null;
+      }
       host.awaitAtMost(BUDGET_WATCH, over);
       if (stored.isDone()) {
         if (!wasRefused || !isWorthWaitingForRoom(stored)) {
@@ -196,7 +202,8 @@ final class HedgedRead<T> implements Relays.Via {
         }
         host.await(host.delay(BUDGET_WATCH));
       }
-    } while (relays.inUse() == null || !shared.budget.trySpend());
+    } while (!shared.budget.trySpend());
+    hasPaid = true;
     return null;
   }
 

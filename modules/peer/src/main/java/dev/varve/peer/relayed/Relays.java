@@ -15,6 +15,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Outlined;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.Backoff;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,6 +80,7 @@ final class Relays {
   private final long[] nextProbeNs;
   private volatile List<RelayLink> order;
   private volatile int current;
+  private volatile CompletableFuture<Unit> returned = Unit.done();
   private long movedNs;
 
   /** The place that was last left for its silence alone, or -1. */
@@ -147,6 +149,11 @@ final class Relays {
   @Nullable RelayLink inUse() {
     int place = current;
     return place < size() ? links.get(place) : null;
+  }
+
+  /** Completes once a relay is in use. */
+  CompletableFuture<Unit> whenInUse() {
+    return returned;
   }
 
   /** Returns the first other relay that answers, and a warm one if there is any. */
@@ -370,12 +377,15 @@ final class Relays {
   }
 
   private void returnTo(int place) {
+    CompletableFuture<Unit> back;
     synchronized (this) {
       if (rank(place) >= passed()) {
         return;
       }
       settleOn(place);
+      back = returned;
     }
+    back.complete(Unit.UNIT);
     LOG.info("Reading through {} again", at(place).node());
   }
 
@@ -391,6 +401,7 @@ final class Relays {
       }
       if (to == size()) {
         Arrays.fill(nextProbeNs, host.nowNs());
+        returned = new CompletableFuture<>();
       }
       nextProbeNs[from] = host.nowNs() + jitteredNs(PROBE_PACE.plus(rest).toNanos());
       settleOn(to);
