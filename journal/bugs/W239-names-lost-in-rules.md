@@ -17,7 +17,7 @@ A row holds an entity as a long. The checker chose from the text whether a varia
 ## Fix
 
 The first fix made the checker ask all of a variable's sources. The second lets the row tell. `NameFlows` finds the variables of the typed query in which an entity can still meet a keyword.
-Only those hold `Marks`, which tell a named entity from its id. `Marking` takes each one's value from one clause, and has every other clause test for an equal one.
+Only those hold `Marks`, which tell a named entity from its id. `Marking` has each clause find a value that equals it. That caused W274, W276 and C315.
 Functions and the answer get plain values. Three special cases of the first fix are gone, and so is one refusal.
 
 A keyword now also finds a ref through `[?c _ ?k]`, as it does through `[?c :claim/stage ?k]`.

@@ -183,19 +183,6 @@ class AnyRouteTest {
           """)
   void eachQueryHasItsAnswerByAnyPlanOrIsAMistake(long seed, int mistakes, int dead, int withRows) {
     List<Outcome> all = outcomes(seed, 4);
-    System.out.println(
-        "@@"
-            + seed
-            + ", "
-            + all.stream().filter(o -> o.verdict() == Verdict.MISTAKE).count()
-            + ", "
-            + refused(all, Verdict.DEAD_BRANCH).size()
-            + ", "
-            + all.stream().filter(Outcome::hasRows).count()
-            + "@"
-            + refused(all, Verdict.SOUND)
-            + "@"
-            + all.stream().filter(o -> o.verdict() == Verdict.DEAD_BRANCH).count());
 
     assertThat(refused(all, Verdict.SOUND)).isEqualTo(STILL_REFUSED.get(seed));
     assertThat(refused(all, Verdict.MISTAKE)).hasSize(mistakes);

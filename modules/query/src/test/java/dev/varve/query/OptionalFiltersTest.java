@@ -111,6 +111,20 @@ class OptionalFiltersTest {
     assertThat(ask(off, "[?c :claim/days ?x]", "?x", ":al")).contains("is not of type long");
   }
 
+  @Test
+  void aBranchThatTestsAnInputTakesNoRowsFromAnother() {
+    String rules =
+        """
+        [[(status ?c ?o) [?c :claim/status ?o]]
+         [(state ?c ?x ?o) [(!= ?x :all)] (status ?c ?o)]
+         [(state ?c ?x ?o) [?c :claim/days ?x] [?c :claim/reserve ?o]]]
+        """;
+    String query = "[:find [?o ...] :in $ % ?x :where [?c :claim/number 1] (state ?c ?x ?o)]";
+
+    assertThat(Desk.ask(desk.datalog(Steering.NONE), desk.live.latest(), query, rules, 7L).toList())
+        .hasSize(2);
+  }
+
   /** Returns the one outcome of an or and of a rule, each by several plans. */
   private String ask(String off, String filter, String in, String argument) {
     String rules = "[%s [(passes ?c ?x) %s] [(passes ?c ?x) %s]]".formatted(OFF, off, filter);

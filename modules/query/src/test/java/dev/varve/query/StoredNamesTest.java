@@ -13,9 +13,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An entity equals the stored keyword that names it and the stored long that is its id, however
@@ -127,8 +129,16 @@ class StoredNamesTest {
           ?n | [?c _ ?v] [(contains? #{":stage/new"} ?v)] | [[0] [1]]
           ?n | (or [?c :claim/days ?v] [?c :claim/status ?v]) [(!= ?v :stage/new)] | [[2] [4] [5]]
           # An entity's own ident is no reference to it.
-          ?n (count ?d) | [?c :claim/stage] [?c _ ?v] [(> ?v 0)] [(!= ?v ?n)] [?d _ ?v] | [[0 3] [3 3]]
+          ?n (count ?d) | [?c :claim/stage] [?c _ ?v] [(!= ?v ?n)] [?d _ ?v] | [[0 3] [3 3]]
           ?n | [?c :claim/number 0] [?c ?a ?k] [?a :db/ident :claim/stage] (not [_ :claim/status ?k]) | []
+          ?n | [?c :claim/status ?k] (has _ :db/ident ?k) | [[1] [4]]
+          # A keyword prevails over its entity, whichever clause found it.
+          ?v | [?c :claim/number 0] [?d :claim/number 1] [?c _ ?v] [?d _ ?v] | [[:stage/new]]
+          ?v | [?c :claim/number 1] [?d :claim/number 0] [?c _ ?v] [?d _ ?v] | [[:stage/new]]
+          ?v | [?c :claim/number 0] [?d :claim/number 1] [?e :claim/number 2] [?c _ ?v] [?d _ ?v] [?e _ ?v] | []
+          ?s | [?c _ ?v] (has _ :claim/status ?v) [(name ?v) ?s] | [["new"] ["old"]]
+          ?v (count ?c) | [(keyword "stage" "new") ?v] [?c _ ?v] | [[:stage/new 2]]
+          (count ?v) | [(entid $ :stage/new) ?v] [?c _ ?v] | [[1]]
           # Functions and the answer get the value as it was found.
           ?n ?is | (or [?c :claim/stage ?k] [?c :claim/status ?k]) (not (has _ :claim/days ?k)) [(keyword? ?k) ?is] | [[1 true] [4 true]]
           ?n (count ?k) | (or [?c :claim/stage ?k] [?c :claim/status ?k]) (or-join [?c ?k] (has ?c :claim/stage ?k) (has ?c :claim/adjuster ?k)) | [[0 1] [3 1]]
@@ -140,6 +150,15 @@ class StoredNamesTest {
     for (int plan = 0; plan < 10; plan++) {
       assertThat(ask(forced, query, new Writer(new Random(1)))).isEqualTo(answer);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W277: a given name equals a stored long in an or that also finds refs",
+      withExceptions = AssertionError.class)
+  void aGivenNameIsNoLongBesideARef() {
+    eachHasItsAnswerByAnyPlan(
+        "?n", "(or [?c :claim/days ?v] [?c :claim/stage ?v]) [(= ?v :stage/new)]", "[[0]]");
   }
 
   private static String expected(Meeting meeting, List<String> some, List<String> others) {

@@ -133,6 +133,7 @@ class TransactionOrIdTest {
           [?c :claim/bookedIn ?e] [?c :claim/days ?t] [(> ?e ?t)] | 0 | [2]
           [?e :audit/note ?n] [?c :claim/days ?t] (not [(<= ?e ?t)]) | 0 | [2]
           [?c :claim/days ?t] [(> ?c ?t)] | 0 | [1 2]
+          [?c :claim/bookedIn ?e] [?c :claim/days ?t] [(<= ?n ?e ?t)] | 0 | [1]
           [?e :audit/note ?n] [(min ?e ?x) ?first] | 3 | refused
           # W253: one side is an entity in some rows, and a number in others.
           [?c :claim/days _ ?tx] (after ?tx ?x) [?last :claim/number 2] (after ?last ?c) | 2 | [1]

@@ -45,6 +45,8 @@ class EveryRouteTest {
           9,
           187579958L,
           10,
+          187579958L,
+          11,
           187579958L);
 
   private static final String INVALID = "invalid";

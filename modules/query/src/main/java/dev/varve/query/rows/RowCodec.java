@@ -3,6 +3,7 @@ package dev.varve.query.rows;
 import dev.varve.model.ByteReader;
 import dev.varve.model.ByteWriter;
 import dev.varve.model.Keyword;
+import dev.varve.model.Symbol;
 import dev.varve.model.ValueCodec;
 import dev.varve.model.ValueSet;
 import dev.varve.query.value.Nil;
@@ -15,6 +16,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ final class RowCodec {
   private static final int STORABLE = 11;
   private static final int TEXT = 12;
   private static final int DATE = 13;
+  private static final int SYMBOL = 14;
   private static final int KEYWORD = 8;
   private static final int DIGITS_IN_A_LONG = 18;
 
@@ -105,6 +108,7 @@ final class RowCodec {
       }
 
       case LocalDate date -> out.writeByte(DATE).writeSigned(date.toEpochDay());
+      case Symbol(String name) -> writeValue(out.writeByte(SYMBOL), name);
       case Nil unused -> out.writeByte(NIL);
       case Collection<?> items -> writeAll(out.writeByte(items instanceof Set ? SET : LIST), items);
       case Map<?, ?> map -> {
@@ -128,6 +132,7 @@ final class RowCodec {
       case DATE -> LocalDate.ofEpochDay(in.readSigned());
       case TEXT -> in.readString();
       case KEYWORD -> new Keyword(in.readString());
+      case SYMBOL -> new Symbol((String) Objects.requireNonNull(readValue(in)));
       case TALLY -> Tally.read(in);
       case CHARACTERS -> {
         char[] characters = new char[in.readLength()];

@@ -16,6 +16,7 @@ import dev.varve.query.ast.Rule;
 import dev.varve.query.ast.Source;
 import dev.varve.query.ast.Syntax;
 import dev.varve.query.value.Nil;
+import dev.varve.query.value.Ordering;
 import dev.varve.query.value.Term;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,14 +27,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rewrites one body for a {@link Marking}. A variable with marks gets its value from the caller or
- * from one clause, whatever the plan. Each other clause has a variable of its own, which must equal
- * that. Two variables are linked by a call in each direction, so a plan may still start anywhere.
+ * Rewrites one body for a {@link Marking}. Where clauses share a variable with marks, each has one
+ * of its own, which must equal that. The shared one holds the caller's value, or else the form that
+ * plain patterns would give it. Links go both ways, so a plan may still start anywhere.
  */
 final class BodyMarking {
   private final Marking marking;
@@ -45,6 +47,15 @@ final class BodyMarking {
   private final List<Clause> clauses = new ArrayList<>();
   private final Map<Integer, Term.Variable> plain = new HashMap<>();
   private final Map<Term, Term> stored = new HashMap<>();
+
+  /** For each slot that several clauses give: its variable, and then those of the clauses. */
+  private final Map<Integer, List<Term>> finders = new TreeMap<>();
+
+  /** The slots to which some clause gives only entities, and only keywords. */
+  private final BitSet entities = new BitSet();
+
+  private final BitSet keywords = new BitSet();
+  private boolean findsItsOwn;
 
   /** The clause that a link names in a plan. */
   private String rewriting = "the answer";
@@ -83,7 +94,18 @@ final class BodyMarking {
     given.or(known);
     List<Clause> ready = marking.context.bodies().of(body);
     List<Integer> left = new ArrayList<>(IntStream.range(0, ready.size()).boxed().toList());
-    left.sort(Comparator.comparingInt(i -> rank(ready.get(i))));
+    BitSet seen = new BitSet();
+    for (Clause clause : ready) {
+      for (Term term : clause.binds().isEmpty() ? List.<Term>of() : clause.matched()) {
+        if (term instanceof Term.Variable one && hasMarks(one) && !known.get(one.slot())) {
+          if (seen.get(one.slot())) {
+            finders.putIfAbsent(one.slot(), new ArrayList<>(List.of(one)));
+          }
+          seen.set(one.slot());
+        }
+      }
+      noteTypes(clause);
+    }
     while (!left.isEmpty()) {
       marking.context.budget().work(left.size());
       Integer next =
@@ -93,6 +115,7 @@ final class BodyMarking {
               .orElseThrow();
       left.remove(/* element */ next);
       rewriting = ready.get(next).text();
+      findsItsOwn = findsItsOwn(ready.get(next));
       Clause marked =
           switch (ready.get(next)) {
             case Clause.Pattern pattern -> marked(pattern);
@@ -107,19 +130,41 @@ final class BodyMarking {
       given.or(ready.get(next).slots());
     }
     rewriting = "the answer";
+    for (List<Term> forms : finders.values()) {
+      call(
+          args -> Marks.isAmong(args.value(0), args.values().subList(1, args.size())), forms, null);
+    }
   }
 
-  /** As in a join of two plain patterns, a keyword comes before the entity that it names. */
-  private int rank(Clause clause) {
+  private void noteTypes(Clause clause) {
     if (clause instanceof Clause.Pattern pattern
         && marking.context.source(pattern.source()) instanceof Source.Facts facts) {
+      entities.or(
+          Term.slots(List.of(pattern.at(Probe.E), pattern.at(Probe.A), pattern.at(Probe.TX))));
       Attribute attribute =
           pattern.at(Probe.A) instanceof Term.Constant(Object id)
               ? Probe.attribute(facts.db(), id)
               : null;
-      return attribute == null ? 2 : attribute.type() == ValueType.KEYWORD ? 0 : 1;
+      if (attribute != null && (attribute.isRef() || attribute.type() == ValueType.KEYWORD)) {
+        (attribute.isRef() ? entities : keywords).or(Term.slots(List.of(pattern.at(Probe.V))));
+      }
+    } else if (clause instanceof Clause.Call call) {
+      switch (call.function().name()) {
+        case "entid" -> entities.or(call.binds());
+        case "ident", "keyword" -> keywords.or(call.binds());
+        default -> {}
+      }
     }
-    return 3;
+  }
+
+  /** Tells whether a clause finds values, and does not only test them or pass marked ones on. */
+  private boolean findsItsOwn(Clause clause) {
+    return switch (clause) {
+      case Clause.Pattern pattern -> pattern.reading() == Clause.Reading.TYPED;
+      case Clause.Call call ->
+          !makesUpNames(call) && call.passed().stream().noneMatch(this::hasMarks);
+      case Clause.Use use -> !use.negated();
+    };
   }
 
   /** Tells whether a clause would now give a variable the names of an entity, stored or not. */
@@ -135,10 +180,29 @@ final class BodyMarking {
   }
 
   private Clause marked(Clause.Use use) {
-    BitSet known = use.known(given);
+    BitSet known = knownTo(use);
     List<Term> args = new ArrayList<>();
-    use.args().forEach(arg -> args.add(known.get(args.size()) ? arg : matched(arg)));
+    use.args().forEach(arg -> args.add(known.get(args.size()) ? arg : matched(arg, true)));
     return new Clause.Use(use.text(), marking.rule(use.rule(), known), args, use.negated());
+  }
+
+  /** A rule is asked for its own form of a shared variable, if it can find that with no other. */
+  private BitSet knownTo(Clause.Use use) {
+    List<Holding> parameters = Objects.requireNonNull(marking.mixture.parameters().get(use.rule()));
+    BitSet fewer = use.known(given);
+    for (int i = 0; i < parameters.size(); i++) {
+      if (use.args().get(i) instanceof Term.Variable one
+          && finders.containsKey(one.slot())
+          && !entities.get(one.slot())
+          && parameters.get(i) == Holding.Plain.VALUE) {
+        fewer.clear(i);
+      }
+    }
+    return use.negated()
+            || fewer.stream().anyMatch(i -> hasMarks(use.args().get(i)))
+            || use.rule().obstacle(fewer) != null
+        ? use.known(given)
+        : fewer;
   }
 
   private Clause marked(Clause.Pattern pattern) {
@@ -273,22 +337,50 @@ final class BodyMarking {
     return found;
   }
 
-  /**
-   * Returns a term itself for the clause that gives its value, and one that equals it for others.
-   */
+  /** Returns a term itself for the only clause that gives it, and else one that equals it. */
   private Term matched(Term term) {
+    return matched(term, false);
+  }
+
+  private Term matched(Term term, boolean isRule) {
     if (!(term instanceof Term.Variable variable) || !hasMarks(term)) {
       return term;
     }
-    if (!given.get(variable.slot())) {
-      given.set(variable.slot());
+    int slot = variable.slot();
+    boolean isFirst = !given.get(slot);
+    given.set(slot);
+    List<Term> found = finders.get(slot);
+    if (isFirst && found == null) {
       return term;
     }
     NameFlow flow = flow(term);
     Term.Variable equal = copyOf(variable, flow);
     Builtin.Implementation forms = args -> Marks.equalTo(args, flow, args.value(0));
-    call(forms, List.of(equal), new Binding.Each(new Binding.Scalar(term)));
-    lead(variable, forms, new Binding.Each(new Binding.Scalar(equal)));
+    Builtin.Implementation held = forms;
+    if (found != null && (isFirst || findsItsOwn)) {
+      found.add(equal);
+      boolean entityFirst = entities.get(slot) && !keywords.get(slot);
+      held =
+          args -> {
+            List<@Nullable Object> all = Marks.equalTo(args, flow, args.value(0));
+            all.removeIf(form -> !Marks.prevails(form, args.value(0), entityFirst));
+            return all;
+          };
+    }
+    if (isRule && !isFirst && decimals.get(slot)) {
+      // A rule has no say in the spelling of a decimal that it is given, so it waits for that.
+      Builtin.Implementation allowed = held;
+      call(forms, List.of(term), new Binding.Each(new Binding.Scalar(equal)));
+      call(
+          args ->
+              Builtin.Arguments.itemsOf(allowed.apply(args)).stream()
+                  .anyMatch(form -> Ordering.same(form, args.value(1))),
+          List.of(equal, term),
+          null);
+    } else {
+      call(held, List.of(equal), new Binding.Each(new Binding.Scalar(term)));
+      lead(variable, forms, new Binding.Each(new Binding.Scalar(equal)));
+    }
     return equal;
   }
 
@@ -314,7 +406,7 @@ final class BodyMarking {
     marking.spellings.ignore(clauses.getLast());
   }
 
-  private void call(Builtin.Implementation function, List<Term> args, Binding binding) {
+  private void call(Builtin.Implementation function, List<Term> args, @Nullable Binding binding) {
     clauses.add(
         new Clause.Call(
             "%s in %s".formatted(((Term.Variable) args.getFirst()).name(), rewriting),

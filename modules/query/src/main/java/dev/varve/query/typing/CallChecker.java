@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -479,14 +480,17 @@ final class CallChecker {
   /** A stored number is no bound of a page, so a transaction is ordered against it by its t. */
   private List<Kind> kinds(List<Term> sides, List<Set<Type>> types) {
     List<Kind> kinds = sides.stream().map(this::kind).toList();
-    int number = kinds.indexOf(Kind.NONE);
     return ORDERING.contains(name)
-            && kinds.size() == 2
-            && number >= 0
-            && !types.get(number).isEmpty()
-            && types.get(number).stream()
-                .allMatch(type -> type instanceof Type.Stored && type.isNumber())
-            && !graph.mayHoldInput(body.node(sides.get(number)), budget)
+            && kinds.contains(Kind.NONE)
+            && Collections.frequency(kinds, Kind.UNKNOWN) == 1
+            && IntStream.range(0, kinds.size())
+                .filter(i -> kinds.get(i) != Kind.UNKNOWN)
+                .allMatch(i ->
+                    kinds.get(i) == Kind.NONE
+                        && !types.get(i).isEmpty()
+                        && types.get(i).stream()
+                            .allMatch(type -> type instanceof Type.Stored && type.isNumber())
+                        && !graph.mayHoldInput(body.node(sides.get(i)), budget))
         ? kinds.stream().map(kind -> kind == Kind.UNKNOWN ? Kind.TRANSACTION : kind).toList()
         : kinds;
   }

@@ -84,6 +84,37 @@ final class Marks {
     return equalTo(call, flow, one).stream().anyMatch(form -> Ordering.same(form, other));
   }
 
+  /** Tells whether a variable may hold one form of a value, though a clause has found another. */
+  static boolean prevails(@Nullable Object held, @Nullable Object found, boolean entityFirst) {
+    if (held instanceof List<?> some && found instanceof List<?> others) {
+      return IntStream.range(0, some.size())
+          .allMatch(i -> prevails(some.get(i), others.get(i), false));
+    }
+    return rank(held, entityFirst) >= rank(found, entityFirst);
+  }
+
+  /** Tells whether a form, or that of each of its slots, is among some equal values. */
+  static boolean isAmong(@Nullable Object held, List<?> found) {
+    if (held instanceof List<?> tuple) {
+      return IntStream.range(0, tuple.size())
+          .allMatch(i ->
+              isAmong(
+                  tuple.get(i),
+                  each(
+                      found,
+                      j ->
+                          found.get(j) instanceof List<?> other && i < other.size()
+                              ? other.get(i)
+                              : null)));
+    }
+    return found.stream().anyMatch(one -> Ordering.same(one, held));
+  }
+
+  private static int rank(@Nullable Object form, boolean entityFirst) {
+    boolean isEntity = form instanceof Symbol(String mark) && mark.startsWith(ENTITY);
+    return isEntity ? 2 : form instanceof Keyword ? (entityFirst ? 1 : 3) : 0;
+  }
+
   /** Returns all that a value equals, and first itself. */
   static List<@Nullable Object> equalTo(
       Builtin.Arguments call, NameFlow flow, @Nullable Object value) {
@@ -121,6 +152,9 @@ final class Marks {
         Symbol source = new Symbol(mark.substring(mark.indexOf(' ') + 1));
         all.addAll(context.facts(source).schema().names(e));
       }
+    }
+    if (value instanceof Keyword name) {
+      all.add(ofOwnName(name));
     }
     for (Symbol source : flow.sources()) {
       Object e =

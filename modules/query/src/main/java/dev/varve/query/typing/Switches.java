@@ -5,6 +5,7 @@ import dev.varve.query.ast.Body;
 import dev.varve.query.ast.Builtin;
 import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Context;
+import dev.varve.query.ast.Probe;
 import dev.varve.query.ast.Rule;
 import dev.varve.query.builtin.Builtins;
 import dev.varve.query.value.Inputs;
@@ -16,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -146,12 +148,30 @@ public final class Switches {
     return Set.copyOf(body.head()).size() == body.head().size()
         && onlyTests(body, place)
         && body.clauses().stream()
-            .noneMatch(clause ->
-                clause instanceof Clause.Pattern pattern
-                    ? pattern.terms().stream().skip(1).anyMatch(body.head()::contains)
-                    : clause instanceof Clause.Call
-                        && clause.matched().stream().anyMatch(body.head()::contains))
+            .filter(clause -> !clause.slots().get(body.head().get(place).slot()))
+            .allMatch(clause -> takesOnlyEntities(rule, body, clause))
         && !Rule.reachableFrom(body.clauses()).contains(rule);
+  }
+
+  private static boolean takesOnlyEntities(Rule rule, Body body, Clause clause) {
+    if (clause instanceof Clause.Pattern pattern) {
+      return pattern.terms().stream().skip(1).noneMatch(body.head()::contains);
+    }
+    return !clause.binds().intersects(Term.slots(body.head()))
+        && IntStream.range(0, body.head().size())
+            .filter(i -> clause.slots().get(body.head().get(i).slot()))
+            .allMatch(i -> rule.bodies.stream().anyMatch(any -> readsFactsOf(any, i, DEEPEST)));
+  }
+
+  private static boolean readsFactsOf(Body body, int place, int depth) {
+    Term entity = body.head().get(place);
+    return usesOf(body, place)
+        .anyMatch(one ->
+            one instanceof Clause.Use use
+                ? depth > 0
+                    && readsFactsOf(
+                        use.rule().bodies.getFirst(), use.args().indexOf(entity), depth - 1)
+                : one instanceof Clause.Pattern pattern && pattern.at(Probe.E).equals(entity));
   }
 
   private static boolean onlyTests(Body body, int place) {
