@@ -12,6 +12,7 @@ import dev.varve.model.VarveException;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -43,12 +44,19 @@ public final class Numbering {
 
   private final DatabaseInfo database;
   private final @Nullable UUID configured;
+  private final BooleanSupplier isPresent;
 
   /**
    * Takes the identity in the application's settings, if it has one, and refuses any but this
    * database's.
    */
   public Numbering(DatabaseInfo database, @Nullable UUID configured) {
+    this(database, configured, () -> true);
+  }
+
+  /** Also takes a way to find out, which may block, that no recovery has replaced the database. */
+  Numbering(DatabaseInfo database, @Nullable UUID configured, BooleanSupplier isPresent) {
+    this.isPresent = isPresent;
     this.database = database;
     this.configured = configured;
     if (configured != null) {
@@ -162,8 +170,13 @@ public final class Numbering {
     }
     DatabaseInfo.Fork fork = database.forkFrom(named);
     if (fork == null) {
-      throw VarveException.invalid(
-          "db: the request is for database " + named + ", and this is " + database.id());
+      String mismatch =
+          "db: the request is for database " + named + ", and this is " + database.id();
+      throw isPresent.getAsBoolean()
+          ? VarveException.invalid(mismatch)
+          : new VarveException(
+              ErrorCode.UNAVAILABLE,
+              mismatch + ", unless this peer has missed a recovery: try again");
     }
     return fork;
   }

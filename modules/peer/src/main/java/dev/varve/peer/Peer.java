@@ -46,8 +46,10 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.storage.Backoff;
 import dev.varve.storage.SegmentReader;
+import dev.varve.storage.access.AccessList;
 import dev.varve.storage.segment.SegmentClient;
 import dev.varve.storage.tail.TailClient;
+import dev.varve.storage.tail.TailProtocol.Glanced;
 import dev.varve.tx.rules.TxRules;
 import java.time.Duration;
 import java.util.List;
@@ -74,6 +76,9 @@ public final class Peer implements Connection {
 
   /** How long a write waits to learn whether its reply should tell of a policy. */
   private static final Duration POLICY_PATIENCE = Duration.ofSeconds(1);
+
+  /** How long a call that names an unknown database waits to hear of a recovery. */
+  private static final Duration RECOVERY_PATIENCE = Duration.ofSeconds(2);
 
   private final Host host;
   private final Cluster cluster;
@@ -123,7 +128,7 @@ public final class Peer implements Connection {
       }
     }
     try {
-      this.numbering = new Numbering(info, config.database());
+      this.numbering = new Numbering(info, config.database(), this::hasMissedNoRecovery);
     } catch (VarveException e) {
       follower.close();
       throw e;
@@ -437,6 +442,16 @@ public final class Peer implements Connection {
     host.await(
         CompletableFuture.anyOf(
             reached.exceptionally(unused -> follower.position()), host.delay(CATCH_UP_PATIENCE)));
+  }
+
+  /** Asks a log member that is in touch with a quorum, and says no if none answers. Blocks. */
+  private boolean hasMissedNoRecovery() {
+    CompletableFuture<Boolean> confirmed =
+        tail.glance(AccessList.REF, Long.MAX_VALUE)
+            .thenApply(answers -> answers.stream().anyMatch(Glanced::suffices))
+            .exceptionally(unused -> false);
+    host.awaitAtMost(RECOVERY_PATIENCE, confirmed);
+    return confirmed.getNow(false) && !host.network().era().hasPassed();
   }
 
   private boolean wasClosedByRecovery() {
