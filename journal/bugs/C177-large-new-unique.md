@@ -50,5 +50,5 @@ Two interim indexes of 100,000 values now fit any heap, for at most 9 MB. That r
 
 The cost is that such a change is `overloaded` if other writes spoil five surveys in a row.
 
-Up to 10,000 tuples are still read in a turn. A function that picks another entity to retract each time that it runs would otherwise be `overloaded` in any small database.
+Up to 10,000 tuples are still read in a turn, and any number after two spoiled searches. A function that picks another entity to retract each time that it runs would otherwise be `overloaded`, which was [C313](C313-function-that-deletes-is-overloaded.md).
 A function that has to run again may read whatever it likes, within its 30 s, as the manual says.

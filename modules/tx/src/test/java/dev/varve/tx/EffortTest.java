@@ -19,6 +19,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How much a transaction reads and holds, above all while others wait for it. */
 class EffortTest {
@@ -234,6 +235,33 @@ class EffortTest {
     int pair = ledger.db().attribute("claim/pair").id();
     assertThat(turn(ledger, plan).datoms()).filteredOn(fact -> fact.a() == pair).hasSize(2);
     assertThat(serial.facts).isLessThan(60);
+  }
+
+  @Test
+  void oneWhoseEverySearchIsSpoiledIsSavedAllTheSame() {
+    Frame saved = retractAfterTwoSpoiledSearches();
+    int pair = ledger.db().attribute("claim/pair").id();
+    assertThat(saved.datoms()).filteredOn(fact -> fact.a() == pair).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("C177: after two spoiled searches, the tuples are read while others wait")
+  void andReadsLittleInItsTurn() {
+    retractAfterTwoSpoiledSearches();
+    assertThat(serial.facts).isLessThan(100);
+  }
+
+  private Frame retractAfterTwoSpoiledSearches() {
+    ledger.tx(
+        "{:db/ident :claim/pair :db/valueType :tuple :db/tupleTypes [:db.type/ref :db.type/long] :db/cardinality :one}");
+    ledger.tx("{:claim/code 1} {:claim/code 2} {:note/body \"old\"} {:note/body \"older\"}");
+    ledger.tx(many(11_000, i -> "{:claim/pair [1048576 " + i + "]}") + "{:claim/pair [4194304 0]}");
+    Plan plan = rehearsed("[:db/retractEntity 2097152]");
+    ledger.tx("[:db/add 2097152 :claim/notes 3145728]");
+    assertThatThrownBy(() -> turn(ledger, plan)).isInstanceOf(NotPrepared.class);
+    ledger.rules.rehearse(ledger.db(), plan, ledger.recent);
+    ledger.tx("[:db/add 2097152 :claim/notes 4194304]");
+    return turn(ledger, plan);
   }
 
   private static Plan rehearsed(Ledger writer, String operations) {

@@ -23,6 +23,9 @@ final class TupleRefs {
   /** So many may be read while others wait. */
   private static final int MOST_IN_TURN = 10_000;
 
+  /** A function that picks another entity each time that it runs would spoil every search. */
+  private static final int MOST_SPOILED = 2;
+
   private final Db db;
   private final Set<Long> targets;
   private final Set<Reads.Field> fields = new LinkedHashSet<>();
@@ -43,11 +46,13 @@ final class TupleRefs {
       fields.addAll(earlier.fields());
       attributes.forEach(one -> search(db.history(Scan.attribute(one.id()), earlier.t())));
     } else if (surveys.mustBeAhead
+        && surveys.tupleSearches < MOST_SPOILED
         && attributes.stream().mapToLong(one -> db.estimate(Scan.attribute(one.id()))).sum()
             > MOST_IN_TURN) {
       throw new NotPrepared();
     } else {
       minder.aside(() -> attributes.forEach(one -> search(db.scan(Scan.attribute(one.id())))));
+      surveys.tupleSearches++;
     }
     surveys.holders = new Surveys.Holders(db.t(), targets, fields);
   }
