@@ -1,9 +1,11 @@
 package dev.varve.transactor;
 
+import dev.varve.model.Position;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -20,14 +22,23 @@ final class LogClock {
   /** How far their time is ahead of this host's timer. */
   private volatile long leadMicros;
 
+  /** The same for the latest time that they or the log have shown. */
+  private final AtomicLong mostLeadMicros;
+
   private volatile long askedNs;
   private volatile CompletableFuture<?> answered = Unit.done();
 
-  /** Goes by this host's clock until the members have answered. */
-  LogClock(Host host, Supplier<CompletableFuture<Long>> members) {
+  /**
+   * Goes by this host's clock until the members have answered.
+   *
+   * @param end where the log is now
+   */
+  LogClock(Host host, Position end, Supplier<CompletableFuture<Long>> members) {
     this.host = host;
     this.members = members;
     this.leadMicros = host.wallMicros() - host.nowNs() / 1000;
+    long settledMicros = end.live() ? Math.max(end.settledMicros(), 0) : 0;
+    this.mostLeadMicros = new AtomicLong(settledMicros - host.nowNs() / 1000);
     ask();
   }
 
@@ -43,8 +54,19 @@ final class LogClock {
     return host.nowNs() / 1000 + leadMicros;
   }
 
+  /** As {@link #micros}, but it does not follow clocks that go back. */
+  long latestMicros() {
+    return Math.max(micros(), host.nowNs() / 1000 + mostLeadMicros.get());
+  }
+
   private void ask() {
     askedNs = host.nowNs();
-    answered = members.get().thenAccept(now -> leadMicros = now - host.nowNs() / 1000);
+    answered =
+        members
+            .get()
+            .thenAccept(now -> {
+              leadMicros = now - host.nowNs() / 1000;
+              mostLeadMicros.accumulateAndGet(leadMicros, Math::max);
+            });
   }
 }

@@ -77,8 +77,9 @@ final class ReplyCipher {
     return current;
   }
 
+  /** It errs on the late side, since {@link ReplyExpiry} allows no date more than a life. */
   long untilMicros() {
-    return clock.micros() + TimeUnit.MICROSECONDS.convert(LIFE);
+    return clock.latestMicros() + TimeUnit.MICROSECONDS.convert(LIFE);
   }
 
   /** Blocks when a period begins. */

@@ -438,7 +438,7 @@ public final class Transactor implements AutoCloseable {
                     new WritersRefs(host, refs, writer.epoch()),
                     segments,
                     refusalFilters,
-                    new LogClock(host, log::clockMicros),
+                    new LogClock(host, start, log::clockMicros),
                     config.refusals()));
         // It may have been frozen while a certificate was revoked, and those go by the list it has.
         CompletableFuture<Unit> informed = tokens.isRecent() ? Unit.done() : tokens.refresh();

@@ -11,9 +11,10 @@ import dev.varve.index.refusal.RefusedKey.Name;
 import dev.varve.memstore.MemoryRefs;
 import dev.varve.memstore.MemorySegments;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
 import dev.varve.model.VarveException;
-import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
@@ -36,11 +37,12 @@ import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /** The store of refusals alone, with tiny pages, over storage whose calls are slow and fail. */
 class RefusalsTest {
+  private static final Duration SLIP = Duration.ofMinutes(15);
   private static final RefusalConfig TINY =
       new RefusalConfig(4000, 300, 2, 64, Duration.ofSeconds(1));
 
   private final SimWorld world = new SimWorld(1);
-  private final Host host = world.host("transactor", Role.TRANSACTOR);
+  private final SimHost host = world.host("transactor", Role.TRANSACTOR);
   private final Random random = new Random(1);
   private final MemoryRefs refs = new MemoryRefs();
   private final MemorySegments segments = new MemorySegments();
@@ -52,6 +54,7 @@ class RefusalsTest {
   private double refFailures;
   private double segmentFailures;
   private boolean keepersAreSilent;
+  private Position logEnd = Position.start(false);
   private long recoveries;
   private long epoch;
 
@@ -137,6 +140,52 @@ class RefusalsTest {
     assertThat(replyAfterOutage(Duration.ZERO)).isPresent();
   }
 
+  @Test
+  void aReplyOutlastsClocksThatWentBackAndWereSetRight() {
+    Refusals writer = takeOver();
+    host.jumpClock(SLIP.negated());
+    assertThat(replyAfterClocksAreSet(writer)).isPresent();
+  }
+
+  @Test
+  void andClocksThatWentBackBeforeItsWriterTookOver() {
+    logEnd = new Position(1, host.wallMicros(), true);
+    host.jumpClock(SLIP.negated());
+    assertThat(replyAfterClocksAreSet(takeOver())).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail("W279: clocks that step past any time seen before look like a long outage")
+  void andClocksThatWereAlwaysSlow() {
+    host.jumpClock(SLIP.negated());
+    assertThat(replyAfterClocksAreSet(takeOver())).isPresent();
+  }
+
+  @Test
+  void aReplyIsErasedOnTimeThoughClocksStayBack() {
+    Refusals writer = takeOver();
+    host.jumpClock(Duration.ofDays(-365));
+    world.runFor(Duration.ofSeconds(30));
+    refuse(writer, "k", 1);
+    Name name = Name.of("k");
+    world.runFor(Duration.ofSeconds(600));
+    assertThat(writer.reply(name, ~name.hash())).isPresent();
+    world.runFor(Duration.ofSeconds(30));
+    assertThat(writer.reply(name, ~name.hash())).isEmpty();
+    writer.close();
+    assertThat(takeOver().reply(name, ~name.hash())).isEmpty();
+  }
+
+  private Optional<byte[]> replyAfterClocksAreSet(Refusals writer) {
+    world.runFor(Duration.ofSeconds(30));
+    refuse(writer, "k", 1);
+    world.runFor(Duration.ofSeconds(5));
+    host.jumpClock(SLIP);
+    writer.close();
+    Name name = Name.of("k");
+    return takeOver().reply(name, ~name.hash());
+  }
+
   private Optional<byte[]> replyAfterOutage(Duration untilFailover) {
     Refusals writer = takeOver();
     segmentFailures = 1;
@@ -214,7 +263,7 @@ class RefusalsTest {
             own,
             unreliable(SegmentStore.class, segments),
             filters,
-            new LogClock(host, () -> CompletableFuture.completedFuture(host.wallMicros())),
+            new LogClock(host, logEnd, () -> CompletableFuture.completedFuture(host.wallMicros())),
             TINY);
     refusals.startUpkeep();
     return refusals;
