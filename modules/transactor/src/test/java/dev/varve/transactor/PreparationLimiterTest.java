@@ -85,6 +85,35 @@ class PreparationLimiterTest {
   }
 
   @Test
+  void lastingOverloadOnAColdWriterKeepsTheFullRateAndAQueueOfThreeSeconds() {
+    willPass = true;
+    for (int i = 0; i < 2000; i++) {
+      step(3);
+    }
+
+    assertThat(waitsMs).hasSize(2001).allMatch(ms -> ms <= 3000);
+    assertThat(waitsMs.subList(500, 2001)).allMatch(ms -> ms >= 2900);
+    assertThat(6000 - waitsMs.size() - refused).as("still waiting").isBetween(890, 900);
+  }
+
+  @Test
+  void theQueueIsCutShortOnceAnOverloadedWriterIsWarm() {
+    willPass = true;
+    for (int i = 0; i < 1000; i++) {
+      step(3);
+    }
+    assertThat(waitsMs).hasSize(1001).endsWith(3000L);
+    willPass = false;
+    for (int i = 0; i < 500; i++) {
+      step(3);
+    }
+
+    assertThat(waitsMs).hasSize(1501);
+    assertThat(waitsMs.subList(1001, 1501)).allMatch(ms -> ms <= 200);
+    assertThat(4500 - waitsMs.size() - refused).as("still waiting").isBetween(50, 60);
+  }
+
+  @Test
   void aBacklogCountsUntilNothingHasWaitedForASecond() {
     step(1);
     assertThat(turnstile.hasBacklog()).isFalse();
