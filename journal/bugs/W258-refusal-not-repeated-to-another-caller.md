@@ -15,7 +15,12 @@ A reply was stored under its caller's name, so that nobody else heard values tha
 ## Fix
 
 A second row, under no name, points to the first reply. A caller who has no reply of their own follows it if nothing at all is hidden from them. Any other still gets their own error or `refused-before`.
-Nothing records which facts a refusal rests on, so no finer test can be made. 0.5.0 ignores the row.
+0.5.0 ignores the row.
+
+## What remains
+
+One withheld fact, however unrelated, gives `refused-before` to every other caller who may not read it, admins included. `FinalRefusalTest.andIfOnlyAnUnrelatedFactIsWithheld` is expected to fail.
+Left to try: record which facts a refusal rests on, or the rights under which it was given.
 
 ## Cost
 

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -22,7 +23,7 @@ final class LongReplies {
   private static final class Entry {
     final long number;
     final Row reply;
-    final CompletableFuture<Unit> mayBeGiven = new CompletableFuture<>();
+    final CompletableFuture<Unit> stored = new CompletableFuture<>();
     @Nullable Long untilMicros;
 
     Entry(long number, Row reply) {
@@ -41,8 +42,11 @@ final class LongReplies {
 
   private static final long REST_NS_PER_BYTE = 500;
 
+  /** So much idle time counts towards later rests, so a few replies in a row need none. */
+  private static final long MOST_CREDIT_NS = Duration.ofSeconds(20).toNanos();
+
   /** A refusal is final without its reply, so it does not wait long for the keepers. */
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final long PATIENCE_NS = Duration.ofSeconds(2).toNanos();
 
   private final Host host;
   private final ReplyExpiry expiry;
@@ -55,7 +59,7 @@ final class LongReplies {
   LongReplies(Host host, ReplyExpiry expiry) {
     this.host = host;
     this.expiry = expiry;
-    this.restedNs = host.nowNs();
+    this.restedNs = host.nowNs() - MOST_CREDIT_NS;
   }
 
   /** Tells whether another would have to wait for longer than one rest. */
@@ -67,7 +71,6 @@ final class LongReplies {
     Entry entry = new Entry(number, reply);
     if (entries.putIfAbsent(reply.hash(), entry) == null) {
       bytes += reply.value().length;
-      host.schedule(PATIENCE, () -> entry.mayBeGiven.complete(Unit.UNIT));
     }
   }
 
@@ -75,10 +78,15 @@ final class LongReplies {
     return Optional.ofNullable(entries.get(hash)).map(entry -> entry.reply);
   }
 
-  /** Completes once a reply is stored, or has waited long enough. */
-  synchronized CompletableFuture<Unit> mayBeGiven(long hash) {
+  /** Completes once a reply is stored, or its caller can wait no longer. */
+  synchronized CompletableFuture<Unit> mayBeGiven(long hash, OptionalLong byNs) {
     Entry entry = entries.get(hash);
-    return entry == null ? Unit.done() : entry.mayBeGiven;
+    if (entry == null) {
+      return Unit.done();
+    }
+    long leftNs = byNs.isPresent() ? byNs.getAsLong() - host.nowNs() : PATIENCE_NS;
+    Duration patience = Duration.ofNanos(Math.clamp(leftNs, 0, PATIENCE_NS));
+    return entry.stored.applyToEither(host.delay(patience), _ -> Unit.UNIT);
   }
 
   /**
@@ -95,7 +103,8 @@ final class LongReplies {
         return false;
       }
       long size = due.stream().mapToLong(entry -> entry.reply.value().length).sum();
-      restedNs = host.nowNs() + Math.max(LEAST_REST_NS, size * REST_NS_PER_BYTE);
+      long creditNs = Math.min(host.nowNs() - restedNs, MOST_CREDIT_NS);
+      restedNs = host.nowNs() - creditNs + Math.max(LEAST_REST_NS, size * REST_NS_PER_BYTE);
     }
     Map<Long, List<Row>> replies = new TreeMap<>();
     for (Entry entry : due) {
@@ -109,7 +118,7 @@ final class LongReplies {
       write.accept(replies);
     }
     due.forEach(this::remove);
-    due.forEach(entry -> entry.mayBeGiven.complete(Unit.UNIT));
+    due.forEach(entry -> entry.stored.complete(Unit.UNIT));
     return true;
   }
 

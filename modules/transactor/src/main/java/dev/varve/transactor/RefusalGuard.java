@@ -242,7 +242,7 @@ final class RefusalGuard {
           keepsReply
               ? add(attempt, refused, request, anybodys, refusal)
               : refusals.add(refused, List.of());
-      attempt.replyKept = refusals.mayBeGiven(whole(request));
+      attempt.replyKept = refusals.mayBeGiven(whole(request), attempt.refuseByNs);
     }
     // Only now, so that a lookup which began after this moment finds it.
     tickets.noteRefusal(name.hash(), bindsAdmins);
@@ -253,7 +253,6 @@ final class RefusalGuard {
     return refusal;
   }
 
-  /** A call is judged afresh, so only a numbered attempt needs a long reply kept. */
   private long add(
       Attempt attempt, RefusedKey key, long request, long anybodys, VarveException refusal) {
     List<Row> rows = new ArrayList<>(2);
@@ -270,7 +269,7 @@ final class RefusalGuard {
     if (brief.length <= LONGEST_KEPT_BYTES) {
       rows.add(new Row(request, brief));
     }
-    return attempt.origin instanceof Origin.Numbered && told.length <= LongReplies.LONGEST_BYTES
+    return told.length <= LongReplies.LONGEST_BYTES
         ? refusals.add(key, rows, new Row(whole(request), told))
         : refusals.add(key, rows);
   }

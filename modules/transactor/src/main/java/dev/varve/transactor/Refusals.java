@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -158,8 +159,8 @@ final class Refusals implements AutoCloseable {
   }
 
   /** As {@link LongReplies#mayBeGiven}. */
-  CompletableFuture<Unit> mayBeGiven(long hash) {
-    return longReplies.mayBeGiven(hash);
+  CompletableFuture<Unit> mayBeGiven(long hash, OptionalLong byNs) {
+    return longReplies.mayBeGiven(hash, byNs);
   }
 
   /**

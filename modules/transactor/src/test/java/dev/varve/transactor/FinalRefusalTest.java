@@ -28,10 +28,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once a key has been told of a conflict, no call that began before commits. */
 class FinalRefusalTest {
   private static final String SWAP = "[:db/cas [:claim/number \"C\"] :claim/count 1 2]";
+  private static final String LONG_SWAP =
+      "[:db/cas [:claim/number \"C\"] :claim/text \"" + "x".repeat(5000) + "\" \"y\"]";
   private static final String UNDO = "{:claim/number \"C\" :claim/count 1}";
 
   private final Rig rig = new Rig();
@@ -220,6 +223,56 @@ class FinalRefusalTest {
     assertThat(keys)
         .map(key -> send.apply("bob", key).toString())
         .noneMatch(s -> s.contains("xxx"));
+  }
+
+  @Test
+  @ExpectedToFail("W258: any withheld fact keeps a refusal from other callers")
+  void andIfOnlyAnUnrelatedFactIsWithheld() {
+    Rig.Client client = rig.new Client(rig.peer);
+    rig.a.commit("text", "{:claim/number \"D\" :claim/text \"x\"}");
+    for (String operation :
+        List.of("[:db/enableRights]", "[:db/withhold [:claim/number \"D\"] :claim/text 3]")) {
+      rig.world.await(rig.a.send(rig.admin, operation, operation, null));
+    }
+    assertThat(List.of("ann", "bob"))
+        .map(name -> Rig.sender(null, 0L).withViewer(new Viewer(name, List.of(), true)))
+        .map(sender -> {
+          String outcome = rig.outcome(client.send(sender, "swap", SWAP, Duration.ofMinutes(1)));
+          rig.world.await(rig.a.send(rig.admin, "undo", UNDO, null));
+          return outcome;
+        })
+        .containsExactly("cas", "cas");
+  }
+
+  @Test
+  void longRefusalsInTurnEachMeetAShortLimit() {
+    Rig.Client client = rig.new Client(rig.peer);
+    for (int i = 0; i < 100; i++) {
+      var call = client.send(Rig.sender(null, 0L), "long" + i, LONG_SWAP, Duration.ofMillis(300));
+      assertThat(rig.outcome(call)).as("call %d", i).isEqualTo("cas");
+    }
+  }
+
+  @Test
+  void aFewOfThemAreStoredWholeWithinThatLimit() {
+    Rig.Client client = rig.new Client(rig.peer);
+    Sender sender = new Sender(null, null, null, Duration.ZERO, 0L, Rig.TOKEN);
+    List<String> keys = IntStream.range(0, 10).mapToObj(i -> "long" + i).toList();
+    List<TxProtocol.Refusal> first =
+        keys.stream()
+            .map(key -> told(client.send(sender, key, LONG_SWAP, Duration.ofMillis(300))))
+            .toList();
+    rig.a.host.kill();
+    rig.failOver();
+    assertThat(keys).map(key -> told(rig.b.forward(key, LONG_SWAP, 0))).isEqualTo(first);
+  }
+
+  @Test
+  void aCallsLongRefusalIsRepeatedWholeToANumberedCopy() {
+    TxProtocol.Refusal first = told(rig.a.offer("long", LONG_SWAP, Duration.ZERO));
+    rig.a.host.kill();
+    rig.failOver();
+    assertThat(told(rig.b.forward("long", LONG_SWAP, 0))).isEqualTo(first);
   }
 
   @Test
