@@ -41,7 +41,7 @@ Four tests of `OneOfferTest` failed before this: the one that had pinned it, the
 
 It costs a look-up for each named key. If the first was given up by one peer and then refused through another, the former calls its followers `unavailable` until it is sent the first again.
 
-## Why no more can be done across peers
+## A key that has reached nobody who is asked
 
 Take two runs. In one, nobody ever sends the key K. In the other, K is on its way: in a client's socket, or in another peer that is cut off. In both, a transaction that names K reaches the writer.
 The writer and that transaction's peer have had the same messages in both runs, for as long as the delay lasts, and no delay has a bound. So they answer alike.
@@ -54,10 +54,17 @@ Answering `unavailable` for every unsaved key would leave a mistyped key, or the
 
 Neither knows the keys that were left open before it. `OneOfferTest.norDoesAFailover` and `aFirstThatWasGivenUpHoldsItsChainOnANewPeer` show the follower's conflict, and are expected to fail.
 
-Storing those keys would not mend it. Kill the writer, or the peer, just after K has arrived and before it has stored anything. K's caller has an unknown outcome, and will send K again.
-Every disk and every other process is then as in the run where nobody sent K, so the argument above holds. The writer also sends keys back just when it cannot store, and a peer may come back on an empty disk.
+Only a part of this is shown to have no fix. Kill the writer, or the peer, just after K has arrived and before it has stored or sent anything. K's caller has an unknown outcome, and will send K again.
+Every disk and every other process is then as in the run where nobody sent K, so the argument above holds. It also holds for a peer that comes back on an empty disk, if K never left it.
 
-Only the caller knows that K will come. Two rules would not need to know, and each was rejected:
+It does not cover `norDoesAFailover`. There the writer has had K for a minute, with sound storage and a standby. That case can be fixed, and neither way has been tried:
+
+| Left to try | What it needs |
+| --- | --- |
+| Store the keys that were sent back | A new stored format. Each key's release must be stored before its verdict is given, or a successor holds that key's followers for ever. Keys are sent back in bulk just when the writer is overloaded |
+| Tell them to the standby | A new message, with the same care for releases. It does nothing for a lone transactor that restarts |
+
+In the part that has no fix, only the caller knows that K will come. Two rules would not need to know, and each was rejected:
 
 | Rule | Why not |
 | --- | --- |

@@ -27,14 +27,19 @@ The secret, and long replies, are offered until the keepers take them.
 
 ## What remains
 
-If keepers take nothing from before the refusal until its writer is lost, the successor cannot repeat its words. The request stays refused.
+If keepers take nothing from before the refusal until its writer is lost, the successor cannot repeat its words.
+A long refusal also loses its values if its wait ended before it was stored, and its writer is lost before it is. Either way the request stays refused.
 
-The words can outlive a writer only on keepers or in the log members' journals, and those cannot be erased on time, which was S37. So the only other course is to give no refusal while keepers take nothing.
-The manual says that they are given, and `RefusalsTest.withoutKeepersItGivesWhatItCanStoreAndThenRecovers` requires it. Callers would have no verdict in place of a true one.
+Nothing shows that this has no fix. The secret may not go into the log members' journals, which cannot be erased on time (S37). Two other ways have not been tried:
+
+| Left to try | What it needs |
+| --- | --- |
+| Give no keyed refusal until keepers have its secret and its long reply | It mends both cases, at a cost in availability that is no reason to reject it. The manual and `RefusalsTest.withoutKeepersItGivesWhatItCanStoreAndThenRecovers` promise refusals without keepers, so both must be replaced |
+| Hand the secret to the standby, which keeps it in memory | A new message. It does nothing for long replies, for a lone transactor, or if both are lost |
 
 ## Cost
 
-Over HTTP, a keyed refusal of over 4 KiB waits for a segment, for 2 s at most, since they are stored once a second. Past 2 MB of them a second, they are `overloaded`. They can take 1.2 GB on a keeper.
+A keyed refusal of over 4 KiB waits for a segment, for 2 s at most. That wait caused [C314](C314-long-refusal-misses-a-short-limit.md). Past 2 MB of them a second, they are `overloaded`. They can take 1.2 GB on a keeper.
 
 ## Tests
 
