@@ -94,9 +94,10 @@ final class BodyMarking {
     given.or(known);
     List<Clause> ready = marking.context.bodies().of(body);
     List<Integer> left = new ArrayList<>(IntStream.range(0, ready.size()).boxed().toList());
+    left.sort(Comparator.comparing(i -> ready.get(i) instanceof Clause.Use));
     BitSet seen = new BitSet();
     for (Clause clause : ready) {
-      for (Term term : clause.binds().isEmpty() ? List.<Term>of() : clause.matched()) {
+      for (Term term : foundBy(clause)) {
         if (term instanceof Term.Variable one && hasMarks(one) && !known.get(one.slot())) {
           if (seen.get(one.slot())) {
             finders.putIfAbsent(one.slot(), new ArrayList<>(List.of(one)));
@@ -134,6 +135,17 @@ final class BodyMarking {
       call(
           args -> Marks.isAmong(args.value(0), args.values().subList(1, args.size())), forms, null);
     }
+  }
+
+  private List<Term> foundBy(Clause clause) {
+    if (!(clause instanceof Clause.Use use)) {
+      return clause.matched();
+    }
+    List<Holding> parameters = Objects.requireNonNull(marking.mixture.parameters().get(use.rule()));
+    return IntStream.range(0, parameters.size())
+        .filter(i -> !use.negated() && !parameters.get(i).comesFromCaller())
+        .mapToObj(use.args()::get)
+        .toList();
   }
 
   private void noteTypes(Clause clause) {
@@ -379,7 +391,9 @@ final class BodyMarking {
           null);
     } else {
       call(held, List.of(equal), new Binding.Each(new Binding.Scalar(term)));
-      lead(variable, forms, new Binding.Each(new Binding.Scalar(equal)));
+      if (!(isRule && decimals.get(slot))) {
+        lead(variable, forms, new Binding.Each(new Binding.Scalar(equal)));
+      }
     }
     return equal;
   }
