@@ -168,7 +168,7 @@ class RefusalsTest {
     world.runFor(Duration.ofSeconds(30));
     refuse(writer, "k", 1);
     Name name = Name.of("k");
-    world.runFor(Duration.ofSeconds(600));
+    world.runFor(Duration.ofMinutes(10));
     assertThat(writer.reply(name, ~name.hash())).isPresent();
     world.runFor(Duration.ofSeconds(30));
     assertThat(writer.reply(name, ~name.hash())).isEmpty();
