@@ -12,7 +12,7 @@ The fix in [C296](C296-refusals-by-the-row.md) took only comparisons of two side
 
 ## Fix
 
-It takes any number. A stored number with a default is still left to the row, as part of C296.
+It takes any number. A stored number with a default is still refused by the row, and `aStoredNumberMayHaveADefault` is expected to fail.
 
 ## Test
 

@@ -12,7 +12,7 @@ Since C248, functions get the text of a date as it was given. That took in the t
 
 ## Fix
 
-Those see the date, as the manual says, if the input meets a stored one.
+Those see the date, as the manual says, if the input meets a stored one and their own body has no other use for it. Without that last condition, `[(string? ?x)] [?c :claim/loss ?x]` was empty.
 
 ## What was tried or rejected
 

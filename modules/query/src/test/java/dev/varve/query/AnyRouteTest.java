@@ -558,7 +558,12 @@ class AnyRouteTest {
     try {
       return Edn.print(Desk.ask(datalog, db, query, arguments.toArray()).toList());
     } catch (VarveException e) {
-      return (e.code() == ErrorCode.INVALID ? REFUSED : "failed: ") + e.getMessage();
+      String message = String.valueOf(e.getMessage());
+      boolean isForTypes =
+          SharedVariable.caused(e)
+              || message.matches(
+                  ".*(convert one of them|two types with ==|is not of type|is not an entity|find the entity by).*");
+      return (e.code() == ErrorCode.INVALID && isForTypes ? REFUSED : "failed: ") + message;
     }
   }
 

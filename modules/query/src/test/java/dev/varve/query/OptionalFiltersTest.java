@@ -125,6 +125,13 @@ class OptionalFiltersTest {
         .hasSize(2);
   }
 
+  @Test
+  void aTestThatSwitchesNothingIsAsItWas() {
+    assertThat(ask("[(= ?x :all)]", "[(string? ?x)] [?c :claim/loss ?x]", "?x", "\"2024-06-01\""))
+        .isEqualTo("[2]");
+    assertThat(ask("[(empty? ?x)]", "[(= ?x :all)]", "?x", "5")).contains("is not a collection");
+  }
+
   /** Returns the one outcome of an or and of a rule, each by several plans. */
   private String ask(String off, String filter, String in, String argument) {
     String rules = "[%s [(passes ?c ?x) %s] [(passes ?c ?x) %s]]".formatted(OFF, off, filter);

@@ -204,6 +204,15 @@ class TransactionOrIdTest {
         .isEqualTo(ask(db.asOf(3), "?x", where, "4").equals(REFUSED));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "C312: a transaction is refused beside a stored number that has a default",
+      withExceptions = AssertionError.class)
+  void aStoredNumberMayHaveADefault() {
+    eachHasItsAnswerOrNamesTheRemedy(
+        "[?c :claim/bookedIn ?e] [(get-else $ ?c :claim/days 0) ?t] [(> ?e ?t)]", "0", "[2]");
+  }
+
   private String order(Db db, String found, String ordering, String bound) {
     String[] parts = ordering.replace("BOUND", bound).split(" \\| ", -1);
     return ask(db, parts[0], found + parts[1], parts[0].equals("?x") ? bound : "[[" + bound + "]]");

@@ -84,7 +84,11 @@ final class CallChecker {
       typeComparison();
     } else if (Builtins.calculates(function)) {
       typeArithmetic();
-    } else if (Builtins.testsText(function) && isInput(call.args().getFirst(), List.of())) {
+    } else if (Builtins.testsText(function)
+        && isInput(call.args().getFirst(), List.of())
+        && graph.met(body.origin(call.args().getFirst()), List.of(), budget).stream()
+            .anyMatch(met ->
+                met.type() instanceof Type.Stored && met.type().valueType() != ValueType.STRING)) {
       function = unlessTyped(function);
     }
     if (call.function().equals(Builtins.find(new Symbol("identity"), 1))) {
@@ -196,9 +200,11 @@ final class CallChecker {
     };
   }
 
-  /** Other functions get such a text as it was given, and so do all beside a computed day. */
+  /** A date's text stays one beside a computed day, and in a body that goes on to use it. */
   private boolean meetsStoredDates(Term term) {
     return body.isWritten(term)
+        && term instanceof Term.Variable input
+        && body.body.clauses().stream().filter(one -> one.slots().get(input.slot())).count() == 1
         && graph.meetsAny(body.origin(term), type -> type.valueType() == ValueType.DATE, budget)
         && !graph.meetsComputedDay(body.origin(term), budget);
   }
