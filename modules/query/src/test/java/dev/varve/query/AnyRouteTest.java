@@ -9,6 +9,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import dev.varve.query.ast.Steering;
+import dev.varve.query.typing.SharedVariable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
