@@ -9,6 +9,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import dev.varve.query.ast.Steering;
+import dev.varve.query.typing.SharedVariable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -558,7 +559,12 @@ class AnyRouteTest {
     try {
       return Edn.print(Desk.ask(datalog, db, query, arguments.toArray()).toList());
     } catch (VarveException e) {
-      return (e.code() == ErrorCode.INVALID ? REFUSED : "failed: ") + e.getMessage();
+      String message = String.valueOf(e.getMessage());
+      boolean isForTypes =
+          SharedVariable.caused(e)
+              || message.matches(
+                  ".*(convert one of them|two types with ==|is not of type|is not an entity|find the entity by).*");
+      return (e.code() == ErrorCode.INVALID && isForTypes ? REFUSED : "failed: ") + message;
     }
   }
 
