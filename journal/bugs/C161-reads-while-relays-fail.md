@@ -119,6 +119,8 @@ One round ran on four cores, at 280 writes and 400 reads a second, with no start
 So C161 remains, and these runs do not say whether 639 was a regression. They suggest that the harness feeds the failure.
 A relay's links share carriers with the embedded peers' reads, so peers that read storage hold back the relay that would relieve them. Once both relays were lost, the second run's peers stayed on storage for 112 s.
 
+The newest run, with 31 failed reads, is in [the admitted failures](../admitted-reads.md#failing-and-cold-relays).
+
 ## Cost
 
 A hedge makes one more call, at the same time as its read. A patient peer whose relay is over 2 s behind a read now leaves it sooner, perhaps for storage.

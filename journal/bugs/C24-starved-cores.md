@@ -33,6 +33,8 @@ These ran on two cores of a busy machine.
 
 Eleven JVMs and 1,000 writes and reads a second need several times these cores, and a third of the time went to compilers. The transactors' connections pass through virtual threads of the clients' process, where thousands were runnable, so as the test stands both transactors are in effect cut off from storage. The harness was left as it is.
 
+[A later run](../admitted-reads.md#two-cores) found hung calls queued at the lock of the timers.
+
 ## Cost
 
 Where answers or renewals have lately been late, replacing a frozen or cut-off writer takes up to 3.5 s longer. In the last run above, paused writers were replaced after 2.5 to 4.2 s, and those that were cut off after 1.4 s. One that is cut off from storage alone takes 450 ms longer: writes resume after 1.66 s in the simulation. A killed one is replaced as fast as before.

@@ -26,8 +26,14 @@ To count such a peer as current, as during an import, would have spared the last
 
 - While a peer has neither relay nor reader, its status and metrics may be 8 s behind, and its next read waits.
 - If it cannot catch up in time, that read is at an older basis than it would have been.
-- While relays and indexers both lag, idle peers still fetch every transaction, within the bounds of C188.
 - Each read of the newest basis reads two more volatile fields.
+
+## Left
+
+While relays and indexers both lag, idle peers still fetch every transaction, within the bounds of C188. `IdlePeerTest.itTakesNoFeedWhileNoRootComes` is expected to fail.
+
+`large_transactions_end_nodes.py` passed once, on three cores. Each idle peer fetched 27 MiB of its transactions of 1 MiB, but **455 MiB of those of 31 MiB**, which is about all of them.
+That roots were then over 7 s late is a guess: it was not traced.
 
 ## Tests
 

@@ -18,6 +18,7 @@ With only the first mended, all 100 still failed.
 ## Fix
 
 Storage is read by another task. Every 200 ms that it gives no answer, the read tries the relays again, if the peer has one and the budget of retries allows it. If a relay only lacked room, that also goes on after a passing failure of storage.
+A read whose peer has no relay waits for one with no timer. At first it looked every 200 ms, but [the trace of C161](../admitted-reads.md#failing-and-cold-relays) showed what a waking can cost.
 The loop waits 100 ms at a time for the runs.
 
 ## Cost

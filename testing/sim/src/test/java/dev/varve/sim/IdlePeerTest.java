@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Peer p1 has no relay left, and nobody has read it for a while. */
 class IdlePeerTest {
@@ -64,6 +65,18 @@ class IdlePeerTest {
   @Test
   void itStaysFreshWhileNoRootComes() {
     withoutRoots(IdlePeerTest::writeWhileItStaysFresh);
+  }
+
+  @Test
+  @ExpectedToFail("C304: to stay healthy, it follows the feed once roots leave it 7 s behind")
+  void itTakesNoFeedWhileNoRootComes() {
+    withoutRoots(stage -> {
+      try (var polls = stage.network.drop(Stage.from("p1", "feed.poll"))) {
+        stage.changeClaims(1);
+        stage.world.runFor(Duration.ofSeconds(10));
+        assertThat(polls.caught()).isZero();
+      }
+    });
   }
 
   @Test
