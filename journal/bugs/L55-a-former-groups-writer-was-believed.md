@@ -12,6 +12,26 @@ Found by the simulation, once a former group's clients lived on: seeds 1,000,009
 
 **Cost.** One byte in a reply, which 0.5.0 passes over. A relay that reaches no member for 5 s after a change of the group is left by its peers.
 
-**Limit.** A transactor of 0.5.0 states nothing, and must be believed during an upgrade.
-
 **Tests.** `GrowingClusterTest.aFormerGroupsClientsLiveOnAndMisleadNobody`, and `testing/checks/peer_beside_an_old_image.py`.
+
+## If the image runs 0.5.0
+
+Its peer and transactor answer from the image's history, and acknowledge writes that the present group will not have.
+
+**No fix can exist for callers of the image's own peer.** Take two histories. In one, the cluster was switched off when the image was made, and is now switched on. In the other, it grew and was upgraded, and the image now runs with the other hosts out of reach.
+The image's processes have the same programs, disks and messages in both. They acknowledge writes in the first, so they do in the second. A later release can change only bytes that the image has replaced, or processes that it does not reach. An HTTP caller runs none of our code.
+Only something outside the image, such as a firewall, can stop it. Merging its writes afterwards is no fix either, since their numbers have been given twice.
+
+**A fix can exist for upgraded callers, and is not made.** They believe a reply that states no generation. These were tried with the real 0.5.0 on the image:
+
+| Upgraded caller | Seen |
+| --- | --- |
+| A write through a peer that knew the present group | Refused, in two runs, but only because 0.5.0 lacks `tx.send` |
+| A query on that peer | Refused, in one run. With `sync` it believed the image's t, and failed as `not-ready` |
+| `varve import`, with the present cluster file | **Exit 0, with a transaction that only the image held,** in one run |
+
+By reasoning, two steps would close it. Members already note that a transactor and an indexer have been upgraded ([L53](L53-an-old-image-with-its-own-programs.md)), and could tell callers, who would then refuse that transactor's silence about its generation.
+A new process would also have to hear from the later storage nodes of its cluster file before it believes one of 0.5.0. Refusing every such reply would break a rolling upgrade, in which relays come before transactors.
+Neither step was attempted, since they change the protocol and there was no time to test that under a rolling upgrade.
+
+`EarlyReleaseTest.norOfOneThatHasGoneBackToAnEarlyRelease` pins the first step, and is expected to fail.

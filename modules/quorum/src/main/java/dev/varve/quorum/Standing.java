@@ -98,6 +98,7 @@ final class Standing {
     this.host = host;
     this.view = view;
     this.store = store;
+    store.forgetIncarnations(key -> Upgrades.isAnothersOwn(host.name(), key));
     this.lastVoter = store.incarnations().getOrDefault(host.name(), LEFT);
     if (holdsAnything()
         && !isAlone()

@@ -47,6 +47,11 @@ final class Upgrades {
     return kept;
   }
 
+  /** Tells whether a note is one that only 0.5.0 can have saved here. It must not be passed on. */
+  static boolean isAnothersOwn(String self, String key) {
+    return key.endsWith(OWN) && !key.equals(self + OWN);
+  }
+
   /** Tells whether a journal is older than the one with which its member is known to have run. */
   static boolean wasPutBack(String member, Map<String, Long> journal, Map<String, Long> known) {
     long ran =

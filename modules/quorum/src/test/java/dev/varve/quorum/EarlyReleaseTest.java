@@ -6,15 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.model.ErrorCode;
 import dev.varve.quorum.FormerGroupTest.Grown;
 import dev.varve.runtime.Acquaintances;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Footing;
 import dev.varve.runtime.Network;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimHost;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.storage.tail.TailProtocol;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A host of a grown group goes back to 0.5.0, for which these tests stand in. */
 class EarlyReleaseTest {
@@ -32,9 +39,9 @@ class EarlyReleaseTest {
         .stamp();
   }
 
-  /** Has s1 save all that a poll tells it, as 0.5.0 does, and returns its stamp. */
-  private Stamp adopt(Stamp poll) {
-    SimHost old = rig.world.host(rig.cluster.node("s1"));
+  /** Has a member save all that a poll tells it, as 0.5.0 does, and returns its stamp. */
+  private Stamp adopt(String member, Stamp poll) {
+    SimHost old = rig.world.host(rig.cluster.node(member));
     Replay.Result disk = rig.await(old.spawn(() -> Replay.of(old.disk(), rig.cluster, Rig.SMALL)));
     Journal journal =
         new Journal(
@@ -43,7 +50,7 @@ class EarlyReleaseTest {
     store.adopt(poll.group());
     store.learnIncarnations(poll.incarnations());
     rig.await(journal.durable());
-    return new Stamp("s1", false, store.group(), store.incarnations());
+    return new Stamp(member, false, store.group(), store.incarnations());
   }
 
   private boolean isAnswered(Stamp poll) {
@@ -54,11 +61,25 @@ class EarlyReleaseTest {
         == null;
   }
 
-  @Test
-  void anOldImageIsNotAnsweredAndGivesUpItsLogOnceUpgraded() {
+  /** Has each member hear the others under 0.5.0, and then be upgraded. */
+  private void upgradeInTurn() {
+    for (String member : List.of("s1", "s2", "s3")) {
+      adopt(member, stampOf(member.equals("s1") ? "s2" : "s1"));
+      rig.start(member);
+      rig.run(1000);
+      assertThat(rig.votes(member)).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldImageIsNotAnsweredAndGivesUpItsLogOnceUpgraded(boolean rolling) {
+    if (rolling) {
+      upgradeInTurn();
+    }
     Stamp present = stampOf("s2");
     FormerGroupTest.fork(grown);
-    Stamp impostor = adopt(present);
+    Stamp impostor = adopt("s1", present);
     grown.later().forEach(rig::start);
     rig.run(500);
     assertThat(isAnswered(impostor)).isFalse();
@@ -70,9 +91,13 @@ class EarlyReleaseTest {
     assertThat(rig.read(0)).hasSize(5).containsOnly("x");
   }
 
-  @Test
-  void aMemberMayGoBackOnItsTrueDisk() {
-    assertThat(isAnswered(adopt(stampOf("s2")))).isTrue();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberMayGoBackOnItsTrueDisk(boolean rolling) {
+    if (rolling) {
+      upgradeInTurn();
+    }
+    assertThat(isAnswered(adopt("s1", stampOf("s2")))).isTrue();
     rig.start("s1");
     rig.run(1000);
     assertThat(rig.votes("s1")).isTrue();
@@ -106,6 +131,38 @@ class EarlyReleaseTest {
     assertThat(rig.failure(earlyIndexer("i2").log().trim(2)))
         .as("one that is next in turn")
         .isNull();
+  }
+
+  @Test
+  void aPeerTakesNoReplyOfAFormerGroupsTransactor() {
+    assertThat(isBelievedAfterTheUpgrade(false)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "L55: a transactor that has gone back to 0.5.0 is believed",
+      withExceptions = AssertionError.class)
+  void norOfOneThatHasGoneBackToAnEarlyRelease() {
+    assertThat(isBelievedAfterTheUpgrade(true)).isFalse();
+  }
+
+  private boolean isBelievedAfterTheUpgrade(boolean early) {
+    rig.writer("t1");
+    rig.await(rig.client("i1", Role.INDEXER).refs().read("r"));
+    rig.run(500);
+    SimHost peer = rig.world.host("peer", Role.PEER);
+    rig.await(new TailClient(peer, rig.cluster).read(0, 1000));
+    Address address = new Address("t1", 1);
+    SimHost old =
+        rig.world.host(
+            new Network.Caller("t1", Role.TRANSACTOR, -1, null, early, () -> false), address);
+    if (!early) {
+      Footing.of(old).restOn(0, false);
+    }
+    Rpc<Unit, Long> write = Rpc.open("write", Unit.class, Long.class);
+    old.network().serve(write, (_, _) -> completedFuture(3L));
+    return rig.failure(peer.network().call(address, write, Unit.UNIT, Duration.ofSeconds(1)))
+        == null;
   }
 
   private QuorumClient earlyIndexer(String name) {
