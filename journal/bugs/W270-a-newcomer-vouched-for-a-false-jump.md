@@ -10,6 +10,6 @@ Found by a model that tested the operator's tools.
 
 **Cost.** Members whose clocks are all slow must be set before the group grows.
 
-**Limit.** A member that is started on an empty disk during a jump has not seen it either. That was not tried.
+**Limit.** A member that is started on an empty disk during a jump has not seen it either: see [W283](W283-an-emptied-member-vouched-for-a-false-jump.md).
 
 **Test.** `GroupChangeTest.aNewcomerWhoseClockIsAheadOfEveryMembersJoinsOnlyOnceItIsSet`, which was written with the fix. The first case then held on the real programs, in one run.

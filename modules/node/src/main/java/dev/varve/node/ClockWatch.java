@@ -13,9 +13,12 @@ import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.GroupView;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Reports a jump of a node's clock, and follows it on an operator's or a quorum's word. */
@@ -27,6 +30,10 @@ public final class ClockWatch {
   /** Asks a member whether it doubts a large jump, through which writes still go on. */
   private static final Rpc<Unit, Boolean> DOUBTS =
       Rpc.restricted("clock.doubts", Unit.class, Boolean.class, Role.TRANSACTOR);
+
+  /** Asks a member whether it began with no record of its clock in so many last milliseconds. */
+  private static final Rpc<Long, Boolean> BEGAN =
+      Rpc.restricted("clock.began", Long.class, Boolean.class, Role.STORAGE, Role.TRANSACTOR);
 
   private static final Duration PACE = Duration.ofSeconds(2);
   private static final Duration TOLERANCE = Duration.ofMinutes(1);
@@ -58,6 +65,9 @@ public final class ClockWatch {
                   ClockDoubt.Jump jump = clock.jump();
                   return jump != null && jump.isLarge() && !jump.stopsWrites();
                 }));
+    host.network()
+        .serve(
+            BEGAN, (_, millis) -> host.spawn(() -> clock.beganWithin(Duration.ofMillis(millis))));
     host.metrics()
         .watch(() -> {
           ClockDoubt.Jump jump = clock.jump();
@@ -74,8 +84,11 @@ public final class ClockWatch {
         .every(
             PACE,
             () -> {
-              if (clock.jump() != null) {
-                quorum.othersClockMicros().thenAccept(micros -> follow(clock, micros));
+              ClockDoubt.Jump jump = clock.jump();
+              if (jump != null) {
+                witnesses(host, GroupView.of(host, cluster), jump)
+                    .thenCompose(quorum::othersClockMicros)
+                    .thenAccept(micros -> follow(clock, micros));
               } else if (isNew.get()) {
                 long ownMicros = host.wallMicros();
                 quorum
@@ -90,6 +103,25 @@ public final class ClockWatch {
                     });
               }
             });
+  }
+
+  /** A member that began after a jump believes its clock, even if that has jumped too. */
+  private static CompletableFuture<Set<String>> witnesses(
+      Host host, GroupView view, ClockDoubt.Jump jump) {
+    Set<String> names = ConcurrentHashMap.newKeySet();
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (Group.Member member : view.group().everyone()) {
+      calls.add(
+          host.network()
+              .call(view.address(member), BEGAN, jump.lasted().toMillis(), PACE)
+              .whenComplete((began, failure) -> {
+                if (failure == null ? !began : BEGAN.isNotServed(failure)) {
+                  names.add(member.name());
+                }
+              }));
+    }
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> names);
   }
 
   /**

@@ -23,6 +23,7 @@ class ClockWatchTest {
   private static final class Machine implements ClockDoubt {
     private final SimHost host;
     private Duration step = Duration.ZERO;
+    private boolean emptied;
 
     Machine(SimHost host) {
       this.host = host;
@@ -33,6 +34,11 @@ class ClockWatchTest {
       return step.isZero()
           ? null
           : new Jump(Instants.ofMicros(host.wallMicros()).plus(step), step, Duration.ZERO);
+    }
+
+    @Override
+    public boolean beganWithin(Duration span) {
+      return emptied;
     }
 
     @Override
@@ -89,6 +95,21 @@ class ClockWatchTest {
     }
     world.runFor(Duration.ofSeconds(10));
     assertThat(stepped).allMatch(machine -> machine.step.isZero() == followed);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,1", "2,1", "3,2"})
+  void membersThatBeganAfterAStepDoNotVouchForIt(int members, int emptied) {
+    Duration day = Duration.ofDays(1);
+    List<Machine> machines = start(members);
+    for (Machine machine : machines.subList(0, emptied)) {
+      machine.emptied = true;
+      machine.host.jumpClock(day);
+    }
+    List<Machine> doubters = machines.subList(emptied, machines.size());
+    doubters.forEach(machine -> machine.step = day);
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(doubters).allMatch(machine -> machine.step.equals(day));
   }
 
   @Test

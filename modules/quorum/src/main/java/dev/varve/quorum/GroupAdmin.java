@@ -198,18 +198,22 @@ final class GroupAdmin {
   }
 
   long clockMicros() {
+    return clockMicros(unused -> true);
+  }
+
+  private long clockMicros(Predicate<Member> counts) {
     Group group = view.group();
-    return reachedBy(group, probe(group.everyone()))
+    return reachedBy(group, probe(group.everyone().stream().filter(counts).toList()))
         .orElseThrow(() -> new VarveException(ErrorCode.UNAVAILABLE, "too few log nodes answered"));
   }
 
   /** A member of two is in every quorum, so there the other's clock must do. */
-  long othersClockMicros() {
+  long othersClockMicros(Set<String> witnesses) {
     List<Member> others =
         view.group().everyone().stream().filter(m -> !m.name().equals(host.name())).toList();
-    return others.size() == 1
+    return others.size() == 1 && witnesses.contains(others.getFirst().name())
         ? host.await(ask(others.getFirst(), Protocol.PROBE, Unit.UNIT)).wallMicros()
-        : clockMicros();
+        : clockMicros(member -> witnesses.contains(member.name()));
   }
 
   private static Optional<Long> reachedBy(Group group, List<Probed> probed) {

@@ -14,6 +14,7 @@ import dev.varve.storage.tail.TailClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -111,9 +112,9 @@ public final class QuorumClient {
     return host.spawn(admin::clockMicros);
   }
 
-  /** The same for a node that doubts its own clock. */
-  public CompletableFuture<Long> othersClockMicros() {
-    return host.spawn(admin::othersClockMicros);
+  /** The same for a node that doubts its own clock, and takes the word of only some members. */
+  public CompletableFuture<Long> othersClockMicros(Set<String> witnesses) {
+    return host.spawn(() -> admin.othersClockMicros(witnesses));
   }
 
   /**

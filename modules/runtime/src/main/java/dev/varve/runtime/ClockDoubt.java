@@ -59,6 +59,11 @@ public interface ClockDoubt {
   /** Returns the jump that is not being followed, if there is one. */
   @Nullable Jump jump();
 
+  /** Tells whether the node began with no record of its clock at most so long ago. */
+  default boolean beganWithin(Duration span) {
+    return false;
+  }
+
   /** Follows the machine's clock from here. */
   void accept();
 

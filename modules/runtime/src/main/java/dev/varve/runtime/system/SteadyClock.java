@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class SteadyClock implements InstantSource, ClockDoubt {
   public static final InstantSource SYSTEM = system(false);
 
-  /** One line: the id of the machine's boot, and the fields of a {@link Trust}. */
+  /** One line: the id of the machine's boot, the fields of a {@link Trust}, and {@link #began}. */
   private static final String FILE = "clock";
 
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
@@ -55,6 +55,9 @@ public final class SteadyClock implements InstantSource, ClockDoubt {
   private volatile Trust trust;
   private @Nullable Trust kept;
 
+  /** The timer when its record began, or null if that was in an earlier boot or release. */
+  private volatile @Nullable Duration began;
+
   /** Takes a timer that stands still while the machine sleeps, and an uptime that does not. */
   SteadyClock(InstantSource wall, Supplier<Duration> timer, Supplier<Duration> uptime) {
     this(wall, timer, uptime, false);
@@ -67,6 +70,7 @@ public final class SteadyClock implements InstantSource, ClockDoubt {
     this.timer = timer;
     this.uptime = uptime;
     this.trust = believed();
+    this.began = timer.get();
   }
 
   private Trust believed() {
@@ -105,7 +109,11 @@ public final class SteadyClock implements InstantSource, ClockDoubt {
 
   void resume(String line, String bootId) {
     String[] fields = line.split(" ", -1);
-    if (fields.length < 4 || !fields[0].equals(bootId)) {
+    if (fields.length < 4) {
+      return;
+    }
+    if (!fields[0].equals(bootId)) {
+      began = null;
       return;
     }
     Instant timerZero = Instant.parse(fields[1]);
@@ -115,21 +123,23 @@ public final class SteadyClock implements InstantSource, ClockDoubt {
     Duration setBack = fields.length > 4 ? Duration.parse(fields[4]) : Duration.ZERO;
     trust =
         trust.timerZero.isAfter(timerZero.plus(dates ? SMALL_STEP : PROBATION))
-            ? new Trust(
-                timerZero,
-                boot,
-                fields[3].equals("null") ? null : Duration.parse(fields[3]),
-                setBack)
+            ? new Trust(timerZero, boot, reading(fields[3]), setBack)
             : new Trust(
                 trust.timerZero,
                 trust.boot,
                 null,
                 behind(trust.timerZero, timerZero.plus(setBack)));
+    began = fields.length > 5 ? reading(fields[5]) : null;
+  }
+
+  private static @Nullable Duration reading(String field) {
+    return field.equals("null") ? null : Duration.parse(field);
   }
 
   String line(String bootId) {
     Trust now = trust;
-    return bootId + " " + now.timerZero + " " + now.boot + " " + now.doubtedAt + " " + now.setBack;
+    return "%s %s %s %s %s %s"
+        .formatted(bootId, now.timerZero, now.boot, now.doubtedAt, now.setBack, began);
   }
 
   /** Keeps what it trusts on a host's disk, for {@link #resumed}, as long as the host runs. */
@@ -178,6 +188,12 @@ public final class SteadyClock implements InstantSource, ClockDoubt {
     return last.doubtedAt != null && isPast(SMALL_STEP, shown, last.timerZero.plus(elapsed), last)
         ? new Jump(shown, Duration.between(steady, shown), elapsed.minus(last.doubtedAt))
         : null;
+  }
+
+  @Override
+  public boolean beganWithin(Duration span) {
+    Duration first = began;
+    return first != null && timer.get().minus(first).compareTo(span) <= 0;
   }
 
   @Override

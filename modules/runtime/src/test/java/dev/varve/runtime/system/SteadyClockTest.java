@@ -34,6 +34,24 @@ class SteadyClockTest {
   }
 
   @Test
+  void whenItsRecordBeganOutlastsARestartOfTheProcessAlone() {
+    String line = clock.line("boot");
+    awake = awake.plusSeconds(10);
+    assertThat(resumedFrom(line, "boot").beganWithin(Duration.ofSeconds(11))).isTrue();
+    assertThat(resumedFrom(line, "boot").beganWithin(Duration.ofSeconds(9))).isFalse();
+    assertThat(resumedFrom(line, "next").beganWithin(YEAR)).isFalse();
+    assertThat(resumedFrom("", "boot").beganWithin(Duration.ZERO)).isTrue();
+    String earlierRelease = line.substring(0, line.lastIndexOf(' '));
+    assertThat(resumedFrom(earlierRelease, "boot").beganWithin(YEAR)).isFalse();
+  }
+
+  private SteadyClock resumedFrom(String line, String bootId) {
+    SteadyClock next = new SteadyClock(this::truth, () -> awake, () -> awake, true);
+    next.resume(line, bootId);
+    return next;
+  }
+
+  @Test
   void aStepThatLastsIsFollowed() {
     error = YEAR;
     assertThat(clock.instant()).isEqualTo(truth());
