@@ -8,4 +8,4 @@ Found by a model that tested the operator's tools.
 
 **Fix.** It asks before it says so.
 
-**Test.** The finder's script, which depends on a window of 2 s, and so is not in the build. The first case then held on the real programs, in one run.
+**Test.** `RecoverTest.anUnfinishedOneIsResumedIfTheQuorumReturnsDuringTheCommand` fails without the last question. It tests the decision alone, since the real case has a window of 2 s. The first case held on the real programs after the fix, in one run.

@@ -33,11 +33,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class RecoverTest {
+  @Test
+  void anUnfinishedOneIsResumedIfTheQuorumReturnsDuringTheCommand() {
+    for (boolean unfinished : List.of(true, false)) {
+      AtomicBoolean quorum = new AtomicBoolean();
+      BooleanSupplier isUnfinished =
+          () -> {
+            assertThat(quorum).isTrue();
+            return unfinished;
+          };
+      BooleanSupplier giveUp =
+          () -> {
+            quorum.set(true);
+            return false;
+          };
+      assertThat(Recover.beginOrResume(false, isUnfinished, giveUp)).isEqualTo(unfinished);
+    }
+  }
+
   @Test
   void aStalePeerIsAmongThoseThatHoldTransactions() {
     Address address = new Address("127.0.0.1", 1);

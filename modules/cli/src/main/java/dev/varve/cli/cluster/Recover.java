@@ -77,14 +77,10 @@ public final class Recover implements Callable<Integer> {
       LogStatus before = admin.log();
       List<Client.Health> nodes = client.health(dir.nodes());
       Recovery recovery = new Recovery(host, dir.cluster());
-      if (!before.hasQuorum() || !recovery.isUnfinished()) {
-        if (host.await(admin.quorum().recoverWithout(name, seen(nodes)))) {
-          reportGivenUp(before);
-          awaitQuorum(admin);
-        } else if (!recovery.isUnfinished()) {
-          Console.print("Writes do not wait for " + name + ", so nothing was given up.");
-          return 0;
-        }
+      if (!beginOrResume(
+          before.hasQuorum(), recovery::isUnfinished, () -> giveUp(admin, before, nodes))) {
+        Console.print("Writes do not wait for " + name + ", so nothing was given up.");
+        return 0;
       }
       // A member on an old disk may lack revocations that this directory has.
       PassingFaults.patiently(host, () -> AccessSync.merge(dir, host));
@@ -94,6 +90,28 @@ public final class Recover implements Callable<Integer> {
       }
       return 0;
     }
+  }
+
+  /**
+   * Tells whether a recovery is under way, from this run or an earlier one.
+   *
+   * @param isUnfinished needs a quorum
+   * @param giveUp gives false if writes do not wait, as when the quorum has returned meanwhile
+   */
+  public static boolean beginOrResume(
+      boolean hadQuorum, BooleanSupplier isUnfinished, BooleanSupplier giveUp) {
+    return (hadQuorum && isUnfinished.getAsBoolean())
+        || giveUp.getAsBoolean()
+        || isUnfinished.getAsBoolean();
+  }
+
+  private boolean giveUp(Members.Admin admin, LogStatus before, List<Client.Health> nodes) {
+    if (!admin.host().await(admin.quorum().recoverWithout(name, seen(nodes)))) {
+      return false;
+    }
+    reportGivenUp(before);
+    awaitQuorum(admin);
+    return true;
   }
 
   /** Throws if the members wait for another that is gone or damaged. */
