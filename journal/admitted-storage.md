@@ -18,4 +18,4 @@ A model listed the shortfalls that the manual and the journal of 0.5.0 stated. T
 
 - `BlockServer.awaitRoom` holds a disk thread, for at most 2 s and only for a block of 2 MiB or more. This rests on reading, and is not changed.
 - A Java application once printed nothing for 20 s after a pause through a change of the group. It was not traced.
-- `recover` may fail halfway beside a keeper that stayed up with a later access list, or while storage doubts a true step of the clocks. Neither was tried after the fix of C299.
+- `recover` once failed with "knows that the access list has changed", before the fix of C299. After that fix it was tried once on the real programs: one member on an old disk, one that had missed three new tokens, and a keeper, a transactor and a peer that had stayed up. It succeeded, and writes resumed at once.

@@ -301,7 +301,7 @@ public final class Restore {
     long leadMs = LogConfig.defaults().maxClockLead().toMillis();
     if (own - cluster > leadMs * 1000) {
       throw VarveException.invalid(
-          "this machine's clock is more than %d ms ahead of storage's: set the clocks, and run this again"
+          "this machine's clock is more than %d ms ahead of storage's: set the clocks, and run this again. If they have just been set, run \"varve accept-clock\" first"
               .formatted(leadMs));
     }
     return Math.max(own, cluster);

@@ -259,7 +259,7 @@ class BackupTest {
     Restore restore = checked(BackupSource.of(parent.admin, disk));
     child.admin.jumpClock(Duration.ofMinutes(10));
     assertThatThrownBy(() -> restore.into(child.admin, child.cluster, true, _ -> {}))
-        .hasMessageContaining("ahead of storage's");
+        .hasMessageContainingAll("ahead of storage's", "varve accept-clock");
     child.admin.jumpClock(Duration.ofMinutes(-10).plusMillis(1900));
     restore.into(child.admin, child.cluster, true, _ -> {});
     child.start(Role.TRANSACTOR, Role.INDEXER);
