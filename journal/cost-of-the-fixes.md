@@ -41,6 +41,21 @@ The same method, with 4aad3429 as the baseline, showed no further cost. These co
 That load makes no HTTP call, so it misses the dearest fix. Since S72, each read over HTTP waits for a sync.
 In one run each on very busy cores, a lone caller's median rose from 0.27 to 1.6 ms. With 32 callers, reads fell from 2,140 to 1,720 a second, and took 400 µs of the peer's time where they took 210.
 
+## From 6ee13088 to 208892eb
+
+These commits have the group's generation in each reply, the check of a message's database and the new ways between relay and storage. The method is the same.
+
+| | 6ee13088 | 208892eb |
+| --- | --- | --- |
+| Whole claim, median, ms | 0.45 to 0.46 | 0.44, 0.46 and 0.66 |
+| Whole claim, p99 | 3.46 to 3.94 | 3.98, 3.79 and 19.46 |
+| Worklist, median | 2.16 to 2.18 | 2.13, 2.18 and 2.82 |
+| Totals, median | 1.42 to 1.46 | 1.42, 1.46 and 2.01 |
+| Commit, median | 2.51 to 2.62 | 2.43, 2.64 and 3.90 |
+| Commit, p99 | 8.38 to 8.64 | 8.03, 8.83 and 61.70 |
+
+Two runs show no cost. In the slow one the machine's cores waited 79 s for their host, against 2 to 25 s in the other five.
+
 ## Not measured
 
 No fix was timed by itself. Nor were the main job with 75 peers, the greatest rate of commits, imports, HTTP calls or peers on Java 21.

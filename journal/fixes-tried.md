@@ -44,13 +44,32 @@ Each group had 20 to 30 minutes, at load averages of 100 to 330.
 
 The mends of those finds have had no such try.
 
-The readers found these tests looser than they should be:
+## The fixes after 6ee13088
 
-- `AnyRouteTest` lost its exact counts, and accepts an answer to a query that its model calls a mistake. Plans and queries share one random stream, and the model changed with the product.
-- The two tests that replace one of `PeerOverloadTest` allow twice the calls to relays, bound no calls to storage, and leave two seconds unchecked.
-- `PreparationLimiterTest` still lets a cold writer queue for 3 s.
+Each group had 15 to 30 minutes, at load averages of 100 to 200.
 
-Nobody else has read the changes to `SteadyClockTest`, `RevocationsTest`, `TakenPortTest`, `RepairTest`, `WorkersTest`, `WriterClientRaceTest`, `CallsTest`, one case of `FormerGroupTest`, or the plant `BELIEVING_A_HUNG_MEMBER`.
+| Group | Caused by a fix | Missed by a fix | Only read, or not tried |
+| --- | --- | --- | --- |
+| Storage | | L56, W283 | L55, W248, W261, W262, C205, C281, C294, C295, C310, C311 |
+| Backups and access | | W281, W282, C317 | L54, W267, S43, S83 to S85, C290, C301 |
+| Writes and rights | C313, C314 | W278 to W280 | C292 |
+| Queries | W274 to W276, C315 | W277, C312, C316 | |
+| Reads | | | C289, C306, C307. The try of C288 proved nothing |
+| Clients | C319 | W284, W285, S90 | W272 |
+
+The mends of those finds have had no such try. C298, C299, C303, C306 and C307 came from earlier fixes.
+
+### Changed tests
+
+Readers found `AnyRouteTest`, `PeerOverloadTest` and `PreparationLimiterTest` too loose at 6ee13088. Each has been tightened, and the first two were read again. These remarks stand:
+
+- `AnyRouteTest` has 382 of its 780 queries in a class that the manual lacks, where one branch can never hold. Their 277 refusals are pinned only by count. Its model follows the manual for rows, and the code for refusals.
+- `RelayRaceTest` lets a cached list that is asked as text cost one call, where it once cost none.
+- One case of `FormerGroupTest` now passes a node that took a former group's access list and later dropped it.
+- `PreparationLimiterTest` exempts a cold writer from its bound of 200 ms. A reader found that [justified](admitted-in-writes.md#a-cold-writers-queue).
+- `ManualRightsTest` and the manual were both changed to the code's reading of a renamed attribute in a rule.
+
+They found the other changed tests as strict as before, with `export_from_bad_index.py` and the lanes. Nobody else has read the tests that the last mends changed.
 
 ## Leads
 
@@ -58,20 +77,21 @@ None has a number, since none was repeated with a control.
 
 Seen:
 
+- An idle peer with no relay showed a fact 0.6 s after it was withheld, to a read with a limit of 50 ms. Since C304's fix such a peer can be seconds behind, and waits only half of a read's limit to catch up.
+- On two cores, 452 threads were blocked at `TimerThread`'s monitor, which nobody held. That may be the cause of C24's hangs.
+- A peer stayed off its own relay for 30 s after every node was killed: see [the record](record-6ee13088.md).
 - A Java application printed nothing for 20 s after a pause through a change of the log group, in one run of three.
-- The list `[7.0 "2024-03-01"]` in an optional filter on a keyword gives no rows, where it was refused. `(string? ?x)` as a switch holds for a date's text and not for a long's.
-- `credentials --replace` ended as `unavailable`, because a peer that was already revoked had not confirmed.
-- Salvage does not combine two journals that are damaged in different places.
+- A recursive rule that is used for a transaction and for a date is newly refused.
+- After two forks, the refusal of `export --since` names the earliest.
 - Many writes of 250 KB on a slow link brought takeovers, but so did the control, on very busy cores.
-- Python, naming a restored database, answers a parent's bookmark beside a bare lost number.
 
 By reading:
 
-- A backup takes in unsigned readmissions, which a restore then signs. `--credentials-from` a directory of 0.5.0 gives peers that check no signatures.
-- A salvage with no journal ignores whole tables of refused keys, and may take an importing database for a live one. One unreadable sector fails a salvage.
-- A backup whose clock is over six hours fast deletes pieces that a running restore needs. An interrupted backup of 0.5.0 may look like a gap.
-- An inquiry with `attempt: -1` clears a key from the writer's `Returns`. `SlowWriterDetector` counts a write that was refused for its deadline as served.
-- A refusal of over 4 KiB, or one whose secret was lost in a failover, is repeated in other words.
-- A cold relay's first refusal sends a read to storage for good. Late in a long read, every call of over 15 ms also goes to storage.
-- `BlockServer.awaitRoom` holds a disk thread.
-- A peer reads `revoked-tokens` on its network thread. Python's `datoms` gives up if a run of hidden facts outlasts its timeout.
+- The files of L56, W268, W271, W273, S86 and S87 each name a case that their fix does not cover, and that no test has.
+- `Doze.catchUp` stops waiting for good if it cannot find the log's end. A Java read of the past with no viewer does not wake the peer.
+- After C281, a node can hold a version of the access list that the next revocation does not outrank. A member that is rolled back to 0.5.0 on an empty disk may block the rest of a rollback.
+- A keeper takes one member's word on revocations, which that member may give before it has heard from a quorum. A first backup lacks a revocation that was undone on one member.
+- A memo never forgets that an import ended, and has no replaced certificates or providers' names.
+- A bare `extract --since` from before a fork is accepted even if the number came from another restore of the same parent.
+- Run, on a console link that was refused after a restore, sends its old arguments under the new identity.
+- Python's `datoms` gives up if a run of hidden facts outlasts its timeout.

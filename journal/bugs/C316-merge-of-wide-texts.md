@@ -13,3 +13,7 @@ Not established. C302 reckons with values of 4 MiB, and these take 12.
 ## Fix
 
 None yet, and none was tried.
+
+## Test
+
+`testing/checks/merge_of_wide_texts.py` is expected to fail.
