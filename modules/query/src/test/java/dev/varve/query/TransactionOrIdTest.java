@@ -133,6 +133,7 @@ class TransactionOrIdTest {
           [?c :claim/bookedIn ?e] [?c :claim/days ?t] [(> ?e ?t)] | 0 | [2]
           [?e :audit/note ?n] [?c :claim/days ?t] (not [(<= ?e ?t)]) | 0 | [2]
           [?c :claim/days ?t] [(> ?c ?t)] | 0 | [1 2]
+          [?c :claim/bookedIn ?e] [?c :claim/days ?t] [(<= ?n ?e ?t)] | 0 | [1]
           [?e :audit/note ?n] [(min ?e ?x) ?first] | 3 | refused
           # W253: one side is an entity in some rows, and a number in others.
           [?c :claim/days _ ?tx] (after ?tx ?x) [?last :claim/number 2] (after ?last ?c) | 2 | [1]
@@ -201,6 +202,15 @@ class TransactionOrIdTest {
 
     assertThat(ask(db, "?x", where, "4").equals(REFUSED))
         .isEqualTo(ask(db.asOf(3), "?x", where, "4").equals(REFUSED));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C312: a transaction is refused beside a stored number that has a default",
+      withExceptions = AssertionError.class)
+  void aStoredNumberMayHaveADefault() {
+    eachHasItsAnswerOrNamesTheRemedy(
+        "[?c :claim/bookedIn ?e] [(get-else $ ?c :claim/days 0) ?t] [(> ?e ?t)]", "0", "[2]");
   }
 
   private String order(Db db, String found, String ordering, String bound) {

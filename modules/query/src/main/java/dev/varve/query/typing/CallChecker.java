@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +84,11 @@ final class CallChecker {
       typeComparison();
     } else if (Builtins.calculates(function)) {
       typeArithmetic();
-    } else if (Builtins.testsText(function) && isInput(call.args().getFirst(), List.of())) {
+    } else if (Builtins.testsText(function)
+        && isInput(call.args().getFirst(), List.of())
+        && graph.met(body.origin(call.args().getFirst()), List.of(), budget).stream()
+            .anyMatch(met ->
+                met.type() instanceof Type.Stored && met.type().valueType() != ValueType.STRING)) {
       function = unlessTyped(function);
     }
     if (call.function().equals(Builtins.find(new Symbol("identity"), 1))) {
@@ -195,9 +200,11 @@ final class CallChecker {
     };
   }
 
-  /** Other functions get such a text as it was given, and so do all beside a computed day. */
+  /** A date's text stays one beside a computed day, and in a body that goes on to use it. */
   private boolean meetsStoredDates(Term term) {
     return body.isWritten(term)
+        && term instanceof Term.Variable input
+        && body.body.clauses().stream().filter(one -> one.slots().get(input.slot())).count() == 1
         && graph.meetsAny(body.origin(term), type -> type.valueType() == ValueType.DATE, budget)
         && !graph.meetsComputedDay(body.origin(term), budget);
   }
@@ -479,14 +486,17 @@ final class CallChecker {
   /** A stored number is no bound of a page, so a transaction is ordered against it by its t. */
   private List<Kind> kinds(List<Term> sides, List<Set<Type>> types) {
     List<Kind> kinds = sides.stream().map(this::kind).toList();
-    int number = kinds.indexOf(Kind.NONE);
     return ORDERING.contains(name)
-            && kinds.size() == 2
-            && number >= 0
-            && !types.get(number).isEmpty()
-            && types.get(number).stream()
-                .allMatch(type -> type instanceof Type.Stored && type.isNumber())
-            && !graph.mayHoldInput(body.node(sides.get(number)), budget)
+            && kinds.contains(Kind.NONE)
+            && Collections.frequency(kinds, Kind.UNKNOWN) == 1
+            && IntStream.range(0, kinds.size())
+                .filter(i -> kinds.get(i) != Kind.UNKNOWN)
+                .allMatch(i ->
+                    kinds.get(i) == Kind.NONE
+                        && !types.get(i).isEmpty()
+                        && types.get(i).stream()
+                            .allMatch(type -> type instanceof Type.Stored && type.isNumber())
+                        && !graph.mayHoldInput(body.node(sides.get(i)), budget))
         ? kinds.stream().map(kind -> kind == Kind.UNKNOWN ? Kind.TRANSACTION : kind).toList()
         : kinds;
   }
