@@ -3,6 +3,7 @@
 
 const TOKEN = "varve.token";
 const HANDOVER = "varve.handover";
+const CONSOLE_PATH = new URL("../", import.meta.url).pathname;
 const CLOCK_ROUNDING_MS = 200;
 
 /** @type {string | null} */
@@ -34,10 +35,11 @@ export function keepTokenOverLoads() {
   ) {
     held = left.token;
   }
-  // Where a browser tells, nothing is left when a tab closes or goes to another site.
+  // Where a browser tells, nothing is left when a tab closes or goes anywhere but the console.
   const tells = "onpageswap" in globalThis && "navigation" in globalThis;
   addEventListener(tells ? "pageswap" : "pagehide", (event) => {
-    if (Reflect.get(event, "activation") !== null) {
+    const next = Reflect.get(event, "activation")?.entry.url;
+    if (!tells || (next && new URL(next).pathname === CONSOLE_PATH)) {
       sessionStorage.setItem(HANDOVER, JSON.stringify({ token: held, ms: Date.now() }));
     }
   });

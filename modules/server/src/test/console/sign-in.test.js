@@ -130,6 +130,15 @@ test("a token outlasts a reload, and is not in what a browser keeps to reopen a 
   );
 });
 
+test("a tab that goes to another page of the peer leaves no token in storage", async () => {
+  for (const path of ["health", "console/sign-in.html"]) {
+    const page = await logIn("auditors-1");
+    await page.getByText("Latest transactions").waitFor();
+    await page.goto(`${peer}/${path}`);
+    assert.deepEqual(await page.evaluate(() => Object.keys(sessionStorage)), [], path);
+  }
+});
+
 test("a sign-in that fails says why", async () => {
   await (await logIn("sales-1")).getByText("is in no group that has a role").waitFor();
   const page = await logIn("");
