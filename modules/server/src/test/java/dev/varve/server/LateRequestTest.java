@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request that is held up before it reaches its peer is judged by its attempt alone. */
 class LateRequestTest {
@@ -54,6 +55,22 @@ class LateRequestTest {
         assertThat(varve.db().t()).isEqualTo(t);
         assertThat(send(fresh, http, ANEW)).contains(" 200 ");
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("W285: a read token's resend is forbidden, and the first copy then commits")
+  void oneWhoseResendWasForbiddenSavesNothing(@TempDir Path dir) throws IOException {
+    try (Connection varve = Embedded.open(dir.resolve("db"));
+        TestServer http = new TestServer(dir, varve, ServerConfig.defaults());
+        Socket held = new Socket(InetAddress.getLoopbackAddress(), http.server.port())) {
+      varve.transact("[{:db/ident :x/y :db/doc \"a\"}]");
+      String reader = "Bearer " + http.addToken("demoted", Access.READ);
+
+      String resend = http.post("transact", SWAP, "Authorization", reader).outcome();
+      String first = send(held, http, SWAP).contains(" 200 ") ? "saved" : "refused";
+
+      assertThat(resend + ", then " + first).isNotEqualTo("403 forbidden, then saved");
     }
   }
 

@@ -2,6 +2,7 @@ package dev.varve.cli.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.varve.api.Connection;
 import dev.varve.api.Import;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs edited inputs again. A payment is a number, which is negative if it has its own key. */
 class RunKeysTest {
@@ -141,6 +143,20 @@ class RunKeysTest {
     run("other", List.of(1), 1);
     transact(payment("other", 1, "other/1"));
     assertThat(saved("other")).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail("W284: a run never looks at KEY/1 once the bare KEY is saved")
+  void aPaymentThatWasImportedAfterALoneOneIsNotSavedAgain() {
+    run("both", List.of(1), 1);
+    varve.importAll(Import.of("both", List.of(item("both", 2))));
+    for (List<Integer> input : List.of(List.of(1, 2), List.of(1, -2), List.of(-2, 1))) {
+      Throwable refusal = catchThrowable(() -> run("both", input, 2));
+      assertThat(saved("both")).containsExactlyInAnyOrder("both 1", "both 2");
+      assertThat(refusal).isInstanceOf(ConflictException.class).hasMessageContaining("both/1");
+    }
+    run("both", List.of(1), 1);
+    assertThat(saved("both")).hasSize(2);
   }
 
   @Test
