@@ -14,7 +14,11 @@ a was saved as `K` and b as `K/1`. `RunKeys.firstKey` took `K` for the first pla
 
 ## Fix
 
-None yet.
+A run of several that takes `K` for its first place is a `conflict` if `K/1` is saved too, unless one of its transactions has that key as its own. A lone transaction can still be sent again.
+
+## Cost
+
+One more inquiry in such a run. It is refused even if `K/1` is none of its transactions. An import that is still in flight is not seen.
 
 ## Tests
 

@@ -66,6 +66,9 @@ final class RunKeys {
     String first = firstKey();
     if (!keyless.isEmpty()) {
       keyless.getFirst().fields().put("key", first);
+      if (items.size() > 1 && first.equals(keys.name())) {
+        requireOneFirst();
+      }
     }
     // Without keys of their own, the first that differs is refused before any new one is sent.
     if (!keyed.isEmpty()) {
@@ -75,6 +78,19 @@ final class RunKeys {
       if (t > 0) {
         throw PlaceKeys.displaced(keyed.getFirst().place(), next, t);
       }
+    }
+  }
+
+  /** An import numbers from 1 even if the bare name is saved, and a run would skip that key. */
+  private void requireOneFirst() {
+    String key = keys.keyOf(1);
+    long t = keyed.stream().anyMatch(item -> item.key().equals(key)) ? 0 : ask(key).t();
+    if (t > 0) {
+      throw PlaceKeys.conflict(
+          "the key %s was saved at t = %s, as well as %s itself. If that transaction is in this input, give it that key. Otherwise send what is new with another --key"
+              .formatted(Coercion.describe(key), t, Coercion.describe(keys.name())),
+          key,
+          t);
     }
   }
 

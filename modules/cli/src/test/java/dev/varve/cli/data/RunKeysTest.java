@@ -28,7 +28,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs edited inputs again. A payment is a number, which is negative if it has its own key. */
 class RunKeysTest {
@@ -146,7 +145,6 @@ class RunKeysTest {
   }
 
   @Test
-  @ExpectedToFail("W284: a run never looks at KEY/1 once the bare KEY is saved")
   void aPaymentThatWasImportedAfterALoneOneIsNotSavedAgain() {
     run("both", List.of(1), 1);
     varve.importAll(Import.of("both", List.of(item("both", 2))));
