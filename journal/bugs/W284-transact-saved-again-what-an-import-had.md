@@ -23,3 +23,7 @@ One more inquiry in such a run. It is refused even if `K/1` is none of its trans
 ## Tests
 
 `RunKeysTest.aPaymentThatWasImportedAfterALoneOneIsNotSavedAgain`.
+
+## What remains
+
+In the other order, `transact a`, `transact a b` and `import b` still save b twice, as `K/2` and `K/1`. No fix has been tried. `RunKeysTest.aPaymentThatFollowedALoneOneIsNotImportedAgain` is expected to fail.

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs edited inputs again. A payment is a number, which is negative if it has its own key. */
 class RunKeysTest {
@@ -155,6 +156,15 @@ class RunKeysTest {
     }
     run("both", List.of(1), 1);
     assertThat(saved("both")).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail("W284: an import saves as KEY/1 what a run saved as KEY/2 after the bare KEY")
+  void aPaymentThatFollowedALoneOneIsNotImportedAgain() {
+    run("gap", List.of(1), 1);
+    run("gap", List.of(1, 2), 2);
+    var _ = catchThrowable(() -> varve.importAll(Import.of("gap", List.of(item("gap", 2)))));
+    assertThat(saved("gap")).containsExactlyInAnyOrder("gap 1", "gap 2");
   }
 
   @Test
