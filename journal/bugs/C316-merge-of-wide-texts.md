@@ -16,4 +16,4 @@ None yet, and none was tried.
 
 ## Test
 
-`testing/checks/merge_of_wide_texts.py` is expected to fail.
+`testing/checks/merge_of_wide_texts.py` is expected to fail. It failed twice for its finder, on three busy cores, and passed once on four. So it runs only when named.
