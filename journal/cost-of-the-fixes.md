@@ -56,7 +56,27 @@ These commits have the group's generation in each reply, the check of a message'
 
 Two runs show no cost. In the slow one the machine's cores waited 79 s for their host, against 2 to 25 s in the other five.
 
+## The main job, from e433ccbf to f127221c
+
+The two alternated three times with [75 peers and 12,000 reads a second](../docs/performance.md#on-one-machine), each on a store that it had imported. No timed call failed, and no answer was wrong.
+
+| Each run | e433ccbf | f127221c |
+| --- | --- | --- |
+| Whole claim, median, ms | 6.05, 0.82, 0.88 | 0.94, 0.80, 0.97 |
+| Whole claim, p99 | 187, 6.7, 9.6 | 10.1, 6.7, 10.4 |
+| Worklist, median | 8.10, 1.58, 1.71 | 1.99, 1.74, 2.08 |
+| Totals, median | 7.36, 1.00, 1.10 | 1.27, 1.08, 1.30 |
+| History, median | 7.71, 1.18, 1.33 | 1.39, 1.17, 1.48 |
+| Commit, median | 8.51, 2.53, 2.78 | 2.85, 2.46, 3.18 |
+| Commit, p99 | 29.3, 15.7, 12.7 | 11.4, 11.6, 59.7 |
+| A peer's µs for a read | 1,029, 498, 517 | 543, 476, 556 |
+| A relay's | 328, 248, 279 | 306, 248, 289 |
+| Seconds that the machine's cores waited for their host | 517, 2, 7 | 9, 1, 4 |
+
+The host spoilt the baseline's first run. Against the mean of the other two, medians rose by 6% for a claim, 7% for a history or a commit, 16% for totals and 18% for a worklist.
+Only the worklist's ranges do not overlap. The host does not explain the commits' p99 of 60 ms, in a run whose slowest commit took 175 ms. It was not traced, and may be C159.
+
 ## Not measured
 
-No fix was timed by itself. Nor were the main job with 75 peers, the greatest rate of commits, imports, HTTP calls or peers on Java 21.
-Reads under a policy have only [rough figures](rights-one-rule.md), which show a far larger cost. The figures of docs/performance.md are those of 0.5.0.
+No fix was timed by itself. Nor were the greatest rate of commits, imports, HTTP calls or peers on Java 21.
+Reads under a policy have only [rough figures](rights-one-rule.md), which show a far larger cost.
