@@ -10,4 +10,4 @@ Found by a model that tested storage.
 
 **Test.** `FormerGroupTest`, with old files.
 
-**Cost.** One more round trip at a client's first call, only if its file lists added nodes outside the group. There is a new call, `log.outsiders`, and a new ref, `varve/listed-nodes`. Members of 0.5.0 lack the call, and are believed as before.
+**Cost.** One more round trip at a client's first call, only if its file lists added nodes outside the group. There is a new call, `log.outsiders`, and a new ref, `varve/listed-nodes`. Members of 0.5.0 lack the call, and were believed until [L55](L55-a-former-groups-writer-was-believed.md).

@@ -22,16 +22,21 @@ Its peer and transactor answer from the image's history, and acknowledge writes 
 The image's processes have the same programs, disks and messages in both. They acknowledge writes in the first, so they do in the second. A later release can change only bytes that the image has replaced, or processes that it does not reach. An HTTP caller runs none of our code.
 Only something outside the image, such as a firewall, can stop it. Merging its writes afterwards is no fix either, since their numbers have been given twice.
 
-**A fix can exist for upgraded callers, and is not made.** They believe a reply that states no generation. These were tried with the real 0.5.0 on the image:
+`EarlyReleaseTest.theImageAcknowledgesNothingToItsOwnClients` pins that, and is expected to fail. It shows that an image with this release does the same.
 
-| Upgraded caller | Seen |
-| --- | --- |
-| A write through a peer that knew the present group | Refused, in two runs, but only because 0.5.0 lacks `tx.send` |
-| A query on that peer | Refused, in one run. With `sync` it believed the image's t, and failed as `not-ready` |
-| `varve import`, with the present cluster file | **Exit 0, with a transaction that only the image held,** in one run |
+**Upgraded callers believed it too.** With the real 0.5.0 on the image and the present cluster file, `varve import` exited with 0, and its transaction was later gone. There were two causes.
 
-By reasoning, two steps would close it. Members already note that a transactor and an indexer have been upgraded ([L53](L53-an-old-image-with-its-own-programs.md)), and could tell callers, who would then refuse that transactor's silence about its generation.
-A new process would also have to hear from the later storage nodes of its cluster file before it believes one of 0.5.0. Refusing every such reply would break a rolling upgrade, in which relays come before transactors.
-Neither step was attempted, since they change the protocol and there was no time to test that under a rolling upgrade.
+- A member of 0.5.0 cannot say which nodes it knows of, and was believed. Now the nodes that were added to the caller's file must answer themselves.
+- A reply that stated no generation was taken. Once a caller knows that the group has changed, it now refuses such a reply to an import, to `sync`, in the feed and from a relay. `import --finish` uses the connection that has checked the group.
 
-`EarlyReleaseTest.norOfOneThatHasGoneBackToAnEarlyRelease` pins the first step, and is expected to fail.
+**Rejected, by reasoning.**
+
+- Members could tell callers which transactors have been upgraded. That changes the protocol, and a rollback looks just like an image. It seemed needed only if relays came before transactors, and this release's order is the other way round.
+- The importer could look for its last transaction in the present log. That would help no other caller.
+- Refusing every reply of 0.5.0 would stop `handover`, `can-lose` and the standby's watch during an upgrade.
+
+**Cost.** One test of a flag for each reply, on the path of reads and commits. In a group that has changed, an upgraded standby follows a writer of 0.5.0 through the log. Upgraded peers and imports need upgraded relays and transactors, and an upgraded relay copies nothing from one of 0.5.0.
+While no member is upgraded, an upgraded command needs the storage nodes that were added later. With three members, one node or zone may be down.
+
+**Tests.** In `EarlyReleaseTest`, `norOfOneThatHasGoneBackToAnEarlyRelease` and `aNewClientThatReachesOnlyTheImageDoesNotBelieveIt` failed first, as did the list of those calls in `CallsTest`.
+On the real programs, in one run, the first case was `unavailable`, and the import succeeded once the host was upgraded. That run met only the first cause.

@@ -20,7 +20,8 @@ final class FeedProtocol {
    */
   record News(Batch batch, @Nullable FeedWriter writer) {}
 
-  static final Rpc<Position, News> POLL = Rpc.open("feed.poll", Position.class, News.class);
+  static final Rpc<Position, News> POLL =
+      Rpc.open("feed.poll", Position.class, News.class).needingFooting(true);
 
   private FeedProtocol() {}
 }

@@ -1,9 +1,11 @@
 package dev.varve.quorum;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.quorum.FormerGroupTest.Grown;
 import dev.varve.runtime.Acquaintances;
 import dev.varve.runtime.Address;
@@ -14,6 +16,7 @@ import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimHost;
 import dev.varve.storage.tail.Group;
+import dev.varve.storage.tail.Growth;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.storage.tail.TailProtocol;
 import java.time.Duration;
@@ -135,18 +138,59 @@ class EarlyReleaseTest {
 
   @Test
   void aPeerTakesNoReplyOfAFormerGroupsTransactor() {
-    assertThat(isBelievedAfterTheUpgrade(false)).isFalse();
+    assertThat(isBelievedAfterTheUpgrade(rig, false)).isFalse();
+  }
+
+  @Test
+  void norOfOneThatHasGoneBackToAnEarlyRelease() {
+    assertThat(isBelievedAfterTheUpgrade(rig, true)).isFalse();
+  }
+
+  @Test
+  void anEarlyReleaseIsBelievedIfTheGroupHasNeverChanged() {
+    assertThat(isBelievedAfterTheUpgrade(Rig.of(3), true)).isTrue();
+  }
+
+  @Test
+  void aNewClientThatReachesOnlyTheImageDoesNotBelieveIt() {
+    FormerGroupTest.fork(grown);
+    forgetOutsiders(rig, "s1");
+    TailClient peer = new TailClient(rig.world.host("peer", Role.PEER), rig.cluster);
+    assertThat(rig.failure(peer.glance("r", 0))).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(rig.failure(rig.admin().refs().read("r"))).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void aSoundGroupOfTheEarlyReleaseIsBelievedWithOneAddedNodeDown() {
+    Rig sound = new Rig(1, 3, 2);
+    sound.run(500);
+    List.of("s1", "s2", "s3").forEach(member -> forgetOutsiders(sound, member));
+    sound.host("s5").kill();
+    assertThat(sound.failure(sound.admin().refs().read("r"))).isNull();
+  }
+
+  private static void forgetOutsiders(Rig rig, String member) {
+    String lack = member + " is not serving " + Growth.KNOWN.name();
+    rig.host(member)
+        .network()
+        .serve(
+            Growth.KNOWN, (_, _) -> failedFuture(new VarveException(ErrorCode.UNAVAILABLE, lack)));
   }
 
   @Test
   @ExpectedToFail(
-      value = "L55: a transactor that has gone back to 0.5.0 is believed",
+      value = "L55: an image's own programs acknowledge writes that are later given up",
       withExceptions = AssertionError.class)
-  void norOfOneThatHasGoneBackToAnEarlyRelease() {
-    assertThat(isBelievedAfterTheUpgrade(true)).isFalse();
+  void theImageAcknowledgesNothingToItsOwnClients() {
+    rig.write(grown.writer(), 3, 5);
+    grown.later().forEach(name -> rig.host(name).kill());
+    grown.putBack(_ -> true);
+    var own = new QuorumClient(rig.world.host("old", Role.TRANSACTOR), rig.fileOf(1), Rig.SMALL);
+    var saved = own.log().acquire("old", true).thenCompose(log -> log.append(Rig.batch(3, "lost")));
+    assertThat(rig.failure(saved)).isNotNull();
   }
 
-  private boolean isBelievedAfterTheUpgrade(boolean early) {
+  private static boolean isBelievedAfterTheUpgrade(Rig rig, boolean early) {
     rig.writer("t1");
     rig.await(rig.client("i1", Role.INDEXER).refs().read("r"));
     rig.run(500);
@@ -159,7 +203,7 @@ class EarlyReleaseTest {
     if (!early) {
       Footing.of(old).restOn(0, false);
     }
-    Rpc<Unit, Long> write = Rpc.open("write", Unit.class, Long.class);
+    Rpc<Unit, Long> write = Rpc.open("write", Unit.class, Long.class).needingFooting(true);
     old.network().serve(write, (_, _) -> completedFuture(3L));
     return rig.failure(peer.network().call(address, write, Unit.UNIT, Duration.ofSeconds(1)))
         == null;

@@ -61,6 +61,11 @@ public final class Dispatcher {
           ErrorCode.UNKNOWN_OUTCOME,
           "the node that answered has missed a change of the log group",
           null);
+  private static final Failure OF_UNSTATED_GROUP =
+      new Failure(
+          ErrorCode.UNKNOWN_OUTCOME,
+          "the node that answered does not say which log group it follows: upgrade it",
+          null);
 
   private final String node;
   private final AccessVersion access;
@@ -126,10 +131,10 @@ public final class Dispatcher {
     try {
       if (in.readByte() == OK) {
         R reply = rpc.reply().read(in);
-        if (takeTrailer(in)) {
+        failure = takeTrailer(rpc, in);
+        if (failure == null) {
           return reply;
         }
-        failure = OF_FORMER_GROUP;
       } else {
         Failure told = FAILURE.read(in);
         failure = in.remaining() == 0 || footing.admits(in.readVarLong()) ? told : OF_FORMER_GROUP;
@@ -152,14 +157,17 @@ public final class Dispatcher {
     }
   }
 
-  /** Tells whether the reply before it may be used. */
-  private boolean takeTrailer(ByteReader in) {
+  /** Returns why the reply before it may not be used, or null if it may. */
+  private @Nullable Failure takeTrailer(Rpc<?, ?> rpc, ByteReader in) {
     long version = in.remaining() > 0 ? in.readVarLong() : 0;
-    boolean admitted = in.remaining() == 0 || footing.admits(in.readVarLong());
-    if (admitted) {
-      access.hear(version);
+    if (in.remaining() == 0 && rpc.needsFooting() && footing.requiresAny()) {
+      return OF_UNSTATED_GROUP;
     }
-    return admitted;
+    if (in.remaining() > 0 && !footing.admits(in.readVarLong())) {
+      return OF_FORMER_GROUP;
+    }
+    access.hear(version);
+    return null;
   }
 
   public static VarveException noReply(Address from, Rpc<?, ?> rpc, String reason) {

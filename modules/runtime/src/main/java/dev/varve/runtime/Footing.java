@@ -42,6 +42,11 @@ public final class Footing {
     return own;
   }
 
+  /** Tells whether this node knows that there may be a former group. */
+  boolean requiresAny() {
+    return least > 0;
+  }
+
   /** Generations of another recovery are left to the {@link Era}. */
   boolean admits(long theirs) {
     long generation = theirs >>> 1;

@@ -237,12 +237,15 @@ public final class AccessSync {
     }
   }
 
-  /** A transactor answers this call only once the log group has confirmed its epoch. */
+  /**
+   * A transactor answers this call only once the log group has confirmed its epoch. One that is yet
+   * to be upgraded counts too, or it would be deposed.
+   */
   private static boolean isWriter(Host admin, Cluster.Node node) {
     return admin.await(
         admin
             .network()
-            .call(node.address(), TxProtocol.SYNC, Unit.UNIT, PATIENCE)
+            .call(node.address(), TxProtocol.SYNC.needingFooting(false), Unit.UNIT, PATIENCE)
             .handle((_, failure) -> failure == null));
   }
 

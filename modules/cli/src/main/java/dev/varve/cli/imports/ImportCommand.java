@@ -99,9 +99,9 @@ public final class ImportCommand implements Callable<Integer> {
           new FileImport(host, cluster, input, name).run(anyOrder);
         }
       }
-    }
-    if (finish) {
-      Console.print("The database is live, at t = " + goLive(dirOption.get()).t());
+      if (finish) {
+        Console.print("The database is live, at t = " + goLive(host, dirOption.get()).t());
+      }
     }
     return 0;
   }
@@ -140,29 +140,34 @@ public final class ImportCommand implements Callable<Integer> {
     return new ParameterException(Objects.requireNonNull(spec).commandLine(), problem);
   }
 
+  /** Ends the import of a cluster that has just been made, and so has no former log group. */
+  public static void goLive(ClusterDir dir) {
+    try (Host host = dir.admin()) {
+      goLive(host, dir);
+    }
+  }
+
   /** Asks each transactor in turn, since only the writer agrees. Asking twice does no harm. */
-  public static Position goLive(ClusterDir dir) {
+  private static Position goLive(Host host, ClusterDir dir) {
     List<Cluster.Node> transactors = dir.nodes(Role.TRANSACTOR);
     String problem = "none is listed";
     String backlog = "";
-    try (Host host = dir.admin()) {
-      for (long startNs = host.nowNs(); host.nowNs() - startNs < PATIENCE.toNanos(); ) {
-        for (Cluster.Node node : transactors) {
-          try {
-            return host.await(
-                host.network()
-                    .call(node.address(), TxProtocol.GO_LIVE, Unit.UNIT, Basis.DEFAULT_TIMEOUT));
-          } catch (VarveException e) {
-            problem = e.getMessage();
-            if (e.code() == ErrorCode.OVERLOADED && !problem.equals(backlog)) {
-              Console.note("Waiting: " + problem);
-              backlog = problem;
-              startNs = host.nowNs();
-            }
+    for (long startNs = host.nowNs(); host.nowNs() - startNs < PATIENCE.toNanos(); ) {
+      for (Cluster.Node node : transactors) {
+        try {
+          return host.await(
+              host.network()
+                  .call(node.address(), TxProtocol.GO_LIVE, Unit.UNIT, Basis.DEFAULT_TIMEOUT));
+        } catch (VarveException e) {
+          problem = e.getMessage();
+          if (e.code() == ErrorCode.OVERLOADED && !problem.equals(backlog)) {
+            Console.note("Waiting: " + problem);
+            backlog = problem;
+            startNs = host.nowNs();
           }
         }
-        host.await(host.delay(PAUSE));
       }
+      host.await(host.delay(PAUSE));
     }
     throw new VarveException(
         ErrorCode.UNAVAILABLE,

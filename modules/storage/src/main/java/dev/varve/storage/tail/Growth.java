@@ -105,19 +105,15 @@ public final class Growth {
     return over;
   }
 
-  /** A member of 0.5.0 cannot say, and is believed as that release's clients believe it. */
+  /** A member of 0.5.0 cannot say, so the nodes themselves must answer. */
   private CompletableFuture<?> askMember(Member member) {
     return host.network()
         .call(view.address(member), KNOWN, Unit.UNIT, timeout)
-        .whenComplete((known, failure) -> {
-          if (known != null) {
-            // It may have learnt of those nodes only with their group, since it gave its answer.
-            view.learn(known.group());
-            if (!known.group().hasLeftBehind(group)) {
-              known.names().forEach(unheard::remove);
-            }
-          } else if (KNOWN.isNotServed(failure)) {
-            unheard.clear();
+        .thenAccept(known -> {
+          // It may have learnt of those nodes only with their group, since it gave its answer.
+          view.learn(known.group());
+          if (!known.group().hasLeftBehind(group)) {
+            known.names().forEach(unheard::remove);
           }
         });
   }

@@ -24,7 +24,8 @@ public record SavedKeys(List<String> keys) {
   public record Digests(List<Saved> saved) {}
 
   public static final Rpc<SavedKeys, Digests> DIGESTS =
-      Rpc.restricted("tx.savedDigests", SavedKeys.class, Digests.class, Role.PEER);
+      Rpc.restricted("tx.savedDigests", SavedKeys.class, Digests.class, Role.PEER)
+          .needingFooting(true);
 
   public CompletableFuture<long[]> findIn(Db db, Host host) {
     return host.spawnHeavy(
