@@ -23,16 +23,21 @@ import dev.varve.storage.tail.TailClient;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All of a former group, a minority of the present one, come back on disks from before it grew. */
 class FormerGroupTest {
@@ -468,18 +473,68 @@ class FormerGroupTest {
 
   @Test
   void aNodeThatStartsAsTheyMeetDoesNotTakeTheirAccessList() {
-    Rig rig = meetAfterAChangeOfAccess();
-    assertThat(rig.figure("s2", "access_version")).isZero();
+    Rig rig = beginToMeet(forkTheAccessList(Grown.from(1, 1)));
+    Set<String> everHeld = new TreeSet<>();
+    CompletableFuture<?> over = rig.host("s2").delay(Duration.ofSeconds(10));
+    rig.world.runUntil(() -> {
+      Stream.of("s1", "s2", "s3")
+          .filter(name -> rig.figure(name, "access_version") > 0)
+          .forEach(everHeld::add);
+      return over.isDone();
+    });
+    assertThat(everHeld).containsExactly("s1");
     assertThat(rig.figure("s1", "access_version")).as("and their member drops it").isZero();
   }
 
-  private static Rig meetAfterAChangeOfAccess() {
+  @Test
+  void theNextTrueChangeOutranksAVersionThatANodeNeverHadToWaitFor() {
+    Grown grown = forkTheAccessList(Grown.from(1, 1));
+    Rig rig = grown.rig;
+    grown.later.forEach(rig::start);
+    rig.run(10_000);
+    long before = AccessVersion.of(rig.host("s1")).heard();
+    rig.await(rig.admin().refs().compareAndSet(AccessList.REF, 0, AccessList.EMPTY.encode()));
+    rig.run(3000);
+    assertThat(AccessVersion.of(rig.host("s1")).heard()).isGreaterThan(before);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S96: a revocation does not outrank a version of which only a peer has heard",
+      withExceptions = AssertionError.class)
+  void andOneOfWhichOnlyAPeerHasHeard() {
     Grown grown = Grown.from(1, 1);
+    Rig rig = grown.rig;
+    SimHost peer = rig.world.host("peer", Role.PEER);
+    AccessWatch.start(peer, rig.cluster, Revocations.NONE);
+    rig.run(2000);
+    forkTheAccessList(grown);
+    rig.world.runUntil(() -> AccessVersion.of(peer).heard() > 0);
+    rig.world.host("old", Role.ADMIN).kill();
+    rig.start("s1");
+    beginToMeet(grown).run(10_000);
+    long held = AccessVersion.of(peer).held();
+    rig.await(rig.admin().refs().compareAndSet(AccessList.REF, 0, AccessList.EMPTY.encode()));
+    rig.run(3000);
+    assertThat(AccessVersion.of(rig.host("s2")).heard()).isGreaterThan(held);
+  }
+
+  private static Grown forkTheAccessList(Grown grown) {
     Rig rig = grown.rig;
     rig.await(fork(grown).refs().compareAndSet(AccessList.REF, 0, AccessList.EMPTY.encode()));
     AccessWatch.start(rig.host("s1"), rig.fileOf(1), Revocations.NONE);
     rig.run(2000);
+    return grown;
+  }
+
+  private static Rig beginToMeet(Grown grown) {
+    Rig rig = grown.rig;
     grown.later.forEach(name -> AccessWatch.start(rig.start(name), rig.cluster, Revocations.NONE));
+    return rig;
+  }
+
+  private static Rig meetAfterAChangeOfAccess() {
+    Rig rig = beginToMeet(forkTheAccessList(Grown.from(1, 1)));
     rig.run(10_000);
     return rig;
   }

@@ -395,7 +395,11 @@ public final class AccessWatch implements RevokedTokens {
       lacksSeal = awaited;
     }
     // This only rises, even when a recovery puts the ref back.
-    access.hold(lost.accessVersion(recoveries, version));
+    long numbered = lost.accessVersion(recoveries, version);
+    access.hold(numbered);
+    if (reliable && access.held() > numbered) {
+      lost.look(() -> version);
+    }
     heardNs = askedNs - heardNs > 0 ? askedNs : heardNs;
     if (reliable) {
       if (askedNs - currentNs > 0) {
