@@ -65,7 +65,7 @@ Readers found `AnyRouteTest`, `PeerOverloadTest` and `PreparationLimiterTest` to
 
 - `AnyRouteTest` has 382 of its 780 queries in a class that the manual lacks, where one branch can never hold. Their 277 refusals are pinned only by count. Its model follows the manual for rows, and the code for refusals.
 - `RelayRaceTest` lets a cached list that is asked as text cost one call, where it once cost none.
-- One case of `FormerGroupTest` now passes a node that took a former group's access list and later dropped it.
+- One case of `FormerGroupTest` passed a node that took a former group's access list and later dropped it. It now looks at every step.
 - `PreparationLimiterTest` exempts a cold writer from its bound of 200 ms. A reader found that [justified](admitted-in-writes.md#a-cold-writers-queue).
 - `ManualRightsTest` and the manual were both changed to the code's reading of a renamed attribute in a rule.
 
@@ -89,9 +89,9 @@ By reading:
 
 - The files of L56, W268, W271, W273, S86 and S87 each name a case that their fix does not cover, and that no test has.
 - `Doze.catchUp` stops waiting for good if it cannot find the log's end. A Java read of the past with no viewer does not wake the peer.
-- After C281, a node can hold a version of the access list that the next revocation does not outrank. A member that is rolled back to 0.5.0 on an empty disk may block the rest of a rollback.
+- Two leads after C281 and L53 became [S96](bugs/S96-a-lost-version-hides-a-revocation.md) and [C322](bugs/C322-back-to-0.5.0-on-an-empty-disk.md).
 - A keeper takes one member's word on revocations, which that member may give before it has heard from a quorum. A first backup lacks a revocation that was undone on one member.
-- A memo never forgets that an import ended, and has no replaced certificates or providers' names.
+- Those on the memo became [S97](bugs/S97-a-memo-lacks-providers-and-replacements.md).
 - A bare `extract --since` from before a fork is accepted even if the number came from another restore of the same parent.
 - Run, on a console link that was refused after a restore, sends its old arguments under the new identity.
 - Python's `datoms` gives up if a run of hidden facts outlasts its timeout.

@@ -10,6 +10,6 @@ Found by a model that tried the fix of [L53](L53-an-old-image-with-its-own-progr
 
 **Cost.** None beyond L53's.
 
-**Limit, by reading.** While another member still runs 0.5.0, it can give the image that note.
+**Limit.** While another member still runs 0.5.0, it can give the image that note: see [L57](L57-an-old-image-in-the-middle-of-an-upgrade.md).
 
 **Test.** `EarlyReleaseTest.anOldImageIsNotAnsweredAndGivesUpItsLogOnceUpgraded` has a rolling upgrade too, and failed before. The first case then held with the real 0.5.0, in one run.

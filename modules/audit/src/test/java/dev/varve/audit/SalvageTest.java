@@ -25,9 +25,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A salvage saves whatever some surviving folder still has. */
 class SalvageTest {
@@ -154,6 +156,37 @@ class SalvageTest {
     assertThat(backup.catalog().root().database()).isEqualTo(drawn);
     assertThat(backup.acknowledged().live()).isEqualTo(live);
     assertThat(backup.access().list()).isEqualTo(revoked);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S97: a memo has neither providers' names nor replaced certificates",
+      withExceptions = AssertionError.class)
+  void withNoJournalItKeepsProvidersNamesAndReplacedCertificates() throws IOException {
+    assertThat(salvagedNames(false)).containsExactly("staff", "1f");
+  }
+
+  @Test
+  void withAJournalItKeepsThem() throws IOException {
+    assertThat(salvagedNames(true)).containsExactly("staff", "1f");
+  }
+
+  private static List<String> salvagedNames(boolean hasJournal) throws IOException {
+    Rig rig = Rig.withClaims(3, 5);
+    keepMemo(rig, "storage-1");
+    AccessList list = new AccessList(List.of("staff read?issuer=x 1"), List.of(), List.of());
+    byte[] replaced = "1f peer-1".getBytes(StandardCharsets.UTF_8);
+    rig.world.await(rig.quorum.refs().compareAndSet(AccessList.REF, 0, list.encode()));
+    rig.world.await(rig.quorum.refs().compareAndSet(AccessList.REPLACEMENTS_REF, 0, replaced));
+    rig.world.runFor(Duration.ofSeconds(5));
+    rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    if (!hasJournal) {
+      loseJournal(rig, "storage-1");
+    }
+    BackedUpAccess kept = salvage(rig, "storage-1").access();
+    return Stream.concat(kept.list().revokedTokens().stream(), kept.replacements().stream())
+        .map(line -> line.substring(0, line.indexOf(' ')))
+        .toList();
   }
 
   @Test

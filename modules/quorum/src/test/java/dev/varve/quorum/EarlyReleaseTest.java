@@ -46,9 +46,9 @@ class EarlyReleaseTest {
   private Stamp adopt(String member, Stamp poll) {
     SimHost old = rig.world.host(rig.cluster.node(member));
     Replay.Result disk = rig.await(old.spawn(() -> Replay.of(old.disk(), rig.cluster, Rig.SMALL)));
+    long lastFile = disk.files().isEmpty() ? 0 : disk.files().getLast();
     Journal journal =
-        new Journal(
-            old, old.newLoop("log"), old.newLoop("disk"), disk.files().getLast(), disk.states());
+        new Journal(old, old.newLoop("log"), old.newLoop("disk"), lastFile, disk.states());
     Store store = new Store(disk, journal, Rig.SMALL);
     store.adopt(poll.group());
     store.learnIncarnations(poll.incarnations());
@@ -105,6 +105,42 @@ class EarlyReleaseTest {
     rig.run(1000);
     assertThat(rig.votes("s1")).isTrue();
     assertThat(FormerGroupTest.givenUp(rig, "s1")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "L57: a member that still runs 0.5.0 makes an old image look sound",
+      withExceptions = AssertionError.class)
+  void anOldImageIsNotAnsweredBesideAMemberThatIsYetToBeUpgraded() {
+    Stamp ofEarlyMember = adopt("s3", stampOf("s1"));
+    FormerGroupTest.fork(grown);
+    Stamp impostor = adopt("s1", ofEarlyMember);
+    rig.start("s2");
+    rig.run(500);
+    assertThat(isAnswered(impostor)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C322: a member that goes back to 0.5.0 on an empty disk is ignored",
+      withExceptions = AssertionError.class)
+  void aMemberMayGoBackOnAnEmptyDisk() {
+    assertThat(isAnswered(goBackOnAnEmptyDisk())).isTrue();
+  }
+
+  @Test
+  void itMayGoBackOnceThisReleaseHasFilledThatDisk() {
+    goBackOnAnEmptyDisk();
+    rig.start("s1");
+    rig.run(2000);
+    assertThat(rig.votes("s1")).isTrue();
+    assertThat(isAnswered(adopt("s1", stampOf("s2")))).isTrue();
+  }
+
+  private Stamp goBackOnAnEmptyDisk() {
+    rig.host("s1").kill();
+    rig.world.disk("s1").wipe();
+    return adopt("s1", stampOf("s2"));
   }
 
   @Test

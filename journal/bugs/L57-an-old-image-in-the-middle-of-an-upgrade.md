@@ -1,0 +1,16 @@
+# L57: an old image outranks the majority while another member still runs 0.5.0
+
+Admitted as a limit of [L56](L56-an-old-image-after-a-rolling-upgrade.md), and reproduced by a model that fixed storage. **It is open.**
+
+**How it shows.** A grown group is partly upgraded, and the founder's host runs from an image with 0.5.0. An upgraded member then answers the image as a sound member. That is the step by which L56 lost an acknowledged write.
+
+**Cause.** The member of 0.5.0 saved the founder's own note, and gives it back to the image.
+
+**No fix can exist in a group of three.** The image and that member are a majority, and both run 0.5.0. They can settle on the image's log while no upgraded process is running.
+
+**Rejected, by reasoning, for larger groups.** None was built.
+
+- Keeping the note out of replies, and judging by the greeting: the member of 0.5.0 would still copy the image's log, and show it as its own.
+- Copying nothing from a member of 0.5.0: the first to be upgraded could never catch up.
+
+**Test.** `EarlyReleaseTest.anOldImageIsNotAnsweredBesideAMemberThatIsYetToBeUpgraded` is expected to fail. L56's test is its control.
