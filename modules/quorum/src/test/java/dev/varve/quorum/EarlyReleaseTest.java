@@ -1,9 +1,11 @@
 package dev.varve.quorum;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.quorum.FormerGroupTest.Grown;
 import dev.varve.runtime.Acquaintances;
 import dev.varve.runtime.Address;
@@ -14,6 +16,7 @@ import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimHost;
 import dev.varve.storage.tail.Group;
+import dev.varve.storage.tail.Growth;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.storage.tail.TailProtocol;
 import java.time.Duration;
@@ -43,9 +46,9 @@ class EarlyReleaseTest {
   private Stamp adopt(String member, Stamp poll) {
     SimHost old = rig.world.host(rig.cluster.node(member));
     Replay.Result disk = rig.await(old.spawn(() -> Replay.of(old.disk(), rig.cluster, Rig.SMALL)));
+    long lastFile = disk.files().isEmpty() ? 0 : disk.files().getLast();
     Journal journal =
-        new Journal(
-            old, old.newLoop("log"), old.newLoop("disk"), disk.files().getLast(), disk.states());
+        new Journal(old, old.newLoop("log"), old.newLoop("disk"), lastFile, disk.states());
     Store store = new Store(disk, journal, Rig.SMALL);
     store.adopt(poll.group());
     store.learnIncarnations(poll.incarnations());
@@ -105,6 +108,42 @@ class EarlyReleaseTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "L57: a member that still runs 0.5.0 makes an old image look sound",
+      withExceptions = AssertionError.class)
+  void anOldImageIsNotAnsweredBesideAMemberThatIsYetToBeUpgraded() {
+    Stamp ofEarlyMember = adopt("s3", stampOf("s1"));
+    FormerGroupTest.fork(grown);
+    Stamp impostor = adopt("s1", ofEarlyMember);
+    rig.start("s2");
+    rig.run(500);
+    assertThat(isAnswered(impostor)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C322: a member that goes back to 0.5.0 on an empty disk is ignored",
+      withExceptions = AssertionError.class)
+  void aMemberMayGoBackOnAnEmptyDisk() {
+    assertThat(isAnswered(goBackOnAnEmptyDisk())).isTrue();
+  }
+
+  @Test
+  void itMayGoBackOnceThisReleaseHasFilledThatDisk() {
+    goBackOnAnEmptyDisk();
+    rig.start("s1");
+    rig.run(2000);
+    assertThat(rig.votes("s1")).isTrue();
+    assertThat(isAnswered(adopt("s1", stampOf("s2")))).isTrue();
+  }
+
+  private Stamp goBackOnAnEmptyDisk() {
+    rig.host("s1").kill();
+    rig.world.disk("s1").wipe();
+    return adopt("s1", stampOf("s2"));
+  }
+
+  @Test
   void readersPassOverOneThatHearsNoQuorum() {
     rig.write(grown.writer(), 3, 3);
     rig.run(500);
@@ -135,18 +174,59 @@ class EarlyReleaseTest {
 
   @Test
   void aPeerTakesNoReplyOfAFormerGroupsTransactor() {
-    assertThat(isBelievedAfterTheUpgrade(false)).isFalse();
+    assertThat(isBelievedAfterTheUpgrade(rig, false)).isFalse();
+  }
+
+  @Test
+  void norOfOneThatHasGoneBackToAnEarlyRelease() {
+    assertThat(isBelievedAfterTheUpgrade(rig, true)).isFalse();
+  }
+
+  @Test
+  void anEarlyReleaseIsBelievedIfTheGroupHasNeverChanged() {
+    assertThat(isBelievedAfterTheUpgrade(Rig.of(3), true)).isTrue();
+  }
+
+  @Test
+  void aNewClientThatReachesOnlyTheImageDoesNotBelieveIt() {
+    FormerGroupTest.fork(grown);
+    forgetOutsiders(rig, "s1");
+    TailClient peer = new TailClient(rig.world.host("peer", Role.PEER), rig.cluster);
+    assertThat(rig.failure(peer.glance("r", 0))).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(rig.failure(rig.admin().refs().read("r"))).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void aSoundGroupOfTheEarlyReleaseIsBelievedWithOneAddedNodeDown() {
+    Rig sound = new Rig(1, 3, 2);
+    sound.run(500);
+    List.of("s1", "s2", "s3").forEach(member -> forgetOutsiders(sound, member));
+    sound.host("s5").kill();
+    assertThat(sound.failure(sound.admin().refs().read("r"))).isNull();
+  }
+
+  private static void forgetOutsiders(Rig rig, String member) {
+    String lack = member + " is not serving " + Growth.KNOWN.name();
+    rig.host(member)
+        .network()
+        .serve(
+            Growth.KNOWN, (_, _) -> failedFuture(new VarveException(ErrorCode.UNAVAILABLE, lack)));
   }
 
   @Test
   @ExpectedToFail(
-      value = "L55: a transactor that has gone back to 0.5.0 is believed",
+      value = "L55: an image's own programs acknowledge writes that are later given up",
       withExceptions = AssertionError.class)
-  void norOfOneThatHasGoneBackToAnEarlyRelease() {
-    assertThat(isBelievedAfterTheUpgrade(true)).isFalse();
+  void theImageAcknowledgesNothingToItsOwnClients() {
+    rig.write(grown.writer(), 3, 5);
+    grown.later().forEach(name -> rig.host(name).kill());
+    grown.putBack(_ -> true);
+    var own = new QuorumClient(rig.world.host("old", Role.TRANSACTOR), rig.fileOf(1), Rig.SMALL);
+    var saved = own.log().acquire("old", true).thenCompose(log -> log.append(Rig.batch(3, "lost")));
+    assertThat(rig.failure(saved)).isNotNull();
   }
 
-  private boolean isBelievedAfterTheUpgrade(boolean early) {
+  private static boolean isBelievedAfterTheUpgrade(Rig rig, boolean early) {
     rig.writer("t1");
     rig.await(rig.client("i1", Role.INDEXER).refs().read("r"));
     rig.run(500);
@@ -159,7 +239,7 @@ class EarlyReleaseTest {
     if (!early) {
       Footing.of(old).restOn(0, false);
     }
-    Rpc<Unit, Long> write = Rpc.open("write", Unit.class, Long.class);
+    Rpc<Unit, Long> write = Rpc.open("write", Unit.class, Long.class).needingFooting(true);
     old.network().serve(write, (_, _) -> completedFuture(3L));
     return rig.failure(peer.network().call(address, write, Unit.UNIT, Duration.ofSeconds(1)))
         == null;
