@@ -12,10 +12,10 @@ A salvage with no journal lost the database's identity ([C283](bugs/C283-salvage
 
 The file is `memo` (`NodeMemo`). Its revocations only grow, and it takes no part in consensus.
 
-When a node sees a new version of the list, it asks the log members what they know to be revoked (`Recall`). A member needs a quorum, which includes an honest one, and serves nobody until then.
-So other nodes need one answer, and a peer that reaches a single member still starts. A member of 0.5.0 counts as knowing nothing.
+When a node sees a new version of the list, it asks the log members what they know to be revoked (`Recall`). A storage node needs a quorum, which includes an honest one, and serves only other storage nodes until then.
+So other nodes need one answer, and a peer that reaches a single member still starts. A backup asks a quorum. A member of 0.5.0 counts as knowing nothing.
 
-**Limits.** Whoever can rewrite the only member's disk, or most of them, can remove the memos too, and nothing is left to tell. The same goes for a quorum whose honest members all missed the revocation, until one that has it is asked.
-The ref itself is mended only by a merge from a directory that has the revocation. Until then `verify` there reports it, and a first backup of the running cluster lacks it.
+**Limits.** Whoever can rewrite the only member's disk, or most of them, can remove the memos too, and nothing is left to tell. The same goes for a quorum whose honest members all missed the revocation, until one that has it can be reached ([S93](bugs/S93-only-witness-of-a-revocation-is-away.md)).
+The ref itself is mended only by a merge from a directory that has the revocation. Until then `verify` there reports it.
 
 **Cost.** One call from each node to each member, at its start and for each change of the list. Each storage node peeks at the catalog and the log's end every 2 s, and writes only on a change. No read or commit waits for any of it, but for those that already waited for a new list.

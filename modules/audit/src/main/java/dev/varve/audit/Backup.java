@@ -396,7 +396,7 @@ public final class Backup {
     RefReader.Ref list = urgent.newest(AccessList.REF);
     BackedUpAccess now =
         BackedUpAccess.of(
-            accepted(AccessList.of(list).merge(urgent.remembered())),
+            accepted(AccessList.of(list).merge(urgent.remembered(list.version()))),
             urgent.newest(AccessList.REPLACEMENTS_REF));
     return revocations.save(
         held().map(held -> BackedUpAccess.of(held::ref).merge(now)).orElse(now),

@@ -83,8 +83,8 @@ public abstract sealed class DatabaseSource
     return host.wallMicros();
   }
 
-  /** Returns what its folders know to be revoked, though the refs may have lost it. */
-  AccessList remembered() {
+  /** Returns what its nodes know to be revoked, though this version of the list may lack it. */
+  AccessList remembered(long listVersion) {
     return AccessList.EMPTY;
   }
 

@@ -21,6 +21,8 @@ import dev.varve.storage.Block;
 import dev.varve.storage.LogTail;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentReader;
+import dev.varve.storage.access.AccessList;
+import dev.varve.storage.access.Recall;
 import dev.varve.storage.segment.Keepers;
 import dev.varve.storage.segment.SegmentClient;
 import dev.varve.storage.tail.GroupView;
@@ -29,8 +31,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +51,8 @@ public final class RunningSource extends DatabaseSource {
   private final SegmentClient client;
   private final long bytesPerSecond;
   private final Pace fetches;
+  private final Recall recall;
+  private final AtomicReference<AccessList> recalled = new AtomicReference<>(AccessList.EMPTY);
 
   /**
    * Takes a host with an operator's credentials.
@@ -77,6 +83,8 @@ public final class RunningSource extends DatabaseSource {
     this.cluster = cluster;
     this.quorum = quorum;
     this.client = client;
+    this.recall =
+        new Recall(host, cluster, true, list -> recalled.accumulateAndGet(list, AccessList::merge));
   }
 
   private static SegmentReader paced(SegmentReader reader, Pace pace) {
@@ -111,6 +119,14 @@ public final class RunningSource extends DatabaseSource {
   @Override
   long clockMicros() {
     return host.await(quorum.clockMicros());
+  }
+
+  @Override
+  AccessList remembered(long listVersion) {
+    if (!host.await(recall.after(listVersion))) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, "too few log nodes said what is revoked");
+    }
+    return Objects.requireNonNull(recalled.get());
   }
 
   @Override

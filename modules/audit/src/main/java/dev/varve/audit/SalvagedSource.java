@@ -200,8 +200,8 @@ public final class SalvagedSource extends DatabaseSource {
   }
 
   @Override
-  AccessList remembered() {
-    return folders.remembered();
+  AccessList remembered(long listVersion) {
+    return folders.remembered(listVersion);
   }
 
   @Override

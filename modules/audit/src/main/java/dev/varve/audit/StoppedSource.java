@@ -238,7 +238,7 @@ public final class StoppedSource extends DatabaseSource {
   }
 
   @Override
-  AccessList remembered() {
+  AccessList remembered(long listVersion) {
     return memos().stream()
         .map(NodeMemo.Content::revoked)
         .reduce(AccessList.EMPTY, AccessList::merge);

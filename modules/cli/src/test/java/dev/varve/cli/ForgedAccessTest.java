@@ -108,6 +108,7 @@ class ForgedAccessTest {
       DisasterDrillTest.copyOperatorsFiles(dir.root(), home.resolve("copy/db"));
       Shell operator = new Shell(home.resolve("copy"));
       String secret = operator.ok("token add", "leaked", "--role=read").out().strip();
+      DisasterDrillTest.copyOperatorsFiles(home.resolve("copy/db"), home.resolve("old/db"));
       try (Host host = dir.admin()) {
         Refs refs = new QuorumClient(host, dir.cluster(), LogConfig.defaults()).refs();
         Map<String, byte[]> earlier = new HashMap<>();
@@ -123,6 +124,13 @@ class ForgedAccessTest {
       varve.ok("start", "transactor-1");
       varve.ok("start", "peer-1");
       assertThat(status(dir, secret)).isEqualTo(401);
+
+      varve.ok("backup", "--to=" + home.resolve("b"));
+      varve.ok("down");
+      varve = new Shell(Files.createDirectory(home.resolve("new")));
+      varve.ok("restore", "--from=../b", "--credentials-from=../old/db", "--port=0", "--storage=1");
+      varve.ok("up");
+      assertThat(status(new ClusterDir(home.resolve("new/db")), secret)).isEqualTo(401);
     } finally {
       varve.run("down");
     }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whose word a node that has just started takes for what has been revoked. */
 class AccessWatchTest {
@@ -89,10 +90,7 @@ class AccessWatchTest {
   /** The first member has forgotten, the second is down, and the third remembers. */
   @Test
   void aListThatDropsARevocationLetsNobodyBackIn() {
-    rig.await(rig.admin().refs().compareAndSet(AccessList.REF, 0, AccessList.EMPTY.encode()));
-    AccessWatch honest = watch(rig.host("s3"));
-    honest.revoke(REVOKED);
-    honest.share();
+    memberThatRemembers("s3");
     rig.host("s2").kill();
     AccessWatch forged = watch(rig.host("s1"));
     forged.share();
@@ -104,6 +102,73 @@ class AccessWatchTest {
     AccessWatch peer = watch(host);
     rig.await(peer.answered());
     assertThat(peer.revocations()).isEqualTo(REVOKED);
+  }
+
+  /** The first member has forgotten, and has yet to reach the third, which remembers. */
+  @Test
+  void aKeeperDoesNotTakeOneMembersWord() {
+    memberThatRemembers("s3");
+    rig.host("s2").kill();
+    rig.run(3000);
+    Host keeper = rig.world.host("keeper", Role.STORAGE);
+    rig.world.network().partition(List.of("keeper"), List.of("s3"));
+    watch(withCallsHeldUp(Host.class, rig.host("s1"))).share();
+    AccessWatch watch = watch(keeper, clusterWith(node("keeper", Role.STORAGE)));
+    rig.run(10_000);
+    assertThat(watch.answered()).isNotDone();
+
+    rig.world.network().heal();
+    rig.await(watch.answered());
+    assertThat(watch.revocations()).isEqualTo(REVOKED);
+  }
+
+  @Test
+  void aMemberThatWasAwayIsAskedWhenItReturns() {
+    AccessWatch peer = startWhileTheOnlyWitnessIsAway();
+    rig.world.network().heal();
+    rig.run(10_000);
+    assertThat(peer.revocations()).isEqualTo(REVOKED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S93: a revocation is undone while the only member that remembers it is away",
+      withExceptions = AssertionError.class)
+  void aRewrittenDiskAndAMemberThatMissedTheRevocationAreNotBelieved() {
+    AccessWatch peer = startWhileTheOnlyWitnessIsAway();
+    assertThat(peer.answered().isDone() && !peer.isRevoked("00")).isFalse();
+  }
+
+  /** The first member was made to forget, and the second never heard. */
+  private AccessWatch startWhileTheOnlyWitnessIsAway() {
+    memberThatRemembers("s3");
+    Host host = rig.world.host("peer", Role.PEER);
+    rig.world.network().isolate("s3");
+    watch(rig.host("s1")).share();
+    watch(rig.host("s2")).share();
+    AccessWatch peer = watch(host);
+    rig.run(10_000);
+    return peer;
+  }
+
+  /** Leaves the group with a list that lacks the revocation. */
+  private void memberThatRemembers(String name) {
+    rig.await(rig.admin().refs().compareAndSet(AccessList.REF, 0, AccessList.EMPTY.encode()));
+    AccessWatch honest = watch(rig.host(name));
+    honest.revoke(REVOKED);
+    honest.share();
+  }
+
+  /** Wraps a host, and through it its network, so that it answers calls and its own never end. */
+  private static <T> T withCallsHeldUp(Class<T> type, T real) {
+    InvocationHandler handler =
+        (_, method, args) ->
+            switch (method.getName()) {
+              case "call" -> new CompletableFuture<>();
+              case "network" -> withCallsHeldUp(Network.class, (Network) method.invoke(real));
+              default -> method.invoke(real, args);
+            };
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   @Test

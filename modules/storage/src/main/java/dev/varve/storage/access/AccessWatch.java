@@ -3,16 +3,13 @@ package dev.varve.storage.access;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.AccessVersion;
-import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
-import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.tail.Group;
-import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.storage.tail.TailProtocol.Glanced;
 import java.security.cert.X509Certificate;
@@ -61,13 +58,7 @@ public final class AccessWatch implements RevokedTokens {
     boolean isAdmin(AccessList list, String secret, Duration age);
   }
 
-  /** What a node knows to be revoked, which covers an {@link AccessVersion}. */
-  record Revoked(AccessList list, long accessVersion) {}
-
   private record Renewal(long fromNs, CompletableFuture<Unit> over) {}
-
-  private static final Rpc<Unit, Revoked> REVOKED =
-      Rpc.open("access.revoked", Unit.class, Revoked.class);
 
   private final Host host;
   private final Cluster cluster;
@@ -107,7 +98,9 @@ public final class AccessWatch implements RevokedTokens {
     this.tail = new TailClient(host, cluster);
     this.revoked = revoked;
     this.sealed = new SealedLines(tail, cluster.database(), revoked, authority);
-    this.recall = new Recall(host.name(), GroupView.of(host, cluster), REVOKED, this::askRevoked);
+    boolean stores =
+        cluster.nodes(Role.STORAGE).stream().anyMatch(node -> node.name().equals(host.name()));
+    this.recall = new Recall(host, cluster, stores, this::revoke);
     this.access = AccessVersion.of(host);
     this.lost = new LostVersions(host, cluster);
   }
@@ -141,10 +134,10 @@ public final class AccessWatch implements RevokedTokens {
   public void share() {
     host.network()
         .serve(
-            REVOKED,
+            Recall.REVOKED,
             (unused, unused2) -> {
               long held = access.held();
-              return CompletableFuture.completedFuture(new Revoked(revocations(), held));
+              return CompletableFuture.completedFuture(new Recall.Revoked(revocations(), held));
             });
   }
 
@@ -316,16 +309,7 @@ public final class AccessWatch implements RevokedTokens {
   }
 
   private void ask(Cluster.Node node) {
-    askRevoked(node.address()).thenAccept(theirs -> access.hold(theirs.accessVersion()));
-  }
-
-  private CompletableFuture<Revoked> askRevoked(Address node) {
-    return host.network()
-        .call(node, REVOKED, Unit.UNIT, SILENCE)
-        .thenApply(theirs -> {
-          revoke(theirs.list());
-          return theirs;
-        });
+    recall.ask(node.address()).thenAccept(theirs -> access.hold(theirs.accessVersion()));
   }
 
   private void ask() {
