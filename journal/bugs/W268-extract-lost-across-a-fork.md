@@ -22,7 +22,7 @@ Refusing every such run would make a restored database reload its warehouse afte
 
 ## Cost
 
-On a restored database, a number after the fork needs its identity in a new folder. If an extract of the past applied a withholding that the restore lost, and its manifest is lost too, the warehouse goes on lacking that value: nothing that is left names it.
+On a restored database, a number after the fork needs its identity in a new folder. It left [W286](W286-extract-since-another-restore.md) and [W287](W287-extract-lacks-a-value-whose-withholding-was-lost.md).
 
 ## Tests
 

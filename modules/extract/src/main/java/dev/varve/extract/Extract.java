@@ -105,7 +105,13 @@ public final class Extract {
                 .formatted(request.folder(), last.t()));
       }
       Typing typing = new Typing(last == null ? Manifest.FORMAT : last.format(), decimals);
-      Manifest manifest = write(source, request.groups(), t, since, typing, folder, notes);
+      // The lost extract may have applied a later withholding, which nothing that is left names.
+      boolean restatesAll =
+          last == null
+              && request.since() instanceof Bookmark saved
+              && source.info().forkFrom(saved.database()) != null;
+      Manifest manifest =
+          write(source, request.groups(), t, since, restatesAll, typing, folder, notes);
       folder.publish(manifest);
       return new Result(folder.pathOf(manifest), manifest, true);
     }
@@ -153,9 +159,16 @@ public final class Extract {
 
   /**
    * Checks the number that a warehouse has reached. The request's database does not vouch for it,
-   * since that must be the newest, whichever the warehouse was loaded from.
+   * since that must be the newest, whichever the warehouse was loaded from. Even a number before
+   * the fork may be that of another restore.
    */
   private static long loadedT(StoredSnapshot source, long t, @Nullable UUID from) {
+    if (from == null && t > 0 && !source.info().forks().isEmpty()) {
+      throw new VarveException(
+          ErrorCode.LOST_HISTORY,
+          "--since: after a restore or a recovery, %1$d may be another database's number. Give it as %1$d@DB, with the db of the last manifest that was loaded. If that is not known, extract to a new folder, and load the warehouse afresh"
+              .formatted(t));
+    }
     try {
       return source.tAt(t, from);
     } catch (VarveException e) {
@@ -164,11 +177,8 @@ public final class Extract {
       }
       throw new VarveException(
           e.code(),
-          from == null
-              ? "--since: after a restore or a recovery, %1$d may be another database's number. Give it as %1$d@DB, with the db of the last manifest that was loaded. If that is not known, extract to a new folder, and load the warehouse afresh"
-                  .formatted(t)
-              : "--since: a restore or a recovery has lost t = %d of database %s. Extract to a new folder, and load the warehouse afresh"
-                  .formatted(t, from),
+          "--since: a restore or a recovery has lost t = %d of database %s. Extract to a new folder, and load the warehouse afresh"
+              .formatted(t, from),
           e);
     }
   }
@@ -210,6 +220,7 @@ public final class Extract {
       @Nullable List<String> groups,
       long t,
       long since,
+      boolean restatesAll,
       Typing typing,
       ExtractFolder folder,
       Consumer<String> notes) {
@@ -239,7 +250,8 @@ public final class Extract {
             spareBytes / RowWriter.heapBytes(tables),
             1,
             Runtime.getRuntime().availableProcessors());
-    List<Scan> ranges = EntityRanges.of(whole, since, threads);
+    long afterT = restatesAll ? BEGINNING : since;
+    List<Scan> ranges = EntityRanges.of(whole, afterT, threads);
     Progress progress = new Progress(source.host(), ranges.size(), notes);
     List<Supplier<Unit>> tasks = new ArrayList<>();
     for (Scan range : ranges) {
@@ -248,7 +260,7 @@ public final class Extract {
         if (since == BEGINNING || range.firstE() > Ids.transaction(since)) {
           db.scan(range).forEachRemaining(rows::write);
         } else {
-          new ChangedRows(db, since, tables, rows)
+          new ChangedRows(db, afterT, tables, rows)
               .write(range, restated.subMap(range.firstE(), true, range.lastE(), true));
         }
         rows.finish();

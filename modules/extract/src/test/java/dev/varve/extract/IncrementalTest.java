@@ -365,13 +365,13 @@ class IncrementalTest {
     try (Connection connection = Embedded.open(warehouse.database, restored)) {
       connection.transact("[{:claim/number 3}]");
     }
-    for (Object since : List.of(lost, Ids.transaction(lost), new Bookmark(parent, lost))) {
+    for (Object since : List.of(kept, lost, Ids.transaction(lost), new Bookmark(parent, lost))) {
       assertThatThrownBy(() -> loadFromNewFolder(since, restored))
           .hasMessageContaining("load the warehouse afresh");
     }
     assertThatThrownBy(() -> loadFromNewFolder(new Bookmark(UUID.randomUUID(), kept), restored))
         .hasMessageContaining("this is " + restored);
-    loadFromNewFolder(kept, restored);
+    loadFromNewFolder(new Bookmark(parent, kept), restored);
     try (Connection connection = Embedded.open(warehouse.database, restored)) {
       connection.transact("[{:claim/number 4}]");
     }
@@ -382,6 +382,44 @@ class IncrementalTest {
       Extract.Request again = new Extract.Request(warehouse.books, null, known, restored, Map.of());
       assertThat(warehouse.extract(again).isNew()).isFalse();
     }
+  }
+
+  @Test
+  void aNumberFromAnotherRestoreIsNotTakenForTheParents() throws Exception {
+    warehouse.transact("[{:claim/number 1}]");
+    backUp();
+    UUID first = Embedded.restore(dir.resolve("backup"), dir.resolve("first")).id();
+    warehouse.transact("[{:claim/number 2}]");
+    backUp();
+    warehouse.database = dir.resolve("first");
+    try (Connection connection = Embedded.open(warehouse.database, first)) {
+      connection.transact("[{:claim/number 3}]");
+    }
+    Extract.Request whole = new Extract.Request(warehouse.books, null, null, first, Map.of());
+    long loaded = warehouse.extract(whole).manifest().t();
+
+    warehouse.database = dir.resolve("second");
+    UUID second = Embedded.restore(dir.resolve("backup"), warehouse.database).id();
+    assertThatThrownBy(() -> loadFromNewFolder(loaded, second))
+        .hasMessageContaining("Give it as " + loaded + "@DB");
+  }
+
+  @Test
+  void aValueComesBackIfItsWithholdingIsLostWithTheExtractThatAppliedIt() throws Exception {
+    long t =
+        warehouse.transact("[{:claim/number 1 :claim/status \"card\"}]", "[[:db/enableRights]]");
+    backUp();
+    warehouse.transact("[[:db/withhold [:claim/number 1] :claim/status 2]]");
+    UUID parent = warehouse.extract(t, null).manifest().db();
+
+    warehouse.database = dir.resolve("restored");
+    UUID restored = Embedded.restore(dir.resolve("backup"), warehouse.database).id();
+    try (Connection connection = Embedded.open(warehouse.database, restored)) {
+      connection.transact("[]");
+    }
+    loadFromNewFolder(new Bookmark(parent, t), restored);
+    assertThat(warehouse.sql("SELECT number, status FROM books('claim')"))
+        .containsExactly("1|card");
   }
 
   @Test
