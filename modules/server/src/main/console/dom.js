@@ -66,7 +66,7 @@ export function labelled(name, ...children) {
 export function problem(error) {
   return h(
     "p",
-    { class: "problem", role: "alert" },
+    { class: "problem", role: "alert", "data-code": Object(error).code },
     error instanceof Error ? error.message : `${error}`,
   );
 }

@@ -6,7 +6,7 @@ import { typedAs } from "./conditions.js";
 import { count, form, h, labelled, problem, table } from "./dom.js";
 import { tenureBy, tenures } from "./holders.js";
 import { noRecord } from "./matches.js";
-import { go, link } from "./place.js";
+import { link, submit } from "./place.js";
 import { resolve } from "./record.js";
 import { suggestions } from "./suggestions.js";
 import { entityLink, names, text, when, who } from "./values.js";
@@ -29,7 +29,7 @@ export async function findPage({ q = "", a = "", at, db, all }, left) {
     h("h1", {}, "Find a record"),
     form(
       { class: "controls search", role: "search" },
-      (fields) => go("find", fields),
+      (fields) => submit("find", fields),
       labelled(
         "A claim number, a name, or the start of one",
         h("input", {

@@ -6,7 +6,7 @@ import { CONDITIONS, Misfit, searchFor } from "./conditions.js";
 import { form, h, labelled, problem } from "./dom.js";
 import { recordsCalled } from "./find.js";
 import { matchesSection, noRecord } from "./matches.js";
-import { go } from "./place.js";
+import { submit } from "./place.js";
 import { momentInput, resolve } from "./record.js";
 import { isDeclared } from "./values.js";
 
@@ -29,7 +29,7 @@ export async function listPage(params) {
     h("h1", {}, "List records"),
     form(
       { class: "controls" },
-      (fields) => go("list", { ...fields, db: newest.db }),
+      (fields) => submit("list", { ...fields, db: newest.db }),
       labelled(
         "Attribute",
         select(

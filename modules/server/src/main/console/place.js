@@ -1,6 +1,6 @@
 // The URL's fragment says what is on screen, zone included, so that a link shows the same to all.
 
-import { identity } from "./api.js";
+import { basis, identity } from "./api.js";
 
 /** @typedef {Record<string, string | number | undefined>} Params */
 
@@ -52,6 +52,28 @@ export function go(page, params) {
   } else {
     location.hash = hash;
   }
+}
+
+/**
+ * Shows the page that a form asks for. If the link was refused after a restore, its numbers mean
+ * something else now, so its database stays for as long as one of them does.
+ * @param {string} page @param {Params} fields
+ */
+export async function submit(page, fields) {
+  const { params } = here();
+  const old = numbersIn(params);
+  const stays =
+    document.querySelector('.problem[data-code="lost-history"]') &&
+    numbersIn(fields).some((number) => old.includes(number));
+  // A link that names none is of the first database, as a basis that names none is.
+  go(page, stays ? { ...fields, db: params.db ?? (await basis(0)).db } : fields);
+}
+
+/** Lists what may be ids or transactions in the fields that are typed. @param {Params} fields */
+function numbersIn({ q, args, v, at }) {
+  return [q, args, v, at]
+    .flatMap((typed) => String(typed).split(/[^\w.:-]+|":/))
+    .flatMap((word) => /^t?(\d+)$/.exec(word)?.[1] ?? []);
 }
 
 export function refresh() {

@@ -6,7 +6,7 @@ import { allRows, call, newestBasis, parseToSend } from "./api.js";
 import { csv, Day, Time } from "./csv.js";
 import { count, form, h, labelled, problem, saveButton, table } from "./dom.js";
 import { formatExactly } from "./moments.js";
-import { go, link, zone } from "./place.js";
+import { link, submit, zone } from "./place.js";
 import { momentInput, pin, resolve } from "./record.js";
 import { findShape, kindOf, tabulate } from "./shape.js";
 import { asText, entityLink, idOf, isDeclared, names, text } from "./values.js";
@@ -19,7 +19,7 @@ export async function queryPage(params) {
   const newest = await newestBasis();
   const editor = form(
     { class: "query" },
-    (fields) => go("query", fields),
+    (fields) => submit("query", fields),
     labelled(
       "Datalog",
       h(

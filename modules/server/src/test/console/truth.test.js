@@ -328,6 +328,16 @@ test("after a restore, an old link gives its old answer or is refused", {
     assert.deepEqual(await texts("td"), ["1"]);
     await open(link(later.t));
     assert.match(await shown(), /from before a restore/);
+    const run = () => turn(() => page.getByRole("button", { name: "Run" }).click());
+    await run();
+    assert.match(await shown(), /from before a restore/);
+    await page.getByLabel("As of").fill("now");
+    await run();
+    assert.match(await shown(), /from before a restore/);
+    await page.getByLabel("Datalog").fill('[:find ?n :where [_ :claim/number ?n] [(= ?n "R-1")]]');
+    await page.getByLabel("Arguments").fill("");
+    await run();
+    assert.deepEqual(await texts("td"), ["R-1"]);
   }
   await openOld("timeline", { e: later.tempids.n });
   assert.match(await shown(), /from before a restore/);
