@@ -10,15 +10,25 @@ With 300 ms of latency, a reload during another showed "Sign in". So did a reloa
 
 ## Cause
 
-The fix of [S86](S86-console-sign-out-misses-a-tab.md). A page takes the token only if it was left as that page began to load. The page in between ran no script, so it did not leave the token again.
+The fix of [S86](S86-console-sign-out-misses-a-tab.md). A page took the token only if it was left as that page began to load, since a page that runs no script hears of no sign-out. The page in between ran none, so it did not leave the token again.
 
 ## Fix
 
-None yet. These were weighed, and not tried:
+In part. A sign-out no longer needs a tab to hear it. The token is left in the tab's storage under a random pad. The pad is in `localStorage`, where a sign-out in any tab destroys it.
+So a reload may take a token that was left up to five minutes before. No other load may, which keeps [S87](S87-console-token-outlives-browser.md) fixed: Chromium was quit on a page that had run no script, and the tab that it reopened counted as `back_forward` and dropped the token.
 
-- Taking an older token, always or on a reload, would bring back S86, since a page that runs no script hears of no sign-out.
-- A script inside `index.html` could hold the token and hear a sign-out while the modules load. It needs a change to the content security policy, and would not mend the offline case.
+The offline case is still open. In a trial, nothing that a `pageswap` listener wrote was there after Chromium's error page, and the next load counted as `navigate`.
+
+## Not chosen
+
+- Leaving the token at every `pagehide`, for any next load, would be simpler and should mend the offline case. But closing the browser looks the same, so S87 would be back.
+- A pad in a cookie would expire by itself, but a provider's token can be longer than a cookie.
+
+## Cost
+
+If the browser exits between two pages with no sign-out, both halves stay in its profile, as the token itself did before. If the reopened tab's load is cut short too, a reload within the five minutes signs in.
 
 ## Tests
 
-`testing/checks/console_second_reload.py`, which is expected to fail.
+`sign-in.test.js`, "a reload after one that was cut short keeps the token", failed before the fix. "only a reload, and only soon, takes the token of one that was cut short" holds its limits.
+`testing/checks/console_second_reload.py` has the offline case, and is expected to fail.

@@ -22,7 +22,7 @@ A mark of the sign-out in `localStorage` would not have mended S87. Memory alone
 
 ## Cost
 
-Whoever takes their only console tab to another site signs in again on their return. A tab that is between two pages of a reload during the sign-out can still miss it.
+Whoever takes their only console tab to another site signs in again on their return. A tab that is between two pages of a reload during the sign-out could still miss it, until [S95](S95-console-sign-out-is-incomplete.md).
 
 ## Tests
 

@@ -18,7 +18,7 @@ That of [S86](S86-console-sign-out-misses-a-tab.md).
 
 ## Cost
 
-A browser without `pageswap` does not tell a reload from a closing, so there the token is written as the tab closes, though no later page takes it. Only Chromium was tried.
+A browser without `pageswap` does not tell a reload from a closing, so there the token is written as the tab closes, under [a pad](C319-console-reload-loses-token.md) that a sign-out destroys. If such a browser calls a reopened tab a reload, that takes it within five minutes. Only Chromium was tried.
 
 ## Tests
 

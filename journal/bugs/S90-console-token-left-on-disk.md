@@ -18,9 +18,7 @@ It is left only if the next page's path is the console's. In the first case, no 
 
 ## Cost
 
-In a lone tab, Back from `/?x=1` to `/` shows "Sign in". That was not tried before the fix. The likely cause is that `Referrer-Policy: no-referrer` hides the address of an earlier page. Back within the console keeps the token after a reload.
-
-By reading, the token still stays in storage in a browser without `pageswap`, and if the console's next load never runs its scripts, as in [C319](C319-console-reload-loses-token.md).
+It caused [C320](C320-console-back-signs-out.md). The token also stayed in storage if the console's next load never ran its scripts, until [C319](C319-console-reload-loses-token.md)'s fix masked it.
 
 ## Tests
 

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A reload of the web console keeps the token (docs/console.md).
 
-The trigger is an earlier reload whose page never ran its scripts. The control's earlier reload runs them.
-Run bin/test-console first, which installs the browser's driver.
+The trigger is an earlier reload that was made offline. The control's earlier reload reaches the peer.
+bin/test-console installs the browser's driver, and runs this.
 """
 
 import os
@@ -15,15 +15,18 @@ from varve import cluster
 STEPS = """
 import { chromium } from "playwright-core";
 const { CHROMIUM, LINK, CUT } = process.env;
-const browser = await chromium.launch({ executablePath: CHROMIUM, args: ["--disable-gpu", "--disable-quic"] });
+const args = ["--disable-gpu", "--disable-quic", "--disable-auto-reload"];
+const browser = await chromium.launch({ executablePath: CHROMIUM, args });
 try {
   const page = await browser.newPage();
   const heading = () => page.locator('main[aria-busy="false"] h1').textContent();
   await page.goto(LINK);
   await heading();
-  if (CUT) await page.route("**/main.js", (route) => route.abort(), { times: 1 });
-  await page.reload();
+  if (CUT) await page.route("**/*", (route) => route.abort("internetdisconnected"));
+  await page.reload().catch((error) => { if (!CUT) throw error; });
   await page.waitForTimeout(500); // A longer wait changes nothing.
+  await page.waitForURL(CUT ? /^chrome-error:/ : /^http/);
+  await page.unrouteAll();
   await page.reload();
   console.log(await heading());
 } finally {
@@ -45,7 +48,7 @@ def main() -> None:
         link = f"{running.nodes('peer')[0]['url']}/#token={add_token(running, 'auditor', 'read')}"
         whole, cut = (heading_after_reloads(link, cut=cut) for cut in (False, True))
         findings.control(whole == "Find a record", "two whole reloads keep the token", whole)
-        findings.expect(cut == "Find a record", "a reload after one that was cut short keeps it", cut)
+        findings.expect(cut == "Find a record", "a reload after one that was made offline keeps it", cut)
     findings.finish()
 
 

@@ -98,6 +98,7 @@ async function show() {
 
 /** The next page may be long in coming, and the last person's must not stay until then. */
 function forgetCaller() {
+  visit.abort();
   shownTo = token();
   drafts = [];
   main.replaceChildren();
@@ -201,6 +202,7 @@ function changeZone(name) {
   chooseZone(name);
 }
 
+keepTokenOverLoads();
 addEventListener("hashchange", show);
 addEventListener("pageshow", ({ persisted }) => {
   if (persisted) {
@@ -230,6 +232,5 @@ addEventListener("keydown", (event) => {
     followArrows();
   }
 });
-keepTokenOverLoads();
-shareToken(refresh);
+shareToken(refresh, forgetCaller);
 show();

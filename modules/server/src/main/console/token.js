@@ -1,10 +1,12 @@
 // The token is in the memory of each tab that shows the console. A new tab asks the others for it.
-// A browser's storage outlives the tab and hears of no sign-out, so that only carries it over a load.
+// A browser's storage outlives the tab, so that only carries it over a load.
 
 const TOKEN = "varve.token";
 const HANDOVER = "varve.handover";
+const PAD = "varve.pad.";
 const CONSOLE_PATH = new URL("../", import.meta.url).pathname;
 const CLOCK_ROUNDING_MS = 200;
+const RELOAD_AGAIN_MS = 5 * 60_000;
 
 /** @type {string | null} */
 let held = null;
@@ -22,42 +24,73 @@ export function setToken(secret) {
   held = secret;
 }
 
-/**
- * Takes the token from the page that this one replaced, and will leave it for the next. A page has
- * started to load by the time that it replaces another, and one that is reopened later has not.
- */
+/** Takes the token from the page that this one replaced, and will leave it for the next. */
 export function keepTokenOverLoads() {
-  const left = JSON.parse(sessionStorage.getItem(HANDOVER) ?? "null");
-  sessionStorage.removeItem(HANDOVER);
-  if (
-    left?.ms >= performance.timeOrigin - CLOCK_ROUNDING_MS &&
-    left.ms <= Date.now() + CLOCK_ROUNDING_MS
-  ) {
-    held = left.token;
-  }
+  take();
+  addEventListener("pageshow", ({ persisted }) => persisted && take());
   // Where a browser tells, nothing is left when a tab closes or goes anywhere but the console.
   const tells = "onpageswap" in globalThis && "navigation" in globalThis;
   addEventListener(tells ? "pageswap" : "pagehide", (event) => {
     const next = Reflect.get(event, "activation")?.entry.url;
-    if (!tells || (next && new URL(next).pathname === CONSOLE_PATH)) {
-      sessionStorage.setItem(HANDOVER, JSON.stringify({ token: held, ms: Date.now() }));
+    if (held && (!tells || (next && new URL(next).pathname === CONSOLE_PATH))) {
+      leave(held);
     }
   });
   addEventListener("pagehide", () => setToken(null));
 }
 
-/** Signs every tab out, since any that kept the token would hand it back. */
+/**
+ * Leaves the token in this tab's storage, masked by a pad that any tab can destroy.
+ * @param {string} secret
+ */
+function leave(secret) {
+  const pad = [...crypto.getRandomValues(new Uint8Array(secret.length))];
+  const name = `${PAD}${Math.random()}`;
+  const masked = pad.map((mask, i) => mask ^ secret.charCodeAt(i));
+  localStorage.setItem(name, JSON.stringify({ pad, ms: Date.now() }));
+  sessionStorage.setItem(HANDOVER, JSON.stringify({ name, masked }));
+}
+
+/**
+ * A page has started to load by the time that it replaces another, and one that is reopened later
+ * has not. Only a reload may come later, since the load before it may have run no script.
+ */
+function take() {
+  /** @type {{name: string, masked: number[]}} */
+  const { name, masked } = JSON.parse(sessionStorage.getItem(HANDOVER) ?? "{}");
+  const { pad, ms } = JSON.parse(localStorage.getItem(name) ?? "{}");
+  sessionStorage.removeItem(HANDOVER);
+  localStorage.removeItem(name);
+  const reloaded = performance
+    .getEntriesByType("navigation")
+    .some((load) => Reflect.get(load, "type") === "reload");
+  if (
+    ms >= performance.timeOrigin - (reloaded ? RELOAD_AGAIN_MS : CLOCK_ROUNDING_MS) &&
+    ms <= Date.now() + CLOCK_ROUNDING_MS
+  ) {
+    held = String.fromCharCode(...masked.map((code, i) => code ^ pad[i]));
+  }
+}
+
+/** Signs every tab out, even one that runs no script, since any that kept the token would hand it back. */
 export function signOut() {
+  for (const name of Object.keys(localStorage).filter((key) => key.startsWith(PAD))) {
+    localStorage.removeItem(name);
+  }
   new BroadcastChannel(TOKEN).postMessage({ signOut: true });
 }
 
-/** @param {() => void} signedIn runs if another tab signs this one in */
-export function shareToken(signedIn) {
+/**
+ * @param {() => void} signedIn runs if another tab signs this one in
+ * @param {() => void} signedOut must clear the screen, since a reload waits for the peer
+ */
+export function shareToken(signedIn, signedOut) {
   const tabs = new BroadcastChannel(TOKEN);
   let waiting = false;
   tabs.addEventListener("message", ({ data }) => {
     if (data.signOut) {
       setToken(null);
+      signedOut();
       location.reload();
     } else if (data.ask && hasToken()) {
       tabs.postMessage({ token: token() });

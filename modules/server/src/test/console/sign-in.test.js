@@ -12,6 +12,11 @@ import { chromium } from "playwright-core";
 import { startProvider } from "./provider.js";
 
 const ALTER = { data: [["db/add", ":claim/reserve", "db/index", true]] };
+const CHROMIUM = {
+  executablePath: process.env.CHROMIUM,
+  args: ["--disable-gpu", "--disable-quic"],
+};
+const HEADING = 'main[aria-busy="false"] h1';
 
 const home = mkdtempSync(join(tmpdir(), "varve-sign-in-"));
 /** @type {import("playwright-core").Browser} */
@@ -71,10 +76,7 @@ before(async () => {
   peer = new URL(/http:\S+#token=/.exec(shown)?.[0] ?? "").origin;
   provider = await startProvider(peer);
   await setProvider("--read auditors --write adjusters --admin operators");
-  browser = await chromium.launch({
-    executablePath: process.env.CHROMIUM,
-    args: ["--disable-gpu", "--disable-quic"],
-  });
+  browser = await chromium.launch(CHROMIUM);
 });
 
 after(async () => {
@@ -95,7 +97,7 @@ test("an auditor signs in, and comes back to the page of the link", async () => 
 });
 
 /** Returns the first heading, once the page is drawn. @param {import("playwright-core").Page} page */
-const heading = (page) => page.locator('main[aria-busy="false"] h1').textContent();
+const heading = (page) => page.locator(HEADING).textContent();
 
 /** No person leaves a page and is back sooner. A longer wait changes nothing. */
 const aMoment = () => setTimeout(500);
@@ -136,6 +138,100 @@ test("a tab that goes to another page of the peer leaves no token in storage", a
     await page.getByText("Latest transactions").waitFor();
     await page.goto(`${peer}/${path}`);
     assert.deepEqual(await page.evaluate(() => Object.keys(sessionStorage)), [], path);
+  }
+});
+
+/** Leaves a tab on a page that has run no script. @param {import("playwright-core").Page} page */
+async function reloadCutShort(page) {
+  await page.getByText("Latest transactions").waitFor();
+  await page.route("**/main.js", (route) => route.abort(), { times: 1 });
+  await page.reload();
+  await aMoment();
+}
+
+test("a reload after one that was cut short keeps the token", async () => {
+  const page = await logIn("auditors-1");
+  await reloadCutShort(page);
+  await page.reload();
+  assert.equal(await heading(page), "Find a record");
+});
+
+test("a sign-out reaches a tab whose reload was cut short", async () => {
+  const token = await tokenOf("auditors-1");
+  const context = await browser.newContext();
+  const [page, stuck] = [await context.newPage(), await context.newPage()];
+  await page.goto(`${peer}/#token=${token}`);
+  await stuck.goto(peer);
+  await reloadCutShort(stuck);
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await page.getByLabel("Token").waitFor();
+  const stored = await stuck.evaluate(() => JSON.stringify([sessionStorage, localStorage]));
+  assert.equal(stored.includes(token), false);
+  await stuck.reload();
+  assert.equal(await heading(stuck), "Sign in");
+});
+
+test("a sign-out clears the screen though the peer is silent", async () => {
+  const page = await logIn("auditors-1");
+  await page.getByText("Latest transactions").waitFor();
+  // A browser stays on its page after this reply, as it does while it waits for one.
+  await page.route(`${peer}/`, (route) => route.fulfill({ status: 204 }));
+  await Promise.all([
+    page.waitForEvent("requestfailed", (request) => request.isNavigationRequest()),
+    page.getByRole("button", { name: "Sign out" }).click(),
+  ]);
+  assert.equal(await page.locator("main").textContent(), "");
+});
+
+test("only a reload, and only soon, takes the token of one that was cut short", async () => {
+  const away = await logIn("auditors-1");
+  await reloadCutShort(away);
+  await away.goto(`${peer}/health`);
+  await away.goBack();
+  assert.equal(await heading(away), "Sign in");
+
+  const late = await logIn("auditors-1");
+  await reloadCutShort(late);
+  await late.addInitScript(() => {
+    const [{ now }, laterMs] = [Date, 5 * 60_000];
+    Date.now = () => now() + laterMs;
+    Object.defineProperty(performance, "timeOrigin", { value: performance.timeOrigin + laterMs });
+  });
+  await late.reload();
+  assert.equal(await heading(late), "Sign in");
+});
+
+test("Back and Forward between two loads of the console keep a lone tab signed in", {
+  timeout: 180_000,
+}, async (t) => {
+  const caching = await chromium.launch({
+    ...CHROMIUM,
+    ignoreDefaultArgs: ["--disable-back-forward-cache"],
+  });
+  t.after(() => caching.close());
+  const token = await tokenOf("auditors-1");
+  for (const one of [browser, caching]) {
+    const page = await one.newPage();
+    await page.goto(`${peer}/#token=${token}`);
+    await heading(page);
+    await page.goto(`${peer}/?x=1`);
+    await heading(page);
+    // The driver loses sight of a page that comes out of the browser's cache.
+    const tab = await page.context().newCDPSession(page);
+    const run = async (/** @type {string} */ expression) =>
+      (await tab.send("Runtime.evaluate", { expression }).catch(() => null))?.result.value;
+    for (const [way, search] of Object.entries({ back: "", forward: "?x=1" })) {
+      await run(`history.${way}()`);
+      let shown;
+      do {
+        await aMoment();
+        shown = await run(
+          `location.search === "${search}" && document.querySelector('${HEADING}')?.textContent`,
+        );
+      } while (!shown);
+      assert.equal(shown, "Find a record", way);
+      assert.equal(await run("sessionStorage.length + localStorage.length"), 0);
+    }
   }
 });
 

@@ -23,8 +23,9 @@ public final class WebConsole {
               + " require-trusted-types-for 'script'; trusted-types 'none'",
           "X-Content-Type-Options",
           "nosniff",
+          // With no-referrer, a page cannot tell whether Back leads to the console.
           "Referrer-Policy",
-          "no-referrer",
+          "same-origin",
           "Cache-Control",
           "no-cache");
 
