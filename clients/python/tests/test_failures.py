@@ -93,6 +93,13 @@ def test_a_call_that_outlasts_retry_for_tries_every_peer(cluster: Cluster, proxy
         assert proxy.requests == deaths + 1
 
 
+def test_a_read_that_times_out_is_tried_until_retry_for_is_over(cluster: Cluster, proxy: Proxy) -> None:
+    late = b'HTTP/1.0 504 Late\r\n\r\n{"error": {"code": "timeout", "message": "storage is silent"}}'
+    proxy.faults += [lambda _: late] * 4
+    cluster.connect(proxy.url, retry_for=120).db()
+    assert not proxy.faults
+
+
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 def test_a_child_can_call_wherever_a_thread_stood_at_the_fork(connection: varve.Connection) -> None:
     t = connection.db().bookmark.t

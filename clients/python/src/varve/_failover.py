@@ -54,9 +54,6 @@ class Failover:
         left, count = self._deadline - now, len(self._peers.all)
         if left <= 0 and len(self._failures) >= count:
             raise error
-        # A read that has twice run out of time is too long, and would only load one peer after another.
-        if sum(failure.code == "timeout" for failure in self._failures) > 1:
-            raise error
         if len(self._failures) % count == 0:
             if not any(map(_may_pass, self._failures[-count:])):
                 raise error
