@@ -13,8 +13,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -24,10 +27,16 @@ import java.util.stream.Stream;
 final class LaterRights {
   private record Fact(long e, int a, Object v) {}
 
+  private record Naming(long t, long e, Keyword name) {}
+
   private final long forkT;
   private final Map<Keyword, Long> ids = new ConcurrentHashMap<>();
 
-  private final Set<Keyword> laterIdents = ConcurrentHashMap.newKeySet();
+  private final Set<Naming> laterNames = ConcurrentHashMap.newKeySet();
+  private final Set<Long> earlierAttributes = ConcurrentHashMap.newKeySet();
+
+  /** The attributes that have had a fact about themselves, as a policy is. */
+  private final Set<Long> selfHolders = ConcurrentHashMap.newKeySet();
 
   /** Assertions less retractions, of facts that have the shape of rules or of a withholding. */
   private final Map<Fact, Integer> balances = new ConcurrentHashMap<>();
@@ -43,12 +52,18 @@ final class LaterRights {
         continue;
       }
       Object v = at.value();
+      if (at.a() == BuiltIns.VALUE_TYPE && frame.t() <= forkT) {
+        earlierAttributes.add(at.e());
+      }
+      if (at.a() == at.e()) {
+        selfHolders.add(at.e());
+      }
       if (at.a() == BuiltIns.IDENT && v instanceof Keyword ident) {
         if (RightsSchema.defines(ident)) {
           ids.put(ident, at.e());
         }
         if (frame.t() > forkT && at.added()) {
-          laterIdents.add(ident);
+          laterNames.add(new Naming(frame.t(), at.e(), ident));
         }
       } else if (frame.t() > forkT && (at.a() == at.e() || v instanceof List<?>)) {
         balances.merge(
@@ -93,8 +108,31 @@ final class LaterRights {
     return "[:db/withhold %s %s %s%s]".formatted(mark.get(0), mark.get(1), mark.get(2), value);
   }
 
-  /** Says how to make what those operations name, and the fork lacks. */
+  /**
+   * Returns the transactions, in EDN and in order, that give the fork's attributes their later
+   * names, if there is a policy. That goes by every name that an attribute has had.
+   */
+  List<String> renames() {
+    if (!selfHolders.contains(ids.getOrDefault(RightsSchema.RULES, Ids.NONE))) {
+      return List.of();
+    }
+    Map<Long, Set<String>> byT = new TreeMap<>();
+    for (Naming one : laterNames) {
+      if (earlierAttributes.contains(one.e)) {
+        byT.computeIfAbsent(one.t, _ -> new TreeSet<>())
+            .add("[:db/add %s :db/ident %s]".formatted(one.e, Edn.print(one.name)));
+      }
+    }
+    return byT.values().stream().map(all -> "[" + String.join(" ", all) + "]").toList();
+  }
+
+  /** Says how to make what those operations name, and the fork lacks even after the renames. */
   List<String> stepsBefore() {
+    Set<Keyword> laterIdents =
+        laterNames.stream()
+            .filter(one -> !earlierAttributes.contains(one.e))
+            .map(Naming::name)
+            .collect(Collectors.toSet());
     long rules = ids.getOrDefault(RightsSchema.RULES, Ids.NONE);
     Set<String> words = new HashSet<>();
     balances.forEach((fact, balance) -> {

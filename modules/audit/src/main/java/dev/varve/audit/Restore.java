@@ -105,7 +105,12 @@ public final class Restore {
     return rights.undone(t -> backup.host.await(backup.stored.log(t - 1, 1)).frames().getFirst());
   }
 
-  /** Returns what an operator must do in the new database before those can be saved. */
+  /** Returns the renames of attributes that it undoes under a policy, as transactions in order. */
+  public List<String> undoneRenames() {
+    return rights.renames();
+  }
+
+  /** Returns what else an operator must do before the undone rights can be saved. */
   public List<String> stepsBeforeRights() {
     return rights.stepsBefore();
   }

@@ -98,6 +98,34 @@ class EarlierRightsTest {
         .isEmpty();
   }
 
+  @Test
+  void anAttributeThatWasRenamedLaterIsRenamedAgainAndNotDefined() {
+    Connection peer = rig.peer();
+    peer.transact("[[:db/enableRights]]");
+    long t = peer.transact(POLICY.formatted("*")).t();
+    peer.transact("[[:db/add :claim/reserve :db/ident :secret/reserve]]");
+    peer.transact("[[:db/add :secret/reserve :db/ident :claim/held]]");
+    peer.transact(
+        "[[:db/setPolicy [{:group \"auditors\" :read [\"*\"] :except [\"claim/held\"]}]]]");
+    RestorePoint point = RestorePoint.asOf(backUp(new TreeMap<>()), t);
+    Restore restore = Restore.checked(point, _ -> {});
+    assertThat(restore.stepsBeforeRights()).isEmpty();
+    assertThat(restore.undoneRenames()).hasSize(2);
+
+    Connection child = Rig.restored(rig.world, point, "child-").peer();
+    restore.undoneRenames().forEach(child::transact);
+    child.transact("[" + String.join(" ", restore.undoneRights()) + "]");
+    assertThat(seenByAuditors(child)).isEqualTo(seenByAuditors(peer));
+  }
+
+  @Test
+  void aRenameCountsOnlyUnderAPolicy() {
+    long t = rig.peer().transact("[[:db/enableRights]]").t();
+    rig.peer().transact("[[:db/add :claim/reserve :db/ident :secret/reserve]]");
+    RestorePoint point = RestorePoint.asOf(backUp(new TreeMap<>()), t);
+    assertThat(Restore.checked(point, _ -> {}).undoneRenames()).isEmpty();
+  }
+
   /** A cluster's access list shows whether it has rights. An embedded database has no list. */
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true"})

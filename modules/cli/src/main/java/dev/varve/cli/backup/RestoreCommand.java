@@ -155,6 +155,12 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private void checkRights(Restore restore) {
+    List<String> renames = restore.undoneRenames();
+    if (!renames.isEmpty()) {
+      Console.note(
+          "The policy goes by names, and these renames came later. Save them first, each line as a transaction:\n"
+              + String.join("\n", renames));
+    }
     List<String> undone = restore.undoneRights();
     if (!undone.isEmpty()) {
       Console.note(
@@ -166,7 +172,8 @@ public final class RestoreCommand implements Callable<Integer> {
     if (restore.mayUndoMoreRights()) {
       Console.note("Rights may have changed in the later log that cannot be read.");
     }
-    if (!earlierRights && (!undone.isEmpty() || restore.mayUndoMoreRights())) {
+    if (!earlierRights
+        && (!renames.isEmpty() || !undone.isEmpty() || restore.mayUndoMoreRights())) {
       throw VarveException.invalid(
           "the restored database could show what the backup's end withholds or its policy hides, so nothing was restored."
               + " Give --earlier-rights to accept that, and make those changes again before you let readers in");
