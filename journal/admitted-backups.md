@@ -6,7 +6,7 @@ A model listed the shortfalls that the manual of 0.5.0 stated, and that were no 
 | --- | --- | --- |
 | D2 | A backup without its newest manifests restores too early | Fixed: [L37](bugs/L37-restore-ends-early.md). A store that is put back whole is, byte for byte, a sound earlier backup, so only something outside it can tell. `verify --checkpoint` does |
 | A7 | `check` calls a sound export corrupt after a `rekey` | Fixed: [W211](bugs/W211-sound-export-called-corrupt.md) |
-| G3 | A forged token works | Fixed: [S43](bugs/S43-committed-forged-access-list.md). Rewriting a minority of the members' disks undoes no revocation in the cluster. [The memo](memo.md) has the limits |
+| G3 | A forged token works | Fixed: [S43](bugs/S43-committed-forged-access-list.md). Rewriting a minority of the members' disks undoes no revocation, but for [S93](bugs/S93-only-witness-of-a-revocation-is-away.md). [The memo](memo.md) has the limits |
 | G6, A11 | The log of reads fails open, and misses some | Fixed: [S72](bugs/S72-log-of-reads.md) |
 | G8 | A mistyped name or a wrong clock lets somebody in | The clocks are fixed: [S70](bugs/S70-people-who-stay-in.md). A mistyped name cannot be told from that of somebody who has never called, so it gets only a warning |
 | G11 | `--credentials-from` brings back what was revoked after both the backup and the copy | No fix exists. The restore is given the same bytes whether or not that revocation was made. Leaving the option out is safe |
@@ -23,14 +23,12 @@ A model listed the shortfalls that the manual of 0.5.0 stated, and that were no 
 - `credentials --replace` ends as `unavailable` while a peer that was revoked earlier still runs on loopback. That is as the manual says: the peer cannot hear of the change, and the command names it.
 - A provider that 0.5.0 set has all its groups again once a second one is revoked. That is the rule for a sole provider, and what the command prints. The manual's sentence was loose.
 - An interrupted `restore --credentials-from` that is run again without the option keeps the old authority. A rerun finishes the first run, and says that the credentials were kept. This rests on reading.
+- A backup that reaches only a stale member cannot count as caught up, whatever the clocks say. Every shipment first reads refs from a quorum, and fails without one. This rests on reading.
+- After two forks, the refusal of `export --since` names the earliest. The refusal is right and its words are true. A checkpoint's root does not tell which fork lost it. This rests on reading.
 
 ## Leads that are still open
 
 There was no time to reproduce or fix these, and no test pins them.
 
-- A storage node outside the log group needs only one answer of `Recall`. A member that has just started may give it before it has heard from a quorum.
 - The memo holds no replaced certificates or providers' names, so a salvage with no journal loses them.
-- With the clocks set back, a backup that reaches only a stale member may count empty shipments as caught up.
-- A first backup of a running cluster whose list was put back on one member lacks the revocation (S43). `RunningSource` does not ask the members what they remember.
-- After two forks, the refusal of `export --since` names the earliest. `Peer.checkSince` is not told which one lost the checkpoint.
 - `RestorePoint.parent` looks at the next transaction's date, which a damaged backup's sound part may lack. C300 may then come back.
