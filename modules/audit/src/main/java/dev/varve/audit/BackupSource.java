@@ -75,7 +75,8 @@ public final class BackupSource extends DatabaseSource {
   /** Opens the newest backup in a store, with any log that follows its manifest. */
   public static BackupSource of(Host host, ObjectStore store) {
     List<String> damage = new ArrayList<>();
-    BackupManifest newest = BackupManifest.newest(store, damage::add);
+    ObjectStore patient = store.isLocked() ? store : new PatientStore(host, store);
+    BackupManifest newest = BackupManifest.newest(patient, damage::add);
     BackupContents contents = newest == null ? null : newest.contents();
     if (newest == null || contents == null) {
       throw VarveException.invalid(
@@ -83,8 +84,6 @@ public final class BackupSource extends DatabaseSource {
               + BackupManifest.FOLDER
               + "\" says that it is");
     }
-    // The store has answered, so its name and keys are right, and what fails now may pass.
-    ObjectStore patient = store.isLocked() ? store : new PatientStore(host, store);
     BackupPieces pieces = new BackupPieces(host, patient, contents.catalog().root().database());
     // Revocations are stored before the log that follows them, so they are read after it.
     UnlistedLog later = UnlistedLog.after(contents, host, pieces, Set.of());
@@ -227,7 +226,11 @@ public final class BackupSource extends DatabaseSource {
    * Returns a warning if the newest manifest has no copy. A first backup that was killed just
    * before its last put looks the same, so this is not counted as damage.
    */
-  public static Optional<String> missingCopy(ObjectStore store) {
+  public Optional<String> missingCopy() {
+    return missingCopy(pieces.store);
+  }
+
+  static Optional<String> missingCopy(ObjectStore store) {
     if (!BackupManifest.generations(store, BackupManifest.COPIES).isEmpty()
         || store.list("").contains(BackupManifest.OLD_COPY)
         || BackupManifest.generations(store).isEmpty()) {

@@ -3,18 +3,37 @@ package dev.varve.audit;
 import dev.varve.runtime.Host;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A store whose reads outlast passing faults, since a restore reads for many minutes. */
-record PatientStore(Host host, ObjectStore store) implements ObjectStore {
+/**
+ * A store whose reads outlast passing faults, since a restore reads for many minutes. Until it has
+ * answered once they fail at once, since its name or keys may be wrong.
+ */
+final class PatientStore implements ObjectStore {
+  private final Host host;
+  private final ObjectStore store;
+  private volatile boolean hasAnswered;
+
+  PatientStore(Host host, ObjectStore store) {
+    this.host = host;
+    this.store = store;
+  }
+
   @Override
   public byte @Nullable [] get(String name) {
-    return PassingFaults.patiently(host, () -> Optional.ofNullable(store.get(name))).orElse(null);
+    return read(() -> Optional.ofNullable(store.get(name))).orElse(null);
   }
 
   @Override
   public List<String> list(String folder) {
-    return PassingFaults.patiently(host, () -> store.list(folder));
+    return read(() -> store.list(folder));
+  }
+
+  private <T> T read(Supplier<T> call) {
+    T answer = hasAnswered ? PassingFaults.patiently(host, call) : call.get();
+    hasAnswered = true;
+    return answer;
   }
 
   @Override

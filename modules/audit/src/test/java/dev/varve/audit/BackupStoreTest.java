@@ -218,6 +218,23 @@ class BackupStoreTest {
   }
 
   @Test
+  void aStoreIsWaitedForOnceItHasAnswered() {
+    backUp(store);
+    long t = open().lastT();
+    // Each call has a step before its answer and one after.
+    int[] steps = {0};
+    store.trouble =
+        _ -> {
+          if (++steps[0] % 3 == 0) {
+            throw new VarveException(ErrorCode.UNAVAILABLE, "slow down");
+          }
+        };
+    assertThat(BackupSource.of(rig.admin, store).lastT()).isEqualTo(t);
+    steps[0] = 2;
+    assertThatThrownBy(() -> BackupSource.of(rig.admin, store)).hasMessage("slow down");
+  }
+
+  @Test
   void shippingWaitsNeitherForOldManifestsToBeReadNorForThemToBeDeleted() {
     for (int i = 0; i < 12; i++) {
       rig.write(40);

@@ -120,9 +120,8 @@ public final class Sources implements AutoCloseable {
           case BackupLocation.Folder _ ->
               throw VarveException.invalid(from + " is not a directory");
         };
-    ObjectStore readable = encryption.applyTo(store);
-    BackupSource backup = BackupSource.of(host(), readable);
-    BackupSource.missingCopy(readable).ifPresent(Console::note);
+    BackupSource backup = BackupSource.of(host(), encryption.applyTo(store));
+    backup.missingCopy().ifPresent(Console::note);
     backup.unlistedLog().ifPresent(Console::note);
     return backup;
   }
