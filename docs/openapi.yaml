@@ -742,7 +742,7 @@ components:
               enum: [invalid, unauthorized, forbidden, conflict, lost-history, too-large, not-ready,
                      unavailable, overloaded, unknown-outcome, timeout, corrupt, internal]
             message: { type: string }
-            reason: { enum: [cas, unique, key-reused, lookup, contradiction, changed, check, refused-before] }
+            reason: { enum: [cas, unique, key-reused, lookup, contradiction, changed, check, refused-before, role] }
             path: { type: array, items: { type: [string, integer] } }
             expected: { $ref: "#/components/schemas/Value" }
             actual: { $ref: "#/components/schemas/Value" }

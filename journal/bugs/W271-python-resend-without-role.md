@@ -22,7 +22,7 @@ Remembering doubtful keys would not cover another process.
 
 ## Cost
 
-A read token that gives a `key` gets `UnknownOutcomeError`, even if the key is new. A peer with a lower limit on bodies still says `too-large` unread, which was not tried.
+A read token that gives a `key` gets `UnknownOutcomeError`, even if the key is new. A peer with a lower limit on bodies would say `too-large` unread, but there is none: every peer runs with `ServerConfig.defaults()`, and no setting changes it.
 
 ## Tests
 

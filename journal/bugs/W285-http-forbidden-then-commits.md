@@ -14,8 +14,19 @@ A peer turns such a token away unread, with the same code as the writer's verdic
 
 ## Fix
 
-None has been tried, for lack of time. The bug is open.
+A write with a key whose token lacks the role is `unauthorized`, with the reason `role`. That code settles nothing, as for an expired token. One without a key stays `forbidden`.
+Someone with no role at all gets no memory for a body, so every write of theirs is `unauthorized`. The Python client still raises what it did.
+
+| Not chosen | Why |
+| --- | --- |
+| Have the writer refuse the key | A reader could then have anybody's payment refused |
+| `unknown-outcome` | A client that follows the manual would resend for ever |
+
+## Cost
+
+It is on the path of a commit: the role is compared after the body is parsed, so a reader's body is read. A program that expects 403 for a reader's keyed write gets 401.
+The Python client of 0.5.0 raises `UnauthorizedError` there. A peer of 0.5.0 answers as before.
 
 ## Tests
 
-`LateRequestTest.oneWhoseResendWasForbiddenSavesNothing`, which is expected to fail.
+`LateRequestTest.aResendWithoutTheRoleGetsNoVerdict` failed before the fix. `SignInTest.groupsGiveRolesAndThePersonIsTheAuthor` has the person with no role.

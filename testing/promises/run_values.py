@@ -164,7 +164,7 @@ def main():
         tokens = {role: cli("token", "add", role, "--role", role, "--dir", folder).stdout.strip() for role in ROLES}
         time.sleep(3)
         change = {"key": "no", "data": [["db/add", ":one/long", "db/cardinality", ":db.cardinality/many"]]}
-        for token, status in (("none", 401), (tokens["read"], 403), (tokens["write"], 403)):
+        for token, status in (("none", 401), (tokens["read"], 401), (tokens["write"], 403)):
             if db.call(rng, "transact", change, token)[0] != status:
                 wrong("WRONG_RIGHTS", status)
         log, page = [], {"next": 1}

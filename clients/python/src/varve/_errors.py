@@ -69,8 +69,10 @@ _CLASSES = {kind.code: kind for kind in VarveError.__subclasses__()} | dict.from
 
 
 def from_reply(fields: Mapping[str, Any]) -> VarveError:
-    error = _CLASSES.get(fields["code"], VarveError)(fields["message"])
-    error.code = fields["code"]
+    # A peer calls a keyed write without the role unauthorized. The client knows by itself whether that settles the key.
+    code = ForbiddenError.code if fields.get("reason") == "role" else fields["code"]
+    error = _CLASSES.get(code, VarveError)(fields["message"])
+    error.code = code
     if isinstance(error, ConflictError):
         error.reason, error.path = fields["reason"], fields["path"]
         error.expected, error.actual = fields["expected"], fields["actual"]

@@ -17,7 +17,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request that is held up before it reaches its peer is judged by its attempt alone. */
 class LateRequestTest {
@@ -59,8 +58,7 @@ class LateRequestTest {
   }
 
   @Test
-  @ExpectedToFail("W285: a read token's resend is forbidden, and the first copy then commits")
-  void oneWhoseResendWasForbiddenSavesNothing(@TempDir Path dir) throws IOException {
+  void aResendWithoutTheRoleGetsNoVerdict(@TempDir Path dir) throws IOException {
     try (Connection varve = Embedded.open(dir.resolve("db"));
         TestServer http = new TestServer(dir, varve, ServerConfig.defaults());
         Socket held = new Socket(InetAddress.getLoopbackAddress(), http.server.port())) {
@@ -70,7 +68,13 @@ class LateRequestTest {
       String resend = http.post("transact", SWAP, "Authorization", reader).outcome();
       String first = send(held, http, SWAP).contains(" 200 ") ? "saved" : "refused";
 
-      assertThat(resend + ", then " + first).isNotEqualTo("403 forbidden, then saved");
+      assertThat(resend + ", then " + first).isEqualTo("401 unauthorized, then saved");
+      assertThat(http.post("transact", SWAP, "Authorization", reader).text())
+          .contains("unauthorized", "\"role\"", "has the role read");
+      String other = "{'key': 'other', 'data': []}";
+      assertThat(http.post("transact", other, "Authorization", reader).outcome())
+          .isEqualTo("401 unauthorized");
+      assertThat(varve.db().t()).isEqualTo(2);
     }
   }
 

@@ -62,6 +62,9 @@ class SignInTest {
     assertThat(http.post("transact", "{'data': []}").outcome()).isEqualTo("403 forbidden");
     assertThat(show(provider.sign(provider.claims("cy", "sales"))).outcome())
         .isEqualTo("403 forbidden");
+    http.token = provider.sign(provider.claims("cy", "sales"));
+    assertThat(http.post("transact", "{'key': 'k', 'data': []}").outcome())
+        .isEqualTo("401 unauthorized");
 
     http.token = provider.sign(provider.claims(ODD_SUBJECT, "auditors", "CN=Adjusters, OU=Claims"));
     Object t = http.ok("transact", "{'data': []}").at("t");

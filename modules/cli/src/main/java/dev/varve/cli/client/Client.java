@@ -11,6 +11,7 @@ import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Network;
 import dev.varve.runtime.Role;
 import dev.varve.server.Server;
+import dev.varve.server.auth.WriteRole;
 import dev.varve.server.format.Format;
 import java.io.IOException;
 import java.io.InputStream;
@@ -94,6 +95,12 @@ public final class Client {
   public record Answer(Format format, byte[] body) {
     public @Nullable Object field(String name) {
       return Client.field(format.read(body).getFirst(), name);
+    }
+
+    void throwIfRoleIsLacking() {
+      if (WriteRole.REASON.equals(Client.field(field("error"), "reason"))) {
+        throwIfError();
+      }
     }
 
     void throwIfError() {
@@ -398,6 +405,9 @@ public final class Client {
         return new Answer(reply, reader.read(in));
       }
       if (http.getResponseCode() == HttpURLConnection.HTTP_UNAUTHORIZED) {
+        if (in != null && reply.mediaType().equals(http.getContentType())) {
+          new Answer(reply, in.readAllBytes()).throwIfRoleIsLacking();
+        }
         throw new VarveException(
             ErrorCode.UNAUTHORIZED,
             "%s does not know the token in %s, or it has been revoked. \"varve token add\" makes one to put there"

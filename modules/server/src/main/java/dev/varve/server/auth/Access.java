@@ -23,7 +23,7 @@ public enum Access {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  boolean includes(Access other) {
+  public boolean includes(Access other) {
     return compareTo(other) >= 0;
   }
 }

@@ -188,10 +188,7 @@ public final class Authenticator {
       throw new VarveException(ErrorCode.UNAUTHORIZED, "the token expired at " + expires);
     }
     if (!caller.access().includes(needed)) {
-      throw new VarveException(
-          ErrorCode.FORBIDDEN,
-          "the token %s has the role %s, and this call needs %s"
-              .formatted(caller.name(), caller.access().label(), needed.label()));
+      throw caller.lacks(needed);
     }
   }
 }

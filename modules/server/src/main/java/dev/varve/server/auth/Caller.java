@@ -1,5 +1,7 @@
 package dev.varve.server.auth;
 
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
 import java.time.Instant;
 import java.util.List;
@@ -23,6 +25,14 @@ public record Caller(
     Runnable standing) {
   public Viewer viewer() {
     return new Viewer(name, groups, access == Access.ADMIN);
+  }
+
+  /** Returns the refusal of a call that needs a higher role. */
+  public VarveException lacks(Access needed) {
+    return new VarveException(
+        ErrorCode.FORBIDDEN,
+        "the token %s has the role %s, and this call needs %s"
+            .formatted(name, access.label(), needed.label()));
   }
 
   @Override

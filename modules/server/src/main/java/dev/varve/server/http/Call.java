@@ -4,7 +4,9 @@ import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Unit;
+import dev.varve.server.auth.Access;
 import dev.varve.server.auth.Caller;
+import dev.varve.server.auth.WriteRole;
 import dev.varve.server.format.Format;
 import dev.varve.server.route.Request;
 import dev.varve.server.route.Route;
@@ -14,6 +16,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +124,9 @@ final class Call {
       fields = queryFields();
     }
     Request parsed = new Request(route, fields, client, startNs, traceparent);
+    if (route.kind() == Route.Kind.WRITE) {
+      requireRole(parsed);
+    }
     request = parsed;
     return parsed;
   }
@@ -134,6 +140,14 @@ final class Call {
   CompletableFuture<Unit> mayReply() {
     Request known = request;
     return known == null ? Unit.done() : known.mayReply();
+  }
+
+  private void requireRole(Request write) {
+    Access needed = Objects.requireNonNull(route.access());
+    if (!write.client().access().includes(needed)) {
+      VarveException refusal = write.client().lacks(needed);
+      throw write.optional("key") == null ? refusal : WriteRole.unsettled(refusal);
+    }
   }
 
   private void countValue() {

@@ -6,6 +6,7 @@ import dev.varve.model.VarveException;
 import dev.varve.server.auth.Access;
 import dev.varve.server.auth.Authenticator;
 import dev.varve.server.auth.Caller;
+import dev.varve.server.auth.WriteRole;
 import dev.varve.server.format.Format;
 import dev.varve.server.reply.Response;
 import dev.varve.server.reply.SpooledReply;
@@ -355,9 +356,7 @@ public final class Exchange extends ChannelInboundHandlerAdapter {
     if (route == null) {
       return;
     }
-    Access needed = route.access();
-    Caller client =
-        needed == null ? null : gate.admit(headers.get(HttpHeaderNames.AUTHORIZATION), needed);
+    Caller client = admit(route, headers.get(HttpHeaderNames.AUTHORIZATION));
     String encoding = headers.get(HttpHeaderNames.CONTENT_ENCODING, "identity");
     if (!encoding.equalsIgnoreCase("identity")) {
       throw VarveException.invalid("Content-Encoding " + encoding + " is not supported");
@@ -380,6 +379,19 @@ public final class Exchange extends ChannelInboundHandlerAdapter {
       keepAlive = HttpUtil.isKeepAlive(head);
       moreToCome = true;
       sendContinue(context);
+    }
+  }
+
+  /** A write's role is checked by {@link Call#parse}, since its refusal depends on its key. */
+  private @Nullable Caller admit(Route route, @Nullable String authorization) {
+    Access needed = route.access();
+    if (route.kind() != Route.Kind.WRITE) {
+      return needed == null ? null : gate.admit(authorization, needed);
+    }
+    try {
+      return gate.admit(authorization, Access.READ);
+    } catch (VarveException e) {
+      throw WriteRole.unsettled(e);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.varve.server.reply;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.server.auth.WriteRole;
 import dev.varve.server.format.Format;
 import dev.varve.server.format.Reply;
 import dev.varve.server.format.ReplyBuffer;
@@ -54,6 +55,8 @@ public record Response(
           .with("path", conflict.detail().path())
           .with("expected", conflict.detail().expected())
           .with("actual", conflict.detail().actual());
+    } else if (WriteRole.isLacking(e)) {
+      error.with("reason", WriteRole.REASON);
     }
     return of(
         status, format, new Reply().with("error", error.build()).build(), new ReplyBuffer(null, 0));
