@@ -24,6 +24,9 @@ One more inquiry in such a run. It is refused even if `K/1` is none of its trans
 
 `RunKeysTest.aPaymentThatWasImportedAfterALoneOneIsNotSavedAgain`.
 
-## What remains
+## The other order
 
-In the other order, `transact a`, `transact a b` and `import b` still save b twice, as `K/2` and `K/1`. No fix has been tried. `RunKeysTest.aPaymentThatFollowedALoneOneIsNotImportedAgain` is expected to fail.
+`transact a`, `transact a b` and `import b` saved b as `K/2` and `K/1`. An import whose first transaction is not saved is now a `conflict` if `K` and `K/2` are saved and `K/1` is not.
+That holds in any order, and if b has been given a key. It costs one call at the start of an import whose transactions have keys.
+
+`RunKeysTest.aPaymentThatFollowedALoneOneIsNotImportedAgain` failed before this.

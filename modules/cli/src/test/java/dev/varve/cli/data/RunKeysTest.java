@@ -28,7 +28,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs edited inputs again. A payment is a number, which is negative if it has its own key. */
 class RunKeysTest {
@@ -159,12 +158,20 @@ class RunKeysTest {
   }
 
   @Test
-  @ExpectedToFail("W284: an import saves as KEY/1 what a run saved as KEY/2 after the bare KEY")
   void aPaymentThatFollowedALoneOneIsNotImportedAgain() {
     run("gap", List.of(1), 1);
     run("gap", List.of(1, 2), 2);
-    var _ = catchThrowable(() -> varve.importAll(Import.of("gap", List.of(item("gap", 2)))));
-    assertThat(saved("gap")).containsExactlyInAnyOrder("gap 1", "gap 2");
+    for (int payment : List.of(2, -2)) {
+      Import job = Import.of("gap", List.of(item("gap", payment)));
+      for (Import each : List.of(job, job.inAnyOrder())) {
+        Throwable refusal = catchThrowable(() -> varve.importAll(each));
+        assertThat(saved("gap")).containsExactlyInAnyOrder("gap 1", "gap 2");
+        assertThat(refusal).isInstanceOf(ConflictException.class).hasMessageContaining("gap/2");
+      }
+    }
+    ImportItem asAdvised = () -> item("gap", 2).request().withKey("gap/2");
+    varve.importAll(Import.of("gap", List.of(asAdvised)));
+    assertThat(saved("gap")).hasSize(2);
   }
 
   @Test

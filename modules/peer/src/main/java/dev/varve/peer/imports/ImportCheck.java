@@ -100,20 +100,37 @@ final class ImportCheck {
     encoder.throwAnyFailure();
   }
 
-  /** {@code varve transact --key} saves a lone transaction under the bare name. */
+  /**
+   * {@code varve transact --key} saves a lone transaction under the bare name, and numbers from 2
+   * those that a later run adds.
+   */
   private static void requireNotSavedAlone(Entry entry, ImportEncoder encoder, Importer writer) {
-    if (entry.number() != 1 || encoder.hasOwnKey(entry)) {
+    if (entry.number() != 1) {
       return;
     }
-    String name = entry.key().substring(0, entry.key().lastIndexOf('/'));
-    var saved = writer.saved(List.of(name, entry.key()));
-    long t = saved.getFirst().t();
-    if (new Found(entry, saved.getFirst(), 0).isSaved() && saved.getLast().t() == 0) {
+    String first = encoder.keyOf(1);
+    String second = encoder.keyOf(2);
+    String name = first.substring(0, first.lastIndexOf('/'));
+    // The first is asked about after the second, since another run may be saving both.
+    var saved = writer.saved(List.of(name, second, first, entry.key()));
+    long t = saved.get(0).t();
+    if (t == 0 || saved.get(2).t() > 0 || saved.get(3).t() > 0) {
+      return;
+    }
+    if (!encoder.hasOwnKey(entry) && new Found(entry, saved.get(0), 0).isSaved()) {
       throw PlaceKeys.conflict(
           "%s: this was saved at t = %s, with the key %s itself. Leave it out of the import"
               .formatted(entry.place(), t, Coercion.describe(name)),
           name,
           t);
+    }
+    long secondT = saved.get(1).t();
+    if (secondT > 0) {
+      throw PlaceKeys.conflict(
+          "%s: an input was saved under this name as %s, %s and so on. If this is one of those, give it that key"
+              .formatted(entry.place(), Coercion.describe(name), Coercion.describe(second)),
+          second,
+          secondT);
     }
   }
 
