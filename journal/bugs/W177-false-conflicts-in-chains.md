@@ -52,17 +52,19 @@ Answering `unavailable` for every unsaved key would leave a mistyped key, or the
 
 ## A new writer, or a peer that has restarted
 
-Neither knows the keys that were left open before it. `OneOfferTest.norDoesAFailover` and `aFirstThatWasGivenUpHoldsItsChainOnANewPeer` show the follower's conflict, and are expected to fail.
+A process that has just started does not know the keys that were left open before it. `OneOfferTest.norDoesTheLossOfEveryTransactor` and `aFirstThatWasGivenUpHoldsItsChainOnANewPeer` show the follower's conflict, and are expected to fail.
 
 Only a part of this is shown to have no fix. Kill the writer, or the peer, just after K has arrived and before it has stored or sent anything. K's caller has an unknown outcome, and will send K again.
 Every disk and every other process is then as in the run where nobody sent K, so the argument above holds. It also holds for a peer that comes back on an empty disk, if K never left it.
 
-It does not cover `norDoesAFailover`. There the writer has had K for a minute, with sound storage and a standby. That case can be fixed, and neither way has been tried:
+It does not cover a writer that has had K for a minute, with a standby. That is now fixed: a standby asks every 2 s for the newest 4,096 keys that were sent back, by the new call `tx.returned`.
+On taking over it holds their chains. No release has to be told to it, since a verdict is stored already: it leaves out the keys that have been refused, and a saved key holds nobody up.
+A writer of 0.5.0 does not answer, and its successor then starts with none. The call takes the lock of `Returns`, which commits share while any key is out.
 
-| Left to try | What it needs |
-| --- | --- |
-| Store the keys that were sent back | A new stored format. Each key's release must be stored before its verdict is given, or a successor holds that key's followers for ever. Keys are sent back in bulk just when the writer is overloaded |
-| Tell them to the standby | A new message, with the same care for releases. It does nothing for a lone transactor that restarts |
+`OneOfferTest.norDoesAFailover` failed before this. `aKeyThatWasSettledJustBeforeAFailoverHoldsNobodyUp` has a copy that is out of date. Neither was run on real processes.
+
+The attempt does not reach keys of the last 2 s, those past the 4,096, or a writer that no standby outlives. A key that the filter of refusals mistakes for a refused one is left out too.
+Storing each key before it is sent back would reach them, and was not tried. It would put a write to the log group behind each `overloaded`, just when the writer has to shed work.
 
 In the part that has no fix, only the caller knows that K will come. Two rules would not need to know, and each was rejected:
 

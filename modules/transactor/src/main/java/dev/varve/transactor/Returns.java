@@ -33,6 +33,9 @@ final class Returns {
   private static final long MOST_CHARACTERS = 8 << 20;
   private static final int OVERHEAD_CHARACTERS = 64;
 
+  /** A standby asks often, and most keys come back when the writer is overloaded. */
+  private static final int MOST_HANDED_ON = 4096;
+
   private final LongSupplier clockNs;
   private final LinkedHashMap<String, Return> keys = new LinkedHashMap<>();
   private final KeyGraph graph = new KeyGraph();
@@ -75,6 +78,16 @@ final class Returns {
           .retainAll(new HashSet<>(graph.outsideRings(asker, List.copyOf(returned.keySet()))));
     }
     return returned;
+  }
+
+  /** Returns the newest keys that are waited for, oldest first. */
+  synchronized List<String> newest() {
+    return keys.reversed().entrySet().stream()
+        .limit(MOST_HANDED_ON)
+        .filter(entry -> !isOver(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList()
+        .reversed();
   }
 
   private synchronized void replace(

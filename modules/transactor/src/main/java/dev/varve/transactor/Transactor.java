@@ -84,6 +84,7 @@ public final class Transactor implements AutoCloseable {
   private final Retries retries;
   private final FailureDetector detector;
   private final Handover handover;
+  private final OpenKeys openKeys;
   private final CurrentValueStore files;
   private final SegmentStore segments;
   private final RefusalFilters refusalFilters;
@@ -131,6 +132,7 @@ public final class Transactor implements AutoCloseable {
     this.retries = new Retries(host, stored);
     this.detector = new FailureDetector(host, cluster, log, this::standing);
     this.handover = new Handover(host, cluster);
+    this.openKeys = new OpenKeys(host, cluster);
     this.files = new CurrentValueStore(host, cluster, stored, config);
   }
 
@@ -188,6 +190,8 @@ public final class Transactor implements AutoCloseable {
     network.serve(TxProtocol.AWAIT_LOAD, (_, call) -> writing().awaitLoad(call));
     network.serve(SavedKeys.FIND, (_, keys) -> keys.findIn(newest(), host));
     network.serve(SavedKeys.DIGESTS, (_, keys) -> writing().digests(keys));
+    network.serve(
+        TxProtocol.RETURNED, (_, _) -> CompletableFuture.completedFuture(writing().returned()));
     network.serve(TxProtocol.HAIL, (_, hail) -> detector.hailed(hail));
     network.serve(TxProtocol.STANDING, (_, _) -> CompletableFuture.completedFuture(standing()));
     network.serve(
@@ -352,6 +356,9 @@ public final class Transactor implements AutoCloseable {
           if (!closing.isDone()) {
             keepInTouch();
             detector.keepInTouch();
+            if (!holdsEpoch) {
+              openKeys.ask();
+            }
           }
         });
   }
@@ -564,6 +571,7 @@ public final class Transactor implements AutoCloseable {
 
   private VarveException write(
       WriterTerm begun, Applier applier, CompletableFuture<VarveException> ended) {
+    begun.inherit(openKeys.take());
     term = begun;
     LOG.info(
         "{} writes in epoch {}, after t = {}", host.name(), begun.epoch(), committed.get().t());

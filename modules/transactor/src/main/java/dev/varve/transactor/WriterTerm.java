@@ -335,6 +335,19 @@ final class WriterTerm {
     return returns.now(handedBack, isOpen ? Returns.ENDLESS_NS : sending.call().leftNs());
   }
 
+  TxProtocol.Returned returned() {
+    return new TxProtocol.Returned(returns.newest());
+  }
+
+  /** Takes keys that an earlier writer sent back. One that was saved since holds nobody up. */
+  void inherit(List<String> returned) {
+    for (String key : returned) {
+      if (guard.wasNeverRefused(key)) {
+        returns.note(key, returns.now(false, Returns.ENDLESS_NS), null);
+      }
+    }
+  }
+
   CompletableFuture<TxProtocol.Loaded> load(TxProtocol.Load call, Author author) {
     long bytes = 0;
     for (EncodedRequest request : call.requests()) {

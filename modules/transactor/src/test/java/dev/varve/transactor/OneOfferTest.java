@@ -203,11 +203,34 @@ class OneOfferTest {
   }
 
   @Test
-  @ExpectedToFail("W177: a new writer does not know the keys that the last one sent back")
   void norDoesAFailover() {
     leaveWithTheWriter("0");
     rig.a.host.kill();
     rig.failOver();
+    assertThat(send(Sender.SELF, "1", after("0"))).isIn("unavailable", "unknown-outcome");
+    assertThat(send(Sender.SELF, "0", "")).isEqualTo("t=3");
+    assertThat(send(Sender.SELF, "1", after("0"))).isEqualTo("t=4");
+  }
+
+  @Test
+  void aKeyThatWasSettledJustBeforeAFailoverHoldsNobodyUp() {
+    leaveWithTheWriter("0");
+    rig.world.network().hold(SimNetwork.replies(TxProtocol.RETURNED.name()));
+    assertThat(send(Sender.SELF, "0", after("none"))).isEqualTo("lookup");
+    rig.a.host.kill();
+    rig.failOver();
+    assertThat(sendThrough("second", "1", after("0"))).isEqualTo("lookup");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "W177: a writer that no standby outlives takes the keys that it sent back with it")
+  void norDoesTheLossOfEveryTransactor() {
+    leaveWithTheWriter("0");
+    rig.a.host.kill();
+    rig.b.host.kill();
+    rig.log.expireLease();
+    rig.restart("a").awaitWriting();
     assertThat(send(Sender.SELF, "1", after("0"))).isNotEqualTo("lookup");
   }
 

@@ -238,6 +238,13 @@ public final class TxProtocol {
   public static final Rpc<Shortfall, Unit> BEHIND =
       Rpc.restricted("tx.behind", Shortfall.class, Unit.class, Role.TRANSACTOR);
 
+  /** The keys that a writer has sent back with no verdict, oldest first. */
+  public record Returned(List<String> keys) {}
+
+  /** A standby asks this, so that it can hold those keys' chains if it takes over. */
+  public static final Rpc<Unit, Returned> RETURNED =
+      Rpc.restricted("tx.returned", Unit.class, Returned.class, Role.TRANSACTOR);
+
   /** How long writers know what they told a request that they refused. */
   public static final Duration REFUSALS_KEPT = Duration.ofMinutes(10);
 
