@@ -52,6 +52,9 @@ final class Attempt implements Applier.Work {
   /** Follows {@link #judged} once {@link Returns} has heard of that. */
   final CompletableFuture<Unit> noted = new CompletableFuture<>();
 
+  /** No database on which it is judged is older than this t. */
+  long arrivedT;
+
   /** The keys that it names, once it has been read. */
   @Nullable List<String> named;
 

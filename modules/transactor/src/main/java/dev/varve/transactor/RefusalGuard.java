@@ -4,8 +4,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.varve.index.refusal.HashSegment.Row;
 import dev.varve.index.refusal.RefusedKey;
 import dev.varve.index.refusal.RefusedKey.Name;
-import dev.varve.model.ByteReader;
-import dev.varve.model.ByteWriter;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -20,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -51,9 +50,15 @@ final class RefusalGuard {
   final Tickets tickets;
   private final Refusals refusals;
   private final Predicate<Viewer> seesEverything;
+  private final BiPredicate<Viewer, Long> hasSameRightsSince;
   private final SequencedSet<Long> refusedCalls = new LinkedHashSet<>();
 
-  RefusalGuard(Tickets tickets, Refusals refusals, Predicate<Viewer> seesEverything) {
+  RefusalGuard(
+      Tickets tickets,
+      Refusals refusals,
+      Predicate<Viewer> seesEverything,
+      BiPredicate<Viewer, Long> hasSameRightsSince) {
+    this.hasSameRightsSince = hasSameRightsSince;
     this.seesEverything = seesEverything;
     this.tickets = tickets;
     this.refusals = refusals;
@@ -110,16 +115,21 @@ final class RefusalGuard {
     boolean bindsAdmins = level >= RefusedKey.level(number, true);
     Viewer viewer = attempt.author.viewer();
     VarveException own = reply(name, request(name, attempt, viewer, bindsAdmins));
-    if (own != null || (viewer != null && !seesEverything.test(viewer))) {
+    if (own != null) {
       return own;
     }
     long anybodys = request(name, attempt, null, bindsAdmins);
-    return reply(
-        name,
-        refusals
-            .reply(name, pointer(anybodys))
-            .map(hash -> new ByteReader(hash).readLong())
-            .orElse(anybodys));
+    FirstTold first = refusals.reply(name, pointer(anybodys)).map(FirstTold::decode).orElse(null);
+    if (viewer == null || seesEverything.test(viewer)) {
+      return reply(name, first == null ? anybodys : first.request());
+    }
+    if (first == null || !hasSameRightsSince.test(viewer, first.t())) {
+      return null;
+    }
+    VarveException others = reply(name, first.request());
+    return others != null && first.isFor(viewer, REFUSALS.encode(TxProtocol.Refusal.of(others)))
+        ? others
+        : null;
   }
 
   private @Nullable VarveException reply(Name name, long request) {
@@ -257,10 +267,13 @@ final class RefusalGuard {
       Attempt attempt, RefusedKey key, long request, long anybodys, VarveException refusal) {
     List<Row> rows = new ArrayList<>(2);
     Past past = attempt.past;
-    if (request != anybodys && (past == null || past.level < key.level())) {
-      rows.add(new Row(pointer(anybodys), new ByteWriter(Long.BYTES).writeLong(request).toArray()));
-    }
+    Viewer viewer = attempt.author.viewer();
     byte[] told = REFUSALS.encode(TxProtocol.Refusal.of(refusal));
+    if (viewer != null && request != anybodys && (past == null || past.level < key.level())) {
+      rows.add(
+          new Row(
+              pointer(anybodys), FirstTold.of(request, attempt.arrivedT, viewer, told).encode()));
+    }
     if (told.length <= LONGEST_KEPT_BYTES) {
       rows.add(new Row(request, told));
       return refusals.add(key, rows);

@@ -461,7 +461,8 @@ public final class Transactor implements AutoCloseable {
             new RefusalGuard(
                 new Tickets(writer.epoch(), host::nowNs),
                 refusals,
-                viewer -> rules.hidesNothing(live.latest(), viewer));
+                viewer -> rules.hidesNothing(live.latest(), viewer),
+                (viewer, t) -> rules.hasSameRightsSince(live.latest(), viewer, t));
         DatabaseInfo database = opened.root().database();
         try (refusals;
             Applier applier =

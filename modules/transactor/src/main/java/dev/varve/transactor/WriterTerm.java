@@ -232,6 +232,7 @@ final class WriterTerm {
               throw Retries.unknown("the transactor is too busy to look for an earlier attempt");
         };
     attempt.sending = sending;
+    attempt.arrivedT = committer.committed().t();
     long leftNs = sending.call().leftNs();
     if (leftNs > 0) {
       attempt.refuseByNs = OptionalLong.of(arrivedNs + leftNs - Math.min(REPLY_NS, leftNs / 5));
@@ -311,6 +312,7 @@ final class WriterTerm {
         && Objects.equals(attempt.author.viewer(), earlier.author.viewer())) {
       attempt.refusal = earlier.slowVerdict;
       attempt.slowVerdict = earlier.slowVerdict;
+      attempt.arrivedT = earlier.arrivedT;
     }
   }
 

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -226,8 +227,17 @@ class FinalRefusalTest {
   }
 
   @Test
-  @ExpectedToFail("W258: any withheld fact keeps a refusal from other callers")
   void andIfOnlyAnUnrelatedFactIsWithheld() {
+    assertRepeatedBesideAWithheldFact(_ -> List.of());
+  }
+
+  @Test
+  @ExpectedToFail("W258: any withheld fact keeps a refusal from callers in other groups")
+  void evenIfTheyAreInOtherGroups() {
+    assertRepeatedBesideAWithheldFact(List::of);
+  }
+
+  private void assertRepeatedBesideAWithheldFact(Function<String, List<String>> groups) {
     Rig.Client client = rig.new Client(rig.peer);
     rig.a.commit("text", "{:claim/number \"D\" :claim/text \"x\"}");
     for (String operation :
@@ -235,13 +245,40 @@ class FinalRefusalTest {
       rig.world.await(rig.a.send(rig.admin, operation, operation, null));
     }
     assertThat(List.of("ann", "bob"))
-        .map(name -> Rig.sender(null, 0L).withViewer(new Viewer(name, List.of(), true)))
+        .map(name -> Rig.sender(null, 0L).withViewer(new Viewer(name, groups.apply(name), true)))
         .map(sender -> {
           String outcome = rig.outcome(client.send(sender, "swap", SWAP, Duration.ofMinutes(1)));
           rig.world.await(rig.a.send(rig.admin, "undo", UNDO, null));
           return outcome;
         })
         .containsExactly("cas", "cas");
+  }
+
+  @Test
+  void butNotIfTheirGroupsDifferOrMoreHasBeenWithheldSince() {
+    Rig.Client client = rig.new Client(rig.peer);
+    String swap = "[:db/cas [:claim/number \"C\"] :claim/text \"a\" \"b\"]";
+    BiFunction<String, String, String> send =
+        (name, group) -> {
+          Sender sender = Rig.sender(null, 0L).withViewer(Viewer.of(name, group));
+          return told(client.send(sender, "swap", swap, Duration.ofMinutes(1))).toString();
+        };
+    Consumer<String> administer =
+        operation -> rig.world.await(rig.a.send(rig.admin, operation, operation, null));
+    rig.a.commit(
+        "text",
+        "{:claim/number \"C\" :claim/text \"xxx\"} {:claim/number \"D\" :claim/text \"d\"}");
+    administer.accept("[:db/enableRights]");
+    administer.accept(
+        "[:db/setPolicy [{:group \"all\" :write [\"*\"]} {:group \"few\" :write [\"claim/number\"]}]]");
+    administer.accept("[:db/withhold [:claim/number \"D\"] :claim/text 3]");
+    String first = send.apply("ann", "all");
+    rig.a.commit("cause", "{:claim/number \"C\" :claim/text \"a\"}");
+
+    assertThat(send.apply("bob", "all")).isEqualTo(first).contains("xxx");
+    assertThat(send.apply("nia", "few")).doesNotContain("xxx");
+    administer.accept("[:db/withhold [:claim/number \"C\"] :claim/text 3]");
+    assertThat(send.apply("cy", "all")).doesNotContain("xxx");
   }
 
   @Test

@@ -253,6 +253,15 @@ public final class TxRules {
                     .allMatch(one -> rights.readsAllWithheld(one.id()))));
   }
 
+  /** Tells whether a viewer's groups and role alone have given the same rights ever since a t. */
+  public boolean hasSameRightsSince(Db newest, Viewer viewer, long t) {
+    Rights rights = policies.rights(newest, viewer);
+    return rights != null
+        && !viewer.equals(Author.UNDESCRIBED)
+        && !rights.followsRecords()
+        && rights.heldAt(t);
+  }
+
   /** Returns the entity of the transaction that has a key at the newest t, or {@link Ids#NONE}. */
   public long savedAs(Db newest, String key) {
     long saved =
