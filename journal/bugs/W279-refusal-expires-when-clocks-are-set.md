@@ -17,16 +17,22 @@ Since [C186](C186-refusal-expires-early.md) a reply was dated by the members' cl
 It is dated by the latest time that the members have shown its writer, or that the log had settled at its takeover, plus the time since.
 Expiry still goes by the members' clocks, and allows no date more than ten minutes and a period. Using the latest time there too would end replies early after clocks had been ahead.
 
+## A step past any time seen before
+
+On disk that looks like an outage, after which replies must be erased. Every transactor, standby or not, now reads the members' clocks every 20 s and keeps ten minutes of readings.
+Expiry goes by the earliest time that any of them gives, with the timer's count since. So a successor that ran through the step ends no reply early.
+
 ## What remains
 
-If most members' clocks step forward past any time seen before, the next writer ends replies that much sooner. On disk that looks like an outage, after which they must be erased.
-Left to try: a standby or a member whose timer ran through the step could tell the two apart.
+That attempt does not reach a successor that started after the step. Left to try: ask the members' own timers.
+If they have all restarted too, no fix exists. Every disk and clock is then as after an outage of that length, in which case the reply must be gone.
 
 ## Cost
 
-After clocks have gone back, a takeover can give a reply up to ten more minutes.
+After clocks have stepped either way, or a transactor's timer has stood still, a reply can get up to ten more minutes. Each transactor makes one call to the members every 20 s. Nothing is on the path of a commit.
 
 ## Tests
 
 `RefusalsTest.aReplyOutlastsClocksThatWentBackAndWereSetRight` failed before the fix. `andClocksThatWentBackBeforeItsWriterTookOver` and `aReplyIsErasedOnTimeThoughClocksStayBack` are beside it. `andClocksThatWereAlwaysSlow` is expected to fail.
-The finder's script passed in one run on real processes.
+After the first fix, the finder's script passed in one run on real processes.
+`andAnyStepThatItsSuccessorRanThrough` fails without the second, which was not run on real processes.

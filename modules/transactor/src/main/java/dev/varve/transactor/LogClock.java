@@ -18,6 +18,7 @@ final class LogClock {
 
   private final Host host;
   private final Supplier<CompletableFuture<Long>> members;
+  private final ClockReadings earlier;
 
   /** How far their time is ahead of this host's timer. */
   private volatile long leadMicros;
@@ -33,7 +34,9 @@ final class LogClock {
    *
    * @param end where the log is now
    */
-  LogClock(Host host, Position end, Supplier<CompletableFuture<Long>> members) {
+  LogClock(
+      Host host, Position end, Supplier<CompletableFuture<Long>> members, ClockReadings earlier) {
+    this.earlier = earlier;
     this.host = host;
     this.members = members;
     this.leadMicros = host.wallMicros() - host.nowNs() / 1000;
@@ -57,6 +60,11 @@ final class LogClock {
   /** As {@link #micros}, but it does not follow clocks that go back. */
   long latestMicros() {
     return Math.max(micros(), host.nowNs() / 1000 + mostLeadMicros.get());
+  }
+
+  /** As {@link #micros}, but it does not follow clocks that have lately stepped forward. */
+  long earliestMicros() {
+    return Math.min(micros(), earlier.earliestMicros());
   }
 
   private void ask() {

@@ -34,7 +34,7 @@ final class ReplyExpiry {
   }
 
   private long dueNs(long untilMicros) {
-    long leftNs = TimeUnit.MICROSECONDS.toNanos(untilMicros - clock.micros());
+    long leftNs = TimeUnit.MICROSECONDS.toNanos(untilMicros - clock.earliestMicros());
     return host.nowNs() + Math.clamp(leftNs, 0, ReplyCipher.LIFE.toNanos());
   }
 }

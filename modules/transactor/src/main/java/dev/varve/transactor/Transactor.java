@@ -85,6 +85,7 @@ public final class Transactor implements AutoCloseable {
   private final FailureDetector detector;
   private final Handover handover;
   private final OpenKeys openKeys;
+  private final ClockReadings clocks;
   private final CurrentValueStore files;
   private final SegmentStore segments;
   private final RefusalFilters refusalFilters;
@@ -133,6 +134,7 @@ public final class Transactor implements AutoCloseable {
     this.detector = new FailureDetector(host, cluster, log, this::standing);
     this.handover = new Handover(host, cluster);
     this.openKeys = new OpenKeys(host, cluster);
+    this.clocks = new ClockReadings(host, log::clockMicros);
     this.files = new CurrentValueStore(host, cluster, stored, config);
   }
 
@@ -356,6 +358,7 @@ public final class Transactor implements AutoCloseable {
           if (!closing.isDone()) {
             keepInTouch();
             detector.keepInTouch();
+            clocks.step();
             if (!holdsEpoch) {
               openKeys.ask();
             }
@@ -445,7 +448,7 @@ public final class Transactor implements AutoCloseable {
                     new WritersRefs(host, refs, writer.epoch()),
                     segments,
                     refusalFilters,
-                    new LogClock(host, start, log::clockMicros),
+                    new LogClock(host, start, log::clockMicros, clocks),
                     config.refusals()));
         // It may have been frozen while a certificate was revoked, and those go by the list it has.
         CompletableFuture<Unit> informed = tokens.isRecent() ? Unit.done() : tokens.refresh();

@@ -47,6 +47,7 @@ class RefusalsTest {
   private final MemoryRefs refs = new MemoryRefs();
   private final MemorySegments segments = new MemorySegments();
   private final RefusalFilters filters = new RefusalFilters(host, segments, TINY.filterBytes());
+  private final ClockReadings readings = new ClockReadings(host, this::membersMicros);
 
   /** The highest level of each key whose refusal a caller may have heard. */
   private final Map<Name, Long> given = new HashMap<>();
@@ -155,7 +156,17 @@ class RefusalsTest {
   }
 
   @Test
-  @ExpectedToFail("W279: clocks that step past any time seen before look like a long outage")
+  void andAnyStepThatItsSuccessorRanThrough() {
+    host.jumpClock(SLIP.negated());
+    readings.step();
+    assertThat(replyAfterClocksAreSet(takeOver())).isPresent();
+    world.runFor(Duration.ofSeconds(630));
+    Name name = Name.of("k");
+    assertThat(takeOver().reply(name, ~name.hash())).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("W279: to a transactor that starts after it, a step forward looks like an outage")
   void andClocksThatWereAlwaysSlow() {
     host.jumpClock(SLIP.negated());
     assertThat(replyAfterClocksAreSet(takeOver())).isPresent();
@@ -263,10 +274,14 @@ class RefusalsTest {
             own,
             unreliable(SegmentStore.class, segments),
             filters,
-            new LogClock(host, logEnd, () -> CompletableFuture.completedFuture(host.wallMicros())),
+            new LogClock(host, logEnd, this::membersMicros, readings),
             TINY);
     refusals.startUpkeep();
     return refusals;
+  }
+
+  private CompletableFuture<Long> membersMicros() {
+    return CompletableFuture.completedFuture(host.wallMicros());
   }
 
   private void refuseInTurn(Refusals writer, int from, int to) {
