@@ -9,7 +9,7 @@
 | H15 | A slow writer with few large requests stayed | Fixed as [C274](bugs/C274-slow-writer-with-few-large-requests.md) |
 | B7 | A slow commit's line had a negative time | `SlowAnswersTest` covers a request that is prepared as it arrives. By reading, each stage's time is now taken after the one before |
 | B7 | Exports lack `"policy": true` | No fault. That field warns of absent facts, and an export with a hidden fact is `forbidden` |
-| B2 | A resend lost its first reason | Fixed as [C186](bugs/C186-refusal-expires-early.md) and [W257](bugs/W257-refusal-repeated-in-other-words.md), of which one case is open |
+| B2 | A resend lost its first reason | Fixed as [C186](bugs/C186-refusal-expires-early.md) and [W257](bugs/W257-refusal-repeated-in-other-words.md), of which one case is open after a failed attempt |
 | H10 | Writes are `unavailable` if every copy of a segment of refused keys is lost | It is past the assumed faults, and no fix can do without a fork. A salvage gives the table up with one |
 
 ## A lost segment of refused keys

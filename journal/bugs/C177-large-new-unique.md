@@ -52,3 +52,5 @@ The cost is that such a change is `overloaded` if other writes spoil five survey
 
 Up to 10,000 tuples are still read in a turn, and any number after two spoiled searches. A function that picks another entity to retract each time that it runs would otherwise be `overloaded`, which was [C313](C313-function-that-deletes-is-overloaded.md).
 A function that has to run again may read whatever it likes, within its 30 s, as the manual says.
+
+No further fix of the tuples' read has been tried. It delays other writes, and gives no wrong answer. An index of the refs in tuples would end it, and needs a new stored format or memory for every such tuple.

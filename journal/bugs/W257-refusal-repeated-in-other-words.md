@@ -30,12 +30,19 @@ The secret, and long replies, are offered until the keepers take them.
 If keepers take nothing from before the refusal until its writer is lost, the successor cannot repeat its words.
 A long refusal also loses its values if its wait ended before it was stored, and its writer is lost before it is. Either way the request stays refused.
 
-Nothing shows that this has no fix. The secret may not go into the log members' journals, which cannot be erased on time (S37). Two other ways have not been tried:
+Nothing shows that this has no fix. The secret may not go into the log members' journals, which cannot be erased on time (S37).
 
-| Left to try | What it needs |
+The smaller of two other ways was tried, and undone: give no keyed refusal until keepers have its secret and its long reply.
+
+| Change | Result |
 | --- | --- |
-| Give no keyed refusal until keepers have its secret and its long reply | It mends both cases, at a cost in availability that is no reason to reject it. The manual and `RefusalsTest.withoutKeepersItGivesWhatItCanStoreAndThenRecovers` promise refusals without keepers, so both must be replaced |
-| Hand the secret to the standby, which keeps it in memory | A new message. It does nothing for long replies, for a lone transactor, or if both are lost |
+| `ReplyCipher.seal` stores a period's secret before it uses it | Without keepers, none of 3,000 refusals was given. `RefusalsTest.withoutKeepersItGivesWhatItCanStoreAndThenRecovers` failed, and the manual promises about 2,000 |
+| A long refusal waits until it is stored | The 23rd call of `FinalRefusalTest.longRefusalsInTurnEachMeetAShortLimit` was `unknown-outcome`, with no fault at all. That is C314 again |
+
+By reading, the first stops sound writes too. An inquiry waits for every earlier refusal to be stored, and `varve transact --key` begins with one.
+So it trades a refusal in other words for an outage.
+
+Left to try: hand the secret to the standby, which keeps it in memory. That does nothing for long replies, for a lone transactor, or if both are lost.
 
 ## Cost
 

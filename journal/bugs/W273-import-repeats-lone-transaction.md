@@ -22,8 +22,16 @@ Refusing whatever `K` holds would stop a schema and its data from sharing a name
 
 ## Cost
 
-One more call at the start of a new import. A transaction that was edited meanwhile, or is still in flight, is not recognised.
+One more call at the start of a new import.
 
 ## Tests
 
 `ImportPassesTest.aTransactionThatWasSavedUnderTheBareNameIsNotSavedAgain`.
+
+## What remains
+
+A transaction that was edited meanwhile is not recognised, and no fix can do so. `K` then holds other data than the import's first, just as when a schema and its data share a name. The same calls must be refused in one case and saved in the other.
+
+One that is still in flight is not recognised either. `RunKeysTest.aLonePaymentThatIsHeldUpDuringItsImportSavesNothing` is expected to fail.
+An attempt had the import load an invalid transaction under `K` first, so that the key is refused. That shut out a held copy of attempt 0. One of attempt 1 was still saved twice, since a load cannot name an attempt.
+It was undone, as it is no whole fix, makes every import store a refusal, and there was no time to test all imports with it. Left to try: a load that refuses a key at the attempt that `RunKeys.shutOut` uses.

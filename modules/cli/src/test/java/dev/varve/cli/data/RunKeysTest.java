@@ -1,5 +1,6 @@
 package dev.varve.cli.data;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -172,6 +173,19 @@ class RunKeysTest {
     ImportItem asAdvised = () -> item("gap", 2).request().withKey("gap/2");
     varve.importAll(Import.of("gap", List.of(asAdvised)));
     assertThat(saved("gap")).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail("W273: an import does not shut out a lone transaction that is held up")
+  void aLonePaymentThatIsHeldUpDuringItsImportSavesNothing() {
+    for (long attempt = 0; attempt < 2; attempt++) {
+      String name = "late" + attempt;
+      Map<String, Object> held = payment(name, 1, name);
+      held.put("attempt", attempt);
+      varve.importAll(Import.of(name, List.of(item(name, 1))));
+      var _ = catchThrowable(() -> transact(held));
+      assertThat(saved(name)).hasSize(1);
+    }
   }
 
   @Test
