@@ -84,6 +84,8 @@ public final class Transactor implements AutoCloseable {
   private final Retries retries;
   private final FailureDetector detector;
   private final Handover handover;
+  private final OpenKeys openKeys;
+  private final ClockReadings clocks;
   private final CurrentValueStore files;
   private final SegmentStore segments;
   private final RefusalFilters refusalFilters;
@@ -131,6 +133,8 @@ public final class Transactor implements AutoCloseable {
     this.retries = new Retries(host, stored);
     this.detector = new FailureDetector(host, cluster, log, this::standing);
     this.handover = new Handover(host, cluster);
+    this.openKeys = new OpenKeys(host, cluster);
+    this.clocks = new ClockReadings(host, log::clockMicros);
     this.files = new CurrentValueStore(host, cluster, stored, config);
   }
 
@@ -188,6 +192,8 @@ public final class Transactor implements AutoCloseable {
     network.serve(TxProtocol.AWAIT_LOAD, (_, call) -> writing().awaitLoad(call));
     network.serve(SavedKeys.FIND, (_, keys) -> keys.findIn(newest(), host));
     network.serve(SavedKeys.DIGESTS, (_, keys) -> writing().digests(keys));
+    network.serve(
+        TxProtocol.RETURNED, (_, _) -> CompletableFuture.completedFuture(writing().returned()));
     network.serve(TxProtocol.HAIL, (_, hail) -> detector.hailed(hail));
     network.serve(TxProtocol.STANDING, (_, _) -> CompletableFuture.completedFuture(standing()));
     network.serve(
@@ -352,6 +358,10 @@ public final class Transactor implements AutoCloseable {
           if (!closing.isDone()) {
             keepInTouch();
             detector.keepInTouch();
+            clocks.step();
+            if (!holdsEpoch) {
+              openKeys.ask();
+            }
           }
         });
   }
@@ -438,7 +448,7 @@ public final class Transactor implements AutoCloseable {
                     new WritersRefs(host, refs, writer.epoch()),
                     segments,
                     refusalFilters,
-                    new LogClock(host, start, log::clockMicros),
+                    new LogClock(host, start, log::clockMicros, clocks),
                     config.refusals()));
         // It may have been frozen while a certificate was revoked, and those go by the list it has.
         CompletableFuture<Unit> informed = tokens.isRecent() ? Unit.done() : tokens.refresh();
@@ -454,7 +464,8 @@ public final class Transactor implements AutoCloseable {
             new RefusalGuard(
                 new Tickets(writer.epoch(), host::nowNs),
                 refusals,
-                viewer -> rules.hidesNothing(live.latest(), viewer));
+                viewer -> rules.hidesNothing(live.latest(), viewer),
+                (viewer, t) -> rules.hasSameRightsSince(live.latest(), viewer, t));
         DatabaseInfo database = opened.root().database();
         try (refusals;
             Applier applier =
@@ -564,6 +575,7 @@ public final class Transactor implements AutoCloseable {
 
   private VarveException write(
       WriterTerm begun, Applier applier, CompletableFuture<VarveException> ended) {
+    begun.inherit(openKeys.take());
     term = begun;
     LOG.info(
         "{} writes in epoch {}, after t = {}", host.name(), begun.epoch(), committed.get().t());

@@ -232,6 +232,7 @@ final class WriterTerm {
               throw Retries.unknown("the transactor is too busy to look for an earlier attempt");
         };
     attempt.sending = sending;
+    attempt.arrivedT = committer.committed().t();
     long leftNs = sending.call().leftNs();
     if (leftNs > 0) {
       attempt.refuseByNs = OptionalLong.of(arrivedNs + leftNs - Math.min(REPLY_NS, leftNs / 5));
@@ -311,6 +312,7 @@ final class WriterTerm {
         && Objects.equals(attempt.author.viewer(), earlier.author.viewer())) {
       attempt.refusal = earlier.slowVerdict;
       attempt.slowVerdict = earlier.slowVerdict;
+      attempt.arrivedT = earlier.arrivedT;
     }
   }
 
@@ -333,6 +335,19 @@ final class WriterTerm {
   private Returns.Return sentBack(@Nullable String key, boolean handedBack, Sending sending) {
     boolean isOpen = key != null && guard.wasNeverRefused(key);
     return returns.now(handedBack, isOpen ? Returns.ENDLESS_NS : sending.call().leftNs());
+  }
+
+  TxProtocol.Returned returned() {
+    return new TxProtocol.Returned(returns.newest());
+  }
+
+  /** Takes keys that an earlier writer sent back. One that was saved since holds nobody up. */
+  void inherit(List<String> returned) {
+    for (String key : returned) {
+      if (guard.wasNeverRefused(key)) {
+        returns.note(key, returns.now(false, Returns.ENDLESS_NS), null);
+      }
+    }
   }
 
   CompletableFuture<TxProtocol.Loaded> load(TxProtocol.Load call, Author author) {

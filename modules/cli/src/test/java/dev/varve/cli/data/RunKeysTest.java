@@ -1,5 +1,6 @@
 package dev.varve.cli.data;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -28,7 +29,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs edited inputs again. A payment is a number, which is negative if it has its own key. */
 class RunKeysTest {
@@ -159,12 +159,33 @@ class RunKeysTest {
   }
 
   @Test
-  @ExpectedToFail("W284: an import saves as KEY/1 what a run saved as KEY/2 after the bare KEY")
   void aPaymentThatFollowedALoneOneIsNotImportedAgain() {
     run("gap", List.of(1), 1);
     run("gap", List.of(1, 2), 2);
-    var _ = catchThrowable(() -> varve.importAll(Import.of("gap", List.of(item("gap", 2)))));
-    assertThat(saved("gap")).containsExactlyInAnyOrder("gap 1", "gap 2");
+    for (int payment : List.of(2, -2)) {
+      Import job = Import.of("gap", List.of(item("gap", payment)));
+      for (Import each : List.of(job, job.inAnyOrder())) {
+        Throwable refusal = catchThrowable(() -> varve.importAll(each));
+        assertThat(saved("gap")).containsExactlyInAnyOrder("gap 1", "gap 2");
+        assertThat(refusal).isInstanceOf(ConflictException.class).hasMessageContaining("gap/2");
+      }
+    }
+    ImportItem asAdvised = () -> item("gap", 2).request().withKey("gap/2");
+    varve.importAll(Import.of("gap", List.of(asAdvised)));
+    assertThat(saved("gap")).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail("W273: an import does not shut out a lone transaction that is held up")
+  void aLonePaymentThatIsHeldUpDuringItsImportSavesNothing() {
+    for (long attempt = 0; attempt < 2; attempt++) {
+      String name = "late" + attempt;
+      Map<String, Object> held = payment(name, 1, name);
+      held.put("attempt", attempt);
+      varve.importAll(Import.of(name, List.of(item(name, 1))));
+      var _ = catchThrowable(() -> transact(held));
+      assertThat(saved(name)).hasSize(1);
+    }
   }
 
   @Test
