@@ -55,6 +55,7 @@ class EitherPlaceTest {
           725086546L,
           725086546L,
           725086546L,
+          725086546L,
           725086546L);
 
   private static final int CLAIMS = 40;

@@ -47,6 +47,8 @@ class EveryRouteTest {
           10,
           187579958L,
           11,
+          187579958L,
+          12,
           187579958L);
 
   private static final String INVALID = "invalid";

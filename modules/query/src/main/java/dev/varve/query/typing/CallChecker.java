@@ -22,9 +22,11 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -50,10 +52,20 @@ final class CallChecker {
    * @param byValue whether it is a computed number, which equals one of any type
    * @param membersByValue whether it has such a number, or a given one, if it is a list
    * @param asTransaction whether a number in it is a transaction's, beside one
+   * @param isFound whether it is no mere input, and may have entities in it
    */
   private record Side(
-      int raw, boolean lookedUp, boolean byValue, boolean membersByValue, boolean asTransaction) {
-    static final Side PLAIN = new Side(-1, false, false, false, false);
+      int raw,
+      boolean lookedUp,
+      boolean byValue,
+      boolean membersByValue,
+      boolean asTransaction,
+      boolean isFound) {
+    static final Side PLAIN = new Side(-1, false, false, false, false, false);
+
+    boolean isPlain() {
+      return raw < 0 && !byValue && !membersByValue && !asTransaction;
+    }
   }
 
   private final BodyChecker body;
@@ -63,6 +75,11 @@ final class CallChecker {
   private final String name;
   private final boolean passesWritten;
   private final List<Term> args = new ArrayList<>();
+
+  /**
+   * For each side that is wholly given, the place of the argument that has it as it was written.
+   */
+  private final Map<Integer, Integer> given = new HashMap<>();
 
   private Builtin function;
 
@@ -112,16 +129,68 @@ final class CallChecker {
     }
     Clause typed =
         new Clause.Call(call.text(), call.source(), function, List.copyOf(args), binding);
-    if (besideNames.contains(new Type.AnyFact())) {
-      body.checker.flows.comparingNames.add(typed);
+    if (equates()) {
+      noteGivenNames(typed);
     }
     return typed;
+  }
+
+  private void noteGivenNames(Clause typed) {
+    List<Integer> names = new ArrayList<>();
+    List<Integer> longs = new ArrayList<>();
+    int sides = name.equals("get") ? 2 : call.args().size();
+    for (int i = 0; i < sides && !given.isEmpty(); i++) {
+      boolean isIndex = name.equals("get") && i == 1;
+      if (given.containsKey(i) && !isIndex && isOnlyAName(call.args().get(i))) {
+        names.add(i);
+      } else if (!given.containsKey(i) && mayHoldLong(body.node(call.args().get(i)))) {
+        longs.add(i);
+      }
+    }
+    if (!names.isEmpty() && !longs.isEmpty()) {
+      boolean lookedUp = names.stream().map(call.args()::get).anyMatch(this::mayMeetEntity);
+      body.checker.flows.givenNames.put(
+          typed, new GivenNames(sides, given, names, longs, lookedUp));
+    }
+  }
+
+  /** The graph knows nothing of a variable that the checker has made for a result. */
+  private boolean mayHoldLong(TypeGraph.Node side) {
+    return (side.types.isEmpty() && side.edges.isEmpty())
+        || (!TypeGraph.isAnyEntity(side)
+            && depths().anyMatch(path -> TypeGraph.mayHoldLong(side, path, budget)));
+  }
+
+  private static Stream<List<Integer>> depths() {
+    return IntStream.range(0, TypeGraph.DEEPEST_PATH)
+        .mapToObj(depth -> Collections.nCopies(depth, TypeGraph.ITEM));
+  }
+
+  private boolean mayMeetEntity(Term side) {
+    return graph.meetsAny(body.origin(side), Type::mayBeEntity, budget);
+  }
+
+  private boolean equates() {
+    return NameFlows.equates(call, 0) || name.equals("get");
+  }
+
+  /**
+   * Tells whether an input may have a name in it, and no clause that has to hold makes it an
+   * entity.
+   */
+  private boolean isOnlyAName(Term side) {
+    return mayBeGivenName(side) && !EntityKinds.isNeverALong(body.node(side), budget);
+  }
+
+  /** Tells whether nothing in a side is stored or computed, at any depth. */
+  private boolean isGiven(Term side) {
+    return depths().allMatch(path -> isInput(side, path));
   }
 
   /** Returns the types that it tests for equality with an input which may be a name. */
   private Set<Type> besideNames() {
     Set<Type> types = new HashSet<>();
-    if (NameFlows.equates(call, 0) && call.args().stream().anyMatch(this::mayBeGivenName)) {
+    if (equates() && call.args().stream().anyMatch(this::mayBeGivenName)) {
       call.args().forEach(side -> types.addAll(types(side)));
       call.args().forEach(side -> types.addAll(body.node(side).types));
     }
@@ -393,8 +462,13 @@ final class CallChecker {
               && body.meetsEntity(term)
               && !graph.meetsAny(
                   body.origin(term),
-                  type -> type instanceof Type.Stored && !type.isEntity(),
+                  type ->
+                      (type instanceof Type.Stored && !type.isEntity())
+                          || (equates() && type instanceof Type.AnyFact),
                   budget);
+      if (raw >= 0 && isGiven(term)) {
+        given.put(i, raw);
+      }
       sides.set(
           i,
           new Side(
@@ -408,9 +482,13 @@ final class CallChecker {
                   && graph.members(body.node(term), budget).stream()
                       .anyMatch(type ->
                           type.isInput() || (type instanceof Type.Computed && type.isNumber())),
-              transactions.cardinality() > (transactions.get(i) ? 1 : 0) && mayBeT(types.get(i))));
+              transactions.cardinality() > (transactions.get(i) ? 1 : 0) && mayBeT(types.get(i)),
+              !given.containsKey(i)
+                  && types.get(i).stream()
+                      .noneMatch(type -> type instanceof Type.Computed && type.isNumber())
+                  && compared.stream().anyMatch(this::mayMeetEntity)));
     }
-    if (!sides.stream().allMatch(Side.PLAIN::equals)) {
+    if (!sides.stream().allMatch(Side::isPlain)) {
       function = comparing(function, sides, transactions.stream().toArray(), looksUp);
     }
     for (int slot = 0; slot < graph.places && !looksUp; slot++) {
@@ -649,7 +727,7 @@ final class CallChecker {
                 side.raw() >= 0
                         || (side.byValue() && value instanceof Number)
                         || (side.membersByValue() && value instanceof List)
-                    ? new Operand(raw, value, side.lookedUp())
+                    ? new Operand(raw, value, side.lookedUp(), side.isFound())
                     : value;
           }
           return function.implementation().apply(args.with(Arrays.asList(held)));

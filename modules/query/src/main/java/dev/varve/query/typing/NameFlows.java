@@ -11,7 +11,6 @@ import dev.varve.query.ast.Probe;
 import dev.varve.query.ast.Rule;
 import dev.varve.query.value.Term;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -37,8 +36,7 @@ final class NameFlows {
   final IdentityHashMap<Clause, List<Read>> reads = new IdentityHashMap<>();
   final IdentityHashMap<Clause, NameFlow> results = new IdentityHashMap<>();
 
-  /** The comparisons of a variable attribute's value with an input that may be a name. */
-  final Set<Clause> comparingNames = Collections.newSetFromMap(new IdentityHashMap<>());
+  final IdentityHashMap<Clause, GivenNames> givenNames = new IdentityHashMap<>();
 
   private final IdentityHashMap<Body, List<NameFlow>> flows = new IdentityHashMap<>();
   private final Context context;
@@ -119,9 +117,10 @@ final class NameFlows {
       boolean isMember = call.function().name().equals("contains?");
       args.get(i).merge(isMember ? args.getFirst().slot(TypeGraph.ITEM) : args.getFirst());
       args.get(i).meet();
-      if (comparingNames.contains(call)) {
-        args.get(i).addKeywords(place(null, inRule));
-      }
+    }
+    GivenNames names = givenNames.get(call);
+    if (names != null) {
+      args.get(1).meetGivenNames(names.lookedUp());
     }
     switch (call.function().name()) {
       case "ground" -> result.merge(args.getFirst());
@@ -178,6 +177,7 @@ final class NameFlows {
   /** Takes null for any type. */
   private static void add(
       NameFlow flow, @Nullable ValueType type, NameFlow.Place place, Symbol source) {
+    flow.addTypes(type == null ? List.of(ValueType.values()) : List.of(type));
     if (type == null || type == ValueType.REF) {
       flow.addEntities(place, source);
     }

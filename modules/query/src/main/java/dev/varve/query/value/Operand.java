@@ -17,8 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param raw as it was written
  * @param value in the type of its variable
  * @param lookedUp whether a name that is still in the value is known to have no entity
+ * @param isFound whether stored values are in it, so that a long may be an entity
  */
-public record Operand(@Nullable Object raw, @Nullable Object value, boolean lookedUp) {
+public record Operand(
+    @Nullable Object raw, @Nullable Object value, boolean lookedUp, boolean isFound) {
+  public Operand(@Nullable Object raw, @Nullable Object value, boolean lookedUp) {
+    this(raw, value, lookedUp, false);
+  }
+
   public static @Nullable Object plain(@Nullable Object side) {
     return Nil.unwrap(side instanceof Operand operand ? operand.value : side);
   }
@@ -67,7 +73,11 @@ public record Operand(@Nullable Object raw, @Nullable Object value, boolean look
       if (Ordering.same(one.raw, two.raw)) {
         return new Pair(plain(one), plain(one));
       }
-      Object a = like(one, plain(two), null);
+      if (one.isFound && !two.isFound) {
+        Pair turned = of(two, one, db);
+        return new Pair(turned.b, turned.a);
+      }
+      Object a = like(one, plain(two), two.isFound && !one.isFound ? db : null);
       return new Pair(a, like(two, a, null));
     }
   }
@@ -76,7 +86,7 @@ public record Operand(@Nullable Object raw, @Nullable Object value, boolean look
   public static @Nullable Object like(
       @Nullable Object side, @Nullable Object other, @Nullable Db db) {
     Object value = plain(side);
-    if (!(side instanceof Operand(Object raw, Object unused, boolean lookedUp))
+    if (!(side instanceof Operand(Object raw, Object unused, boolean lookedUp, boolean unused2))
         || raw == null
         || value == null
         || other == null) {
@@ -98,6 +108,10 @@ public record Operand(@Nullable Object raw, @Nullable Object value, boolean look
     }
     if (type == ValueType.LONG && Inputs.isName(raw) && (lookedUp || db != null)) {
       return db == null || (lookedUp && Inputs.isName(value)) ? Ids.NONE : db.resolve(raw);
+    }
+    if (other instanceof Number && Inputs.isIdent(raw)) {
+      // Only a long can be an entity.
+      return raw;
     }
     if (raw instanceof Number number && type != ValueType.DOUBLE && type != ValueType.FLOAT) {
       return other instanceof Number same && Numbers.compare(number, same) == 0 ? same : number;
