@@ -12,8 +12,12 @@ The fix in [C296](C296-refusals-by-the-row.md) took only comparisons of two side
 
 ## Fix
 
-It takes any number. A stored number with a default is still refused by the row, and `aStoredNumberMayHaveADefault` is expected to fail.
+It takes any number. A stored number may also have a default. One above 0 or a name could be meant as an id, and is refused before any row is read.
 
 ## Test
 
-One case of `TransactionOrIdTest.eachHasItsAnswerOrNamesTheRemedy`, which failed before.
+One case of `TransactionOrIdTest.eachHasItsAnswerOrNamesTheRemedy`, which failed before. So did `aStoredNumberMayHaveADefault` and the case with a default of -1.
+
+## Cost
+
+It is on the path of a read, but only where a query is typed and its inputs are converted. A constant default above 0 was refused only once a row had a transaction, and now always is.

@@ -135,6 +135,12 @@ class TransactionOrIdTest {
           [?c :claim/days ?t] [(> ?c ?t)] | 0 | [1 2]
           [?c :claim/bookedIn ?e] [?c :claim/days ?t] [(<= ?n ?e ?t)] | 0 | [1]
           [?e :audit/note ?n] [(min ?e ?x) ?first] | 3 | refused
+          [?c :claim/bookedIn ?e] [(get-else $ ?c :claim/days ?x) ?t] [(> ?e ?t)] | -1 | [2]
+          [?c :claim/bookedIn ?e] [(get-else $ ?c :desk/number ?x) ?t] [(> ?e ?t)] | 0 | [1 2]
+          [(get-else $ ?c :claim/days ?x) ?t] [(> ?c ?t)] | 0 | [1 2]
+          [?c :claim/bookedIn ?e] [(get-else $ ?c :claim/days ?x) ?t] [(> ?e ?t)] | 3 | refused
+          [?c :claim/bookedIn ?e] [(get-else $ ?c :claim/days 3) ?t] (not [(> ?e ?t)]) | 0 | refused
+          [?c :claim/bookedIn ?e] [(get-else $ ?c :claim/days ?x) ?t] [(> ?e ?t)] | [:claim/number 1] | refused
           # W253: one side is an entity in some rows, and a number in others.
           [?c :claim/days _ ?tx] (after ?tx ?x) [?last :claim/number 2] (after ?last ?c) | 2 | [1]
           [?c :claim/days _ ?tx] (after ?tx ?x) [?last :claim/number 2] (after ?last ?c) | 3 | []
@@ -205,9 +211,6 @@ class TransactionOrIdTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C312: a transaction is refused beside a stored number that has a default",
-      withExceptions = AssertionError.class)
   void aStoredNumberMayHaveADefault() {
     eachHasItsAnswerOrNamesTheRemedy(
         "[?c :claim/bookedIn ?e] [(get-else $ ?c :claim/days 0) ?t] [(> ?e ?t)]", "0", "[2]");

@@ -309,7 +309,11 @@ final class CallChecker {
       return body.written(term);
     }
     Conversion conversion = body.triedFirst(term, fallback(source, attribute, otherwise));
-    if (attribute.isRef() && term instanceof Term.Constant(Long id) && id > 0) {
+    if (attribute.isRef()
+        ? term instanceof Term.Constant(Long id) && id > 0
+        : term instanceof Term.Constant
+            && Shape.NUMBERS.contains(attribute.type())
+            && body.meetsEntity(term)) {
       conversion =
           new Typing(graph, body.node(term), Typing.Origin.DIRECT).checking().then(conversion);
     }
@@ -564,19 +568,27 @@ final class CallChecker {
   /** A stored number is no bound of a page, so a transaction is ordered against it by its t. */
   private List<Kind> kinds(List<Term> sides, List<Set<Type>> types) {
     List<Kind> kinds = sides.stream().map(this::kind).toList();
-    return ORDERING.contains(name)
-            && kinds.contains(Kind.NONE)
-            && Collections.frequency(kinds, Kind.UNKNOWN) == 1
-            && IntStream.range(0, kinds.size())
-                .filter(i -> kinds.get(i) != Kind.UNKNOWN)
-                .allMatch(i ->
-                    kinds.get(i) == Kind.NONE
-                        && !types.get(i).isEmpty()
-                        && types.get(i).stream()
-                            .allMatch(type -> type instanceof Type.Stored && type.isNumber())
-                        && !graph.mayHoldInput(body.node(sides.get(i)), budget))
-        ? kinds.stream().map(kind -> kind == Kind.UNKNOWN ? Kind.TRANSACTION : kind).toList()
-        : kinds;
+    List<Integer> others =
+        IntStream.range(0, kinds.size()).filter(i -> kinds.get(i) != Kind.UNKNOWN).boxed().toList();
+    if (!ORDERING.contains(name)
+        || others.isEmpty()
+        || others.size() != kinds.size() - 1
+        || !others.stream()
+            .allMatch(i -> kinds.get(i) == Kind.NONE && isStoredNumber(types.get(i)))) {
+      return kinds;
+    }
+    others.stream()
+        .map(i -> body.node(sides.get(i)))
+        .filter(side -> graph.mayHoldInput(side, budget))
+        .forEach(side -> graph.refuse(side, TxArithmetic.unlessAnId(call.text())));
+    return kinds.stream().map(kind -> kind == Kind.UNKNOWN ? Kind.TRANSACTION : kind).toList();
+  }
+
+  /** It may have a default. */
+  private static boolean isStoredNumber(Set<Type> types) {
+    return !types.stream().allMatch(Type::isInput)
+        && types.stream()
+            .allMatch(type -> type.isInput() || (type instanceof Type.Stored && type.isNumber()));
   }
 
   /** Marks the sides that need not be entities in every row, unless all are transactions. */

@@ -96,6 +96,17 @@ public final class TxArithmetic {
     };
   }
 
+  /** As {@link #unlessAmbiguous}, where a name's id would be taken for a t. */
+  static Conversion unlessAnId(String clause) {
+    return unlessAmbiguous(clause)
+        .then((unused, value) -> {
+          if (Inputs.isName(value)) {
+            throw Syntax.placed(clause, ambiguous());
+          }
+          return value;
+        });
+  }
+
   static VarveException ambiguous() {
     return VarveException.invalid(
         "a number beside an entity may be an id or a transaction's number: call entid on the"
