@@ -26,6 +26,8 @@ class TransactionOrIdTest {
       """
       [[(has ?c ?a ?v) [?c ?a ?v]] [(has ?c ?a ?v) [?c :claim/parts ?p] [?p ?a ?v]]
        [(after ?a ?b) [(> ?a ?b)]] [(after ?a ?b) [(< ?b ?a)]]
+       [(past ?a ?b) [(> ?a ?b)]]
+       [(past ?a ?b) [(number? ?b)] [(abs ?b) ?m] [(> ?a ?m)] (past ?a ?m)]
        [(other ?a ?b) (not [(= ?a ?b)])]
        [(changed ?c ?tx) [?c :claim/number _ ?tx]]
        [(changed ?c ?tx) [?c :claim/parts ?p] (changed ?p ?tx)]]
@@ -214,6 +216,18 @@ class TransactionOrIdTest {
   void aStoredNumberMayHaveADefault() {
     eachHasItsAnswerOrNamesTheRemedy(
         "[?c :claim/bookedIn ?e] [(get-else $ ?c :claim/days 0) ?t] [(> ?e ?t)]", "0", "[2]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"[(date \"2024-01-01\") ?from] (past ?on ?from)", "(past ?on \"2024-01-01\")"})
+  void aRecursiveRuleMayServeATransactionAndADate(String ofDates) {
+    desk.transact("[{:db/ident :claim/on :db/valueType \"date\" :db/cardinality \"one\"}]");
+    desk.transact(
+        "[{:claim/number 1 :claim/on \"2024-01-01\"} {:claim/number 2 :claim/on \"2024-01-02\"}]");
+
+    eachHasItsAnswerOrNamesTheRemedy(
+        "[?c :claim/days _ ?tx] (past ?tx ?x) [?c :claim/on ?on] " + ofDates, "2", "[2]");
   }
 
   private String order(Db db, String found, String ordering, String bound) {

@@ -153,7 +153,10 @@ final class BodyShapes {
     for (int i = 0; i < inner.size(); i++) {
       Term arg = use.args().get(i);
       if (given.get(i)) {
-        inner.get(i).values().add(of(arg));
+        // Or a branch that is ruled out could give its own rule the type that it tests for.
+        if (!(isRuledOut && use.rule().isRecursive())) {
+          inner.get(i).values().add(of(arg));
+        }
         require(use, arg, inner.get(i).met().readBy(this));
       } else {
         join(use, arg, inner.get(i).values().readBy(this));
@@ -200,7 +203,9 @@ final class BodyShapes {
           types != null
               && call.binding() == null
               && !parameters.isEmpty()
-              && args.getFirst().isNever(types);
+              && (args.getFirst().isNever(types)
+                  || !new Meeting(Kind.JOIN, true, Set.of())
+                      .allows(args.getFirst(), Shape.of(types)));
     }
     if (call.binding() == null) {
       return;
