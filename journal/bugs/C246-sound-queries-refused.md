@@ -37,7 +37,7 @@ But it also answered about 300 more in which one branch can never match, such as
 | --- | --- | --- |
 | Sound | 317 | The model's rows. The 15 that are refused are listed one by one, and `noSoundQueryIsRefused` is expected to fail |
 | A mistake: some clause can meet no value, or some input no clause | 81 | `invalid` |
-| Each clause can meet some value, but some way through the branches cannot hold | 382 | Exactly 277 are `invalid`, and the rest have the model's rows |
+| Each clause can meet some value, but some way through the branches cannot hold | 382 | `invalid`. The 105 that have the model's rows instead are listed one by one ([C325](C325-dead-branch-answered.md)) |
 
 Two models with no third verdict were tried, and each differed from the checker for 8 to 13% of the queries in each direction.
 The checker refuses such a query if it has to divide it, and mostly not otherwise. A branch that contradicts itself is not always noticed.

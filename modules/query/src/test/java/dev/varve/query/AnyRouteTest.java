@@ -49,6 +49,25 @@ class AnyRouteTest {
           3L,
           List.of(7, 8, 57, 146, 185, 230));
 
+  /** C325: for each seed, the rounds that are answered in spite of a branch that can never hold. */
+  private static final Map<Long, String> STILL_ANSWERED =
+      Map.of(
+          1L,
+          """
+          11 15 22 23 28 32 40 44 45 47 50 58 63 70 72 73 76 77 81 84 91 100 107 109 121 127 134
+          147 162 167 179 192 194 203 212 220 224 234
+          """,
+          2L,
+          """
+          4 26 28 31 33 38 57 68 83 92 101 104 119 123 127 135 143 145 148 149 199 206 211 212
+          214 225 232 236 238 239 242 254
+          """,
+          3L,
+          """
+          11 29 33 35 40 49 50 54 58 64 80 87 93 103 113 119 120 151 154 157 166 173 176 177 187
+          201 210 214 218 224 228 233 236 246 248
+          """);
+
   /** What each written value means in each attribute that it fits. A ref is given as its ident. */
   private static final Map<String, Map<String, String>> READINGS =
       Map.of(
@@ -162,7 +181,7 @@ class AnyRouteTest {
     }
   }
 
-  /** What the manual makes of a query's types. */
+  /** What the manual makes of a query's types. It is invalid unless it is sound. */
   private enum Verdict {
     SOUND,
     /** No value of the variable can meet some clause, or an input can meet no clause. */
@@ -188,6 +207,7 @@ class AnyRouteTest {
     assertThat(refused(all, Verdict.SOUND)).isEqualTo(STILL_REFUSED.get(seed));
     assertThat(refused(all, Verdict.MISTAKE)).hasSize(mistakes);
     assertThat(refused(all, Verdict.DEAD_BRANCH)).hasSize(dead);
+    assertThat(answeredThoughUnsound(all)).isEqualToNormalizingWhitespace(STILL_ANSWERED.get(seed));
     assertThat(all).filteredOn(Outcome::hasRows).hasSize(withRows);
   }
 
@@ -197,6 +217,21 @@ class AnyRouteTest {
       withExceptions = AssertionError.class)
   void noSoundQueryIsRefused() {
     assertThat(refused(outcomes(1, 0), Verdict.SOUND)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C325: some queries are answered though a branch can never hold",
+      withExceptions = AssertionError.class)
+  void everyUnsoundQueryIsRefused() {
+    assertThat(answeredThoughUnsound(outcomes(1, 0))).isEmpty();
+  }
+
+  private static String answeredThoughUnsound(List<Outcome> all) {
+    return all.stream()
+        .filter(one -> !one.isRefused() && one.verdict() != Verdict.SOUND)
+        .map(one -> String.valueOf(one.round()))
+        .collect(joining(" "));
   }
 
   private static List<Integer> refused(List<Outcome> all, Verdict verdict) {

@@ -1,0 +1,30 @@
+# C325: a branch that can never hold is not always refused (open)
+
+Found by a model that read `AnyRouteTest`, whose refusals of such queries were pinned only by count.
+
+## How it shows
+
+With `"hail"` for `?x`, a branch that gives `?k` that input and one that gives it a stored decimal may be followed by `[?c :claim/label ?l] [(= ?l ?k)]`. The manual calls that `invalid`, since a decimal is never a text.
+Of the test's 382 queries of this kind, 277 are refused. The other 105 have the right rows, which are those of the other branches.
+
+## Cause
+
+The last pass merges what all branches give, and asks whether any of it can meet a clause. Branches are checked singly only if the query has to be divided ([C246](C246-sound-queries-refused.md)).
+An input that a branch gives may also be taken for a default, which need not fit.
+
+## What was tried
+
+A search looked for a rule that the manual could state for today's refusals. It took ten features of a query's text, and every union of two conditions on up to three of them.
+
+| Rule for a refusal | Wrong, of 382 |
+| --- | --- |
+| The manual's: some branch can never hold | 105 |
+| A branch of stored values can never hold | 79 |
+| Some branch gives stored values | 75 |
+| The best union | 62 |
+
+Dividing every query was weighed on paper. It would refuse queries that have right answers today, such as those with a default of `"n/a"`, and would type each anew for every run.
+
+## Test
+
+`AnyRouteTest` requires a refusal of every such query but the 105, which it lists by seed and round. `everyUnsoundQueryIsRefused` is expected to fail.
