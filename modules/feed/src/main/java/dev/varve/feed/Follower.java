@@ -60,11 +60,6 @@ public final class Follower implements Following {
       return true;
     }
 
-    /** If so, it only jumps from root to root, unless somebody waits for a position. */
-    default boolean isIdle() {
-      return false;
-    }
-
     default void applied(Batch batch, @Nullable FeedWriter writer) {}
 
     default void jumped(Position to, @Nullable FeedWriter writer) {}
@@ -127,6 +122,7 @@ public final class Follower implements Following {
 
   /**
    * Starts following, and owns the database's {@code append} and {@code adopt} until it is stopped.
+   * A transactor follows the other transactors, and anyone else the relays before them.
    *
    * @param live a database that stands at the root's position
    */
@@ -137,17 +133,11 @@ public final class Follower implements Following {
       StoredDatabase.Opened root,
       LiveDb live,
       FeedConfig config) {
-    List<Address> servers = usualServers(host, cluster);
-    return start(host, stored, root, live, config, () -> servers);
-  }
-
-  /** A transactor follows the other transactors, and anyone else the relays before them. */
-  public static List<Address> usualServers(Host host, Cluster cluster) {
     boolean standby =
         cluster.nodes(Role.TRANSACTOR).stream().anyMatch(node -> node.name().equals(host.name()));
     List<Address> servers = new ArrayList<>(standby ? List.of() : Upstream.relays(host, cluster));
     servers.addAll(Upstream.transactors(host, cluster));
-    return servers;
+    return start(host, stored, root, live, config, () -> servers);
   }
 
   /** As above, by a route of the caller's. */
@@ -249,10 +239,6 @@ public final class Follower implements Following {
     long startNs = host.nowNs();
     try {
       adoptFoundRoot();
-      if (rests()) {
-        host.awaitAtMost(config.hold(), CompletableFuture.anyOf(progress.wanted(), urgent));
-        return;
-      }
       if (live.noveltyBytes() > config.noveltyBytesAt(position())) {
         hurryRoot();
         host.awaitAtMost(config.hold(), urgent);
@@ -281,10 +267,6 @@ public final class Follower implements Following {
         host.await(host.delay(config.rootPace()));
       }
     }
-  }
-
-  private boolean rests() {
-    return route.isIdle() && !progress.wanted().isDone();
   }
 
   /** Blocks until all that has arrived may be shown. Returns false if it is stopped first. */
@@ -336,8 +318,7 @@ public final class Follower implements Following {
   private boolean mustJumpTo(Root root) {
     long lackingBytes = root.datomsAfter(position().t()) * NOVELTY_BYTES_PER_DATOM;
     return root.indexed().t() > position().t()
-        && (rests()
-            || (!position().live() && !config.followsImports())
+        && ((!position().live() && !config.followsImports())
             || live.noveltyBytes() + lackingBytes > config.noveltyBytesAt(position()));
   }
 

@@ -17,12 +17,6 @@ public interface Following extends AutoCloseable {
    */
   default void refresh(Duration limit) {}
 
-  /**
-   * Takes note of a read that depends on how current {@link #view} is. If this has been trailing
-   * for want of readers, it waits for part of the limit to catch up. It never fails.
-   */
-  default void wake(Duration limit) {}
-
   Position position();
 
   /** Returns the transactor that was last heard to be writing. */

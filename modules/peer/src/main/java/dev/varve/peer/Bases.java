@@ -63,8 +63,7 @@ public final class Bases {
         basis.asOfInstant() == null ? Position.NEVER : Instants.toMicros(basis.asOfInstant());
     Position held = follower.view().position();
     if (!basis.sync() && held.t() >= t && held.settledMicros() >= micros) {
-      if (isNewest(basis)) {
-        follower.wake(basis.timeout());
+      if (basis.asOfT() == null && basis.asOfInstant() == null) {
         follower.refresh(basis.timeout());
       }
       return follower.view();
@@ -82,15 +81,8 @@ public final class Bases {
     }
   }
 
-  private static boolean isNewest(Basis basis) {
-    return basis.asOfT() == null && basis.asOfInstant() == null;
-  }
-
   private Follower.View await(Basis basis, long t, long micros) {
     long startNs = host.nowNs();
-    if (isNewest(basis) && !basis.sync()) {
-      follower.wake(basis.timeout());
-    }
     Position synced =
         basis.sync() ? host.await(writer.sync(basis.timeout())) : Position.start(false);
     Position goal = synced.max(new Position(t, micros, false));

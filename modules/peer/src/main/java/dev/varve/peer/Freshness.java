@@ -32,9 +32,6 @@ final class Freshness implements AutoCloseable {
    */
   private static final long OVERHEARD_FOR_NS = PACE.toNanos() * 3 / 2;
 
-  /** Leaves time for a question, a catch-up and the next question before the peer is stale. */
-  private static final Duration NEARLY_STALE = PeerStatus.MAX_BASIS_AGE.minus(PACE.multipliedBy(3));
-
   private static final int MAX_GOALS = 3600;
 
   private record Goal(long askedNs, long reachedT) {}
@@ -48,7 +45,6 @@ final class Freshness implements AutoCloseable {
   private volatile long overheardNs;
   private String trouble = "The log group has not answered";
   private volatile boolean closed;
-  private volatile Runnable catchUp = () -> {};
 
   private Freshness(Host host, TailClient tail, Supplier<Position> position, PolicyLease lease) {
     this.lease = lease;
@@ -70,11 +66,6 @@ final class Freshness implements AutoCloseable {
             () -> freshness.age().toMillis() / 1e3);
     Polling.start(host, () -> PACE, () -> !freshness.closed, freshness::ask);
     return freshness;
-  }
-
-  /** Sets what to do, without blocking, for as long as the peer is nearly stale, or stale. */
-  void whenNearlyStale(Runnable action) {
-    catchUp = action;
   }
 
   /** During an import, peers trail the log on purpose, so being in touch with it is enough. */
@@ -107,9 +98,6 @@ final class Freshness implements AutoCloseable {
   }
 
   private CompletableFuture<?> ask() {
-    if (age().compareTo(NEARLY_STALE) > 0) {
-      catchUp.run();
-    }
     long askedNs = host.nowNs();
     if (askedNs - overheardNs < OVERHEARD_FOR_NS) {
       return Unit.done();

@@ -135,7 +135,6 @@ public final class Peer implements Connection {
     }
     PolicyLease lease = new PolicyLease(host, tail, this::heldT, this::hasRightsEnabled);
     this.freshness = Freshness.start(host, tail, follower::position, lease);
-    freshness.whenNearlyStale(() -> follower.wake(Duration.ZERO));
     this.writer = new WriterClient(host, cluster, this::acknowledged, this::hasRightsEnabled);
     this.exports = new Exports(host, cluster, stored);
     this.logFetcher = new LogFetcher(host, stored);

@@ -57,7 +57,6 @@ final class Viewers {
 
   /** Takes a viewer's rights as they are now. Only a wait or a policy makes that a read. */
   Taken take(Viewer viewer, TimeLimit time) {
-    follower.wake(time.limit());
     PolicyLease.Moment leaseStart = lease.current();
     long neededT = neededT();
     Follower.View view = follower.view();

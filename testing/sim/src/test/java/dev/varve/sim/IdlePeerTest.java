@@ -17,6 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Peer p1 has no relay left, and nobody has read it for a while. */
 class IdlePeerTest {
   @Test
+  @ExpectedToFail("C304: without a relay, it can keep up only by following the whole feed")
   void itKeepsUpWithoutFetchingATransaction() {
     withoutRelays(stage -> {
       SimNetwork.Trap polls = stage.network.drop(Stage.from("p1", "feed.poll"));
@@ -68,7 +69,7 @@ class IdlePeerTest {
   }
 
   @Test
-  @ExpectedToFail("C304: to stay healthy, it follows the feed once roots leave it 7 s behind")
+  @ExpectedToFail("C304: without a relay, it can keep up only by following the whole feed")
   void itTakesNoFeedWhileNoRootComes() {
     withoutRoots(stage -> {
       try (var polls = stage.network.drop(Stage.from("p1", "feed.poll"))) {

@@ -11,11 +11,9 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.AccessVersion;
-import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * and let go once nothing has used them for a while. Thread-safe.
  */
 final class Direct implements AutoCloseable {
-  static final Duration IDLE = Duration.ofSeconds(30);
+  private static final Duration IDLE = Duration.ofSeconds(30);
   private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(30);
 
   record Opened(DatabaseInfo database, TieredDb db, Follower follower) {}
@@ -37,7 +35,7 @@ final class Direct implements AutoCloseable {
   private final FeedConfig feedConfig;
   private final ReadMemory readMemory;
   private @Nullable CompletableFuture<Opened> opening;
-  private volatile long usedNs;
+  private long usedNs;
   private boolean closed;
 
   Direct(
@@ -53,20 +51,9 @@ final class Direct implements AutoCloseable {
     this.dbConfig = dbConfig;
     this.feedConfig = feedConfig;
     this.readMemory = readMemory;
-    usedNs = host.nowNs() - IDLE.toNanos();
   }
 
-  /** Counts as a use at some moment. */
-  synchronized void use(long atNs) {
-    usedNs = atNs - usedNs > 0 ? atNs : usedNs;
-  }
-
-  /** Tells whether its follower takes only roots, and what somebody waits for. */
-  boolean isIdle() {
-    return host.nowNs() - usedNs >= IDLE.toNanos();
-  }
-
-  /** Blocks until the runs are open. This does not count as a use. */
+  /** Blocks until the runs are open. */
   Opened open() {
     return host.await(start());
   }
@@ -80,7 +67,6 @@ final class Direct implements AutoCloseable {
 
   /** Blocks until the runs and novelty reach a transaction that is known to be committed. */
   TieredDb reaching(long t) {
-    use(host.nowNs());
     Opened opened = open();
     if (opened.follower.position().t() < t) {
       CompletableFuture<Position> reached = opened.follower.reach(t);
@@ -112,7 +98,7 @@ final class Direct implements AutoCloseable {
   }
 
   synchronized void closeIfIdle() {
-    if (isIdle()) {
+    if (host.nowNs() - usedNs > IDLE.toNanos()) {
       letGo();
     }
   }
@@ -139,6 +125,7 @@ final class Direct implements AutoCloseable {
       throw new VarveException(
           ErrorCode.UNAVAILABLE, host.network().era().closed("the connection"));
     }
+    usedNs = host.nowNs();
     if (opening == null || opening.isCompletedExceptionally()) {
       opening =
           host.within(
@@ -152,20 +139,7 @@ final class Direct implements AutoCloseable {
 
   private Opened follow(StoredDatabase.Opened root) {
     TieredDb db = new TieredDb(host, root.runs(), stored::newestRuns, dbConfig, readMemory);
-    List<Address> servers = Follower.usualServers(host, cluster);
-    Follower.Route route =
-        new Follower.Route() {
-          @Override
-          public List<Address> servers() {
-            return servers;
-          }
-
-          @Override
-          public boolean isIdle() {
-            return Direct.this.isIdle();
-          }
-        };
     return new Opened(
-        root.root().database(), db, Follower.start(host, stored, root, db, feedConfig, route));
+        root.root().database(), db, Follower.start(host, cluster, stored, root, db, feedConfig));
   }
 }

@@ -76,7 +76,6 @@ public final class RelayFollower implements Following {
   private final LagDetector lag;
   private final Direct direct;
   private final RelayedDb db;
-  private final Doze doze;
   private final Loop loop;
   private final LongAdder polls;
 
@@ -102,7 +101,6 @@ public final class RelayFollower implements Following {
     lag = new LagDetector(host, stored, relays);
     direct = new Direct(host, cluster, stored, directConfig, config, memory);
     db = new RelayedDb(host, relays, direct, cacheBytes, memory);
-    doze = new Doze(host, stored, direct, db.progress());
     loop = host.newLoop("follower");
     polls = host.metrics().counter("peer_news_polls", "Calls that asked relays only for the news");
     glancedNs = host.nowNs();
@@ -184,11 +182,6 @@ public final class RelayFollower implements Following {
         LOG.debug("A read goes on without the news: {}", e.getMessage());
       }
     }
-  }
-
-  @Override
-  public void wake(Duration limit) {
-    doze.wake(limit);
   }
 
   @Override
@@ -277,7 +270,6 @@ public final class RelayFollower implements Following {
       db.limitCache(direct.isOpen() ? cacheBytes / RELAYED_SHARE : cacheBytes);
       int place = relays.current();
       relays.probe();
-      doze.step(place < relays.size());
       if (place == relays.size()) {
         followDirectly();
       } else {
@@ -296,12 +288,7 @@ public final class RelayFollower implements Following {
       return;
     }
     Follower own = opened.follower();
-    CompletableFuture<Unit> wanted = db.progress().wanted();
-    if (direct.isIdle() && !wanted.isDone()) {
-      host.awaitAtMost(config.hold(), wanted);
-    } else {
-      own.await(justAfter(position()), config.hold());
-    }
+    own.await(justAfter(position()), config.hold());
     db.hear(own);
     host.awaitAtMost(config.pace(), db.progress().wanted());
   }
@@ -387,7 +374,6 @@ public final class RelayFollower implements Following {
       return;
     }
     db.keepWritten(reply);
-    doze.end();
     endRefresh();
   }
 
