@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Versions 1 and 2 were one file, {@code manifest}, which each backup replaced. Release 0.5.0
  * kept its copy in the same way, as {@code latest-manifest}.
  *
+ * <p>Version 4 has the bytes of version 3, and says that pieces may have an identity in their
+ * names.
+ *
  * @param database the identity that its segments carry
  * @param writer drawn at random by the process that wrote it
  * @param contents null until the first backup has finished
@@ -68,7 +71,8 @@ record BackupManifest(
   static final String OLD_FILE = "manifest";
 
   private static final int MAGIC = 0x5642414B;
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
+  private static final int NEVER_RECOVERED_VERSION = 3;
   private static final int MOST_LOOKS = 10;
   private static final Codec<BackupManifest> CODEC = Codec.of(BackupManifest.class);
 
@@ -192,7 +196,11 @@ record BackupManifest(
   }
 
   private byte[] encode() {
-    return new HashedFile(VERSION, CODEC.encode(this)).encode(MAGIC);
+    boolean recovered =
+        contents != null
+            && BackupPieces.recoveries(contents.catalog().root().database()).findAny().isPresent();
+    int version = recovered ? VERSION : NEVER_RECOVERED_VERSION;
+    return new HashedFile(version, CODEC.encode(this)).encode(MAGIC);
   }
 
   Set<SegmentId.Job> jobs() {

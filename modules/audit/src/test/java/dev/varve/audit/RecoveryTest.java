@@ -390,6 +390,22 @@ class RecoveryTest {
     assertThat(result.database()).isEqualTo(child.id());
   }
 
+  /** Release 0.5.0 reads version 3, and cannot find a recovered database's pieces. */
+  @Test
+  void onlyARecoveredDatabasesBackupHasTheNewerVersion() {
+    NavigableMap<String, byte[]> before = new TreeMap<>();
+    backUp(before);
+    recoverOn(copyDisks());
+    finish();
+    restart();
+    NavigableMap<String, byte[]> after = new TreeMap<>();
+    backUp(after);
+
+    assertThat(List.of(before, after))
+        .map(files -> (int) files.lowerEntry("manifests/~").getValue()[Integer.BYTES])
+        .containsExactly(3, 4);
+  }
+
   @Test
   void aLogThatEndsBeforeTheSealedOneGoesOnAfterIt() {
     Map<String, SimDisk.Image> old = copyDisks();
