@@ -18,7 +18,7 @@ The wait applies from the store's first answer. A wrong name or key still fails 
 
 ## Cost
 
-None was seen.
+A key that may list the bucket and not read it now fails only after three minutes, since every error of a bucket counts as passing.
 
 ## Tests
 

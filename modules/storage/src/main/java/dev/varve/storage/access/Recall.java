@@ -65,7 +65,7 @@ public final class Recall {
     String self = host.name();
     Predicate<Set<String>> enough =
         names ->
-            needsQuorum || group.includes(self)
+            (needsQuorum || group.includes(self))
                 ? group.isQuorum(name -> name.equals(self) || names.contains(name))
                 : !names.isEmpty();
     Set<String> silent = ConcurrentHashMap.newKeySet();
