@@ -25,7 +25,7 @@ A name that shares a variable or a built tuple with stored values would be an id
 
 The first version passed its generator, but 34 further queries showed three new wrong answers: a grounded name beside a variable attribute, the `max` of two entities, and an attribute's name without its colon in a set of tuples. Each is now a test.
 
-By reading, the result of `min` or `max` bears no mark. So it misses its name if an `or` gives the same variable stored longs too.
+The `max` of two entities still missed its name where an `or` gave the same variable stored longs too. It now bears a mark.
 
 ## Test
 

@@ -135,6 +135,7 @@ class StoredNamesTest {
           ?n | (or [?c _ ?v] [?c :claim/stage ?v] (and [?c :claim/number 6] [(ground :stage/new) ?v])) [(= ?v :stage/new)] | [[0] [1] [6]]
           ?n | [?c :claim/stage ?v] [(max ?v ?v) ?m] [(= ?m :stage/new)] [(!= ?m ?n)] | [[0]]
           ?n | [?c ?a ?v] [(tuple ?a ?v) ?x] [(contains? #{["claim/stage" :stage/new] ["claim/days" :stage/new] ["claim/number" 5]} ?x)] | [[0] [5]]
+          ?n | (or-join [?c ?m] [?c :claim/days ?m] (and [?c :claim/stage ?v] [(max ?v ?v) ?m])) [(= ?m :stage/new)] | [[0]]
           # It is its id where a clause that has to hold makes it an entity.
           ?n | [(ground :stage/new) ?s] [_ :claim/stage ?s] (or [?c :claim/days ?v] [?c :claim/stage ?v]) [(= ?v ?s)] | [[0] [2]]
           ?n | [(ground :stage/new) ?s] [_ :claim/stage ?s] (or [?c :claim/days ?v] [?c :claim/stage ?v]) (not [(= ?v ?s)]) | [[3] [5]]

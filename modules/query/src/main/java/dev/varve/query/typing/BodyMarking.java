@@ -275,6 +275,10 @@ final class BodyMarking {
       args.addAll(sides);
     } else if (function.readsDatabase() && result.hasMarks()) {
       function = reading(function, call.read(), result);
+    } else if (marking.mixture.pickingEntities().contains(typed)
+        && result.isMixed()
+        && marking.context.sourceOf(call) instanceof Symbol source) {
+      function = reading(function, source, result);
     }
     GivenNames names = marking.mixture.givenNames().get(typed);
     if (names != null) {
@@ -319,7 +323,7 @@ final class BodyMarking {
         "marked",
         function.minArgs(),
         function.maxArgs(),
-        true,
+        function.readsDatabase(),
         args -> {
           Object found = function.implementation().apply(args);
           Context context = args.context();

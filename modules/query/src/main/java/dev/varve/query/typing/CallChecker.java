@@ -129,6 +129,11 @@ final class CallChecker {
     }
     Clause typed =
         new Clause.Call(call.text(), call.source(), function, List.copyOf(args), binding);
+    if (call.picksExtreme()
+        && call.args().stream()
+            .allMatch(side -> EntityKinds.isNeverALong(body.node(side), budget))) {
+      body.checker.flows.pickingEntities.add(typed);
+    }
     if (equates()) {
       noteGivenNames(typed);
     }

@@ -11,6 +11,7 @@ import dev.varve.query.ast.Probe;
 import dev.varve.query.ast.Rule;
 import dev.varve.query.value.Term;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -37,6 +38,9 @@ final class NameFlows {
   final IdentityHashMap<Clause, NameFlow> results = new IdentityHashMap<>();
 
   final IdentityHashMap<Clause, GivenNames> givenNames = new IdentityHashMap<>();
+
+  /** The calls of {@code min} and {@code max} on entities alone. */
+  final Set<Clause> pickingEntities = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private final IdentityHashMap<Body, List<NameFlow>> flows = new IdentityHashMap<>();
   private final Context context;
@@ -143,6 +147,9 @@ final class NameFlows {
       case "entid" -> result.addEntities(place(null, inRule), call.read());
       case "ident", "keyword" -> result.addKeywords(place(null, inRule));
       default -> {}
+    }
+    if (pickingEntities.contains(call) && context.sourceOf(call) instanceof Symbol source) {
+      result.addEntities(place(null, inRule), source);
     }
     if (call.binding() != null) {
       bind(body, result, call.binding());
