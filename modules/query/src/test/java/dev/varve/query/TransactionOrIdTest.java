@@ -143,6 +143,14 @@ class TransactionOrIdTest {
           [?c :claim/bookedIn ?e] [(get-else $ ?c :claim/days ?x) ?t] [(> ?e ?t)] | 3 | refused
           [?c :claim/bookedIn ?e] [(get-else $ ?c :claim/days 3) ?t] (not [(> ?e ?t)]) | 0 | refused
           [?c :claim/bookedIn ?e] [(get-else $ ?c :claim/days ?x) ?t] [(> ?e ?t)] | [:claim/number 1] | refused
+          # A t in a tuple is one in a collection too.
+          [?c :claim/days ?d ?tx] [(tuple ?d ?tx) ?key] [(contains? ?x ?key)] | [[3 4] [9 3]] | [2]
+          [?c :claim/days ?d ?tx] [(tuple ?d ?tx) ?key] [(contains? ?x ?key)] | #{[3 4503599627370499]} | [1]
+          [?c :claim/days ?d ?tx] [(tuple ?d ?tx) ?key] (not [(contains? ?x ?key)]) | #{[3 4]} | [1]
+          [?c :claim/days ?d ?tx] [(tuple ?d ?tx) ?key] [(get ?x ?key) ?found] | {[3 4] 1} | [2]
+          [?c :claim/days ?d ?tx] [(tuple ?d ?tx) ?key] [(list ?key) ?all] [(contains? ?all ?x)] | [3 4] | [2]
+          [?c :claim/bookedIn ?e] [(tuple ?n ?e) ?key] [(contains? ?x ?key)] | [[2 4]] | refused
+          [(tuple ?n ?c) ?key] [(contains? ?x ?key)] | [[1 1048576]] | [1]
           # W253: one side is an entity in some rows, and a number in others.
           [?c :claim/days _ ?tx] (after ?tx ?x) [?last :claim/number 2] (after ?last ?c) | 2 | [1]
           [?c :claim/days _ ?tx] (after ?tx ?x) [?last :claim/number 2] (after ?last ?c) | 3 | []

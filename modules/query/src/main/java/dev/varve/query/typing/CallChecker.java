@@ -500,15 +500,20 @@ final class CallChecker {
     if (!sides.stream().allMatch(Side::isPlain)) {
       function = comparing(function, sides, transactions.stream().toArray(), looksUp);
     }
-    for (int slot = 0; slot < graph.places && !looksUp; slot++) {
+    Map<Integer, Boolean> places = new HashMap<>();
+    for (int i = 0; i < compared.size(); i++) {
+      places.put(i, looksUp && i == 0);
+      places.put(Math.max(i, sides.get(i).raw()), looksUp && i == 0);
+    }
+    for (int slot = 0; slot < graph.places; slot++) {
       Set<Type> met = new HashSet<>();
       graph
-          .met(body.node(compared.getFirst()), List.of(slot), budget)
+          .met(body.node(compared.get(looksUp ? 1 : 0)), List.of(slot), budget)
           .forEach(one -> met.add(one.type()));
       if (met.stream().anyMatch(Type::mayBeTransaction) && transactions.isEmpty()) {
-        function = TxArithmetic.inTuples(function, slot);
+        function = TxArithmetic.inTuples(function, slot, places);
       } else if (met.stream().anyMatch(Type::isEntity)) {
-        function = TxArithmetic.eitherWayInTuples(function, slot);
+        function = TxArithmetic.eitherWayInTuples(function, slot, places);
       }
     }
   }
