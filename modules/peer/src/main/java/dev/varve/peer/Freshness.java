@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ final class Freshness implements AutoCloseable {
   private final Deque<Goal> goals = new ArrayDeque<>();
   private volatile long currentNs;
   private volatile long overheardNs;
+  private boolean hasBeenCurrent;
   private String trouble = "The log group has not answered";
   private volatile boolean closed;
 
@@ -73,8 +75,15 @@ final class Freshness implements AutoCloseable {
     Position held = position.get();
     while (!goals.isEmpty() && (goals.getFirst().reachedT() <= held.t() || !held.live())) {
       currentNs = goals.removeFirst().askedNs();
+      hasBeenCurrent = true;
     }
-    return Duration.ofNanos(host.nowNs() - currentNs);
+    long ageNs = host.nowNs() - currentNs;
+    if (!hasBeenCurrent && held.live() && held.settledMicros() != Position.NEVER) {
+      // It may have been behind when it started, by all that has come since its settled date.
+      long sinceMicros = host.wallMicros() - held.settledMicros();
+      ageNs = Math.max(ageNs, TimeUnit.MICROSECONDS.toNanos(sinceMicros));
+    }
+    return Duration.ofNanos(ageNs);
   }
 
   synchronized @Nullable String staleBecause() {

@@ -34,8 +34,8 @@ class FreshnessTest {
   private final Host host = world.host("peer", Role.PEER, new Address("peer", 1));
   private final TailClient tail = new TailClient(host, cluster);
   private final PolicyLease lease = new PolicyLease(host, tail, () -> 0, () -> false);
-  private final Freshness freshness =
-      Freshness.start(host, tail, () -> Position.start(true), lease);
+  private Position held = Position.start(true);
+  private final Freshness freshness = Freshness.start(host, tail, () -> held, lease);
   private RefReader.Ref accessList;
   private int questions;
   private long reachedT;
@@ -82,6 +82,21 @@ class FreshnessTest {
     watchBeside(glance -> glance.knownVersion() == Long.MAX_VALUE);
     world.runFor(Duration.ofMinutes(1));
     assertThat(freshness.age()).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void aPeerThatStartsFarBehindIsStaleAtOnce() {
+    held = new Position(3, host.wallMicros() - 15_000_000, true);
+    assertThat(freshness.staleBecause()).isEqualTo("The log group has not answered");
+
+    reachedT = 7;
+    watchBeside(unused -> true);
+    world.runFor(Duration.ofSeconds(4));
+    assertThat(freshness.staleBecause()).isEqualTo("The log has reached t = 7");
+
+    // Without a writer, the whole log is as old.
+    held = new Position(7, held.settledMicros(), true);
+    assertThat(freshness.staleBecause()).isNull();
   }
 
   private void watchBeside(Predicate<TailProtocol.Glance> suffices) {
