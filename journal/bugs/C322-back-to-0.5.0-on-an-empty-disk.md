@@ -9,3 +9,4 @@ Found by a model that read the fix of [L53](L53-an-old-image-with-its-own-progra
 **Rejected, by reasoning.** The others could give it the note while it reports that it began empty. But it may have copied a former group's log by then, and a late poll could give the note to an image. Either would turn a stall into a loss.
 
 **Tests.** `EarlyReleaseTest.aMemberMayGoBackOnAnEmptyDisk` is expected to fail, and the test after it shows the way out.
+With the real 0.5.0, in one run, writes went on and `can-lose --wait` gave no yes for another member in 40 s. It did on the true disk, and after that way out.

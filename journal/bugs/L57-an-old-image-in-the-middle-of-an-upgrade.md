@@ -6,9 +6,11 @@ Admitted as a limit of [L56](L56-an-old-image-after-a-rolling-upgrade.md), and r
 
 **Cause.** The member of 0.5.0 saved the founder's own note, and gives it back to the image.
 
-**No fix can exist in a group of three.** The image and that member are a majority, and both run 0.5.0. They can settle on the image's log while no upgraded process is running.
+**On the real programs,** in one run on very busy cores, writes had not resumed 60 s after the founder was upgraded again. The run ended before it could read the log, so the loss itself was not seen.
 
-**Rejected, by reasoning, for larger groups.** None was built.
+**A wrong guess.** Two members of 0.5.0 were expected to settle on the image's log by themselves, which would prove that no fix exists. In one run they served nothing, since restarted members wait for all.
+
+**Rejected, by reasoning.** None was built.
 
 - Keeping the note out of replies, and judging by the greeting: the member of 0.5.0 would still copy the image's log, and show it as its own.
 - Copying nothing from a member of 0.5.0: the first to be upgraded could never catch up.
