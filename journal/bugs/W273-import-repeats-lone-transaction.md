@@ -28,9 +28,16 @@ One more call at the start of a new import.
 
 `ImportPassesTest.aTransactionThatWasSavedUnderTheBareNameIsNotSavedAgain`.
 
+## Moved, or given a key
+
+A model that tested the clients found it saved twice if a new transaction had been put in front of it, or it had been given a key. Only a first transaction without a key was compared.
+`BareName` now compares every unsaved transaction with what `K` holds, unless an earlier one of the input has `K` as its own key. While `K` is saved, that costs one more hash of each.
+
+`RunKeysTest.aLonePaymentIsNotImportedAgainOnceItHasMovedOrHasAKey` failed before this.
+
 ## What remains
 
-A transaction that was edited meanwhile is not recognised, and no fix can do so. `K` then holds other data than the import's first, just as when a schema and its data share a name. The same calls must be refused in one case and saved in the other.
+A transaction whose data was edited meanwhile is not recognised, and no fix can do so. `K` then holds data that the import lacks, just as when a schema and its data share a name. The same calls must be refused in one case and saved in the other.
 
 One that is still in flight is not recognised either. `RunKeysTest.aLonePaymentThatIsHeldUpDuringItsImportSavesNothing` is expected to fail.
 An attempt had the import load an invalid transaction under `K` first, so that the key is refused. That shut out a held copy of attempt 0. One of attempt 1 was still saved twice, since a load cannot name an attempt.

@@ -176,6 +176,29 @@ class RunKeysTest {
   }
 
   @Test
+  void aLonePaymentIsNotImportedAgainOnceItHasMovedOrHasAKey() {
+    int names = 0;
+    for (List<Integer> input : List.of(List.of(2, 1), List.of(-1), List.of(2, -1))) {
+      for (boolean ordered : List.of(true, false)) {
+        String name = "lone" + names++;
+        run(name, List.of(1), 1);
+        Import job = Import.of(name, input.stream().map(payment -> item(name, payment)).toList());
+        Throwable refusal = catchThrowable(() -> varve.importAll(ordered ? job : job.inAnyOrder()));
+        assertThat(saved(name)).doesNotHaveDuplicates();
+        assertThat(refusal).isInstanceOf(ConflictException.class).hasMessageContaining("itself");
+      }
+    }
+  }
+
+  @Test
+  void anEqualPaymentMayFollowOneThatHasTheBareNameAsItsKey() {
+    run("named", List.of(1), 1);
+    ImportItem lone = () -> item("named", 1).request().withKey("named");
+    varve.importAll(Import.of("named", List.of(lone, item("named", -1))));
+    assertThat(saved("named")).hasSize(2);
+  }
+
+  @Test
   @ExpectedToFail("W273: an import does not shut out a lone transaction that is held up")
   void aLonePaymentThatIsHeldUpDuringItsImportSavesNothing() {
     for (long attempt = 0; attempt < 2; attempt++) {

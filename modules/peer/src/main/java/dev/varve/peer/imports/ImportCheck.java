@@ -28,6 +28,7 @@ final class ImportCheck {
   private final Importer writer;
   private final ImportEncoder encoder;
   private final ImportLookups input;
+  private final BareName bare;
 
   /** The numbers that the prefix has in the database, in pages. */
   private final Map<Long, BitSet> prefix = new HashMap<>();
@@ -44,13 +45,11 @@ final class ImportCheck {
     this.writer = writer;
     this.encoder = ImportEncoder.after(0, host, job);
     this.input = new ImportLookups(host, encoder, writer);
+    this.bare = new BareName(encoder, writer);
   }
 
   /** Passes what need not be sent: all that the mark covers, and an ordered input's prefix. */
   Import.Progress passSaved() {
-    if (input.hasNext()) {
-      requireNotSavedAlone(input.peek().entry(), encoder, writer);
-    }
     passMarked();
     while (job.ordered() && input.hasNext() && input.peek().saved().t() > 0) {
       pass(unchanged(input.next()));
@@ -64,7 +63,7 @@ final class ImportCheck {
   }
 
   Supplier<@Nullable Entry> uncheckedRest() {
-    return job.ordered() ? input.rest() : unordered(encoder, writer, input.rest());
+    return job.ordered() ? input.rest() : unordered(encoder, writer, bare, input.rest());
   }
 
   /**
@@ -73,11 +72,16 @@ final class ImportCheck {
    */
   static Supplier<@Nullable Entry> unordered(
       ImportEncoder encoder, Importer writer, Supplier<@Nullable Entry> source) {
+    return unordered(encoder, writer, new BareName(encoder, writer), source);
+  }
+
+  private static Supplier<@Nullable Entry> unordered(
+      ImportEncoder encoder, Importer writer, BareName bare, Supplier<@Nullable Entry> source) {
     AtomicBoolean isChecked = new AtomicBoolean();
     return () -> {
       Entry entry = source.get();
       if (entry != null) {
-        requireNotSavedAlone(entry, encoder, writer);
+        bare.check(entry);
       }
       if (entry != null && !isChecked.get() && encoder.hasOwnKey(entry)) {
         String key = encoder.keyOf(entry.number());
@@ -98,40 +102,6 @@ final class ImportCheck {
       checked.accept(ImportEncoder.batch(() -> nextAfter(first)));
     }
     encoder.throwAnyFailure();
-  }
-
-  /**
-   * {@code varve transact --key} saves a lone transaction under the bare name, and numbers from 2
-   * those that a later run adds.
-   */
-  private static void requireNotSavedAlone(Entry entry, ImportEncoder encoder, Importer writer) {
-    if (entry.number() != 1) {
-      return;
-    }
-    String first = encoder.keyOf(1);
-    String second = encoder.keyOf(2);
-    String name = first.substring(0, first.lastIndexOf('/'));
-    // The first is asked about after the second, since another run may be saving both.
-    var saved = writer.saved(List.of(name, second, first, entry.key()));
-    long t = saved.get(0).t();
-    if (t == 0 || saved.get(2).t() > 0 || saved.get(3).t() > 0) {
-      return;
-    }
-    if (!encoder.hasOwnKey(entry) && new Found(entry, saved.get(0), 0).isSaved()) {
-      throw PlaceKeys.conflict(
-          "%s: this was saved at t = %s, with the key %s itself. Leave it out of the import"
-              .formatted(entry.place(), t, Coercion.describe(name)),
-          name,
-          t);
-    }
-    long secondT = saved.get(1).t();
-    if (secondT > 0) {
-      throw PlaceKeys.conflict(
-          "%s: an input was saved under this name as %s, %s and so on. If this is one of those, give it that key"
-              .formatted(entry.place(), Coercion.describe(name), Coercion.describe(second)),
-          second,
-          secondT);
-    }
   }
 
   /** A mark may come from another database, or from before a restore. */
@@ -162,6 +132,7 @@ final class ImportCheck {
 
   private void pass(Found found) {
     long t = found.saved().t();
+    bare.pass(found.entry());
     passed = found.entry().after(passed);
     lastT = Math.max(lastT, t);
     if (!isInPrefix(t)) {
@@ -180,6 +151,7 @@ final class ImportCheck {
       return null;
     }
     Found found = input.next();
+    bare.check(found.entry());
     requireNotBefore(first, found.entry().key(), found.saved().t());
     return unchanged(found).entry();
   }
