@@ -58,3 +58,20 @@ Another 2,500 queries joined variable attributes, rules and two sources, with ag
 With that mended, they have the same. One is newly refused, for a long that meets a decimal, and 69 are newly answered.
 
 `bin/compare-datomic 8000 1 3` found no mismatch. Java 21 was not tried again.
+
+## After the fixes of W277 and W290
+
+The model that made them recorded the same four generators at their usual rounds, with seed 1 of `AnyRouteTest` twice. It replayed them through the query module of each build, before and after its changes.
+
+| Queries | Beside 0.5.0 | Beside 8d0ddb6d |
+| --- | --- | --- |
+| Same answer | 5,727 | 5,901 |
+| Refused by both | 519 | 605 |
+| Newly answered | 174 | 0 |
+| Another answer | 0 | 0 |
+| Newly refused | 86 | 0 |
+
+It read all 86 refusals that are new since 0.5.0, of which 57 differ. In each, some value meets a type that it can never have. Most had been empty answers.
+In the others the mistake is in one branch, one member of a list or a `not`, and 0.5.0 gave the remaining rows.
+
+Datomic and Java 21 were not tried again.
