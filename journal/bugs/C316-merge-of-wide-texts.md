@@ -8,12 +8,23 @@ An import of twelve indexed texts, each of 4 million CJK characters, ended an in
 
 ## Cause
 
-Not established. C302 reckons with values of 4 MiB, and these take 12.
+Stack traces show two causes.
 
-## Fix
+- A flush has a worker for each core, and those of different orders encoded the same text at once. Unlike a merge's, they took no share of the heap.
+- A merge ran out too, as it decoded a block that it had written. C302 reckons with values of 4 MiB, and these take 12. By estimate, one worker's blocks of five runs and its output fill this heap.
 
-None yet, and none was tried.
+## Fix of the first
 
-## Test
+A flush's worker whose rows have a large value waits for a share, as a merge's does. Flushes have their own quarter of the heap, so that none waits for a throttled merge.
+This is not on the path of a read or a commit. On a small heap such a flush is slower, which was not measured.
 
-`testing/checks/merge_of_wide_texts.py` is expected to fail. It failed twice for its finder, on three busy cores, and passed once on four. So it runs only when named.
+## Left
+
+The merge. Fewer runs to a merge would cost every import on a small heap more passes, and the usual four may not fit either. A sound fix holds fewer copies of a value.
+
+## Tests
+
+`MergeMemoryTest.theWorkersOfAFlushTakeTurnsToo` failed before the fix.
+
+`testing/checks/merge_of_wide_texts.py` is expected to fail. It now tells the nodes that they have eight cores. Before the fix it then failed twice in two runs, after passing once without that.
+With the fix it failed once in two, in a merge. So it still runs only when named. These runs turned off the exit on a full heap, to get the traces.

@@ -25,7 +25,7 @@ A plain read of the past did not wake it.
 - Refusing until it has caught up. The manual lets a peer that is cut off serve views for five minutes, and a dozing one could only refuse them or show what it should have heard of.
 - Not dozing under a policy. The peer would still sleep through the enabling of rights.
 
-The old bug is a stall. `Doze` spared most fetches of transactions of 1 MiB, but hardly any of those of 31 MiB, which caused it.
+The old bug is a stall, and `Doze` had not ended it: idle peers still fetched 455 MiB of the largest transactions.
 
 ## Tests
 
@@ -34,3 +34,4 @@ All three of `IdleRightsTest` failed before the fix.
 ## Cost
 
 C304 is wholly open again, and `IdlePeerTest.itKeepsUpWithoutFetchingATransaction` is expected to fail.
+`large_transactions_end_nodes.py` passed once after the deletion, on three cores. It reported 240 MiB for each idle peer with transactions of 1 MiB, and 797 MiB with those of 31 MiB.

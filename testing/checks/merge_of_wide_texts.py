@@ -15,7 +15,8 @@ from varve import Cluster, attribute, cli, finish, give_up
 
 
 def check() -> None:
-    os.environ["VARVE_JAVA_OPTS"] = os.environ.get("VARVE_JAVA_OPTS", "") + " -XX:MaxRAM=2g"
+    # A flush has a worker for each core.
+    os.environ["VARVE_JAVA_OPTS"] = os.environ.get("VARVE_JAVA_OPTS", "") + " -XX:MaxRAM=2g -XX:ActiveProcessorCount=8"
     folder = Path(tempfile.mkdtemp(prefix="varve-merge-"))
 
     def look() -> bool:

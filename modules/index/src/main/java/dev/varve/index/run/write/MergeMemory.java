@@ -4,9 +4,9 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.flow.WeightedSemaphore;
 
 /**
- * The heap that one writer's merges share for large values. A worker that meets one may soon hold a
- * block of them from each run, so it waits for room for all of those. Others take none.
- * Thread-safe.
+ * The heap that one writer's merges, or its flushes, share for large values. A worker that meets
+ * one may soon hold a block of them from each run, so it waits for room for all of those. Others
+ * take none. Thread-safe.
  */
 public final class MergeMemory {
   /** A large block as it was fetched and as it was decoded, and the one that is read ahead. */

@@ -41,6 +41,9 @@ public final class RunWriter {
   private final BlockFetcher fetcher;
   private final MergeMemory memory;
 
+  /** Apart from that of merges, since a flush must not wait for one that is throttled. */
+  private final MergeMemory flushMemory;
+
   /** Paces a merge. Its workers call it concurrently. */
   public interface Throttle {
     Throttle NONE = unused -> {};
@@ -61,6 +64,7 @@ public final class RunWriter {
     this.store = store;
     this.config = config;
     this.memory = new MergeMemory(host);
+    this.flushMemory = new MergeMemory(host);
     this.fetcher = new BlockFetcher(host, store, 0);
   }
 
@@ -91,7 +95,7 @@ public final class RunWriter {
             frames.getFirst().instantMicros(),
             frames.getLast().instantMicros());
     RunOutput output = new RunOutput(host, store, config, job, span.datoms(), Throttle.NONE);
-    return new RunBuilder(output, schemaAfter, sorted, counts, memory)
+    return new RunBuilder(output, schemaAfter, sorted, counts, flushMemory)
         .build(job, span, fullText.among(counts.keySet(), schemaAfter, List.of()), host.cores());
   }
 

@@ -31,7 +31,7 @@ public final class SectionWriter {
   private static final int LIST_BLOCK_DIVISOR = 16;
 
   /** Buffers that have grown to hold a block of this weight are not kept for the next. */
-  private static final int LARGE_BLOCK_BYTES = 256 << 10;
+  static final int LARGE_BLOCK_BYTES = 256 << 10;
 
   private final Order order;
   private final Layout layout;

@@ -121,9 +121,18 @@ record SortedRows(DatomRows rows, Map<Order, int[]> orders) implements RunInput 
 
   @Override
   public List<Cursor> cursors(Order order, byte[] from, byte[] to) {
+    return cursors(order, from, to, () -> {});
+  }
+
+  @Override
+  public List<Cursor> cursors(Order order, byte[] from, byte[] to, Runnable beforeLarge) {
     int[] sorted = numbers(order);
     int first = order.countBelow(from, rows, sorted.length, i -> sorted[i]);
     int end = order.countBelow(to, rows, sorted.length, i -> sorted[i]);
+    if (Arrays.stream(sorted, first, end)
+        .anyMatch(i -> rows.length[i] >= SectionWriter.LARGE_BLOCK_BYTES)) {
+      beforeLarge.run();
+    }
     return List.of(Cursor.over(rows, sorted, first, end));
   }
 }

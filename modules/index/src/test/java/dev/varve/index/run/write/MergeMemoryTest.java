@@ -15,7 +15,11 @@ import dev.varve.model.ValueType;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
+import dev.varve.storage.Block;
 import dev.varve.storage.SegmentId;
+import dev.varve.storage.SegmentStore;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -65,16 +69,51 @@ class MergeMemoryTest {
     assertThat(mostHolding).isEqualTo(together);
   }
 
+  @ParameterizedTest
+  @CsvSource({"b, 1", "a, 2"})
+  void theWorkersOfAFlushTakeTurnsToo(String name, int together) {
+    Host host = new SimWorld(1).host(name, Role.INDEXER);
+    Schema indexed = SCHEMA.with(List.of(new Datom(TEXT, BuiltIns.INDEX, true, 2, true)));
+    Datom document = new Datom(Ids.of(3, 0), TEXT, text(VALUE_BYTES), 3, true);
+    Frame frame = Frame.of(3, 3, List.of(document), Map.of(), 0);
+
+    new RunWriter(host, slowStore(host), RunConfig.defaults().withSizes(256, 2048))
+        .write(new SegmentId.Job(1, 3), List.of(frame), indexed);
+
+    assertThat(mostHolding).isEqualTo(together);
+  }
+
+  /** Returns a store that takes a second for each document. */
+  private SegmentStore slowStore(Host host) {
+    SegmentStore store = new MemorySegments();
+    InvocationHandler slowed =
+        (_, method, args) -> {
+          if (method.getName().equals("put")
+              && ((List<?>) args[1])
+                  .stream().anyMatch(block -> ((Block) block).bytes() > VALUE_BYTES / 2)) {
+            hold(host);
+          }
+          return method.invoke(store, args);
+        };
+    return (SegmentStore)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {SegmentStore.class}, slowed);
+  }
+
   /** Returns a throttle that stops one merge for a second, as it writes its first document. */
   private RunWriter.Throttle slow(Host host, int storedBytes) {
     AtomicBoolean hasStopped = new AtomicBoolean();
     return bytes -> {
       if (bytes > storedBytes / 2 && !hasStopped.getAndSet(true)) {
-        mostHolding = Math.max(mostHolding, ++holding);
-        host.await(host.delay(Duration.ofSeconds(1)));
-        holding--;
+        hold(host);
       }
     };
+  }
+
+  private void hold(Host host) {
+    mostHolding = Math.max(mostHolding, ++holding);
+    host.await(host.delay(Duration.ofSeconds(1)));
+    holding--;
   }
 
   private String text(int storedBytes) {
