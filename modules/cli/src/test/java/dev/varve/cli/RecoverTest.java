@@ -111,7 +111,10 @@ class RecoverTest {
       assertThatThrownBy(app::db).hasMessageContaining("connect again");
       assertThatThrownBy(() -> writeOnceItCan(app)).hasMessageContaining("connect again");
 
-      assertThatThrownBy(subscription.ended()::join).hasMessageContaining("connect again");
+      assertThatThrownBy(subscription.ended()::join)
+          .hasMessageContaining("connect again")
+          .cause()
+          .hasFieldOrPropertyWithValue("code", ErrorCode.LOST_HISTORY);
       assertThatThrownBy(() -> held.datoms(Index.EAVT).forEach(_ -> {}))
           .hasMessageContaining("connect again");
 

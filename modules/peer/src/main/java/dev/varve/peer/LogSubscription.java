@@ -67,7 +67,7 @@ final class LogSubscription implements Subscription {
     this.follower = follower;
     this.listener = listener;
     this.deliveredT = afterT;
-    this.ended = host.spawnHeavy("subscription", this::run);
+    this.ended = host.spawnHeavy("subscription", this::run).exceptionallyCompose(this::failed);
   }
 
   @Override
@@ -87,6 +87,15 @@ final class LogSubscription implements Subscription {
         // An interrupt or a closed connection ends the wait. It is closed all the same.
       }
     }
+  }
+
+  /** A recovery closes the host, which fails each of its tasks as unavailable. */
+  private CompletableFuture<Long> failed(Throwable failure) {
+    VarveException e = VarveException.from(failure);
+    return CompletableFuture.failedFuture(
+        e.code() == ErrorCode.UNAVAILABLE && host.network().era().hasPassed()
+            ? new VarveException(ErrorCode.LOST_HISTORY, e.getMessage(), e)
+            : failure);
   }
 
   private long run() {
