@@ -268,6 +268,8 @@ final class BodyMarking {
       args.add(call.passes(args.size()) ? arg : found != null ? found : plain(arg));
     }
     Builtin function = call.function();
+    Symbol source =
+        marking.mixture.pickingEntities().contains(typed) ? marking.context.sourceOf(call) : null;
     if (sides.stream().anyMatch(this::hasMarks)) {
       NameFlow flow = flow(sides.stream().filter(this::hasMarks).findFirst().orElseThrow());
       boolean isOfMembers = function.name().equals("contains?") && hasMarks(sides.getFirst());
@@ -275,9 +277,7 @@ final class BodyMarking {
       args.addAll(sides);
     } else if (function.readsDatabase() && result.hasMarks()) {
       function = reading(function, call.read(), result);
-    } else if (marking.mixture.pickingEntities().contains(typed)
-        && result.isMixed()
-        && marking.context.sourceOf(call) instanceof Symbol source) {
+    } else if (source != null && result.isMixed()) {
       function = reading(function, source, result);
     }
     GivenNames names = marking.mixture.givenNames().get(typed);

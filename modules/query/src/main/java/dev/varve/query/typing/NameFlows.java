@@ -148,7 +148,8 @@ final class NameFlows {
       case "ident", "keyword" -> result.addKeywords(place(null, inRule));
       default -> {}
     }
-    if (pickingEntities.contains(call) && context.sourceOf(call) instanceof Symbol source) {
+    Symbol source = pickingEntities.contains(call) ? context.sourceOf(call) : null;
+    if (source != null) {
       result.addEntities(place(null, inRule), source);
     }
     if (call.binding() != null) {
