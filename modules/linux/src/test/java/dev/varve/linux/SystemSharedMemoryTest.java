@@ -13,7 +13,12 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -51,6 +56,25 @@ class SystemSharedMemoryTest {
       assertThat(reader.read(4095, bytes, 1, 2)).isFalse();
       assertThat(root).isEmptyDirectory();
     }
+  }
+
+  @Test
+  void aFileIsMadeWhileTheFoldersLastOneIsRemoved() throws Exception {
+    Callable<Integer> makeAndRemove =
+        () -> {
+          int made = 0;
+          for (; made < 1000; made++) {
+            Handle file = memory.createEmpty(1, DATABASE, "relay", 0, null);
+            SystemSharedMemory.remove(Path.of(file.path()));
+          }
+          return made;
+        };
+    try (ExecutorService relays = Executors.newCachedThreadPool()) {
+      for (Future<Integer> made : relays.invokeAll(List.of(makeAndRemove, makeAndRemove))) {
+        assertThat(made.get()).isEqualTo(1000);
+      }
+    }
+    assertThat(root).isEmptyDirectory();
   }
 
   @Test

@@ -9,8 +9,10 @@ import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
@@ -61,17 +63,8 @@ public final class SystemSharedMemory implements SharedMemory {
           "%s has room for %d MiB, not %d".formatted(root, room >> 20, bytes >> 20));
     }
     Path parent = root.resolve("varve-" + format + "-" + database);
-    try {
-      Files.createDirectory(
-          parent,
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    } catch (FileAlreadyExistsException ignored) {
-      // Its owner is checked next.
-    }
-    requireOwned(parent, FOLDER, user());
     Path path = parent.resolve(name + "-" + UUID.randomUUID());
-    Files.createFile(
-        path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    createWithFolder(path);
     try {
       if (group != null) {
         // The group cannot list the folder, so only those who are told the name can open it.
@@ -83,6 +76,28 @@ public final class SystemSharedMemory implements SharedMemory {
       remove(path);
       throw e;
     }
+  }
+
+  private static void createWithFolder(Path file) throws IOException {
+    int user = user();
+    while (true) {
+      try {
+        Files.createDirectory(folderOf(file), permitting("rwx------"));
+      } catch (FileAlreadyExistsException ignored) {
+        // Its owner is checked next.
+      }
+      try {
+        requireOwned(folderOf(file), FOLDER, user);
+        Files.createFile(file, permitting("rw-------"));
+        return;
+      } catch (NoSuchFileException ignored) {
+        // Another process has just removed the folder with its own last file.
+      }
+    }
+  }
+
+  private static FileAttribute<?> permitting(String permissions) {
+    return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions));
   }
 
   @Override
