@@ -9,7 +9,10 @@ import dev.varve.index.root.Catalog;
 import dev.varve.index.root.Root;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.write.RunWriter;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Position;
+import dev.varve.model.merkle.Hash;
 import dev.varve.storage.SegmentId;
 import java.util.List;
 import java.util.stream.Stream;
@@ -37,7 +40,7 @@ final class CatalogPrefix {
               output,
               StretchWriter.Sizes.defaults(),
               RunWriter.Throttle.NONE,
-              new SegmentId.Job(lease.epoch(), 1),
+              new SegmentId.Job(lease.epoch(), jobNumber(log.lastT(), indexedT)),
               log.tree());
       source.stored.replay(log.lastT(), indexedT, out::add);
       log =
@@ -55,6 +58,15 @@ final class CatalogPrefix {
         live ? whole.liveT() : Long.MAX_VALUE,
         lease,
         whole.tombstones());
+  }
+
+  /**
+   * Names a stretch by its transactions, since its store may have another cut, or the jobs of a
+   * later indexer. The number is odd, as a stretch's must be, and beyond those of any indexer.
+   */
+  private static long jobNumber(long afterT, long lastT) {
+    Hash range = Hash.of(new ByteWriter().writeLong(afterT).writeLong(lastT).toArray());
+    return (new ByteReader(range.bytes()).readLong() >>> 3) | (1L << 61) | 1;
   }
 
   /** Returns the stretches that end at or before t, and reads no others. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.index.log.LogBlock;
 import dev.varve.index.log.SealedLog;
 import dev.varve.index.root.Catalog;
+import dev.varve.index.run.RunRef;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Position;
 import dev.varve.runtime.Disk;
@@ -76,6 +77,39 @@ class SalvageTest {
         rig, "storage-3", "note " + (t - 2), (disk, path, at) -> disk.setReadable(path, at, false));
     assertThat(salvage(rig, "storage-3").lastT()).isBetween(t - 37, t - 3);
     assertThat(salvage(rig, "storage-2", "storage-3").lastT()).isEqualTo(t);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void salvagesThatKeepDifferentRunsMayGoToOnePlace(boolean fewestFirst) throws IOException {
+    Rig rig = Rig.withClaims(3, 20);
+    while (runsThatBeginWithinAStretch(rig.catalog()).size() < 2) {
+      assertThat(rig.write(3).t()).isLessThan(500);
+      rig.settle();
+    }
+    long t = rig.peer().db().t();
+    List<SegmentId> losses =
+        runsThatBeginWithinAStretch(rig.catalog()).stream()
+            .map(run -> rig.running().segmentsOf(run).getFirst())
+            .toList();
+    rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    SimDisk disk = rig.world.disk("storage-1");
+    MemoryStore store = new MemoryStore(rig.admin, new TreeMap<>());
+    for (SegmentId lost : fewestFirst ? losses : losses.reversed()) {
+      SimDisk.Image sound = disk.copy();
+      disk.flipByte(SegmentFolder.OF_NODE + "/" + SegmentFolder.fileName(lost), 10);
+      assertThat(salvage(rig, store, "storage-1").lastT()).isEqualTo(t);
+      assertThat(DatabaseSource.jobs(BackupSource.of(rig.admin, store).catalog()))
+          .doesNotContain(lost.job());
+      disk.restore(sound);
+    }
+  }
+
+  private static List<RunRef> runsThatBeginWithinAStretch(Catalog catalog) {
+    return catalog.root().runs().stream()
+        .filter(
+            run -> catalog.log().stretches().stream().noneMatch(s -> s.afterT() == run.afterT()))
+        .toList();
   }
 
   @Test
@@ -232,11 +266,15 @@ class SalvageTest {
   }
 
   static BackupSource salvage(Rig rig, String... survivors) throws IOException {
+    return salvage(rig, new MemoryStore(rig.admin, new TreeMap<>()), survivors);
+  }
+
+  private static BackupSource salvage(Rig rig, MemoryStore store, String... survivors)
+      throws IOException {
     Map<String, Disk> disks = new TreeMap<>();
     for (String name : survivors) {
       disks.put(name, rig.world.host(name, Role.ADMIN).disk());
     }
-    MemoryStore store = new MemoryStore(rig.admin, new TreeMap<>());
     Backup.run(StoppedSource.ofSurvivors(rig.admin, rig.cluster, disks).salvage(), store, _ -> {});
     BackupSource backup = BackupSource.of(rig.admin, store);
     assertThat(Rig.problems(backup)).isEmpty();
