@@ -167,6 +167,27 @@ class OldDirectoryTest {
         .isEqualTo(200);
   }
 
+  @Test
+  void nothingIsReissuedUnlessTheClusterWasAskedForUnsignedTokens() throws Exception {
+    ClusterDir old = copyWithEarlierAuthority();
+    String authority = Files.readString(old.credentials("authority"));
+    Token unsigned = Token.of("app", Access.READ, Token.newSecret());
+    ForgedAccessTest.forge(old, list -> list.merge(ForgedAccessTest.adding(unsigned)));
+    varve.ok("down", "storage-1");
+
+    Shell.Result unasked = copy.run("credentials", "--reissue");
+    assertThat(unasked.status()).isNotZero();
+    assertThat(unasked.err()).contains("unavailable", "nothing was reissued");
+    assertThat(old.credentials("authority")).hasContent(authority);
+    assertThat(new AccessFiles(old).read().revokedTokens()).isEmpty();
+
+    varve.ok("start", "storage-1");
+    assertThat(copy.run("credentials", "--reissue").err())
+        .contains("app read", "no admin has signed");
+    copy.ok("token revoke", "app");
+    assertThat(copy.ok("credentials", "--reissue").out()).contains("Reissued");
+  }
+
   /** Gives the copy the same authority, with a certificate that asks for no signed tokens. */
   private ClusterDir copyWithEarlierAuthority() throws Exception {
     ClusterDir old = new ClusterDir(home.resolve("copy/db"));
