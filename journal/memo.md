@@ -18,4 +18,4 @@ So other nodes need one answer, and a peer that reaches a single member still st
 **Limits.** Whoever can rewrite the only member's disk, or most of them, can remove the memos too, and nothing is left to tell. The same goes for a quorum whose honest members all missed the revocation, until one that has it can be reached ([S93](bugs/S93-only-witness-of-a-revocation-is-away.md)).
 The ref itself is mended only by a merge from a directory that has the revocation. Until then `verify` there reports it.
 
-**Cost.** One call from each node to each member, at its start and for each change of the list. Each storage node peeks at the catalog and the log's end every 2 s, and writes only on a change. No read or commit waits for any of it, but for those that already waited for a new list.
+**Cost.** One call from each node to each member, at its start and for each change of the list. Each storage node peeks at the catalog, the [replaced certificates](bugs/S97-a-memo-lacks-providers-and-replacements.md) and the log's end every 2 s, and writes only on a change. No read or commit waits for any of it, but for those that already waited for a new list.

@@ -46,6 +46,12 @@ public record BackedUpAccess(AccessList list, List<String> replacements) {
         new String(replacements.bytes(), StandardCharsets.UTF_8).lines().toList());
   }
 
+  /** Keeps only the providers' names of a list. */
+  static BackedUpAccess namesIn(AccessList all, RefReader.Ref replacements) {
+    return of(
+        new AccessList(all.withTokens(PROVIDER).tokens(), List.of(), List.of()), replacements);
+  }
+
   BackedUpAccess merge(BackedUpAccess other) {
     return new BackedUpAccess(
         list.merge(other.list),

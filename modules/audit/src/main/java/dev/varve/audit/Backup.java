@@ -396,8 +396,9 @@ public final class Backup {
     RefReader.Ref list = urgent.newest(AccessList.REF);
     BackedUpAccess now =
         BackedUpAccess.of(
-            accepted(AccessList.of(list).merge(urgent.remembered(list.version()))),
-            urgent.newest(AccessList.REPLACEMENTS_REF));
+                accepted(AccessList.of(list).merge(urgent.remembered(list.version()))),
+                urgent.newest(AccessList.REPLACEMENTS_REF))
+            .merge(urgent.rememberedNames());
     return revocations.save(
         held().map(held -> BackedUpAccess.of(held::ref).merge(now)).orElse(now),
         plusInherited(

@@ -88,6 +88,11 @@ public abstract sealed class DatabaseSource
     return AccessList.EMPTY;
   }
 
+  /** Returns the providers' names and replaced certificates that its refs may have lost. */
+  BackedUpAccess rememberedNames() {
+    return BackedUpAccess.NONE;
+  }
+
   abstract List<Holder> holders();
 
   /** Returns a sentence for each thing that too few of the log's members hold, or hold alike. */

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +29,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The little that a storage node keeps outside its journal, for when that is lost or the refs in it
- * are put back: what is revoked, and which database its segments are of.
+ * are put back: what is revoked, the names that revocations depend on, and which database its
+ * segments are of.
  *
  * <pre>
  * memo = "VMEM" version:u8 ({@link Content}, by {@link Codec#of}) sha256
  * </pre>
+ *
+ * <p>Version 1 ends before the names.
  */
 public final class NodeMemo {
   /** Has a running node {@link #inspect} its file, and mend it. Release 0.5.0 lacks this call. */
@@ -43,14 +47,27 @@ public final class NodeMemo {
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeMemo.class);
   private static final int MAGIC = 0x564D454D;
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final Codec<Content> CODEC = Codec.of(Content.class);
   private static final Duration SAVE_EVERY = Duration.ofMillis(250);
   private static final Duration ASK_EVERY = Duration.ofSeconds(2);
   private static final Duration CHECK_EVERY = Duration.ofMinutes(10);
 
-  /** Its database is null until the node has seen a catalog. */
-  record Content(UUID cluster, AccessList revoked, @Nullable DatabaseInfo database, boolean live) {}
+  /**
+   * What the file holds.
+   *
+   * @param database null until the node has seen a catalog
+   * @param names those of providers, and the certificates that replace revoked ones
+   */
+  record Content(
+      UUID cluster,
+      AccessList revoked,
+      @Nullable DatabaseInfo database,
+      boolean live,
+      BackedUpAccess names) {}
+
+  record Version1(
+      UUID cluster, AccessList revoked, @Nullable DatabaseInfo database, boolean live) {}
 
   private final Host host;
   private final UUID cluster;
@@ -61,6 +78,7 @@ public final class NodeMemo {
   // These belong to the loop.
   private @Nullable DatabaseInfo database;
   private boolean live;
+  private BackedUpAccess names;
   private @Nullable Content saved;
 
   private NodeMemo(Host host, Cluster cluster, AccessWatch access) {
@@ -72,6 +90,7 @@ public final class NodeMemo {
     Content found = read(host.disk(), cluster.database());
     this.database = found.database;
     this.live = found.live;
+    this.names = found.names;
     this.saved = found;
     access.revoke(found.revoked);
   }
@@ -85,13 +104,14 @@ public final class NodeMemo {
     host.network().serve(INSPECT, (_, _) -> CompletableFuture.supplyAsync(memo::check, memo.loop));
     memo.loop.execute(memo::check);
     memo.loop.execute(memo::ask);
+    memo.loop.execute(memo::askForNames);
     memo.loop.every(CHECK_EVERY, memo::check);
     memo.loop.every(SAVE_EVERY, memo::save);
   }
 
   /** A file that is missing, damaged or of another cluster says nothing. */
   static Content read(Disk disk, UUID cluster) {
-    Content nothing = new Content(cluster, AccessList.EMPTY, null, false);
+    Content nothing = new Content(cluster, AccessList.EMPTY, null, false, BackedUpAccess.NONE);
     try {
       Content found = decode(disk);
       return found.cluster.equals(cluster) ? found : nothing;
@@ -115,7 +135,12 @@ public final class NodeMemo {
   }
 
   private static Content decode(Disk disk) throws IOException {
-    return CODEC.decode(HashedFile.decode(PATH, disk.readAllUncached(PATH), MAGIC, VERSION).body());
+    HashedFile file = HashedFile.decode(PATH, disk.readAllUncached(PATH), MAGIC, VERSION);
+    if (file.version() == 1) {
+      Version1 old = Codec.of(Version1.class).decode(file.body());
+      return new Content(old.cluster, old.revoked, old.database, old.live, BackedUpAccess.NONE);
+    }
+    return CODEC.decode(file.body());
   }
 
   private LogFiles.Damaged check() {
@@ -145,8 +170,20 @@ public final class NodeMemo {
             (_, _) -> loop.schedule(database == null ? SAVE_EVERY : ASK_EVERY, this::ask), loop);
   }
 
+  /** The watch's list has no provider that nodes refuse for want of a signature. */
+  private void askForNames() {
+    tail.peek(AccessList.REPLACEMENTS_REF)
+        .thenAcceptAsync(
+            replacements -> {
+              AccessList accepted = Objects.requireNonNullElse(access.list(), AccessList.EMPTY);
+              names = names.merge(BackedUpAccess.namesIn(accepted, replacements));
+            },
+            loop)
+        .whenCompleteAsync((_, _) -> loop.schedule(ASK_EVERY, this::askForNames), loop);
+  }
+
   private void save() {
-    Content now = new Content(cluster, access.revocations(), database, live);
+    Content now = new Content(cluster, access.revocations(), database, live, names);
     if (!now.equals(saved)) {
       try {
         host.disk().replace(PATH, new HashedFile(VERSION, CODEC.encode(now)).encode(MAGIC));

@@ -205,6 +205,13 @@ public final class SalvagedSource extends DatabaseSource {
   }
 
   @Override
+  BackedUpAccess rememberedNames() {
+    return folders.memos().stream()
+        .map(NodeMemo.Content::names)
+        .reduce(BackedUpAccess.NONE, BackedUpAccess::merge);
+  }
+
+  @Override
   List<Holder> holders() {
     return folders.holders();
   }

@@ -22,15 +22,16 @@ import dev.varve.storage.access.AccessWatch;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A salvage saves whatever some surviving folder still has. */
 class SalvageTest {
@@ -193,9 +194,6 @@ class SalvageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S97: a memo has neither providers' names nor replaced certificates",
-      withExceptions = AssertionError.class)
   void withNoJournalItKeepsProvidersNamesAndReplacedCertificates() throws IOException {
     assertThat(salvagedNames(false)).containsExactly("staff", "1f");
   }
@@ -221,6 +219,21 @@ class SalvageTest {
     return Stream.concat(kept.list().revokedTokens().stream(), kept.replacements().stream())
         .map(line -> line.substring(0, line.indexOf(' ')))
         .toList();
+  }
+
+  @Test
+  void aMemoOfTheFirstFormatIsRead() throws IOException {
+    Disk disk = new SimWorld(3).host("storage-1", Role.ADMIN).disk();
+    disk.replace(
+        NodeMemo.PATH,
+        Base64.getDecoder()
+            .decode(
+                "Vk1FTQHQZZ897WWBPQAAAAAAAAAAAAENbGVha2VkIHJlYWQgMQEGMWYgYXBwAdBlnz3tZYE9AAAAAAAAAAAAAQXwmmfolgyCFuphf0wm5HK6tcs2Y1tJ61Ul2EGPCbYa"));
+    UUID id = UUID.fromString("d0659f3d-ed65-813d-0000-000000000000");
+    AccessList revoked = new AccessList(List.of(), List.of("leaked read 1"), List.of("1f app"));
+    assertThat(NodeMemo.read(disk, id))
+        .isEqualTo(
+            new NodeMemo.Content(id, revoked, new DatabaseInfo(id), true, BackedUpAccess.NONE));
   }
 
   @Test
