@@ -10,9 +10,13 @@ Admitted as a limit of [L56](L56-an-old-image-after-a-rolling-upgrade.md), and r
 
 **A wrong guess.** Two members of 0.5.0 were expected to settle on the image's log by themselves, which would prove that no fix exists. In one run they served nothing, since restarted members wait for all.
 
-**Rejected, by reasoning.** None was built.
+**Built, and failed.** Each ran `EarlyReleaseTest`, `FormerGroupTest` and `GroupChangeTest`.
 
-- Keeping the note out of replies, and judging by the greeting: the member of 0.5.0 would still copy the image's log, and show it as its own.
-- Copying nothing from a member of 0.5.0: the first to be upgraded could never catch up.
+- Sending -1 in place of the own note. Members store and spread that too, and the test below still failed.
+- Keeping the note out of replies, and judging by the greeting. The test below passed, once given an early greeting, and five others failed: a member that went back on its true disk was refused, two members did not vote, and `oneThatHidesNothingOutranksNothing`. The simulation has no greetings, which may explain some.
+
+**Who takes the image's log.** With 0.5.0's own classes in simulation, a member that had missed t = 3 to 5 copied the image's log in three seeds of three, and showed it as its own. No later release can stop that step, so refusing the image alone is no whole fix. Members that had missed nothing kept their logs.
+
+**Rejected, by reasoning.** Copying nothing from a member of 0.5.0: the first to be upgraded could never catch up.
 
 **Test.** `EarlyReleaseTest.anOldImageIsNotAnsweredBesideAMemberThatIsYetToBeUpgraded` is expected to fail. L56's test is its control.
