@@ -41,3 +41,6 @@ While no member is upgraded, an upgraded command needs the storage nodes that we
 **Tests.** In `EarlyReleaseTest`, `norOfOneThatHasGoneBackToAnEarlyRelease` and `aNewClientThatReachesOnlyTheImageDoesNotBelieveIt` failed first, as did the list of those calls in `CallsTest`.
 On the real programs, in one run, the first case was `unavailable`, and the import succeeded once the host was upgraded. That run met only the first cause.
 A rolling upgrade of a changed group, on three cores at a load average of 140, agreed with its 5,896 writes and 21,768 reads. No call of an upgraded client failed. The check failed all the same, since two queries timed out on a peer of 0.5.0, and no control was run.
+
+**An independent try** agreed that the image's own programs can have no fix. It found a further cost: in a changed group, this release's `backup` and `extract` fail until the writer is upgraded.
+That stays, with an upgrade step, since a backup takes its settled date from the writer. By reading, upgraded callers still accept a refusal that names no group.

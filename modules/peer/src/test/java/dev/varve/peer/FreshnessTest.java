@@ -23,6 +23,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FreshnessTest {
   private static final Address STORAGE = new Address("storage", 1);
@@ -96,6 +97,14 @@ class FreshnessTest {
 
     // Without a writer, the whole log is as old.
     held = new Position(7, held.settledMicros(), true);
+    assertThat(freshness.staleBecause()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("C331: until the log group answers, an old settled date counts as being behind")
+  void oneThatLacksOnlyAWriterIsNot() {
+    held = new Position(reachedT, host.wallMicros() - 15_000_000, true);
+    world.runFor(Duration.ofMillis(100));
     assertThat(freshness.staleBecause()).isNull();
   }
 

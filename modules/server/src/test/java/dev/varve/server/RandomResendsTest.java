@@ -94,7 +94,7 @@ public class RandomResendsTest {
         Map<?, ?> saved = varve.db().pull("[:db/id]", List.of("db/txKey", key));
         assertThat(saved != null).as(key + " got " + verdict).isEqualTo(verdict instanceof Long);
       });
-      assertThat(verdicts.values()).contains("forbidden").anyMatch(Long.class::isInstance);
+      assertThat(verdicts.values()).contains("role").anyMatch(Long.class::isInstance);
       assertThat(verdicts.values()).containsAnyOf("cas", "check", "lookup");
     }
   }
@@ -115,7 +115,8 @@ public class RandomResendsTest {
       }
       Object code = answer.at("error", "code");
       if (!OPEN.contains(code)) {
-        return code.equals("conflict") ? answer.at("error", "reason") : code;
+        boolean hasReason = code.equals("conflict") || code.equals("unauthorized");
+        return hasReason ? answer.at("error", "reason") : code;
       }
     }
     throw new AssertionError(body + " got no verdict");

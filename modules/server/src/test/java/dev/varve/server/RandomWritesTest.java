@@ -66,14 +66,8 @@ public class RandomWritesTest {
       http.ok("transact", TestServer.SCHEMA.replace("{\"data\"", "{'timeoutMs': 60000, 'data'"));
       Random random = new Random(seed);
       String admin = http.addToken("admin", Access.ADMIN);
-      List<String> tokens =
-          List.of(
-              http.token,
-              http.token,
-              http.token,
-              admin,
-              admin,
-              http.addToken("reader", Access.READ));
+      String reader = http.addToken("reader", Access.READ);
+      List<String> tokens = List.of(http.token, http.token, http.token, admin, admin, reader);
       List<List<Write>> chains =
           IntStream.range(0, 12).mapToObj(i -> chain("c" + i, tokens, random)).toList();
       for (int round = 0; round < 3; round++) {
@@ -87,7 +81,7 @@ public class RandomWritesTest {
             .toList()
             .forEach(CompletableFuture::join);
       }
-      check();
+      check(reader);
     }
   }
 
@@ -136,11 +130,17 @@ public class RandomWritesTest {
         && verdicts.add(new Verdict(write, answer));
   }
 
-  private void check() {
+  private void check(String reader) {
     Set<Integer> statuses = new HashSet<>();
     for (Verdict verdict : verdicts) {
       Answer answer = verdict.answer;
       statuses.add(answer.status());
+      assertThat(answer.status() == 401)
+          .as(verdict.toString())
+          .isEqualTo(verdict.write.token.equals(reader));
+      if (answer.status() == 401) {
+        assertThat(answer.at("error", "reason")).isEqualTo("role");
+      }
       assertThat(answer.status() == 200)
           .as(verdict.toString())
           .isEqualTo(isSaved(verdict.write.key));
@@ -148,7 +148,7 @@ public class RandomWritesTest {
         assertThat(isSaved(verdict.write.after)).as(verdict.toString()).isFalse();
       }
     }
-    assertThat(statuses).containsOnly(200, 403, 409);
+    assertThat(statuses).containsOnly(200, 401, 409);
   }
 
   private boolean isSaved(String key) {

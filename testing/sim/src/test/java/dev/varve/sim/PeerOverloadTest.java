@@ -2,6 +2,7 @@ package dev.varve.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.api.Basis;
 import dev.varve.api.Database;
 import dev.varve.feed.Timed;
 import dev.varve.model.ErrorCode;
@@ -265,6 +266,9 @@ class PeerOverloadTest {
         List<CompletableFuture<Result>> reads = load.offer(USUAL, 5);
         assertThat(load.figure("peer_relays_passed")).isZero();
         assertThat(load.figure("peer_relay_calls")).isLessThan(1.3 * reads.size());
+        // Refusals are passed on only once a fetch has given up on storage.
+        Result first = load.stage.world.await(reads.getFirst());
+        assertThat(first.took).isLessThan(Basis.DEFAULT_TIMEOUT.plusMillis(5));
         assertThat(load.results(load.offer(USUAL, 1)))
             .as("once retries and storage have long been in vain")
             .allMatch(r -> r.failure == ErrorCode.OVERLOADED && r.took.compareTo(PROMPT) <= 0);
