@@ -1,4 +1,4 @@
-# C312: a transaction between two stored numbers was refused
+# C312: a transaction between two stored numbers was refused (open)
 
 Found by a model that tried the fixes of queries.
 
@@ -12,12 +12,13 @@ The fix in [C296](C296-refusals-by-the-row.md) took only comparisons of two side
 
 ## Fix
 
-It takes any number. A stored number may also have a default. One above 0 or a name could be meant as an id, and is refused before any row is read.
+It takes any number of sides. A stored number with a default is still refused by the row.
+
+## What was tried
+
+Commit a08b17e0 allowed a default, but refused one above 0 or a name before any row was read, since its id would be taken for a t.
+A model that tested it found that this refused a sound query with the default `:none`. It was undone.
 
 ## Test
 
-One case of `TransactionOrIdTest.eachHasItsAnswerOrNamesTheRemedy`, which failed before. So did `aStoredNumberMayHaveADefault` and the case with a default of -1.
-
-## Cost
-
-It is on the path of a read, but only where a query is typed and its inputs are converted. A constant default above 0 was refused only once a row had a transaction, and now always is.
+One case of `TransactionOrIdTest.eachHasItsAnswerOrNamesTheRemedy` failed before the fix, and another has the default `:none`. `aStoredNumberMayHaveADefault` is expected to fail.

@@ -1,4 +1,4 @@
-# W277: a given name still equalled a stored long
+# W277: a given name still equalled a stored long (open)
 
 Found by a model that tried the fixes of queries.
 
@@ -14,23 +14,19 @@ A built tuple was taken for an input, and no name was looked up between two inpu
 
 ## Fix
 
-Wherever `=`, `!=`, `contains?` or `get` may hold a given name against a stored long, at any depth, the flow has W239's marks (`GivenNames`).
-A long that bears none is compared as a bigint, which equals the same given numbers and no name. A name is looked up beside any side that is not wholly given.
-
-A name that a clause which has to hold makes an entity still equals its id. So does a lookup ref beside a ref, and `==` and the orders still take a name for its id.
-
-A name that shares a variable or a built tuple with stored values would be an id with no mark. If it can then meet a stored long, the query is divided, or else refused as in [C246](C246-sound-queries-refused.md).
+None. One was tried and undone.
 
 ## What was tried
 
-The first version passed its generator, but 34 further queries showed three new wrong answers: a grounded name beside a variable attribute, the `max` of two entities, and an attribute's name without its colon in a set of tuples. Each is now a test.
+Commits 8ad6977c and 46705f7f gave W239's marks to every flow in which `=`, `!=`, `contains?` or `get` might hold an input against a stored long, and compared an unmarked long as a bigint.
+That passed a generator of 25 ways to test for a name, once four wrong answers of its own were mended. A model that tested it then found three regressions:
 
-The `max` of two entities still missed its name where an `or` gave the same variable stored longs too. It now bears a mark.
+- `[?c :p/n ?n] [(tuple ?c ?n) ?k] [(contains? ?x ?k)]` with 1,000 pairs and 5,000 entities ran the peer out of memory. By its plan, a copy of the list became a column of every row.
+- An entity that `min` or `max` picked missed its name if it was also pulled, or was picked beside a constant.
+- A long that a clause made an entity missed its name inside a tuple.
+
+The first is worse than the bug. The others show that each function that passes an entity on has to mark it, which is no small change.
 
 ## Test
 
-`StoredNamesTest` crosses 25 ways to test for a name with every way to find a value. The first 22 all failed before the fix, and the others were added after it.
-
-## Cost
-
-It is on the path of a read. A query has W239's cost if an input is tested for equality with values that may be stored longs as well as something else.
+`StoredNamesTest.aGivenNameIsNoLongBesideARef` is expected to fail. Two cases of `eachHasItsAnswerByAnyPlan` hold the answers that the attempt changed.

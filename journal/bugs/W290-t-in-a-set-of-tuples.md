@@ -1,4 +1,4 @@
-# W290: a t in a collection of tuples matched no transaction
+# W290: a t in a collection of tuples matched no transaction (open)
 
 Found by the model that fixed [W277](W277-name-still-equals-a-long.md), while it tried that fix.
 
@@ -12,13 +12,13 @@ The step that reads a slot's number as a t left out the two functions that look 
 
 ## Fix
 
-It takes each member or key of the collection. Beside an entity of unknown kind, they now fail as `=` does ([C296](C296-refusals-by-the-row.md)).
-The first attempt missed the copy of the collection that is kept as it was written.
+None. One was tried and undone.
+
+## What was tried
+
+Commit 723f7509 read the slot of the key and of each member as a t, if any of them had a transaction there. A model that tested it found that one member with a transaction changed how the others matched.
+A member with a lookup ref lost its row or was refused, and transaction 145 matched entity 145. A fix has to decide for each pair, and to know whether a number was given or is an entity's id.
 
 ## Test
 
-Five cases of `TransactionOrIdTest.eachHasItsAnswerOrNamesTheRemedy`, which failed before.
-
-## Cost
-
-It is on the path of a read. The collection is copied for each row whose tuple has a transaction.
+`TransactionOrIdTest.aTInACollectionOfTuplesIsATransaction` is expected to fail. One case of `eachHasItsAnswerOrNamesTheRemedy` holds the row that the attempt lost.

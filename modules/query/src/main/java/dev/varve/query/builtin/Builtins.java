@@ -19,7 +19,6 @@ import dev.varve.query.value.Operand;
 import dev.varve.query.value.Texts;
 import dev.varve.query.value.Type;
 import dev.varve.query.value.Type.Computed;
-import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -520,50 +519,16 @@ public final class Builtins {
     for (Object items :
         input == null || input.raw() == typed
             ? List.of(typed)
-            : isNoEntity(args.value(1))
-                ? List.of(Nil.wrap(input.raw()))
-                : List.of(typed, Nil.wrap(input.raw()))) {
-      for (Object each : Builtin.Arguments.itemsOf(Nil.unwrap(items))) {
-        Object item =
-            items != typed && isNoEntity(args.value(1)) ? withAttributes(each, args) : each;
+            : List.of(typed, Nil.wrap(input.raw()))) {
+      for (Object item : Builtin.Arguments.itemsOf(Nil.unwrap(items))) {
         Object member =
-            input != null && item != null
-                ? new Operand(item, item, input.lookedUp(), input.isFound())
-                : item;
+            input != null && item != null ? new Operand(item, item, input.lookedUp()) : item;
         if (Operand.same(member, args.held().get(1), args.db())) {
           return Objects.requireNonNullElse(member, Nil.NIL);
         }
       }
     }
     return null;
-  }
-
-  /**
-   * Tells whether a number, or a tuple with one, could be taken for the id that a name has become.
-   */
-  private static boolean isNoEntity(@Nullable Object key) {
-    return key instanceof List<?> tuple
-        ? tuple.stream()
-            .anyMatch(
-                slot -> slot instanceof BigInteger || (slot instanceof List && isNoEntity(slot)))
-        : key instanceof Number && !(key instanceof Long);
-  }
-
-  /** An attribute's name needs no colon, so nothing else would read it in a tuple as written. */
-  private static @Nullable Object withAttributes(@Nullable Object item, Builtin.Arguments args) {
-    Db db = args.db();
-    if (db == null || !(item instanceof List<?> slots && args.value(1) instanceof List<?> key)) {
-      return item;
-    }
-    List<@Nullable Object> read = new ArrayList<>(slots);
-    for (int i = 0; i < Math.min(slots.size(), key.size()); i++) {
-      if (key.get(i) instanceof Long
-          && slots.get(i) instanceof String name
-          && Inputs.ifItFits(ValueType.REF, () -> db.attribute(name)) instanceof Attribute found) {
-        read.set(i, (long) found.id());
-      }
-    }
-    return read;
   }
 
   private static Builtin.Arguments listed(Builtin.Arguments args) {

@@ -120,7 +120,11 @@ final class BodyMarking {
       Clause marked =
           switch (ready.get(next)) {
             case Clause.Pattern pattern -> marked(pattern);
-            case Clause.Call call -> marked(call, body.clauses().get(next));
+            case Clause.Call call ->
+                marked(
+                    call,
+                    Objects.requireNonNull(
+                        marking.mixture.results().get(body.clauses().get(next))));
             case Clause.Use use -> marked(use);
           };
       clauses.add(marked);
@@ -255,8 +259,7 @@ final class BodyMarking {
         });
   }
 
-  private Clause marked(Clause.Call call, Clause typed) {
-    NameFlow result = Objects.requireNonNull(marking.mixture.results().get(typed));
+  private Clause marked(Clause.Call call, NameFlow result) {
     List<Term> args = new ArrayList<>();
     List<Term> sides = new ArrayList<>();
     for (Term arg : call.args()) {
@@ -268,8 +271,6 @@ final class BodyMarking {
       args.add(call.passes(args.size()) ? arg : found != null ? found : plain(arg));
     }
     Builtin function = call.function();
-    Symbol source =
-        marking.mixture.pickingEntities().contains(typed) ? marking.context.sourceOf(call) : null;
     if (sides.stream().anyMatch(this::hasMarks)) {
       NameFlow flow = flow(sides.stream().filter(this::hasMarks).findFirst().orElseThrow());
       boolean isOfMembers = function.name().equals("contains?") && hasMarks(sides.getFirst());
@@ -277,18 +278,6 @@ final class BodyMarking {
       args.addAll(sides);
     } else if (function.readsDatabase() && result.hasMarks()) {
       function = reading(function, call.read(), result);
-    } else if (source != null && result.isMixed()) {
-      function = reading(function, source, result);
-    }
-    GivenNames names = marking.mixture.givenNames().get(typed);
-    if (names != null) {
-      for (int i : names.longs()) {
-        Term side = call.args().get(i);
-        if (hasMarks(side)) {
-          function = names.guarding(function, call, i, flow(side));
-          args.add(side);
-        }
-      }
     }
     Binding binding = call.binding() == null ? null : call.binding().renamed(this::matched);
     return new Clause.Call(call.text(), call.source(), function, args, binding);
@@ -312,7 +301,11 @@ final class BodyMarking {
               plain.set(i, plain.get(i - 1));
             }
           }
-          return function.implementation().apply(args.with(plain));
+          boolean hasNumber =
+              marked.stream().anyMatch(one -> Marks.isNumber(args.context(), flow, one));
+          return function
+              .implementation()
+              .apply((hasNumber ? args.withoutNames() : args).with(plain));
         };
     return new Builtin(function.name(), sides, sides, false, implementation);
   }
@@ -323,7 +316,7 @@ final class BodyMarking {
         "marked",
         function.minArgs(),
         function.maxArgs(),
-        function.readsDatabase(),
+        true,
         args -> {
           Object found = function.implementation().apply(args);
           Context context = args.context();

@@ -22,11 +22,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -52,20 +50,10 @@ final class CallChecker {
    * @param byValue whether it is a computed number, which equals one of any type
    * @param membersByValue whether it has such a number, or a given one, if it is a list
    * @param asTransaction whether a number in it is a transaction's, beside one
-   * @param isFound whether it is no mere input, and may have entities in it
    */
   private record Side(
-      int raw,
-      boolean lookedUp,
-      boolean byValue,
-      boolean membersByValue,
-      boolean asTransaction,
-      boolean isFound) {
-    static final Side PLAIN = new Side(-1, false, false, false, false, false);
-
-    boolean isPlain() {
-      return raw < 0 && !byValue && !membersByValue && !asTransaction;
-    }
+      int raw, boolean lookedUp, boolean byValue, boolean membersByValue, boolean asTransaction) {
+    static final Side PLAIN = new Side(-1, false, false, false, false);
   }
 
   private final BodyChecker body;
@@ -75,11 +63,6 @@ final class CallChecker {
   private final String name;
   private final boolean passesWritten;
   private final List<Term> args = new ArrayList<>();
-
-  /**
-   * For each side that is wholly given, the place of the argument that has it as it was written.
-   */
-  private final Map<Integer, Integer> given = new HashMap<>();
 
   private Builtin function;
 
@@ -129,73 +112,16 @@ final class CallChecker {
     }
     Clause typed =
         new Clause.Call(call.text(), call.source(), function, List.copyOf(args), binding);
-    if (call.picksExtreme()
-        && call.args().stream()
-            .allMatch(side -> EntityKinds.isNeverALong(body.node(side), budget))) {
-      body.checker.flows.pickingEntities.add(typed);
-    }
-    if (equates()) {
-      noteGivenNames(typed);
+    if (besideNames.contains(new Type.AnyFact())) {
+      body.checker.flows.comparingNames.add(typed);
     }
     return typed;
-  }
-
-  private void noteGivenNames(Clause typed) {
-    List<Integer> names = new ArrayList<>();
-    List<Integer> longs = new ArrayList<>();
-    int sides = name.equals("get") ? 2 : call.args().size();
-    for (int i = 0; i < sides && !given.isEmpty(); i++) {
-      boolean isIndex = name.equals("get") && i == 1;
-      if (given.containsKey(i) && !isIndex && isOnlyAName(call.args().get(i))) {
-        names.add(i);
-      } else if (!given.containsKey(i) && mayHoldLong(body.node(call.args().get(i)))) {
-        longs.add(i);
-      }
-    }
-    if (!names.isEmpty() && !longs.isEmpty()) {
-      boolean lookedUp = names.stream().map(call.args()::get).anyMatch(this::mayMeetEntity);
-      body.checker.flows.givenNames.put(
-          typed, new GivenNames(sides, given, names, longs, lookedUp));
-    }
-  }
-
-  /** The graph knows nothing of a variable that the checker has made for a result. */
-  private boolean mayHoldLong(TypeGraph.Node side) {
-    return (side.types.isEmpty() && side.edges.isEmpty())
-        || (!TypeGraph.isAnyEntity(side)
-            && depths().anyMatch(path -> TypeGraph.mayHoldLong(side, path, budget)));
-  }
-
-  private static Stream<List<Integer>> depths() {
-    return IntStream.range(0, TypeGraph.DEEPEST_PATH)
-        .mapToObj(depth -> Collections.nCopies(depth, TypeGraph.ITEM));
-  }
-
-  private boolean mayMeetEntity(Term side) {
-    return graph.meetsAny(body.origin(side), Type::mayBeEntity, budget);
-  }
-
-  private boolean equates() {
-    return NameFlows.equates(call, 0) || name.equals("get");
-  }
-
-  /**
-   * Tells whether an input may have a name in it, and no clause that has to hold makes it an
-   * entity.
-   */
-  private boolean isOnlyAName(Term side) {
-    return mayBeGivenName(side) && !EntityKinds.isNeverALong(body.node(side), budget);
-  }
-
-  /** Tells whether nothing in a side is stored or computed, at any depth. */
-  private boolean isGiven(Term side) {
-    return depths().allMatch(path -> isInput(side, path));
   }
 
   /** Returns the types that it tests for equality with an input which may be a name. */
   private Set<Type> besideNames() {
     Set<Type> types = new HashSet<>();
-    if (equates() && call.args().stream().anyMatch(this::mayBeGivenName)) {
+    if (NameFlows.equates(call, 0) && call.args().stream().anyMatch(this::mayBeGivenName)) {
       call.args().forEach(side -> types.addAll(types(side)));
       call.args().forEach(side -> types.addAll(body.node(side).types));
     }
@@ -314,11 +240,7 @@ final class CallChecker {
       return body.written(term);
     }
     Conversion conversion = body.triedFirst(term, fallback(source, attribute, otherwise));
-    if (attribute.isRef()
-        ? term instanceof Term.Constant(Long id) && id > 0
-        : term instanceof Term.Constant
-            && Shape.NUMBERS.contains(attribute.type())
-            && body.meetsEntity(term)) {
+    if (attribute.isRef() && term instanceof Term.Constant(Long id) && id > 0) {
       conversion =
           new Typing(graph, body.node(term), Typing.Origin.DIRECT).checking().then(conversion);
     }
@@ -471,13 +393,8 @@ final class CallChecker {
               && body.meetsEntity(term)
               && !graph.meetsAny(
                   body.origin(term),
-                  type ->
-                      (type instanceof Type.Stored && !type.isEntity())
-                          || (equates() && type instanceof Type.AnyFact),
+                  type -> type instanceof Type.Stored && !type.isEntity(),
                   budget);
-      if (raw >= 0 && isGiven(term)) {
-        given.put(i, raw);
-      }
       sides.set(
           i,
           new Side(
@@ -491,29 +408,20 @@ final class CallChecker {
                   && graph.members(body.node(term), budget).stream()
                       .anyMatch(type ->
                           type.isInput() || (type instanceof Type.Computed && type.isNumber())),
-              transactions.cardinality() > (transactions.get(i) ? 1 : 0) && mayBeT(types.get(i)),
-              !given.containsKey(i)
-                  && types.get(i).stream()
-                      .noneMatch(type -> type instanceof Type.Computed && type.isNumber())
-                  && compared.stream().anyMatch(this::mayMeetEntity)));
+              transactions.cardinality() > (transactions.get(i) ? 1 : 0) && mayBeT(types.get(i))));
     }
-    if (!sides.stream().allMatch(Side::isPlain)) {
+    if (!sides.stream().allMatch(Side.PLAIN::equals)) {
       function = comparing(function, sides, transactions.stream().toArray(), looksUp);
     }
-    Map<Integer, Boolean> places = new HashMap<>();
-    for (int i = 0; i < compared.size(); i++) {
-      places.put(i, looksUp && i == 0);
-      places.put(Math.max(i, sides.get(i).raw()), looksUp && i == 0);
-    }
-    for (int slot = 0; slot < graph.places; slot++) {
+    for (int slot = 0; slot < graph.places && !looksUp; slot++) {
       Set<Type> met = new HashSet<>();
       graph
-          .met(body.node(compared.get(looksUp ? 1 : 0)), List.of(slot), budget)
+          .met(body.node(compared.getFirst()), List.of(slot), budget)
           .forEach(one -> met.add(one.type()));
       if (met.stream().anyMatch(Type::mayBeTransaction) && transactions.isEmpty()) {
-        function = TxArithmetic.inTuples(function, slot, places);
+        function = TxArithmetic.inTuples(function, slot);
       } else if (met.stream().anyMatch(Type::isEntity)) {
-        function = TxArithmetic.eitherWayInTuples(function, slot, places);
+        function = TxArithmetic.eitherWayInTuples(function, slot);
       }
     }
   }
@@ -578,27 +486,19 @@ final class CallChecker {
   /** A stored number is no bound of a page, so a transaction is ordered against it by its t. */
   private List<Kind> kinds(List<Term> sides, List<Set<Type>> types) {
     List<Kind> kinds = sides.stream().map(this::kind).toList();
-    List<Integer> others =
-        IntStream.range(0, kinds.size()).filter(i -> kinds.get(i) != Kind.UNKNOWN).boxed().toList();
-    if (!ORDERING.contains(name)
-        || others.isEmpty()
-        || others.size() != kinds.size() - 1
-        || !others.stream()
-            .allMatch(i -> kinds.get(i) == Kind.NONE && isStoredNumber(types.get(i)))) {
-      return kinds;
-    }
-    others.stream()
-        .map(i -> body.node(sides.get(i)))
-        .filter(side -> graph.mayHoldInput(side, budget))
-        .forEach(side -> graph.refuse(side, TxArithmetic.unlessAnId(call.text())));
-    return kinds.stream().map(kind -> kind == Kind.UNKNOWN ? Kind.TRANSACTION : kind).toList();
-  }
-
-  /** It may have a default. */
-  private static boolean isStoredNumber(Set<Type> types) {
-    return !types.stream().allMatch(Type::isInput)
-        && types.stream()
-            .allMatch(type -> type.isInput() || (type instanceof Type.Stored && type.isNumber()));
+    return ORDERING.contains(name)
+            && kinds.contains(Kind.NONE)
+            && Collections.frequency(kinds, Kind.UNKNOWN) == 1
+            && IntStream.range(0, kinds.size())
+                .filter(i -> kinds.get(i) != Kind.UNKNOWN)
+                .allMatch(i ->
+                    kinds.get(i) == Kind.NONE
+                        && !types.get(i).isEmpty()
+                        && types.get(i).stream()
+                            .allMatch(type -> type instanceof Type.Stored && type.isNumber())
+                        && !graph.mayHoldInput(body.node(sides.get(i)), budget))
+        ? kinds.stream().map(kind -> kind == Kind.UNKNOWN ? Kind.TRANSACTION : kind).toList()
+        : kinds;
   }
 
   /** Marks the sides that need not be entities in every row, unless all are transactions. */
@@ -749,7 +649,7 @@ final class CallChecker {
                 side.raw() >= 0
                         || (side.byValue() && value instanceof Number)
                         || (side.membersByValue() && value instanceof List)
-                    ? new Operand(raw, value, side.lookedUp(), side.isFound())
+                    ? new Operand(raw, value, side.lookedUp())
                     : value;
           }
           return function.implementation().apply(args.with(Arrays.asList(held)));

@@ -40,13 +40,6 @@ final class EntityKinds {
     return new EntityKinds(budget, both).of(new Visit(node, List.of())) != Kind.NONE;
   }
 
-  /** As {@link #isAlwaysEntity}, and no {@code get-some} may find a long in its place. */
-  static boolean isNeverALong(Node node, Budget budget) {
-    return isAlwaysEntity(node, budget)
-        && (node.types.stream().anyMatch(Type::isEntity)
-            || !TypeGraph.mayHoldLong(node, List.of(), budget));
-  }
-
   private Kind of(Visit visit) {
     // A way that leads back here tells nothing new.
     Kind known = found.putIfAbsent(visit, Kind.NONE);

@@ -13,7 +13,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 
 /**
  * Rewrites a typed query in which only the row tells whether an entity meets a keyword, so that
@@ -31,8 +30,6 @@ public final class Marking {
   record Mixture(
       Map<Body, List<NameFlow>> variables,
       Map<Clause, NameFlow> results,
-      Map<Clause, GivenNames> givenNames,
-      Set<Clause> pickingEntities,
       Map<Body, BitSet> decimals,
       Map<Rule, List<Holding>> parameters) {}
 

@@ -7,9 +7,7 @@ import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
 import dev.varve.query.ast.Builtin;
 import dev.varve.query.ast.Context;
-import dev.varve.query.ast.Source;
 import dev.varve.query.value.Ordering;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -68,25 +66,12 @@ final class Marks {
     };
   }
 
-  /**
-   * As {@link #plain}, but a long that would bear a mark if it were an entity becomes a bigint.
-   * That equals the same given numbers, and no name.
-   */
-  static @Nullable Object nameless(Context context, NameFlow flow, @Nullable Object value) {
-    if (value instanceof List<?> tuple) {
-      return each(tuple, i -> nameless(context, flow.at(i), tuple.get(i)));
-    }
-    return value instanceof Long e && flow.isMixed() && flow.hasLongs() && isNamed(context, flow, e)
-        ? BigInteger.valueOf(e)
-        : plain(value);
-  }
-
-  private static boolean isNamed(Context context, NameFlow flow, long e) {
-    return flow.sources().stream()
-            .allMatch(source -> context.facts(source).schema().wasEverNamed(e))
-        && context.named().values().stream()
-            .anyMatch(
-                one -> one instanceof Source.Facts facts && facts.db().schema().wasEverNamed(e));
+  /** Tells whether a value would bear a mark if it were an entity. */
+  static boolean isNumber(Context context, NameFlow flow, @Nullable Object value) {
+    return value instanceof Long e
+        && flow.isMixed()
+        && flow.sources().stream()
+            .allMatch(source -> context.facts(source).schema().wasEverNamed(e));
   }
 
   static boolean areEqual(

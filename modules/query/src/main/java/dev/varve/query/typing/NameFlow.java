@@ -1,8 +1,6 @@
 package dev.varve.query.typing;
 
 import dev.varve.model.Symbol;
-import dev.varve.model.ValueType;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -29,7 +27,6 @@ final class NameFlow {
   private final Set<Place> entities = new HashSet<>();
   private final Set<Place> keywords = new HashSet<>();
   private final Set<Symbol> sources = new LinkedHashSet<>();
-  private final Set<ValueType> types = EnumSet.noneOf(ValueType.class);
 
   /** By index, or else one flow under {@link TypeGraph#ITEM} for all slots. */
   private final Map<Integer, NameFlow> slots = new HashMap<>();
@@ -37,19 +34,7 @@ final class NameFlow {
   private @Nullable NameFlow mergedInto;
   private int size = 1;
   private boolean meets;
-  private boolean meetsGivenNames;
-  private boolean namesAreLookedUp;
   private boolean isMixed;
-
-  void addTypes(List<ValueType> stored) {
-    root().types.addAll(stored);
-  }
-
-  /** Notes that it is held against an input that may have names in it, at any depth. */
-  void meetGivenNames(boolean lookedUp) {
-    root().meetsGivenNames = true;
-    root().namesAreLookedUp |= lookedUp;
-  }
 
   void addEntities(Place place, Symbol source) {
     root().entities.add(place);
@@ -95,10 +80,7 @@ final class NameFlow {
     kept.entities.addAll(gone.entities);
     kept.keywords.addAll(gone.keywords);
     kept.sources.addAll(gone.sources);
-    kept.types.addAll(gone.types);
     kept.meets |= gone.meets;
-    kept.meetsGivenNames |= gone.meetsGivenNames;
-    kept.namesAreLookedUp |= gone.namesAreLookedUp;
     gone.slots.forEach((index, slot) -> kept.slot(index).merge(slot));
   }
 
@@ -112,25 +94,15 @@ final class NameFlow {
         flow.meets
             && flow.entities.stream()
                 .anyMatch(one -> flow.keywords.stream().anyMatch(other -> mayDiffer(one, other)));
-    flow.isMixed |=
-        flow.meetsGivenNames
-            && flow.hasLongs()
-            && (flow.namesAreLookedUp || flow.types.size() > 1 || !flow.entities.isEmpty());
     for (NameFlow each : flow.slots.values()) {
       NameFlow slot = each.root();
-      boolean grew =
-          (flow.meets && !slot.meets)
-              || (flow.meetsGivenNames && !slot.meetsGivenNames)
-              || (flow.namesAreLookedUp && !slot.namesAreLookedUp);
-      slot.namesAreLookedUp |= flow.namesAreLookedUp;
-      slot.meetsGivenNames |= flow.meetsGivenNames;
+      boolean grew = flow.meets && !slot.meets;
       slot.meets |= flow.meets;
       for (Place place : List.copyOf(flow.entities)) {
         // A variable attribute may hold tuples too.
         if (flow.keywords.contains(place)) {
           grew |= slot.entities.add(place);
           grew |= slot.sources.addAll(flow.sources);
-          grew |= slot.types.addAll(flow.types);
           slot.keywords.add(place);
         }
       }
@@ -141,16 +113,9 @@ final class NameFlow {
     }
   }
 
-  /**
-   * Tells whether an entity may meet a keyword in it, or a long a given name. Its entities then
-   * bear {@link Marks}.
-   */
+  /** Tells whether an entity may meet a keyword in it. Its entities then bear {@link Marks}. */
   boolean isMixed() {
     return root().isMixed;
-  }
-
-  boolean hasLongs() {
-    return root().types.contains(ValueType.LONG);
   }
 
   boolean hasMarks() {

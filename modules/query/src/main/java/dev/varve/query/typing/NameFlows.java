@@ -37,10 +37,8 @@ final class NameFlows {
   final IdentityHashMap<Clause, List<Read>> reads = new IdentityHashMap<>();
   final IdentityHashMap<Clause, NameFlow> results = new IdentityHashMap<>();
 
-  final IdentityHashMap<Clause, GivenNames> givenNames = new IdentityHashMap<>();
-
-  /** The calls of {@code min} and {@code max} on entities alone. */
-  final Set<Clause> pickingEntities = Collections.newSetFromMap(new IdentityHashMap<>());
+  /** The comparisons of a variable attribute's value with an input that may be a name. */
+  final Set<Clause> comparingNames = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private final IdentityHashMap<Body, List<NameFlow>> flows = new IdentityHashMap<>();
   private final Context context;
@@ -121,10 +119,9 @@ final class NameFlows {
       boolean isMember = call.function().name().equals("contains?");
       args.get(i).merge(isMember ? args.getFirst().slot(TypeGraph.ITEM) : args.getFirst());
       args.get(i).meet();
-    }
-    GivenNames names = givenNames.get(call);
-    if (names != null) {
-      args.get(1).meetGivenNames(names.lookedUp());
+      if (comparingNames.contains(call)) {
+        args.get(i).addKeywords(place(null, inRule));
+      }
     }
     switch (call.function().name()) {
       case "ground" -> result.merge(args.getFirst());
@@ -147,10 +144,6 @@ final class NameFlows {
       case "entid" -> result.addEntities(place(null, inRule), call.read());
       case "ident", "keyword" -> result.addKeywords(place(null, inRule));
       default -> {}
-    }
-    Symbol source = pickingEntities.contains(call) ? context.sourceOf(call) : null;
-    if (source != null) {
-      result.addEntities(place(null, inRule), source);
     }
     if (call.binding() != null) {
       bind(body, result, call.binding());
@@ -185,7 +178,6 @@ final class NameFlows {
   /** Takes null for any type. */
   private static void add(
       NameFlow flow, @Nullable ValueType type, NameFlow.Place place, Symbol source) {
-    flow.addTypes(type == null ? List.of(ValueType.values()) : List.of(type));
     if (type == null || type == ValueType.REF) {
       flow.addEntities(place, source);
     }

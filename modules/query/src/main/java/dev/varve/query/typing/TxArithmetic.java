@@ -20,8 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,17 +96,6 @@ public final class TxArithmetic {
     };
   }
 
-  /** As {@link #unlessAmbiguous}, where a name's id would be taken for a t. */
-  static Conversion unlessAnId(String clause) {
-    return unlessAmbiguous(clause)
-        .then((unused, value) -> {
-          if (Inputs.isName(value)) {
-            throw Syntax.placed(clause, ambiguous());
-          }
-          return value;
-        });
-  }
-
   static VarveException ambiguous() {
     return VarveException.invalid(
         "a number beside an entity may be an id or a transaction's number: call entid on the"
@@ -175,11 +162,11 @@ public final class TxArithmetic {
   }
 
   /** As {@link #eitherWay}, for one slot of tuples. */
-  static Builtin eitherWayInTuples(Builtin comparison, int slot, Map<Integer, Boolean> places) {
-    Builtin byNumber = inTuples(comparison, slot, places);
+  static Builtin eitherWayInTuples(Builtin comparison, int slot) {
+    Builtin byNumber = inTuples(comparison, slot);
     return comparison.with(args -> {
       Object result = comparison.implementation().apply(args);
-      if (hasTransactionAt(args, slot, places)
+      if (args.held().stream().anyMatch(side -> isTransaction(item(side, slot)))
           && !Objects.equals(result, byNumber.implementation().apply(args))) {
         throw ambiguous();
       }
@@ -202,55 +189,30 @@ public final class TxArithmetic {
 
   /** As {@link #entity}, or for each member or key of a collection. */
   static Object entities(Object value, boolean isCollection) {
-    return each(value, isCollection, TxArithmetic::entity);
-  }
-
-  private static Object each(Object value, boolean isCollection, UnaryOperator<Object> change) {
     if (isCollection && value instanceof Map<?, ?> map) {
       Map<@Nullable Object, @Nullable Object> keyed = new TreeMap<>(Ordering::compare);
-      map.forEach((key, item) -> keyed.put(key == null ? null : change.apply(key), item));
+      map.forEach((key, item) -> keyed.put(key == null ? null : entity(key), item));
       return keyed;
     }
     return isCollection && value instanceof Collection<?> items
-        ? items.stream().filter(Objects::nonNull).map(change).toList()
-        : change.apply(value);
+        ? items.stream().filter(Objects::nonNull).map(TxArithmetic::entity).toList()
+        : entity(value);
   }
 
-  /**
-   * Returns a comparison of tuples that may have a transaction in one slot.
-   *
-   * @param places for each argument that it compares, whether that is a collection of tuples
-   */
-  static Builtin inTuples(Builtin comparison, int slot, Map<Integer, Boolean> places) {
+  /** Returns a comparison of tuples that may have a transaction in one slot. */
+  static Builtin inTuples(Builtin comparison, int slot) {
     return comparison.with(args -> {
       List<@Nullable Object> sides = new ArrayList<>(args.held());
-      if (hasTransactionAt(args, slot, places)) {
-        places.forEach((i, isCollection) ->
-            sides.set(i, each(Nil.wrap(sides.get(i)), isCollection, side -> entityAt(side, slot))));
+      boolean besideOne = sides.stream().anyMatch(side -> isTransaction(item(side, slot)));
+      for (int i = 0; besideOne && i < sides.size(); i++) {
+        if (item(sides.get(i), slot) instanceof Number t) {
+          List<@Nullable Object> tuple = new ArrayList<>(args.items(i));
+          tuple.set(slot, entity(t));
+          sides.set(i, tuple);
+        }
       }
       return comparison.implementation().apply(args.with(sides));
     });
-  }
-
-  private static Object entityAt(Object side, int slot) {
-    if (!(item(side, slot) instanceof Number t)) {
-      return side;
-    }
-    List<@Nullable Object> tuple = new ArrayList<>((List<?>) side);
-    tuple.set(slot, entity(t));
-    return tuple;
-  }
-
-  private static boolean hasTransactionAt(
-      Builtin.Arguments args, int slot, Map<Integer, Boolean> places) {
-    Predicate<@Nullable Object> hasOne = side -> isTransaction(item(side, slot));
-    if (!places.containsValue(true)) {
-      return args.held().stream().anyMatch(hasOne);
-    }
-    return hasOne.test(args.value(1))
-        || (args.value(1) instanceof List
-            && args.value(0) instanceof List<?> members
-            && members.stream().anyMatch(hasOne));
   }
 
   private static @Nullable Object item(@Nullable Object side, int slot) {

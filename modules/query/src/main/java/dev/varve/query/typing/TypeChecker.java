@@ -127,8 +127,7 @@ public final class TypeChecker {
     });
     Map<Rule, List<Holding>> parameters = new HashMap<>();
     rules.forEach((way, rule) -> parameters.put(rule, way.parameters()));
-    return new Marking.Mixture(
-        variables, flows.results, flows.givenNames, flows.pickingEntities, slots, parameters);
+    return new Marking.Mixture(variables, flows.results, slots, parameters);
   }
 
   /** Returns a rule as it runs with such parameters. Its bodies are added later. */

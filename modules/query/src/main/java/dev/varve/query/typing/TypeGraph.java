@@ -597,11 +597,6 @@ final class TypeGraph {
         : sources(givenBy(variable, clause), variable, budget);
   }
 
-  static boolean mayHoldLong(Node node, List<Integer> path, Budget budget) {
-    return sources(List.of(new Visit(node, path)), null, budget).stream()
-        .anyMatch(Type::mayBeStoredLong);
-  }
-
   private static Set<Type> sources(List<Visit> from, @Nullable Node asker, Budget budget) {
     Set<Type> types = new LinkedHashSet<>();
     Set<Visit> seen = new HashSet<>();

@@ -5,7 +5,6 @@ import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.query.ast.Context;
-import dev.varve.query.budget.Budget;
 import dev.varve.query.builtin.Conversion;
 import dev.varve.query.typing.TypeGraph.Met;
 import dev.varve.query.typing.TypeGraph.Node;
@@ -31,7 +30,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,9 +94,6 @@ record Typing(TypeGraph graph, Node node, Origin origin, Mode mode) implements C
 
   /** Returns what an input means, unless a clause after some node would read it otherwise. */
   Object unambiguous(Context context, Object raw, Object meant, Node from, List<Integer> path) {
-    if (Inputs.isIdent(raw) && meant instanceof Long && isTakenForALong(context, from, path)) {
-      throw SharedVariable.ofNames();
-    }
     for (Met met : graph.reached(from, path, context.budget())) {
       Type type = met.type();
       if (type.isInput()
@@ -139,17 +134,6 @@ record Typing(TypeGraph graph, Node node, Origin origin, Mode mode) implements C
       });
     }
     return meant;
-  }
-
-  /** Tells whether a name's id would be held against stored longs, or be tested as one of them. */
-  private boolean isTakenForALong(Context context, Node from, List<Integer> path) {
-    Budget budget = context.budget();
-    Predicate<Met> isLong = met -> met.type().mayBeStoredLong();
-    return graph.met(from, path, budget).stream().anyMatch(isLong)
-        && graph.reached(from, path, budget).stream()
-            .anyMatch(isLong.or(met -> met.compared() && met.type().isInput()))
-        && !EntityKinds.isNeverALong(node, budget)
-        && !(path.isEmpty() && TypeGraph.isAnyEntity(from));
   }
 
   /** Takes the paths that lead to the value. The first on which it meets a type decides. */

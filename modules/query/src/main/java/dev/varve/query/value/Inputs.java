@@ -48,11 +48,9 @@ public final class Inputs {
 
   /** Tells whether a value has the form of an ident or a lookup ref. */
   public static boolean isName(@Nullable Object raw) {
-    return raw instanceof List || isIdent(raw);
-  }
-
-  public static boolean isIdent(@Nullable Object raw) {
-    return raw instanceof Keyword || (raw instanceof String text && text.startsWith(":"));
+    return raw instanceof Keyword
+        || raw instanceof List
+        || (raw instanceof String text && text.startsWith(":"));
   }
 
   /** Returns an input as an attribute's value, or null. Only the names of the basis count. */

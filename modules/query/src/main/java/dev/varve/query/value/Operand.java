@@ -17,14 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param raw as it was written
  * @param value in the type of its variable
  * @param lookedUp whether a name that is still in the value is known to have no entity
- * @param isFound whether stored values are in it, so that a long may be an entity
  */
-public record Operand(
-    @Nullable Object raw, @Nullable Object value, boolean lookedUp, boolean isFound) {
-  public Operand(@Nullable Object raw, @Nullable Object value, boolean lookedUp) {
-    this(raw, value, lookedUp, false);
-  }
-
+public record Operand(@Nullable Object raw, @Nullable Object value, boolean lookedUp) {
   public static @Nullable Object plain(@Nullable Object side) {
     return Nil.unwrap(side instanceof Operand operand ? operand.value : side);
   }
@@ -73,11 +67,7 @@ public record Operand(
       if (Ordering.same(one.raw, two.raw)) {
         return new Pair(plain(one), plain(one));
       }
-      if (one.isFound && !two.isFound) {
-        Pair turned = of(two, one, db);
-        return new Pair(turned.b, turned.a);
-      }
-      Object a = like(one, plain(two), two.isFound && !one.isFound ? db : null);
+      Object a = like(one, plain(two), null);
       return new Pair(a, like(two, a, null));
     }
   }
@@ -86,7 +76,7 @@ public record Operand(
   public static @Nullable Object like(
       @Nullable Object side, @Nullable Object other, @Nullable Db db) {
     Object value = plain(side);
-    if (!(side instanceof Operand(Object raw, Object unused, boolean lookedUp, boolean unused2))
+    if (!(side instanceof Operand(Object raw, Object unused, boolean lookedUp))
         || raw == null
         || value == null
         || other == null) {
@@ -108,10 +98,6 @@ public record Operand(
     }
     if (type == ValueType.LONG && Inputs.isName(raw) && (lookedUp || db != null)) {
       return db == null || (lookedUp && Inputs.isName(value)) ? Ids.NONE : db.resolve(raw);
-    }
-    if (other instanceof Number && Inputs.isIdent(raw)) {
-      // Only a long can be an entity.
-      return raw;
     }
     if (raw instanceof Number number && type != ValueType.DOUBLE && type != ValueType.FLOAT) {
       return other instanceof Number same && Numbers.compare(number, same) == 0 ? same : number;

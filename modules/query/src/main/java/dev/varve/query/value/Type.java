@@ -112,10 +112,6 @@ public sealed interface Type {
     };
   }
 
-  default boolean mayBeStoredLong() {
-    return this instanceof AnyFact || (this instanceof Stored && valueType() == ValueType.LONG);
-  }
-
   default boolean isWhole() {
     return valueType() == ValueType.LONG || valueType() == ValueType.BIGINT;
   }
