@@ -1,13 +1,11 @@
-# C330: `credentials --reissue` went on when it could not ask for unsigned tokens
+# A reissue without storage does not look for unsigned tokens
 
-**Found by** a model that tested the operator's tools, by reading.
+Found by a model that tested the operator's tools. **It is open.**
 
-**How it showed.** With an unsigned token in the cluster and storage away, the command succeeded. The manual says that it refuses, since nodes would then shut out that token's holder.
+**How it shows.** With an unsigned token in the cluster and storage away, `credentials --reissue` exits with 0, and only says to run `varve token sync`.
 
-**Cause.** Any failure of its first merge was taken for a stopped cluster, for which the check was left out.
+**Cause.** It takes any failure to merge the access list for a cluster that is down.
 
-**Fix.** That branch is gone. The command fails with the merge's error, and reissues nothing. A stopped cluster is no exception, since it may hold such a token too.
+**An attempt that was undone.** Failing whenever storage does not answer passed the test. But its reader pointed out that storage may be down just because it needs new certificates, which would leave no way out. That was not run.
 
-**Cost.** The first `--reissue` of a cluster that 0.5.0 or earlier made needs storage to be up, as the `token sync` before it does. Later ones do not. It is not on the path of a read or a commit.
-
-**Test.** `OldDirectoryTest.nothingIsReissuedUnlessTheClusterWasAskedForUnsignedTokens`. Without the fix the command exited with 0.
+**Test.** `OldDirectoryTest.nothingIsReissuedUnlessTheClusterWasAskedForUnsignedTokens` is expected to fail.

@@ -165,7 +165,8 @@ def main():
         time.sleep(3)
         change = {"key": "no", "data": [["db/add", ":one/long", "db/cardinality", ":db.cardinality/many"]]}
         for token, status in (("none", 401), (tokens["read"], 401), (tokens["write"], 403)):
-            if db.call(rng, "transact", change, token)[0] != status:
+            got, reply = db.call(rng, "transact", change, token)
+            if got != status or (reply["error"].get("reason") == "role") != (token == tokens["read"]):
                 wrong("WRONG_RIGHTS", status)
         log, page = [], {"next": 1}
         while "next" in page:

@@ -87,6 +87,18 @@ class ClientTest {
   }
 
   @Test
+  void aWriteWithAReadTokenNamesItsRole() throws IOException {
+    AtomicInteger calls = new AtomicInteger();
+    String token = "{\"name\":\"ann\",\"role\":\"read\"}";
+    List<String> replies = List.of(reply(401, "{}"), reply(200, token));
+    Client client = client(() -> replies.get(calls.getAndIncrement()));
+    assertThatThrownBy(() -> client.call("/v1/transact", Map.of(), Format.JSON, LIMIT))
+        .hasMessageContaining("has the role read")
+        .isInstanceOfSatisfying(
+            VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAUTHORIZED));
+  }
+
+  @Test
   void aWriteWithAnUnknownTokenSaysSo() throws IOException {
     Client client = client(() -> reply(401, "{}"));
     assertThatThrownBy(() -> client.call("/v1/transact", Map.of(), Format.JSON, LIMIT))

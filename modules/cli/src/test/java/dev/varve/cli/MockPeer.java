@@ -72,7 +72,7 @@ final class MockPeer implements Closeable {
         List<String> head = request.lines().takeWhile(line -> !line.isEmpty()).toList();
         heard.addAll(head);
         boolean isHealth = head.stream().anyMatch(line -> line.contains("/health"));
-        if (!isHealth) {
+        if (!isHealth && !head.contains("GET /v1/token HTTP/1.1")) {
           request.readLine();
         }
         call.getOutputStream().write((isHealth ? health : replies.get()).getBytes(US_ASCII));

@@ -62,7 +62,12 @@ final class QuorumRefs implements Refs {
 
   @Override
   public CompletableFuture<Boolean> compareAndSet(String name, long expectedVersion, byte[] bytes) {
-    return host.spawn(() -> swap(name, expectedVersion, bytes));
+    return host.spawn(() -> swap(name, expectedVersion, null, bytes));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> replace(String name, Ref expected, byte[] bytes) {
+    return host.spawn(() -> swap(name, expected.version(), expected.bytes(), bytes));
   }
 
   @Override
@@ -110,12 +115,14 @@ final class QuorumRefs implements Refs {
     }
   }
 
-  private boolean swap(String name, long expectedVersion, byte[] bytes) {
+  private boolean swap(
+      String name, long expectedVersion, byte @Nullable [] expectedBytes, byte[] bytes) {
     Set<Long> proposed = new HashSet<>();
     Written own = written.get(name);
     UnaryOperator<Value> swap =
         current -> {
           if (current.version() != expectedVersion
+              || (expectedBytes != null && !Arrays.equals(expectedBytes, current.toRef().bytes()))
               || (own != null && own.version == expectedVersion && own.id != current.id())) {
             return current;
           }

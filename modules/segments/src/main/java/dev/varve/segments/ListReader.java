@@ -2,6 +2,7 @@ package dev.varve.segments;
 
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.storage.RefReader.Ref;
 import dev.varve.storage.Refs;
 import dev.varve.storage.segment.Keepers;
 import dev.varve.storage.segment.Keepers.Keeper;
@@ -38,8 +39,9 @@ final class ListReader {
    * Both must be from before this call, so that only a recovery can make the ref older than they.
    */
   CompletableFuture<Keepers> read(@Nullable Keepers held, long seenVersion) {
-    return committed()
-        .thenCompose(found -> {
+    return refs.read(Keepers.REF)
+        .thenCompose(ref -> {
+          Keepers found = Keepers.of(cluster, ref);
           boolean heldIsLost = held != null && !follows(found, held);
           long lostVersion = Math.max(seenVersion, held == null ? 0 : held.version());
           if (!heldIsLost && found.version() >= lostVersion) {
@@ -51,7 +53,7 @@ final class ListReader {
               lostVersion,
               found.version());
           List<Keeper> wanted = held != null && heldIsLost ? held.all() : List.of();
-          return host.spawn(() -> writePast(found, lostVersion, wanted));
+          return host.spawn(() -> writePast(ref, lostVersion, wanted));
         });
   }
 
@@ -61,16 +63,17 @@ final class ListReader {
         || (list.version() == earlier.version() && list.all().equals(earlier.all()));
   }
 
-  private Keepers writePast(Keepers found, long lostVersion, List<Keeper> wanted) {
-    Keepers current = found;
+  private Keepers writePast(Ref found, long lostVersion, List<Keeper> wanted) {
+    Ref ref = found;
     while (true) {
+      Keepers current = Keepers.of(cluster, ref);
       List<Keeper> members = merged(current, wanted);
       if (current.version() > lostVersion && members.equals(current.all())) {
         return current;
       }
       byte[] next = current.next(members).toRef().bytes();
-      host.await(refs.compareAndSet(Keepers.REF, current.version(), next));
-      current = host.await(committed());
+      host.await(refs.replace(Keepers.REF, ref, next));
+      ref = host.await(refs.read(Keepers.REF));
     }
   }
 
@@ -86,9 +89,5 @@ final class ListReader {
     return members.values().stream()
         .map(keeper -> zoned && !keeper.hasZone() ? keeper.drained() : keeper)
         .toList();
-  }
-
-  private CompletableFuture<Keepers> committed() {
-    return refs.read(Keepers.REF).thenApply(ref -> Keepers.of(cluster, ref));
   }
 }

@@ -36,4 +36,10 @@ public interface Refs extends RefReader {
    *     the change may or may not have been made
    */
   CompletableFuture<Boolean> compareAndSet(String name, long expectedVersion, byte[] bytes);
+
+  /**
+   * As {@link #compareAndSet}, but the bytes must be the expected ones too. A value that was read
+   * from a former log group may have the same version as another in the present one.
+   */
+  CompletableFuture<Boolean> replace(String name, Ref expected, byte[] bytes);
 }

@@ -114,6 +114,10 @@ final class RefusalGuard {
     }
     boolean bindsAdmins = level >= RefusedKey.level(number, true);
     Viewer viewer = attempt.author.viewer();
+    if (Author.UNDESCRIBED.equals(viewer) && !seesEverything.test(Author.UNDESCRIBED)) {
+      // It shares its hash with all callers who have no name, so no reply is known to be its own.
+      return null;
+    }
     VarveException own = reply(name, request(name, attempt, viewer, bindsAdmins));
     if (own != null) {
       return own;

@@ -282,6 +282,24 @@ class FinalRefusalTest {
   }
 
   @Test
+  void norThroughAPeerThatHasNotHeardOfThePolicy() {
+    Rig.Client client = rig.new Client(rig.peer);
+    String swap = "[:db/cas [:claim/number \"C\"] :claim/text \"a\" \"b\"]";
+    Sender bare = Rig.sender(null, 0L);
+    Duration limit = Duration.ofSeconds(5);
+    rig.a.commit("text", "{:claim/number \"C\" :claim/text \"xxx\"}");
+    assertThat(told(client.send(bare, "swap", swap, limit)).toString()).contains("xxx");
+    for (String operation :
+        List.of("[:db/enableRights]", "[:db/setPolicy [{:group \"all\" :write [\"*\"]}]]")) {
+      rig.world.await(rig.a.send(rig.admin, operation, operation, null));
+    }
+
+    assertThat(told(client.send(bare, "swap", swap, limit)).toString())
+        .doesNotContain("xxx")
+        .contains("not yet heard of the policy");
+  }
+
+  @Test
   void longRefusalsInTurnEachMeetAShortLimit() {
     Rig.Client client = rig.new Client(rig.peer);
     for (int i = 0; i < 100; i++) {

@@ -1,6 +1,7 @@
 package dev.varve.memstore;
 
 import dev.varve.storage.Refs;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,13 @@ public final class MemoryRefs implements Refs {
       refs.put(name, new Ref(expectedVersion + 1, bytes.clone()));
     }
     return CompletableFuture.completedFuture(current);
+  }
+
+  @Override
+  public synchronized CompletableFuture<Boolean> replace(String name, Ref expected, byte[] bytes) {
+    return Arrays.equals(refs.getOrDefault(name, Ref.ABSENT).bytes(), expected.bytes())
+        ? compareAndSet(name, expected.version(), bytes)
+        : CompletableFuture.completedFuture(false);
   }
 
   @Override

@@ -407,6 +407,8 @@ public final class Client {
       if (http.getResponseCode() == HttpURLConnection.HTTP_UNAUTHORIZED) {
         if (in != null && reply.mediaType().equals(http.getContentType())) {
           new Answer(reply, in.readAllBytes()).throwIfRoleIsLacking();
+        } else if (body != null && path.startsWith("/v1/transact")) {
+          throwIfReader(node, token, patience);
         }
         throw new VarveException(
             ErrorCode.UNAUTHORIZED,
@@ -423,6 +425,24 @@ public final class Client {
         answer.throwIfError();
       }
       throw new IOException("HTTP status " + http.getResponseCode());
+    }
+  }
+
+  /** The JDK drops the body of a 401 to a streamed request, so its reason takes another call. */
+  private void throwIfReader(Cluster.Node node, Supplier<String> token, Duration patience) {
+    Answer who;
+    try {
+      who = send(node, "/v1/token", null, token, Format.JSON, patience, InputStream::readAllBytes);
+    } catch (IOException e) {
+      throw new VarveException(
+          ErrorCode.UNAUTHORIZED, "the token was refused, and now " + silence(node, e), e);
+    } catch (VarveException e) {
+      throw WriteRole.unsettled(e);
+    }
+    if (Objects.equals(who.field("role"), "read")) {
+      throw new VarveException(
+          ErrorCode.UNAUTHORIZED,
+          "the token of " + who.field("name") + " has the role read, and this call needs write");
     }
   }
 
