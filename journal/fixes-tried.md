@@ -71,27 +71,43 @@ Readers found `AnyRouteTest`, `PeerOverloadTest` and `PreparationLimiterTest` to
 
 They found the other changed tests as strict as before, with `export_from_bad_index.py` and the lanes. Nobody else has read the tests that the last mends changed.
 
+## The fixes after 8d0ddb6d
+
+Each group had 20 to 30 minutes, at load averages of 100 to 280.
+
+| Group | Caused by a fix | Missed by a fix | Only read, or not tried |
+| --- | --- | --- | --- |
+| Storage and peers | C331, and backups that wait for an upgraded writer | | S91, S96, L59, C329 |
+| Backups and clients | By reading, a trap in C330's fix, which was undone | | L58, S92 to S94, S97, W286 to W288, C326 |
+| Writes | C332 | S99 | W273, W279, C328 |
+| Queries | A peer that ran out of heap, and four changed answers. So the fixes of W277, W290 and C312 were undone | | |
+
+The mends of S99 and C332 have had no such try.
+
+On 8d0ddb6d, 300 of the 302 scripts that first showed bugs held. `export_from_bad_index` has a stand-in, and `wide_transaction` is among the leads.
+
 ## Leads
 
 None has a number, since none was repeated with a control.
 
 Seen:
 
-- An idle peer with no relay showed a fact 0.6 s after it was withheld, to a read with a limit of 50 ms. Since C304's fix such a peer can be seconds behind, and waits only half of a read's limit to catch up.
 - On two cores, 452 threads were blocked at `TimerThread`'s monitor, which nobody held. That may be the cause of C24's hangs.
 - A peer stayed off its own relay for 30 s after every node was killed: see [the record](record-6ee13088.md).
 - A Java application printed nothing for 20 s after a pause through a change of the log group, in one run of three.
-- A recursive rule that is used for a transaction and for a date is newly refused.
 - After two forks, the refusal of `export --since` names the earliest.
+- On very busy cores, a peer exited beside a transaction that changed 989,000 entities. Its log was not kept.
+- A refusal that is repeated to another caller can name the first.
+- A kept checkpoint whose origin was changed passes both checkers, which do not say that its signature went unchecked.
+- After a recovery, an idle `ImportWriter` ends with `UNKNOWN_OUTCOME`, and not `LOST_HISTORY`.
+- A new peer's `/health` is 200 before it has read the tokens.
 - Many writes of 250 KB on a slow link brought takeovers, but so did the control, on very busy cores.
 
 By reading:
 
-- The files of L56, W268, W271, W273, S86 and S87 each name a case that their fix does not cover, and that no test has.
-- `Doze.catchUp` stops waiting for good if it cannot find the log's end. A Java read of the past with no viewer does not wake the peer.
 - Two leads after C281 and L53 became [S96](bugs/S96-a-lost-version-hides-a-revocation.md) and [C322](bugs/C322-back-to-0.5.0-on-an-empty-disk.md).
-- A keeper takes one member's word on revocations, which that member may give before it has heard from a quorum. A first backup lacks a revocation that was undone on one member.
 - Those on the memo became [S97](bugs/S97-a-memo-lacks-providers-and-replacements.md).
-- A bare `extract --since` from before a fork is accepted even if the number came from another restore of the same parent.
-- Run, on a console link that was refused after a restore, sends its old arguments under the new identity.
-- Python's `datoms` gives up if a run of hidden facts outlasts its timeout.
+- A peer whose clock is behind can still pass for current in its first 10 s.
+- A client may learn a list of keepers that a former group wrote forward.
+- A memo learns of a replaced certificate up to 2 s after its revocation.
+- `contains?` of a long list against a variable attribute's values copies the list to each row, which may end a peer.

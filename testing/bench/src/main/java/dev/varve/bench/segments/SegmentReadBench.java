@@ -194,6 +194,11 @@ public final class SegmentReadBench {
   /** The keeper list never changes here. */
   private static final class NoRefs implements Refs {
     @Override
+    public CompletableFuture<Boolean> replace(String name, Ref expected, byte[] bytes) {
+      return compareAndSet(name, expected.version(), bytes);
+    }
+
+    @Override
     public CompletableFuture<Ref> peek(String name) {
       return read(name);
     }
