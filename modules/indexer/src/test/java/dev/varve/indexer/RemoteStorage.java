@@ -94,6 +94,11 @@ final class RemoteStorage implements LogStore, Refs, SegmentStore {
   }
 
   @Override
+  public CompletableFuture<Boolean> replace(String name, Ref expected, byte[] bytes) {
+    return call("set", () -> rig.refs.replace(name, expected, bytes));
+  }
+
+  @Override
   public CompletableFuture<Boolean> compareAndSet(String name, long version, byte[] bytes) {
     if (!name.equals(Catalog.REF)) {
       return call("set", () -> rig.refs.compareAndSet(name, version, bytes));
