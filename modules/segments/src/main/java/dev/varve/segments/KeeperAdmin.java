@@ -25,6 +25,8 @@ import java.util.function.Consumer;
 public final class KeeperAdmin {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration DRAIN_POLL = Duration.ofMillis(500);
+  private static final Duration START_POLL = Duration.ofMillis(100);
+  private static final Duration START_PATIENCE = Duration.ofSeconds(30);
 
   /** A draining keeper may restart in this time. */
   private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(30);
@@ -59,6 +61,25 @@ public final class KeeperAdmin {
     return change(members -> members.replaceAll((name, keeper) -> keeper.in(cluster.zoneOf(name))));
   }
 
+  /**
+   * Waits until a storage node that is starting takes calls. It first has to list its disk, and to
+   * hear from the log group who has been revoked.
+   */
+  public void awaitStart(String name, Address place) {
+    long startNs = host.nowNs();
+    while (true) {
+      Optional<String> silence = silence(place.of(name));
+      if (silence.isEmpty()) {
+        return;
+      }
+      if (host.nowNs() - startNs > START_PATIENCE.toNanos()) {
+        throw new VarveException(
+            ErrorCode.UNAVAILABLE, name + " has started, but takes no calls: " + silence.get());
+      }
+      host.await(host.delay(START_POLL));
+    }
+  }
+
   /** Makes a running storage node a keeper. For a listed one, sets its address and ends a drain. */
   public Keepers add(String name, Address place) {
     return add(name, place, name);
@@ -73,9 +94,11 @@ public final class KeeperAdmin {
             "the cluster file puts " + name + " at " + node.address() + ": change it there");
       }
     }
-    if (!answers(address)) {
+    Optional<String> silence = silence(address);
+    if (silence.isPresent()) {
       throw new VarveException(
-          ErrorCode.UNAVAILABLE, name + " does not answer at " + address + ": start it first");
+          ErrorCode.UNAVAILABLE,
+          "%s does not answer at %s (%s): start it first".formatted(name, address, silence.get()));
     }
     return change(members -> {
       for (Keeper other : members.values()) {
@@ -101,7 +124,7 @@ public final class KeeperAdmin {
 
   /** Strikes off a keeper that is lost. The others make up its copies from theirs. */
   public Keepers remove(String name) {
-    if (answers(listed(name).address())) {
+    if (silence(listed(name).address()).isEmpty()) {
       throw VarveException.invalid(name + " still answers: drain it instead, so no copy is lost");
     }
     return change(members -> members.remove(name));
@@ -169,13 +192,15 @@ public final class KeeperAdmin {
                     + keepers.all().stream().map(Keeper::name).toList()));
   }
 
-  private boolean answers(Address address) {
+  /** Returns why a node does not answer, or nothing if it does. */
+  private Optional<String> silence(Address address) {
     var ping =
         new SegmentProtocol.Read(Long.MAX_VALUE, SegmentReader.Priority.SHORT, false, List.of());
     return host.await(
         host.network()
             .call(address, SegmentProtocol.READ, ping, PROBE_TIMEOUT)
-            .handle((_, failure) -> failure == null));
+            .handle((_, failure) ->
+                Optional.ofNullable(failure).map(e -> VarveException.from(e).getMessage())));
   }
 
   /** Refuses a list with which no put could reach two zones. */

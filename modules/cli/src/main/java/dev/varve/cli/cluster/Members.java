@@ -392,7 +392,7 @@ public final class Members {
     AccessSync.merge(dir, admin.host());
   }
 
-  /** Lists the newcomer and, if it belongs on this machine, starts it. */
+  /** Lists the newcomer, starts it if it belongs on this machine, and waits until it serves. */
   private static Cluster.Node ready(ClusterDir dir, Newcomer newcomer, Cluster.@Nullable Node old)
       throws IOException, InterruptedException {
     dir.cluster();
@@ -415,6 +415,9 @@ public final class Members {
             ("%1$s is listed but not running. Copy cluster.json and %2$s to %3$s, run \"varve storage --dir D"
                     + " --name %1$s\" there, then run this again with --name %1$s")
                 .formatted(node.name(), dir.credentials(node.name()), node.address().host()));
+      }
+      try (Admin admin = Admin.of(dir)) {
+        admin.keepers().awaitStart(node.name(), node.address());
       }
       return node;
     }
