@@ -158,7 +158,8 @@ public final class RedundancyCheck {
     Map<String, String> unsound =
         host.await(
             quorum.unsoundJournals(
-                group.everyone().stream().filter(m -> staying.contains(m.name())).toList()));
+                group.everyone().stream().filter(m -> staying.contains(m.name())).toList(),
+                sound -> group.isQuorum(sound::contains)));
     return group.isQuorum(name -> staying.contains(name) && !unsound.containsKey(name))
         ? List.of()
         : List.of("too few of the other members have a sound log: " + unsound);

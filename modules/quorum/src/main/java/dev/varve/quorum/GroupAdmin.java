@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 final class GroupAdmin {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(2);
-  private static final Duration INSPECT_TIMEOUT = Duration.ofMinutes(5);
 
   private record Probed(String name, @Nullable Report report, String failure) {}
 
@@ -169,23 +168,8 @@ final class GroupAdmin {
         .handle((report, _) -> report != null && report.stamp().voting());
   }
 
-  /** Has members read their journals, and returns what is wrong with those that are not sound. */
-  Map<String, String> unsoundJournals(List<Member> members) {
-    Map<String, CompletableFuture<List<String>>> reads = new TreeMap<>();
-    for (Member member : members) {
-      reads.put(
-          member.name(),
-          host.network()
-              .call(view.address(member), LogFiles.INSPECT, Unit.UNIT, INSPECT_TIMEOUT)
-              .thenApply(found ->
-                  found.files().stream()
-                      .filter(why -> why.startsWith(JournalFormat.DIRECTORY))
-                      .toList())
-              .exceptionally(e -> List.of(VarveException.from(e).getMessage())));
-    }
-    Map<String, String> unsound = new TreeMap<>();
-    reads.forEach((name, read) -> host.await(read).forEach(why -> unsound.putIfAbsent(name, why)));
-    return unsound;
+  Map<String, String> unsoundJournals(List<Member> members, Predicate<Set<String>> enough) {
+    return new JournalCheck(electorate).unsound(members, enough);
   }
 
   boolean hasRunSince(Map<String, Long> voters) {
@@ -492,7 +476,7 @@ final class GroupAdmin {
    * The members that stay take over from memory. If none does, the newcomers read what they copy.
    */
   private void checkASoundCopyStays(List<Member> staying) {
-    Map<String, String> unsound = unsoundJournals(staying);
+    Map<String, String> unsound = unsoundJournals(staying, sound -> !sound.isEmpty());
     if (!staying.isEmpty() && unsound.size() == staying.size()) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE,

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The log and refs as those who write them see them, and an operator's calls. Thread-safe. */
@@ -102,9 +103,13 @@ public final class QuorumClient {
     return admin.votesDurably(member);
   }
 
-  /** Has members read their journals from their devices, and says what is wrong with any. */
-  public CompletableFuture<Map<String, String>> unsoundJournals(List<Group.Member> members) {
-    return host.spawn(() -> admin.unsoundJournals(members));
+  /**
+   * Has members read their journals from their devices until enough are found sound, and gives a
+   * reason for each of the others.
+   */
+  public CompletableFuture<Map<String, String>> unsoundJournals(
+      List<Group.Member> members, Predicate<Set<String>> enough) {
+    return host.spawn(() -> admin.unsoundJournals(members, enough));
   }
 
   /** Returns the latest time that the clocks of a quorum have reached. */
