@@ -139,7 +139,7 @@ record UnlistedLog(LogChain chain, List<KeyTable> refusals, @Nullable String gap
         .map(SegmentId::job)
         .filter(RefusalJobs::isKeyTable)
         .distinct()
-        .map(KeyTable::found)
+        .map(job -> KeyTable.found(job, KeyTable.KEYS_PER_PART))
         .filter(table -> ids.containsAll(table.segments()))
         .toList();
   }

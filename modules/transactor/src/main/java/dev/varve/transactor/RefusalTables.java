@@ -27,15 +27,18 @@ final class RefusalTables {
   private final WritersRefs refs;
   private final SegmentStore store;
   private final RefusalFilters filters;
+  private final int keysPerPart;
   private final LongAdder fetches;
   private volatile Tables listed;
 
   /** Shuts earlier writers out of the list. Blocks. */
-  RefusalTables(Host host, WritersRefs refs, SegmentStore store, RefusalFilters filters) {
+  RefusalTables(
+      Host host, WritersRefs refs, SegmentStore store, RefusalFilters filters, int keysPerPart) {
     this.host = host;
     this.refs = refs;
     this.store = store;
     this.filters = filters;
+    this.keysPerPart = keysPerPart;
     this.fetches =
         host.metrics()
             .counter("transactor_refusal_fetches", "Keys that were looked for in stored refusals");
@@ -133,8 +136,8 @@ final class RefusalTables {
     }
     for (SegmentId.Job job : host.await(store.jobs())) {
       if (isUnlisted(job, keys)
-          && host.await(store.unseen(KeyTable.found(job).segments())).isEmpty()) {
-        keys.add(KeyTable.found(job));
+          && host.await(store.unseen(KeyTable.found(job, keysPerPart).segments())).isEmpty()) {
+        keys.add(KeyTable.found(job, keysPerPart));
       }
     }
     // The complement says that this much is done, and that silent keepers may have more.
@@ -161,7 +164,7 @@ final class RefusalTables {
     List<KeyTable> keys = new ArrayList<>(listed.keys());
     for (SegmentId.Job job : all == null ? host.await(store.jobs()) : all) {
       if (isUnlisted(job, keys) && !own.contains(job)) {
-        KeyTable table = KeyTable.found(job);
+        KeyTable table = KeyTable.found(job, keysPerPart);
         // A lone copy may be left of a table that was deleted. If not, repair will make another.
         if (host.await(store.checkCopies(table.segments()))) {
           keys.add(table);

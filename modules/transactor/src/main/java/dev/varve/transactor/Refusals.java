@@ -80,7 +80,7 @@ final class Refusals implements AutoCloseable {
     this.config = config;
     CompletableFuture<OldRefusals> earlier = host.spawn(() -> new OldRefusals(host, refs));
     CompletableFuture<RefusalRefs.Head> head = host.spawn(() -> refs.takeOver(RefusalRefs.HEAD));
-    this.tables = new RefusalTables(host, refs, store, filters);
+    this.tables = new RefusalTables(host, refs, store, filters, config.keysPerPart());
     this.journal =
         new RefusalJournal(
             host, refs, config.pageBytes(), host.await(head), tables.listed().firstPage());

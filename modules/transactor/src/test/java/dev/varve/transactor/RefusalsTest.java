@@ -223,6 +223,26 @@ class RefusalsTest {
   }
 
   @Test
+  void tablesThatARecoveryFindsAreMergedIntoNoMorePartsThanTheirKeysNeed() {
+    takeOver().close();
+    RefReader.Ref early = refs.read(RefusalRefs.TABLES.name()).join();
+    for (int i = 0; i < 4; i++) {
+      RefusedKey key = new RefusedKey(Name.of("k" + i), 1);
+      KeyTable table = KeyTable.plan(random, 1, TINY.keysPerPart());
+      segments.put(table.segments().getFirst(), table.encode(0, List.of(key))).join();
+      given.put(key.name(), key.level());
+    }
+    refs.putBack(RefusalRefs.TABLES.name(), early);
+    recoveries++;
+    Refusals next = takeOver();
+    world.runFor(Duration.ofSeconds(30));
+
+    assertThat(segments.segments().size()).isLessThanOrEqualTo(4);
+    assertThat(RefusalRefs.keyTables(host, refs)).hasSize(1);
+    assertKnowsAll(next);
+  }
+
+  @Test
   void aRecoveryTakesBackTheTablesOfKeepersThatWereSilent() {
     Refusals writer = takeOver();
     RefReader.Ref early = refs.read(RefusalRefs.TABLES.name()).join();

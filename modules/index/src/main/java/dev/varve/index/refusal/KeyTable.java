@@ -30,9 +30,9 @@ public record KeyTable(SegmentId.Job job, long keys) {
     return new KeyTable(RefusalJobs.draw(random, 64 - Long.numberOfLeadingZeros(parts - 1)), keys);
   }
 
-  /** Describes one that was found on the keepers. */
-  public static KeyTable found(SegmentId.Job job) {
-    return new KeyTable(job, (long) KEYS_PER_PART << RefusalJobs.tag(job));
+  /** Describes one that was found on the keepers, as if each of its parts were full. */
+  public static KeyTable found(SegmentId.Job job, int keysPerPart) {
+    return new KeyTable(job, (long) keysPerPart << RefusalJobs.tag(job));
   }
 
   public int parts() {
