@@ -40,8 +40,8 @@ final class Exchange<R> {
   /** What the writer says to an attempt. */
   sealed interface Reply<R> {}
 
-  /** A result, and what is to be done just before the caller gets it, if the caller still waits. */
-  record Done<R>(R result, Runnable beforeAnswer) implements Reply<R> {}
+  /** The request has its result. */
+  record Done<R>(R result) implements Reply<R> {}
 
   /** The request is not to be sent again. */
   record Refused<R>(VarveException why) implements Reply<R> {}
@@ -186,7 +186,7 @@ final class Exchange<R> {
             }
             switch (reply) {
               case null -> failed(finding, VarveException.from(failure));
-              case Done<R> done -> succeeded(done);
+              case Done<R> done -> answer.complete(done.result());
               case Refused<R> refused -> refused(route, number, refused.why());
               case Again<R> unused -> again(route);
             }
@@ -195,13 +195,6 @@ final class Exchange<R> {
       failed(finding, VarveException.from(e));
     }
     return true;
-  }
-
-  private void succeeded(Done<R> done) {
-    if (!answer.isDone()) {
-      done.beforeAnswer().run();
-      answer.complete(done.result());
-    }
   }
 
   private void again(Route route) {

@@ -62,7 +62,10 @@ public final class WriterClient implements AutoCloseable {
     this(host, cluster, unused -> {}, () -> true);
   }
 
-  /** Takes who is to hear the number of each saved transaction, before its caller does. */
+  /**
+   * Takes who is to hear the number of a saved transaction, just before the caller of {@link
+   * #transactFor} or {@link #transactAndWait} does and on the thread that tells it.
+   */
   public WriterClient(
       Host host, Cluster cluster, LongConsumer onSaved, BooleanSupplier hasRightsEnabled) {
     this.hasRightsEnabled = hasRightsEnabled;
@@ -86,13 +89,16 @@ public final class WriterClient implements AutoCloseable {
   public CompletableFuture<TxResult> transactFor(
       Sender sender, TxRequest request, Duration timeout) {
     CompletableFuture<TxResult> answer = new Write(sender, request, timeout).start();
-    if (answer.isDone()) {
+    if (answer.isCompletedExceptionally()) {
       return answer;
     }
     CompletableFuture<TxResult> told = new CompletableFuture<>();
     answer.whenComplete((result, failure) -> {
       BooleanSupplier tell =
-          () -> failure == null ? told.complete(result) : told.completeExceptionally(failure);
+          () ->
+              failure == null
+                  ? !told.isDone() && told.complete(noted(result))
+                  : told.completeExceptionally(failure);
       // A host that is closing starts no task.
       host.spawn(tell::getAsBoolean).exceptionally(unused -> tell.getAsBoolean());
     });
@@ -108,15 +114,22 @@ public final class WriterClient implements AutoCloseable {
   public TxResult transactAndWait(Sender sender, TxRequest request, Duration timeout) {
     Write write = new Write(sender, request, timeout);
     CompletableFuture<TxResult> answer = write.start();
+    TxResult result;
     try {
-      return host.await(answer);
+      result = host.await(answer);
     } catch (RuntimeException | VirtualMachineError e) {
       write.exchange.giveUp(VarveException.from(e).getMessage());
       if (answer.isCompletedExceptionally()) {
         throw VarveException.from(answer.exceptionNow());
       }
-      return answer.join();
+      result = answer.join();
     }
+    return noted(result);
+  }
+
+  private TxResult noted(TxResult result) {
+    onSaved.accept(result.t());
+    return result;
   }
 
   /** Returns a position that covers everything acknowledged before this call. */
@@ -233,7 +246,7 @@ public final class WriterClient implements AutoCloseable {
     search.renew(asked, answer.ticket());
     TxResult result = answer.result();
     if (result != null) {
-      return new Exchange.Done<>(result, () -> onSaved.accept(result.t()));
+      return new Exchange.Done<>(result);
     }
     return answer.refusal() == null
         ? new Exchange.Again<>()
@@ -251,7 +264,7 @@ public final class WriterClient implements AutoCloseable {
             (finding, unused, limit) ->
                 host.network()
                     .call(finding.writer(), rpc, Unit.UNIT, limit)
-                    .thenApply(reply -> new Exchange.Done<>(reply, () -> {}))));
+                    .thenApply(Exchange.Done::new)));
   }
 
   private <R> CompletableFuture<R> start(Exchange<R> exchange) {

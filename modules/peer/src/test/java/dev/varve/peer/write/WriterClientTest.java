@@ -3,6 +3,7 @@ package dev.varve.peer.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.api.Sender;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
@@ -27,6 +28,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriterClientTest {
   private static final TxResult SAVED = new TxResult(1, 1, Map.of());
@@ -153,6 +156,27 @@ class WriterClientTest {
                 (_, method, given) ->
                     method.getName().equals("network") ? network : method.invoke(host, given)),
         cluster);
+  }
+
+  /** Reads wait for what is noted, so they could be refused over a write that nobody knows of. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteIsNotedOnlyAsItsCallerIsTold(boolean blocks) {
+    answer("a", () -> CompletableFuture.completedFuture(SAVED), true);
+    Host host = world.host("noting", Role.PEER, new Address("noting", 1));
+    List<Long> noted = new ArrayList<>();
+    WriterClient noting = new WriterClient(host, cluster, noted::add, () -> true);
+    TxRequest request = TxRequest.of(List.of());
+    world.stalls(1, Duration.ofMillis(20));
+    CompletableFuture<TxResult> told = new CompletableFuture<>();
+    if (blocks) {
+      host.spawn(() -> told.complete(noting.transactAndWait(Sender.SELF, request, TIMEOUT)));
+    } else {
+      noting.transactFor(Sender.SELF, request, TIMEOUT).thenAccept(told::complete);
+    }
+    world.runUntil(() -> told.isDone() || !noted.isEmpty());
+    assertThat(told).isCompletedWithValue(SAVED);
+    assertThat(noted).containsExactly(SAVED.t());
   }
 
   @Test
