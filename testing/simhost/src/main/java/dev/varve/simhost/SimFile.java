@@ -12,7 +12,11 @@ final class SimFile {
   private static final int SECTOR = 512;
 
   /** A write, or a truncation at the position if it has no bytes. */
-  private record Change(long number, int position, byte @Nullable [] bytes) {}
+  private record Change(long number, int position, byte @Nullable [] bytes) {
+    boolean covers(int at) {
+      return bytes != null && at >= position && at < position + bytes.length;
+    }
+  }
 
   private static final class Content {
     byte[] bytes = {};
@@ -156,10 +160,14 @@ final class SimFile {
     return Arrays.copyOfRange(device.bytes, position, position + length);
   }
 
+  /** What waits to be written goes to the device from the cache, so it goes there damaged. */
   void flip(int position) {
     visible.bytes[position] ^= 0x10;
     if (position < durable.size) {
       durable.bytes[position] ^= 0x10;
+    }
+    if (unsynced.stream().anyMatch(change -> change.covers(position))) {
+      unsynced.add(new Change(unsynced.getLast().number(), position, read(position, 1)));
     }
   }
 }

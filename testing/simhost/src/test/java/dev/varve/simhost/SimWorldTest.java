@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
+import dev.varve.runtime.Disk;
 import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
@@ -46,6 +47,18 @@ class SimWorldTest {
     return from.network()
         .call(SERVER, ECHO, text, SECOND)
         .exceptionally(e -> VarveException.from(e).code().name());
+  }
+
+  @Test
+  void aByteThatIsFlippedBeforeItsSyncReachesTheDeviceFlipped() throws IOException {
+    try (Disk.OpenFile file = server.disk().create("f")) {
+      file.write(0, new byte[3], 0, 3);
+      world.disk("server").flipByte("f", 1);
+      file.sync();
+    }
+    assertThat(server.disk().readAllUncached("f"))
+        .isNotEqualTo(new byte[3])
+        .isEqualTo(world.disk("server").copy().files().get("f"));
   }
 
   @Test
