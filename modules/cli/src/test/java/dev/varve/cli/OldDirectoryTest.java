@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands that are run in a copy of the operator's directory from before a change. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -169,7 +168,6 @@ class OldDirectoryTest {
   }
 
   @Test
-  @ExpectedToFail("C330: without storage, a reissue cannot look for unsigned tokens")
   void nothingIsReissuedUnlessTheClusterWasAskedForUnsignedTokens() throws Exception {
     ClusterDir old = copyWithEarlierAuthority();
     String authority = Files.readString(old.credentials("authority"));

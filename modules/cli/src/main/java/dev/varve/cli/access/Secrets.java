@@ -131,12 +131,14 @@ public final class Secrets {
     if (Seal.isRequiredBy(Credentials.load(dir.credentials("authority")).authority())) {
       return;
     }
-    AccessFiles files = new AccessFiles(dir);
-    if (new AccessSync(dir).tryMerge().isPresent()) {
-      files.extend(_ -> Seal.NO_UNSIGNED);
-      Console.note(
-          "Nodes will accept only signed tokens. Once storage is up, run \"varve token sync\" in each copy of the directory that has added any.");
-      return;
+    try {
+      new AccessSync(dir).merge();
+    } catch (VarveException e) {
+      throw new VarveException(
+          e.code(),
+          "storage could not be asked for unsigned tokens, so nothing was reissued: %s. Start it with its present credentials, and run this again"
+              .formatted(e.getMessage()),
+          e);
     }
     try (Host admin = dir.admin()) {
       Refs refs = new QuorumClient(admin, dir.cluster(), LogConfig.defaults()).refs();
@@ -146,7 +148,7 @@ public final class Secrets {
             "nodes with reissued credentials accept only signed tokens, so nothing was reissued:\n  "
                 + String.join("\n  ", problems));
       }
-      files.extend(_ -> Seal.NO_UNSIGNED);
+      new AccessFiles(dir).extend(_ -> Seal.NO_UNSIGNED);
       AccessSync.merge(dir, admin);
     }
   }
