@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.cli.directory.AccessFiles;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.KeptCredentials;
+import dev.varve.runtime.Address;
 import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Role;
 import dev.varve.server.auth.Access;
 import dev.varve.server.auth.Token;
 import dev.varve.server.auth.TokenFile;
@@ -94,6 +96,8 @@ class OldDirectoryTest {
     Files.writeString(dir.revokedTokens().path(), "varve-");
     String secret = Files.readString(dir.adminToken()).strip();
     assertThat(statusAfter(200, dir, secret)).isEqualTo(503);
+    Address peer = dir.nodes(Role.PEER).getFirst().http();
+    assertThat(DisasterDrillTest.get(peer, "/health", secret).statusCode()).isEqualTo(503);
     Files.delete(dir.revokedTokens().path());
     assertThat(statusAfter(503, dir, secret)).isEqualTo(200);
 

@@ -324,10 +324,9 @@ public class RunNode implements Callable<Integer> {
     AccessWatch access = AccessWatch.start(host, current, revoked, credentials.authority());
     access.revoke(revokedEarlier.get());
     revokedEarlier = access::revocations;
-    Authenticator authenticator =
-        new Authenticator(
-            new AcceptedTokens(host, access, tokenLease(), tokenFile, beside.revokedTokens()),
-            LogClock.start(host, current));
+    AcceptedTokens accepted =
+        new AcceptedTokens(host, access, tokenLease(), tokenFile, beside.revokedTokens());
+    Authenticator authenticator = new Authenticator(accepted, LogClock.start(host, current));
     access.checkAdminsWith(authenticator::isAdmin);
     if (role == Role.PEER || role == Role.TRANSACTOR) {
       host.newLoop("providers")
@@ -372,6 +371,7 @@ public class RunNode implements Callable<Integer> {
       // Calls that come at once would otherwise be refused for want of the tokens.
       host.awaitAtMost(AccessWatch.PACE, access.answered());
       authenticator.refreshKeys(access.list());
+      host.metrics().watch(accepted::trouble);
     }
     ReadsCall reads =
         role == Role.PEER ? new ReadsCall(openReadLog(beside, host), survey.peersBut(self)) : null;

@@ -91,6 +91,16 @@ public final class AcceptedTokens implements TokenSource {
     return current.tokens().get();
   }
 
+  /** Says why every token is refused just now, or returns null. */
+  public @Nullable String trouble() {
+    try {
+      get();
+      return null;
+    } catch (VarveException e) {
+      return e.getMessage();
+    }
+  }
+
   @Override
   public CompletableFuture<Unit> renewal() {
     return cluster.renewal(lease);
