@@ -335,9 +335,7 @@ class RecoveryTest {
     recoverOn(copyDisks());
     finish();
     Connection peer = restart();
-    rig.world.disk("storage-1").wipe();
-    rig.start(node -> node.name().equals("storage-1"));
-    rig.world.await(rig.quorum.changeGroup(Group.founding(rig.cluster).members()));
+    rejoinFirstMember();
     Map<String, SimDisk.Image> old = copyDisks();
     peer.transact(Rig.note(100));
     NavigableMap<String, byte[]> interrupted = new TreeMap<>(files);
@@ -354,6 +352,32 @@ class RecoveryTest {
     assertThat(open(files).lastT()).isEqualTo(11);
     assertThatThrownBy(() -> RestorePoint.latest(open(files)))
         .hasMessageContaining("after a recovery");
+  }
+
+  @Test
+  void theRefusalOfALostCheckpointNamesEachForkThatMayHaveLostIt() {
+    recoverOn(copyDisks());
+    finish();
+    Connection before = restart();
+    rejoinFirstMember();
+    before.transact(Rig.note(100));
+    Map<String, SimDisk.Image> old = copyDisks();
+    before.transact(Rig.note(101));
+    Checkpoint lost = before.checkpoint(Basis.NEWEST);
+    before.close();
+    recoverOn(old);
+    assertThat(finish().forks()).map(DatabaseInfo.Fork::t).containsExactly(11L, 12L);
+    Connection peer = restart();
+    peer.transact(Rig.note(102));
+
+    assertThatThrownBy(() -> peer.export(Basis.NEWEST, ExportRequest.consistency(lost)))
+        .hasMessageEndingWith("recovered at transaction 11, and again at 12");
+  }
+
+  private void rejoinFirstMember() {
+    rig.world.disk("storage-1").wipe();
+    rig.start(node -> node.name().equals("storage-1"));
+    rig.world.await(rig.quorum.changeGroup(Group.founding(rig.cluster).members()));
   }
 
   private long backUp(NavigableMap<String, byte[]> files) {

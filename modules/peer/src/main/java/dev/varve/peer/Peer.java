@@ -381,15 +381,20 @@ public final class Peer implements Connection {
   private void checkSince(ExportRequest request, long t) {
     Long since = request.since();
     Hash root = request.sinceRoot();
-    if (since == null || root == null || info.forks().isEmpty()) {
+    if (since == null || root == null) {
       return;
     }
-    long forkT = info.forks().getFirst().t();
-    if (since > forkT && since <= t && !root.equals(exports.root(since))) {
+    // The request does not say which ancestor signed it.
+    List<String> forks =
+        info.forks().stream()
+            .filter(fork -> fork.t() < since)
+            .map(fork -> Long.toString(fork.t()))
+            .toList();
+    if (!forks.isEmpty() && since <= t && !root.equals(exports.root(since))) {
       throw new VarveException(
           ErrorCode.LOST_HISTORY,
-          "the checkpoint of %d transactions is not of this history, which was restored or recovered at transaction %d"
-              .formatted(since, forkT));
+          "the checkpoint of %d transactions is not of this history, which was restored or recovered at transaction %s"
+              .formatted(since, String.join(", and again at ", forks)));
     }
   }
 
