@@ -116,12 +116,12 @@ class Checkpoint:
         self.origin, self.size, self.root = parts[1], int(parts[2]), unspell(parts[3])
         self.body, self.lines = text[: parts.start(4) - 1], parts[4].splitlines()
 
-    def is_of(self, key):
+    def is_of(self, key_name):
         """After a recovery, the new identity follows the key's name."""
-        return (self.origin + "/").startswith(key.name + "/")
+        return (self.origin + "/").startswith(key_name + "/")
 
     def check(self, key):
-        require(self.is_of(key), "it is not signed with this key")
+        require(self.is_of(key.name), "it is not signed with this key")
         key.check(self.body, self.lines)
 
 
@@ -323,8 +323,9 @@ def read(name):
 def check_kept(text, keys, export, checkpoint):
     """Takes a checkpoint as text, or in the JSON of an export or of the HTTP call's reply."""
     kept = Checkpoint(tidy(json.loads(text)["checkpoint"] if text.strip().startswith("{") else text) + "\n")
+    require(any(kept.is_of(line.split(" ")[1]) for line in kept.lines), "a checkpoint has no signature of its origin")
     # An ancestor's checkpoint has another key. Whoever kept it vouches for it.
-    if own := [key for key in keys if kept.is_of(key)]:
+    if own := [key for key in keys if kept.is_of(key.name)]:
         kept.check(next((key for key in own if key.signatures(kept.lines)), own[0]))
     proof = []
     if kept.size != checkpoint.size:
@@ -332,6 +333,8 @@ def check_kept(text, keys, export, checkpoint):
         require(growth and growth["since"] == kept.size, f"it has no proof that starts at t = {kept.size}")
         proof = hashes(growth)
     require(extends(kept.size, kept.root, checkpoint.size, checkpoint.root, proof), "history was rewritten")
+    if not own:
+        print("The kept checkpoint's signature is not checked: give its key for that.", file=sys.stderr)
 
 
 def main(export_file, key_file, kept_file=None, *replaced_key_files):

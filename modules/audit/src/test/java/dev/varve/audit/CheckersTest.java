@@ -134,6 +134,25 @@ class CheckersTest {
     assertThat(PythonChecker.run(dir, pretty.getBytes(StandardCharsets.UTF_16)).status()).isZero();
   }
 
+  @Test
+  void theScriptRefusesAKeptCheckpointWithAChangedOrigin() throws Exception {
+    Files.writeString(dir.resolve("kept"), kept.toString().replaceFirst("varve/", "varve/0"));
+    PythonChecker python = PythonChecker.run(dir, history().toJson());
+    assertThat(python.status()).isOne();
+    assertThat(python.lines()).singleElement().asString().contains("no signature of its origin");
+  }
+
+  @Test
+  void theScriptSaysWhenItCannotCheckAKeptCheckpointsSignature() throws Exception {
+    byte[] file = history().toJson();
+    assertThat(PythonChecker.run(dir, file).lines()).noneMatch(one -> one.contains("not checked"));
+
+    Files.writeString(dir.resolve("kept"), kept.toString().replace("varve/", "varve/0"));
+    PythonChecker python = PythonChecker.run(dir, file);
+    assertThat(python.status()).isZero();
+    assertThat(python.lines()).anyMatch(one -> one.contains("signature is not checked"));
+  }
+
   private Export history() {
     return peer.export(Basis.NEWEST, ExportRequest.history(Rig.claim(3)).since(kept));
   }

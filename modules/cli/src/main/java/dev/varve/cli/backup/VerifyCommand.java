@@ -126,7 +126,7 @@ public final class VerifyCommand implements Callable<Integer> {
       if (Evidence.checkSignature(checkpoint, known)) {
         kept.add(checkpoint);
       } else if (keys.isEmpty()) {
-        Console.note("The signature in " + file + " is not checked: give its --key for that");
+        Evidence.noteUnchecked(file);
         kept.add(checkpoint);
       } else {
         throw VarveException.invalid(

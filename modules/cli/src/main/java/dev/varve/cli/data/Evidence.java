@@ -47,8 +47,16 @@ public final class Evidence {
     return keys;
   }
 
-  /** Returns false if no key is for the checkpoint's log, and throws if none of those signed it. */
+  /**
+   * Returns false if no key is for the checkpoint's log. Throws if none of those signed it, or if
+   * no key of that log can have.
+   */
   public static boolean checkSignature(Checkpoint checkpoint, List<PublicKey> keys) {
+    if (!checkpoint.namesOwnSigner()) {
+      throw VarveException.corrupt(
+          "the checkpoint at t = %d has no signature of its origin, %s"
+              .formatted(checkpoint.size(), checkpoint.origin()));
+    }
     List<PublicKey> own = keys.stream().filter(key -> key.isFor(checkpoint)).toList();
     if (!own.isEmpty() && own.stream().noneMatch(key -> key.signed(checkpoint))) {
       throw VarveException.corrupt(
@@ -56,6 +64,10 @@ public final class Evidence {
               .formatted(checkpoint.size(), own));
     }
     return !own.isEmpty();
+  }
+
+  public static void noteUnchecked(Path checkpoint) {
+    Console.note("The signature in " + checkpoint + " is not checked: give its --key for that");
   }
 
   private static <T> T read(Path file, Function<String, T> parse) throws IOException {
@@ -177,10 +189,13 @@ public final class Evidence {
               ? export.checkTransactions(trusted)
               : export.checkAgainst(signerOf(export, keys), vouching, trusted);
       boolean open = export.entity() != null && !proven.complete();
-      Checkpoint earlier = kept == null ? null : checkpoint(kept);
-      if (earlier != null) {
+      Checkpoint earlier = null;
+      if (kept != null) {
+        earlier = checkpoint(kept);
         // An ancestor's checkpoint has another key. Whoever kept it vouches for it.
-        checkSignature(earlier, keys);
+        if (!checkSignature(earlier, keys)) {
+          noteUnchecked(kept);
+        }
         export.checkExtends(earlier);
       }
       Map<String, @Nullable Object> shown = new LinkedHashMap<>();

@@ -52,6 +52,15 @@ public record Checkpoint(String origin, long size, Hash root, List<String> signa
     return origin.substring(origin.lastIndexOf('/') + 1);
   }
 
+  /** Tells whether a signature line names the origin's key. It does not check that signature. */
+  public boolean namesOwnSigner() {
+    return signatures.stream().anyMatch(line -> isOf(line.split(" ", -1)[1]));
+  }
+
+  boolean isOf(String keyName) {
+    return (origin + "/").startsWith(keyName + "/");
+  }
+
   /**
    * Reads a checkpoint, undoing what editors do: a byte order mark, CRLF, blank lines around it.
    */

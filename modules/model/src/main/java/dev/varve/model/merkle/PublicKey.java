@@ -63,7 +63,7 @@ public final class PublicKey {
 
   /** Tells whether a checkpoint is of this key's database, or of a recovery of that. */
   public boolean isFor(Checkpoint checkpoint) {
-    return (checkpoint.origin() + "/").startsWith(name + "/");
+    return checkpoint.isOf(name);
   }
 
   /** Tells whether a checkpoint is of this key's log, and this key signed it. */
