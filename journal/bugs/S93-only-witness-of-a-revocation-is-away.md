@@ -21,6 +21,11 @@ Until then it does not. The two members hold the same bytes as in a cluster that
 - If a node waited for every member, none could start while one was down.
 - If `token revoke` waited for every member's memo, it could not succeed while one was down. The revocation would be no safer meanwhile.
 
+No other choice of quorums helps. A revocation that q of three members have confirmed, and a start that hears r of them, share q + r - 3 members.
+One of those may be the rewritten one, so two are needed, and then q or r is 3. A signature does not help either, since the earlier list was signed too.
+
+Waiting for every member was run. The expected failure then passed, but in `aListThatDropsARevocationLetsNobodyBackIn` and `aKeeperDoesNotTakeOneMembersWord`, which have one member down, a node still accepted no token after ten minutes.
+
 ## Cost
 
 While a member has been silent since a node started or the list changed, that node calls it about once a second, one call at a time. No read or commit waits for that.

@@ -10,9 +10,15 @@ Found by a model that read the fix of [C281](C281-a-token-added-on-an-old-image.
 
 **Open.** If only a peer has heard of the lost version, only it numbers on, until it is restarted. By reading, a change that is made before a node has settled its count can be hidden too.
 
+**Tried, and not kept.** A peer that finds its version lost told the members, which took it up to a bound. The expected failure then passed.
+But one such call from any peer, with no old image at all, stalled a node that cannot number on, as one of 0.5.0 cannot. In the simulator it had not recovered after a minute.
+So a peer could stop a cluster during its upgrade. By reading, a change made before the members have settled their count would also leave the peer ahead, as now.
+
 **Rejected, by reasoning.**
 
-- Letting peers spread their version: any peer could then make every node wait.
+- Having a change of the list raise the ref's version by the group's generation. That would outrank every lost version, 0.5.0 could hold it, and it looks like the whole fix.
+  But a proposer tells whether its swap won from versions that rise by one, so it changes the consensus on refs, also for proposers of 0.5.0. It is not small, and was not built.
+- Having the peer lower its version: it drops a reply's version that is no higher than its own, so it cannot tell whether facts in hand came with a true one. A relay would also raise it again.
 - Having the peer wait at each lower version that is new to it: the lost version and the next true one often have the same number.
 - Having it start afresh: it would do so again and again while a storage node holds that version.
 

@@ -13,3 +13,7 @@ Found by a model that read the [memo](../memo.md).
 **Tests.** `SalvageTest.withNoJournalItKeepsProvidersNamesAndReplacedCertificates` failed without the fix, and `withAJournalItKeepsThem` is its control. `aMemoOfTheFirstFormatIsRead` has bytes that the earlier code wrote.
 
 **A lead that no longer holds.** A memo was said never to forget the end of an import. Since [W281](W281-salvage-ignores-the-memos-fork.md) it does so when a recovery changes the identity.
+
+**A lead that was disproved.** A memo can learn of a replacement 2 s after the revocation, but not after the command has confirmed it.
+`credentials --replace` and `token sync` publish the replacement, and then wait 3 s for nodes that did not answer. A storage node looks every 2 s, and saves within 250 ms.
+On the real programs, a copy of the memo that was taken as the command returned had the new serial number, in one run. A node that is stalled for that long can still lag.
