@@ -20,6 +20,7 @@ import dev.varve.peer.Numbering;
 import dev.varve.runtime.Unit;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -106,15 +107,23 @@ public final class Extract {
       }
       Typing typing = new Typing(last == null ? Manifest.FORMAT : last.format(), decimals);
       // The lost extract may have applied a later withholding, which nothing that is left names.
-      boolean restatesAll =
-          last == null
-              && request.since() instanceof Bookmark saved
-              && source.info().forkFrom(saved.database()) != null;
+      boolean restatesAll = last == null && mayBeAnAncestors(request.since(), since, source.info());
       Manifest manifest =
           write(source, request.groups(), t, since, restatesAll, typing, folder, notes);
       folder.publish(manifest);
       return new Result(folder.pathOf(manifest), manifest, true);
     }
+  }
+
+  /** Tells whether the extract that ended at a moment may have been an earlier database's. */
+  private static boolean mayBeAnAncestors(@Nullable Object moment, long t, DatabaseInfo database) {
+    return moment instanceof Bookmark saved
+        ? database.forkFrom(saved.database()) != null
+        : moment instanceof Instant && hasForkedSince(database, t);
+  }
+
+  private static boolean hasForkedSince(DatabaseInfo database, long t) {
+    return database.forks().stream().anyMatch(fork -> fork.t() >= t);
   }
 
   /**
@@ -238,7 +247,7 @@ public final class Extract {
     }
     Db db = rights == null ? whole : rights.filter(whole);
     // The extract before may have applied a later release, which a restore has lost.
-    boolean crossesFork = source.info().forks().stream().anyMatch(fork -> fork.t() >= since);
+    boolean crossesFork = hasForkedSince(source.info(), since);
     NavigableMap<Long, Set<Integer>> restated =
         Withheld.changedAfter(source.db(), crossesFork ? BEGINNING : since);
     Tables tables =

@@ -404,20 +404,24 @@ class IncrementalTest {
         .hasMessageContaining("Give it as " + loaded + "@DB");
   }
 
-  @Test
-  void aValueComesBackIfItsWithholdingIsLostWithTheExtractThatAppliedIt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aValueComesBackIfItsWithholdingIsLostWithTheExtractThatAppliedIt(boolean byDate)
+      throws Exception {
     long t =
         warehouse.transact("[{:claim/number 1 :claim/status \"card\"}]", "[[:db/enableRights]]");
     backUp();
     warehouse.transact("[[:db/withhold [:claim/number 1] :claim/status 2]]");
-    UUID parent = warehouse.extract(t, null).manifest().db();
+    Manifest loaded = warehouse.extract(t, null).manifest();
 
     warehouse.database = dir.resolve("restored");
     UUID restored = Embedded.restore(dir.resolve("backup"), warehouse.database).id();
+    Instant date;
     try (Connection connection = Embedded.open(warehouse.database, restored)) {
       connection.transact("[]");
+      date = connection.log(t, t).iterator().next().provenance().instant();
     }
-    loadFromNewFolder(new Bookmark(parent, t), restored);
+    loadFromNewFolder(byDate ? date : new Bookmark(loaded.db(), t), restored);
     assertThat(warehouse.sql("SELECT number, status FROM books('claim')"))
         .containsExactly("1|card");
   }
