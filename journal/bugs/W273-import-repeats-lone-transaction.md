@@ -35,10 +35,21 @@ A model that tested the clients found it saved twice if a new transaction had be
 
 `RunKeysTest.aLonePaymentIsNotImportedAgainOnceItHasMovedOrHasAKey` failed before this.
 
-## What remains
+## Still in flight
+
+Neither command saw what the other had on its way, so both saved it. A first attempt had the import load an invalid transaction under `K`. That shut out a held copy of attempt 0, but not one of attempt 1, since a load cannot name an attempt.
+
+An import that has an unsaved transaction without a key now does what `transact` does for several. Before it checks anything, it has `K` refused at the marked attempt, by an ordinary offer that 0.5.0 takes too.
+A held request is then saved already, and is seen, or never commits. A later lone `transact` finds the mark and uses `K/1`, the import's own key.
+If `K` is saved and `K/1` is not, the import shuts out `K/2` too, which is where `transact` goes on. Its own session begins later, and so may use that key.
+
+`transact` sent a refused request anew at the next attempt, even past the mark. So by reading, two runs of it could race in the same way. It now stops with a `conflict`. A `transact` of 0.5.0 still goes past the mark.
+
+It costs such an import four more calls and one stored refusal, or twice that. A request over HTTP whose key is the import's bare name needs a higher `attempt`. Nothing is on the path of other commits.
+An import whose transactions all have keys shuts nothing out, as `transact` does not: giving one a key while it is in flight under another makes it another transaction.
+
+In `RunKeysTest`, `aLonePaymentThatIsHeldUpDuringItsImportSavesNothing`, `norDoesOneThatFollowsALoneOne` and `aLonePaymentThatOvertakesItsImportIsSavedOnce` failed before this. `aRunDoesNotSendAnewWhatAnotherHasShutOut` is for the resend.
+
+## What no fix can do
 
 A transaction whose data was edited meanwhile is not recognised, and no fix can do so. `K` then holds data that the import lacks, just as when a schema and its data share a name. The same calls must be refused in one case and saved in the other.
-
-One that is still in flight is not recognised either. `RunKeysTest.aLonePaymentThatIsHeldUpDuringItsImportSavesNothing` is expected to fail.
-An attempt had the import load an invalid transaction under `K` first, so that the key is refused. That shut out a held copy of attempt 0. One of attempt 1 was still saved twice, since a load cannot name an attempt.
-It was undone, as it is no whole fix, makes every import store a refusal, and there was no time to test all imports with it. Left to try: a load that refuses a key at the attempt that `RunKeys.shutOut` uses.

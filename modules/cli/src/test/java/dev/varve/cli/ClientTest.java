@@ -114,7 +114,7 @@ class ClientTest {
           String message = calls.getAndIncrement() == 0 ? "bad value" : unknown;
           return reply(400, "{\"error\":{\"code\":\"invalid\",\"message\":\"" + message + "\"}}");
         });
-    assertThatThrownBy(() -> Transact.send(client, new HashMap<>(), Format.JSON, LIMIT, false))
+    assertThatThrownBy(() -> Transact.send(client, new HashMap<>(), Format.JSON, LIMIT, n -> n + 1))
         .hasMessage("bad value");
   }
 

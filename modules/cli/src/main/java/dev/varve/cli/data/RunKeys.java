@@ -24,12 +24,6 @@ final class RunKeys {
   static final String DRAWN = "varve-run-";
 
   /**
-   * A run of several has its bare name refused at a multiple of this attempt, which tells later
-   * runs of it. It is no round number, since callers may take their attempts from a clock.
-   */
-  private static final long MARK = 1_000_000_007;
-
-  /**
    * What the writer knows of a key.
    *
    * @param t the transaction that has it, or 0
@@ -81,6 +75,24 @@ final class RunKeys {
     }
   }
 
+  /**
+   * Returns the attempt at which to send a refused transaction anew. Throws a conflict if another
+   * run has shut out the key that it was given here.
+   */
+  long attemptAfter(Item item, long refused) {
+    boolean followsImport =
+        item.key().equals(keys.keyOf(2))
+            && keyed.stream().anyMatch(other -> other.key().equals(keys.keyOf(1)));
+    if (item.isKeyless() && !followsImport && PlaceKeys.isShutOut(refused)) {
+      throw new ConflictException(
+          "an import or another run with this --key may be saving this under another key. If it is not, give it the key "
+              + Coercion.describe(item.key()),
+          new ConflictException.Detail(
+              ConflictException.Reason.REFUSED_BEFORE, List.of("attempt"), 0L, refused));
+    }
+    return refused + 1;
+  }
+
   /** An import numbers from 1 even if the bare name is saved, and a run would skip that key. */
   private void requireOneFirst() {
     String key = keys.keyOf(1);
@@ -130,7 +142,7 @@ final class RunKeys {
       return numbered;
     }
     Standing bare = ask(name);
-    if (bare.t() > 0 || (bare.refused() > 0 && bare.refused() % MARK == 0)) {
+    if (bare.t() > 0 || PlaceKeys.isShutOut(bare.refused())) {
       return bare.t() > 0 ? name : numbered;
     }
     if (items.size() > 1 || keyless.isEmpty()) {
@@ -152,9 +164,9 @@ final class RunKeys {
    * if that has been saved instead.
    */
   private boolean shutOut(String key, long refused) {
-    Map<String, @Nullable Object> invalid = request(List.of("no operation"));
+    Map<String, @Nullable Object> invalid = request(PlaceKeys.NO_OPERATION);
     invalid.put("key", key);
-    invalid.put("attempt", (refused / MARK + 1) * MARK);
+    invalid.put("attempt", PlaceKeys.shuttingAttempt(refused));
     try {
       var _ = transact.applyAsLong(invalid);
     } catch (VarveException e) {

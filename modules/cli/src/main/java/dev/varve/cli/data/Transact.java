@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,7 +69,7 @@ public final class Transact implements Callable<Integer> {
     Client client = new Client(options.dir.get());
     List<Item> items = read();
     String runKey = key != null ? key : RunKeys.DRAWN + UUID.randomUUID();
-    giveKeys(client, runKey, items);
+    RunKeys keys = giveKeys(client, runKey, items);
     if (items.size() == 1) {
       Item lone = items.getFirst();
       requireAgreement(
@@ -77,15 +78,17 @@ public final class Transact implements Callable<Integer> {
       requireAgreement(lone, "reason", reason);
     }
     for (int i = 0; i < items.size(); i++) {
-      Map<String, @Nullable Object> fields = items.get(i).fields();
+      Item item = items.get(i);
+      Map<String, @Nullable Object> fields = item.fields();
       boolean saved = false;
       try {
-        boolean isNew = key == null && items.get(i).isKeyless();
-        byte[] reply = send(client, fields, options.format(), options.limit(fields), isNew);
+        LongUnaryOperator anew =
+            key == null && item.isKeyless() ? null : refused -> keys.attemptAfter(item, refused);
+        byte[] reply = send(client, fields, options.format(), options.limit(fields), anew);
         saved = true;
         Console.print(options.format(), reply);
       } catch (VarveException e) {
-        String message = items.get(i).place() + (saved ? " is saved, but " : ": ") + e.getMessage();
+        String message = item.place() + (saved ? " is saved, but " : ": ") + e.getMessage();
         if (i > 0) {
           message +=
               ". The " + (i == 1 ? "transaction before it is" : i + " before it are") + " saved";
@@ -126,7 +129,7 @@ public final class Transact implements Callable<Integer> {
     }
   }
 
-  private void giveKeys(Client client, String runKey, List<Item> items) {
+  private RunKeys giveKeys(Client client, String runKey, List<Item> items) {
     RunKeys keys =
         new RunKeys(
             runKey,
@@ -141,10 +144,11 @@ public final class Transact implements Callable<Integer> {
       if (items.stream().anyMatch(Item::isKeyless)) {
         Console.note("If this is cut short, run it again with --key " + runKey);
       }
-      return;
+      return keys;
     }
     try {
       keys.giveAgain();
+      return keys;
     } catch (VarveException e) {
       String advice =
           e instanceof ConflictException
@@ -164,21 +168,22 @@ public final class Transact implements Callable<Integer> {
    * earlier runs has had it too. No run goes more than one above the highest that was refused, so
    * that is such a number.
    *
-   * @param isNew whether no earlier run can have had the key
+   * @param anew gives the attempt after the highest that was refused. It is null if no earlier run
+   *     can have had the key
    */
   public static byte[] send(
       Client client,
       Map<String, @Nullable Object> fields,
       Format format,
       Duration limit,
-      boolean isNew) {
+      @Nullable LongUnaryOperator anew) {
     try {
       return client.call("/v1/transact", fields, format, limit).body();
     } catch (VarveException e) {
-      if (isNew || !Verdicts.isVerdict(e)) {
+      if (anew == null || !Verdicts.isVerdict(e)) {
         throw e;
       }
-      return sendAnew(client, fields, format, limit, e);
+      return sendAnew(client, fields, format, limit, anew, e);
     }
   }
 
@@ -187,6 +192,7 @@ public final class Transact implements Callable<Integer> {
       Map<String, @Nullable Object> fields,
       Format format,
       Duration limit,
+      LongUnaryOperator anew,
       VarveException first) {
     try {
       fields.put("attempt", TxProtocol.Relayed.INQUIRY);
@@ -195,7 +201,7 @@ public final class Transact implements Callable<Integer> {
       if (e.detail().reason() != ConflictException.Reason.REFUSED_BEFORE) {
         throw e;
       }
-      fields.put("attempt", Long.parseLong(String.valueOf(e.detail().actual())) + 1);
+      fields.put("attempt", anew.applyAsLong(Long.parseLong(String.valueOf(e.detail().actual()))));
     } catch (VarveException e) {
       // The peer has turned it away, and the first reply says why.
       throw Verdicts.isVerdict(e) ? first : e;

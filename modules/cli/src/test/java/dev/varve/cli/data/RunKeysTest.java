@@ -3,6 +3,7 @@ package dev.varve.cli.data;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.varve.api.Connection;
 import dev.varve.api.Import;
@@ -23,12 +24,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs edited inputs again. A payment is a number, which is negative if it has its own key. */
 class RunKeysTest {
@@ -199,7 +200,6 @@ class RunKeysTest {
   }
 
   @Test
-  @ExpectedToFail("W273: an import does not shut out a lone transaction that is held up")
   void aLonePaymentThatIsHeldUpDuringItsImportSavesNothing() {
     for (long attempt = 0; attempt < 2; attempt++) {
       String name = "late" + attempt;
@@ -209,6 +209,74 @@ class RunKeysTest {
       var _ = catchThrowable(() -> transact(held));
       assertThat(saved(name)).hasSize(1);
     }
+  }
+
+  @Test
+  void norDoesOneThatFollowsALoneOne() {
+    for (boolean ordered : List.of(true, false)) {
+      String name = "second-" + ordered;
+      run(name, List.of(1), 1);
+      Import job = Import.of(name, List.of(item(name, 2)));
+      varve.importAll(ordered ? job : job.inAnyOrder());
+      assertThatThrownBy(() -> transact(payment(name, 2, name + "/2")))
+          .isInstanceOf(ConflictException.class);
+
+      varve.importAll(Import.of(name, List.of(item(name, 2), item(name, 3))));
+      assertThat(saved(name)).containsExactlyInAnyOrder(name + " 1", name + " 2", name + " 3");
+    }
+  }
+
+  @Test
+  void aLonePaymentThatOvertakesItsImportIsSavedOnce() {
+    String name = "overtaken";
+    run("another", List.of(1), 1);
+    AtomicInteger passes = new AtomicInteger();
+    Iterable<ImportItem> items =
+        () -> {
+          // The import has been checked, and has sent nothing.
+          if (passes.incrementAndGet() == 2) {
+            run(name, List.of(1), 1);
+          }
+          return List.of(item(name, 1)).iterator();
+        };
+    varve.importAll(Import.of(name, items));
+    assertThat(passes).hasValue(2);
+    assertThat(saved(name)).hasSize(1);
+  }
+
+  @Test
+  void aRunDoesNotSendAnewWhatAnotherHasShutOut() {
+    Item lone = new Item("here", 1, true, payment("raced", 1, null));
+    RunKeys keys = new RunKeys("raced", List.of(lone), RunKeysTest::transact);
+    keys.giveAgain();
+    assertThat(keys.attemptAfter(lone, 0)).isOne();
+    run("raced", List.of(1, 2), 2);
+    long refused = highestRefused(lone);
+    assertThatThrownBy(() -> keys.attemptAfter(lone, refused)).hasMessageContaining("another run");
+  }
+
+  @Test
+  void butGoesOnAfterAnImportThatItNames() {
+    run("after", List.of(1), 1);
+    varve.importAll(Import.of("after", List.of(item("after", 2))));
+    Item third = new Item("here", 3, true, payment("after", 3, null));
+    List<Item> items =
+        List.of(
+            new Item("here", 1, true, payment("after", 1, null)),
+            new Item("here", 2, false, payment("after", 2, "after/1")),
+            third);
+    RunKeys keys = new RunKeys("after", items, RunKeysTest::transact);
+    keys.giveAgain();
+    third.fields().put("attempt", keys.attemptAfter(third, highestRefused(third)));
+    transact(third.fields());
+    assertThat(saved("after")).containsExactlyInAnyOrder("after 1", "after 2", "after 3");
+  }
+
+  private static long highestRefused(Item item) {
+    return (Long)
+        catchThrowableOfType(ConflictException.class, () -> transact(item.fields()))
+            .detail()
+            .actual();
   }
 
   @Test

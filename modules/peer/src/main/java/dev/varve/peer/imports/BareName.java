@@ -19,6 +19,8 @@ final class BareName {
   /** Whether a transaction of the input has had the name as its own key. */
   private boolean isClaimed;
 
+  private boolean hasShutOut;
+
   BareName(ImportEncoder encoder, Importer writer) {
     this.encoder = encoder;
     this.writer = writer;
@@ -31,9 +33,26 @@ final class BareName {
     isClaimed |= entry.key().equals(name);
   }
 
+  /**
+   * Takes one that may be unsaved. If it has no key, this shuts out the first key that the command
+   * would give where the import gives another. So a request that is on its way is saved by now, or
+   * never. Blocks.
+   */
+  void shutOutBefore(Entry entry) {
+    if (hasShutOut || encoder.hasOwnKey(entry) || name.isBlank()) {
+      return;
+    }
+    hasShutOut = true;
+    writer.shutOut(name);
+    if (!isFree(name) && isFree(encoder.keyOf(1))) {
+      writer.shutOut(encoder.keyOf(2));
+    }
+  }
+
   /** Throws a conflict if one may have been saved under another key. Blocks. */
   void check(Entry entry) {
     pass(entry);
+    shutOutBefore(entry);
     Saved bare = lone == null ? saved(name) : lone;
     lone = bare;
     if (bare.t() == 0) {

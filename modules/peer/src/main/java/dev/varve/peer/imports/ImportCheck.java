@@ -54,6 +54,9 @@ final class ImportCheck {
     while (job.ordered() && input.hasNext() && input.peek().saved().t() > 0) {
       pass(unchanged(input.next()));
     }
+    if (job.ordered() && input.hasNext()) {
+      bare.shutOutBefore(input.peek().entry());
+    }
     return new Import.Progress(passed, passed.transactions(), 0, lastT);
   }
 

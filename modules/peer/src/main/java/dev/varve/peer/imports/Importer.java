@@ -3,6 +3,7 @@ package dev.varve.peer.imports;
 import dev.varve.api.Import;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
@@ -10,6 +11,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
+import dev.varve.tx.Verdicts;
 import dev.varve.tx.protocol.SavedKeys;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
@@ -19,6 +21,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -137,16 +140,56 @@ public final class Importer {
     return saved;
   }
 
+  /** Has a key {@link PlaceKeys#isShutOut shut out}, unless it is saved. Blocks. */
+  void shutOut(String key) {
+    TxProtocol.Submit invalid =
+        new TxProtocol.Submit(TxRequest.of(PlaceKeys.NO_OPERATION).withKey(key), null);
+    ConflictException.Detail known = refuse(invalid, TxProtocol.Relayed.INQUIRY).conflict();
+    if (known != null
+        && known.reason() == ConflictException.Reason.REFUSED_BEFORE
+        && known.actual() instanceof Long refused
+        && !PlaceKeys.isShutOut(refused)) {
+      refuse(invalid, PlaceKeys.shuttingAttempt(refused));
+    }
+  }
+
+  /** Offers an invalid request until it has its verdict, by the call that 0.5.0 knows too. */
+  private TxProtocol.Refusal refuse(TxProtocol.Submit invalid, long attempt) {
+    return patiently(asked -> {
+      TxProtocol.Offer offer =
+          new TxProtocol.Offer(invalid, call(asked, TxProtocol.TICKET, Unit.UNIT), 0);
+      TxProtocol.Relayed relayed = new TxProtocol.Relayed(offer, attempt, null);
+      TxProtocol.Refusal refusal =
+          call(asked, TxProtocol.FORWARDED, new TxProtocol.Forwarded(relayed, 0, null)).refusal();
+      if (refusal == null) {
+        throw new VarveException(ErrorCode.UNAVAILABLE, "the writer has changed");
+      }
+      if (!Verdicts.isVerdict(refusal.toException(""))) {
+        throw refusal.toException("");
+      }
+      return refusal;
+    });
+  }
+
   long newestT() {
     return ask(TxProtocol.SYNC, Unit.UNIT).t();
   }
 
   private <Q, R> R ask(Rpc<Q, R> rpc, Q question) {
+    return patiently(asked -> call(asked, rpc, question));
+  }
+
+  private <Q, R> R call(int asked, Rpc<Q, R> rpc, Q question) {
+    return awaitUnlessReplaced(
+        asked, host.network().call(transactors.get(asked), rpc, question, CALL_LIMIT));
+  }
+
+  /** Tries the transactors in turn, by their numbers. */
+  private <R> R patiently(IntFunction<R> exchange) {
     for (long startNs = host.nowNs(); ; host.await(host.delay(PAUSE))) {
       int asked = writer;
       try {
-        return awaitUnlessReplaced(
-            asked, host.network().call(transactors.get(asked), rpc, question, CALL_LIMIT));
+        return exchange.apply(asked);
       } catch (VarveException e) {
         turnFrom(asked, e);
         checkPatience(startNs, e);

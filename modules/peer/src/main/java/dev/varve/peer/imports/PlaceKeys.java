@@ -2,6 +2,7 @@ package dev.varve.peer.imports;
 
 import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
+import dev.varve.tx.protocol.TxProtocol;
 import java.util.List;
 
 /**
@@ -12,6 +13,26 @@ import java.util.List;
  * gap, and the first that is free shows where they end.
  */
 public record PlaceKeys(String name) {
+  /** The data of a request that every writer refuses. */
+  public static final List<String> NO_OPERATION = List.of("no operation");
+
+  /**
+   * A run shuts out a key under which another might save the same transaction, by having it refused
+   * at a multiple of this attempt. It is no round number, since callers may take their attempts
+   * from a clock.
+   */
+  private static final long MARK = 1_000_000_007;
+
+  /** Takes the highest attempt of a key that was refused. */
+  public static boolean isShutOut(long refused) {
+    return refused > 0 && refused % MARK == 0;
+  }
+
+  /** Returns the attempt that shuts a key out, given the highest that was refused. */
+  public static long shuttingAttempt(long refused) {
+    return Math.min((refused / MARK + 1) * MARK, TxProtocol.Relayed.HIGHEST);
+  }
+
   public String keyOf(long number) {
     return name + "/" + number;
   }
