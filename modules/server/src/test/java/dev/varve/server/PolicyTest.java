@@ -453,7 +453,7 @@ class PolicyTest {
     assertThat(ann.db().entity(GuardedClaims.PARTY).attributes())
         .containsExactly(Keyword.of("party/name"));
     assertThatThrownBy(() -> ann.transact("[{:claim/number \"C-2\" :claim/status \"x\"}]"))
-        .hasMessageContaining("does not let ann");
+        .hasMessageContaining("does not let this caller");
     assertThatThrownBy(() -> ann.as(Viewer.of("sam"))).hasMessageContaining("cannot act as");
     assertThat(claims.connection.db().pull("[*]", GuardedClaims.FOREIGN).toString())
         .contains("secret");

@@ -237,6 +237,28 @@ class FinalRefusalTest {
     assertRepeatedBesideAWithheldFact(List::of);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {SWAP, "[:db/add :claim/count :db/index true]", "[:db/setPolicy []]"})
+  void aRefusalNamesNobodySinceOthersMayHearIt(String request) {
+    String policy = "{:group \"few\" :write [\"claim/number\"]} {:group \"all\" :write [\"*\"]}";
+    for (String operation : List.of("[:db/enableRights]", "[:db/setPolicy [" + policy + "]]")) {
+      rig.world.await(rig.a.send(rig.admin, operation, operation, null));
+    }
+    String group = request.equals(SWAP) ? "few" : "all";
+    TxProtocol.Refusal first = toldTo(Viewer.of("ann@example.com", group), "copied", request);
+
+    assertThat(first.code()).isEqualTo(ErrorCode.FORBIDDEN);
+    assertThat(toldTo(Viewer.of("bob@example.com", group), "copied", request))
+        .isEqualTo(first)
+        .asString()
+        .doesNotContain("ann@", "client");
+  }
+
+  private TxProtocol.Refusal toldTo(Viewer viewer, String key, String request) {
+    Sender sender = Rig.sender(null, 0L).withViewer(viewer);
+    return told(rig.new Client(rig.peer).send(sender, key, request, Duration.ofMinutes(1)));
+  }
+
   private void assertRepeatedBesideAWithheldFact(Function<String, List<String>> groups) {
     Rig.Client client = rig.new Client(rig.peer);
     rig.a.commit("text", "{:claim/number \"D\" :claim/text \"x\"}");

@@ -34,7 +34,7 @@ class SchemaRightsTest {
   void onlyAnAdminChangesAnAttributeOrACheck(String change) {
     ledger.author = new Author("app", false);
     assertThat(ledger.failure(Ledger.request(change)))
-        .hasMessageContaining("needs the admin role, which app does not have")
+        .hasMessageContaining("needs the admin role, which this caller does not have")
         .matches(e -> e.code() == ErrorCode.FORBIDDEN);
     ledger.author = new Author("chief", true);
     assertThat(ledger.tx(change)).isNotEmpty();

@@ -95,11 +95,11 @@ final class StrictDb implements DbSubset {
     return true;
   }
 
-  private void require(boolean isShown) {
+  private static void require(boolean isShown) {
     if (!isShown) {
       throw new VarveException(
           ErrorCode.FORBIDDEN,
-          "a function or a spec reads facts that the policy hides from " + rights.viewer().name(),
+          "a function or a spec reads facts that the policy hides from this caller",
           new HiddenFact());
     }
   }

@@ -46,7 +46,7 @@ class AnswersTest {
         .contains("hail", "more=true")
         .doesNotContain("secret");
     assertThatThrownBy(() -> ask(new Wire.Page(1, Scan.attribute(body), null, 1)))
-        .hasMessageContaining("the policy hides from abe");
+        .hasMessageContaining("the policy hides from this caller");
   }
 
   @Test
@@ -69,7 +69,7 @@ class AnswersTest {
               next.foresee();
               return next.answer(read);
             }))
-        .hasMessageContaining("the policy hides from abe");
+        .hasMessageContaining("the policy hides from this caller");
   }
 
   @Test

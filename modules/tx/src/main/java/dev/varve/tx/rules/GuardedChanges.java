@@ -56,7 +56,7 @@ final class GuardedChanges {
             ? after.writes(e, change.a())
             : before.writes(e, change.a()) && isRecord(e);
     if (!isWritable) {
-      throw WriteGuard.mayNotChange(before, change.attribute(), change.place());
+      throw WriteGuard.mayNotChange(change.attribute(), change.place());
     }
   }
 
@@ -147,7 +147,7 @@ final class GuardedChanges {
     }
   }
 
-  private VarveException forbidden(Change change, String what) {
-    return WriteGuard.forbidden(before, change.place(), what);
+  private static VarveException forbidden(Change change, String what) {
+    return WriteGuard.forbidden(change.place(), what);
   }
 }

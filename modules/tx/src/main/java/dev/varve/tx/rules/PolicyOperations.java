@@ -46,16 +46,14 @@ final class PolicyOperations {
     plan.readFacts = true;
     // Their errors tell of facts that may be hidden, so this comes first.
     if (plan.viewer != null && !plan.viewer.admin()) {
-      throw place.locate(needsAdmin(plan.viewer.name()));
+      throw place.locate(needsAdmin());
     }
   }
 
-  static VarveException needsAdmin(String name) {
+  static VarveException needsAdmin() {
     return new VarveException(
         ErrorCode.FORBIDDEN,
-        "changing the policy, or what is withheld, needs the admin role, which "
-            + name
-            + " does not have");
+        "changing the policy, or what is withheld, needs the admin role, which this caller does not have");
   }
 
   /** Refuses an admin's net changes if they would undo what the policy says, or overfill it. */

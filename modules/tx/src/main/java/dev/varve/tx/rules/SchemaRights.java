@@ -32,16 +32,16 @@ final class SchemaRights {
           && (db.schema().attribute(e) != null || isSpec(db, e))) {
         Object name = Objects.requireNonNullElse(db.schema().ident(e), "spec " + e);
         throw forbidden(
-            change, "changing the %s of %s".formatted(change.attribute().ident(), name), author);
+            change, "changing the %s of %s".formatted(change.attribute().ident(), name));
       }
       if (change.a() == BuiltIns.IDENT && TimeZoneVersions.records((Keyword) change.v())) {
-        throw forbidden(change, "adopting time-zone rules", author);
+        throw forbidden(change, "adopting time-zone rules");
       }
       if (change.a() == BuiltIns.TUPLE_ATTRS) {
         // A composite can constrain its sources, and keeps them single-valued for good.
         for (Object source : (List<?>) change.v()) {
           if (source instanceof Keyword ident && db.schema().attribute(ident) != null) {
-            throw forbidden(change, "a composite of the existing attribute " + ident, author);
+            throw forbidden(change, "a composite of the existing attribute " + ident);
           }
         }
       }
@@ -88,13 +88,13 @@ final class SchemaRights {
     }
   }
 
-  private static VarveException forbidden(Change change, String what, Author author) {
+  private static VarveException forbidden(Change change, String what) {
     return change
         .place()
         .locate(
             new VarveException(
                 ErrorCode.FORBIDDEN,
-                what + " needs the admin role, which " + author.name() + " does not have"));
+                what + " needs the admin role, which this caller does not have"));
   }
 
   private static boolean isSpec(Db db, long e) {

@@ -451,7 +451,7 @@ public final class TxRules {
       throw plan.refusal;
     }
     if (plan.changesPolicy && !stamp.author().admin()) {
-      throw PolicyOperations.needsAdmin(stamp.author().name());
+      throw PolicyOperations.needsAdmin();
     }
     Reads reads = new Reads(db, plan, present, ranges);
     try {

@@ -237,21 +237,13 @@ final class WriteGuard {
     }
   }
 
-  private VarveException mayNotChange(Attribute attribute, Place place) {
-    return mayNotChange(Objects.requireNonNull(rights), attribute, place);
+  static VarveException mayNotChange(Attribute attribute, Place place) {
+    return forbidden(place, "make this change to " + attribute.ident());
   }
 
-  static VarveException mayNotChange(Rights rights, Attribute attribute, Place place) {
-    return forbidden(rights, place, "make this change to " + attribute.ident());
-  }
-
-  private VarveException forbidden(Place place, String what) {
-    return forbidden(Objects.requireNonNull(rights), place, what);
-  }
-
-  static VarveException forbidden(Rights rights, Place place, String what) {
-    String name = rights.viewer().name();
+  /** It names nobody, since another caller's copy of the request may be told the same. */
+  static VarveException forbidden(Place place, String what) {
     return place.locate(
-        new VarveException(ErrorCode.FORBIDDEN, "the policy does not let " + name + " " + what));
+        new VarveException(ErrorCode.FORBIDDEN, "the policy does not let this caller " + what));
   }
 }
