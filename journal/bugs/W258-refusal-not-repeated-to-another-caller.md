@@ -24,16 +24,32 @@ One withheld fact, however unrelated, still gave `refused-before` to every other
 The second row now has the t at which the request arrived, and a hash of the reply with its caller's groups and role. Another caller with those groups and that role hears it,
 if the policy, the schema and the withholdings are as they were at that t, and none of their rules depends on a record. They would have been told exactly that themselves.
 
+## Swaps and lookup refs
+
+That still left an admin's copy of an application's swap, which is what the load under a policy sends, while it withholds a note twice a second.
+
+| Way | Result |
+| --- | --- |
+| Note that the first caller saw nothing withheld | Not built. An application sees everything, and the withholdings change between the copies, so it would reach none of those |
+| Record which facts a refusal rests on | Not built. They are read in preparation, in the serial stage and in functions' processes, and one that was missed would be a leak |
+| Go by the attributes that the request names | Chosen |
+
+A `cas` or `lookup` conflict is found before anything reads whole entities. Unless the request calls a function or changes the policy, it rests only on attributes that the request names, and a name keeps its attribute for good.
+So a caller who may read every attribute hears it, if nothing of those attributes is withheld now. That takes no record, and holds whoever was refused first and however the rights have changed.
+
 ## What remains
 
-That attempt does not reach callers in other groups, rules with conditions, or rights that have changed. There the first reply may quote what this caller may not see, and it must not be repeated if it does.
-`FinalRefusalTest.evenIfTheyAreInOtherGroups` is expected to fail. Left to try: record which facts a refusal rests on.
+If the first reply quotes a fact that is hidden from the second caller, no fix exists: to repeat it is the leak.
+
+The three attempts do not reach a reply that happens to quote no such fact, if its request calls a function, if it has another reason, if an attribute that it names has some withheld fact, or if the caller's rules are narrower.
+Only a record of the facts would. `FinalRefusalTest.thoughThatFunctionMetNoWithheldFact` is expected to fail. `norIfItCallsAFunction` sends the same request, gets the same first reply, and must not hear it again.
 
 ## Cost
 
-32 bytes for each refusal of a viewer, for ten minutes. A copy may take up to four more look-ups. On the path of a commit, each request notes the last committed t.
+32 bytes for each refusal of a viewer, for ten minutes. A copy may take up to four more look-ups, and be parsed once more. On the path of a commit, each request notes the last committed t.
 
 ## Tests
 
 `FinalRefusalTest.anotherCallerIsToldTheSameIfNothingIsHiddenFromThem` failed before the first fix, after which the finder's script passed in one run on real processes.
 `andIfOnlyAnUnrelatedFactIsWithheld` failed before the second, which was not run on real processes. `butNotIfTheirGroupsDifferOrMoreHasBeenWithheldSince` guards against a leak.
+`evenIfTheyAreInOtherGroups`, and the first two cases of `anAdminHearsItUnlessItMayRestOnAWithheldFact`, failed before the third. Its other cases guard against a leak.

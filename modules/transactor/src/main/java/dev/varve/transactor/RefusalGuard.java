@@ -1,6 +1,7 @@
 package dev.varve.transactor;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.varve.db.Db;
 import dev.varve.index.refusal.HashSegment.Row;
 import dev.varve.index.refusal.RefusedKey;
 import dev.varve.index.refusal.RefusedKey.Name;
@@ -12,14 +13,14 @@ import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.Author;
 import dev.varve.tx.protocol.TxProtocol;
+import dev.varve.tx.rules.TxRules;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,17 +50,13 @@ final class RefusalGuard {
 
   final Tickets tickets;
   private final Refusals refusals;
-  private final Predicate<Viewer> seesEverything;
-  private final BiPredicate<Viewer, Long> hasSameRightsSince;
+  private final TxRules rules;
+  private final Supplier<Db> newest;
   private final SequencedSet<Long> refusedCalls = new LinkedHashSet<>();
 
-  RefusalGuard(
-      Tickets tickets,
-      Refusals refusals,
-      Predicate<Viewer> seesEverything,
-      BiPredicate<Viewer, Long> hasSameRightsSince) {
-    this.hasSameRightsSince = hasSameRightsSince;
-    this.seesEverything = seesEverything;
+  RefusalGuard(Tickets tickets, Refusals refusals, TxRules rules, Supplier<Db> newest) {
+    this.rules = rules;
+    this.newest = newest;
     this.tickets = tickets;
     this.refusals = refusals;
   }
@@ -114,7 +111,8 @@ final class RefusalGuard {
     }
     boolean bindsAdmins = level >= RefusedKey.level(number, true);
     Viewer viewer = attempt.author.viewer();
-    if (Author.UNDESCRIBED.equals(viewer) && !seesEverything.test(Author.UNDESCRIBED)) {
+    if (Author.UNDESCRIBED.equals(viewer)
+        && !rules.hidesNothing(newest.get(), Author.UNDESCRIBED)) {
       // It shares its hash with all callers who have no name, so no reply is known to be its own.
       return null;
     }
@@ -124,16 +122,25 @@ final class RefusalGuard {
     }
     long anybodys = request(name, attempt, null, bindsAdmins);
     FirstTold first = refusals.reply(name, pointer(anybodys)).map(FirstTold::decode).orElse(null);
-    if (viewer == null || seesEverything.test(viewer)) {
-      return reply(name, first == null ? anybodys : first.request());
+    VarveException others = reply(name, first == null ? anybodys : first.request());
+    if (others == null || viewer == null) {
+      return others;
     }
-    if (first == null || !hasSameRightsSince.test(viewer, first.t())) {
-      return null;
-    }
-    VarveException others = reply(name, first.request());
-    return others != null && first.isFor(viewer, REFUSALS.encode(TxProtocol.Refusal.of(others)))
-        ? others
-        : null;
+    Db db = newest.get();
+    boolean mayHear =
+        rules.hidesNothing(db, viewer)
+            || (first != null
+                && rules.hasSameRightsSince(db, viewer, first.t())
+                && first.isFor(viewer, REFUSALS.encode(TxProtocol.Refusal.of(others))))
+            || (restsOnWhatIsNamed(others) && rules.hidesNothingNamed(db, viewer, attempt.request));
+    return mayHear ? others : null;
+  }
+
+  /** Lookup refs and swaps are judged before anything reads whole entities. */
+  private static boolean restsOnWhatIsNamed(VarveException refusal) {
+    return refusal instanceof ConflictException conflict
+        && (conflict.detail().reason() == ConflictException.Reason.CAS
+            || conflict.detail().reason() == ConflictException.Reason.LOOKUP);
   }
 
   private @Nullable VarveException reply(Name name, long request) {

@@ -462,10 +462,7 @@ public final class Transactor implements AutoCloseable {
         Refusals refusals = awaitUnlessClosing(inherited);
         RefusalGuard guard =
             new RefusalGuard(
-                new Tickets(writer.epoch(), host::nowNs),
-                refusals,
-                viewer -> rules.hidesNothing(live.latest(), viewer),
-                (viewer, t) -> rules.hasSameRightsSince(live.latest(), viewer, t));
+                new Tickets(writer.epoch(), host::nowNs), refusals, rules, live::latest);
         DatabaseInfo database = opened.root().database();
         try (refusals;
             Applier applier =

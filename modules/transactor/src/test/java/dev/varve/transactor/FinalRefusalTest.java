@@ -8,10 +8,12 @@ import dev.varve.api.Sender;
 import dev.varve.index.refusal.RefusalJobs;
 import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
+import dev.varve.model.text.Edn;
 import dev.varve.storage.SegmentId;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
@@ -22,12 +24,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -232,9 +236,60 @@ class FinalRefusalTest {
   }
 
   @Test
-  @ExpectedToFail("W258: any withheld fact keeps a refusal from callers in other groups")
   void evenIfTheyAreInOtherGroups() {
     assertRepeatedBesideAWithheldFact(List::of);
+  }
+
+  /** The first caller sees every fact, and one of D's is withheld after the refusal. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [:db/cas [:claim/number "C"] :claim/count 1 2]              | :claim/text   | true
+          [:db/add [:claim/number "F"] :claim/count 1]                | :claim/text   | true
+          [:db/cas [:claim/number "D"] :claim/text "a" "b"]           | :claim/text   | false
+          [:db/cas [:claim/number "D"] :claim/count 1 2]              | :claim/number | false
+          {:db/id "d" :claim/number "D"} [:db/cas "d" :claim/count 1 2] | :claim/number | false
+          [:db/unchangedSince 2097152 1] | :claim/number | false
+          """)
+  void anAdminHearsItUnlessItMayRestOnAWithheldFact(
+      String request, String withheld, boolean isRepeated) {
+    rig.a.commit("text", "{:claim/number \"D\" :claim/text \"x\"}");
+    rig.world.await(rig.a.send(rig.admin, "enable", "[:db/enableRights]", null));
+    TxProtocol.Refusal first = told(rig.a.offer("copied", request, Duration.ZERO));
+    assertThat(first.code()).isEqualTo(ErrorCode.CONFLICT);
+    rig.a.commit("cause", UNDO + " {:claim/number \"F\"}");
+    String withhold = "[:db/withhold [:claim/number \"D\"] " + withheld + " 3]";
+    rig.world.await(rig.a.send(rig.admin, "withhold", withhold, null));
+
+    TxProtocol.Refusal again = toldTo(new Viewer("boss", List.of(), true), "copied", request);
+    assertThat(again.equals(first)).as("%s", again).isEqualTo(isRepeated);
+  }
+
+  @Test
+  void norIfItCallsAFunction() {
+    assertThat(toldOfASwapInAFunction(":claim/count").conflict().reason())
+        .isNotEqualTo(ConflictException.Reason.CAS);
+  }
+
+  @Test
+  @ExpectedToFail("W258: any withheld fact keeps a function's refusal from other callers")
+  void thoughThatFunctionMetNoWithheldFact() {
+    assertThat(toldOfASwapInAFunction(":claim/text").conflict().reason())
+        .isEqualTo(ConflictException.Reason.CAS);
+  }
+
+  private TxProtocol.Refusal toldOfASwapInAFunction(String withheld) {
+    rig.a.commit("text", "{:claim/number \"D\" :claim/text \"x\" :claim/count 7}");
+    rig.world.await(rig.a.send(rig.admin, "enable", "[:db/enableRights]", null));
+    AtomicReference<String> swapped = new AtomicReference<>(SWAP.replace("\"C\"", "\"D\""));
+    String request = Scripted.call(_ -> Edn.parseAll(swapped.get()));
+    assertThat(rig.outcome(rig.a.offer("copied", request, Duration.ZERO))).isEqualTo("cas");
+    swapped.set("");
+    String withhold = "[:db/withhold [:claim/number \"D\"] " + withheld + " 3]";
+    rig.world.await(rig.a.send(rig.admin, "withhold", withhold, null));
+    return toldTo(new Viewer("boss", List.of(), true), "copied", request);
   }
 
   @ParameterizedTest

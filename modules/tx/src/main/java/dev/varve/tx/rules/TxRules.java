@@ -253,6 +253,30 @@ public final class TxRules {
                     .allMatch(one -> rights.readsAllWithheld(one.id()))));
   }
 
+  /**
+   * Tells whether a viewer sees every fact that a request's lookup refs and swaps can have met,
+   * whoever sent it and whenever. Names keep their attributes, so that takes no record. May block.
+   */
+  public boolean hidesNothingNamed(Db newest, Viewer viewer, EncodedRequest encoded) {
+    Rights rights = policies.rights(newest, viewer);
+    if (rights == null || !rights.readsAll()) {
+      return rights == null;
+    }
+    TxRequest request = encoded.decode();
+    if (Parser.callsFunctions(request.data())) {
+      return false;
+    }
+    try {
+      Plan plan = plan(newest, request, encoded.digest(), viewer);
+      return !plan.readFacts && plan.attributes().noneMatch(one -> rights.withholdsAny(one.id()));
+    } catch (VarveException e) {
+      if (!Verdicts.isVerdict(e)) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
   /** Tells whether a viewer's groups and role alone have given the same rights ever since a t. */
   public boolean hasSameRightsSince(Db newest, Viewer viewer, long t) {
     Rights rights = policies.rights(newest, viewer);
