@@ -8,10 +8,12 @@ import dev.varve.api.ImportItem;
 import dev.varve.api.ImportWriter;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.ConflictException;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
 import dev.varve.peer.imports.ImportQueue;
 import dev.varve.peer.imports.Importer;
 import dev.varve.peer.imports.Importer.Input;
+import dev.varve.runtime.Era;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.tx.protocol.SavedKeys;
@@ -219,6 +221,23 @@ class ImportOrderTest {
     assertThatThrownBy(() -> rig.world.await(add(writer, "d")))
         .hasMessageStartingWith("transaction 2: ");
     assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "f/1");
+  }
+
+  @Test
+  void aWriterThatWasIdleThroughARecoverySaysSo() {
+    Era era = Era.first();
+    SimNetwork.holdTo(rig.peer, era);
+    ImportWriter writer = writer();
+    rig.world.await(add(writer, "a"));
+    rig.run(1000);
+    assertThat(rig.logged(BuiltIns.TX_KEY)).contains("f/1");
+    era.hear(1);
+
+    assertThatThrownBy(() -> call(writer::flush))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.LOST_HISTORY);
+    assertThatThrownBy(() -> rig.world.await(add(writer, "b")))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.LOST_HISTORY);
+    writer.close();
   }
 
   private ImportWriter writer() {

@@ -3,6 +3,7 @@ package dev.varve.peer.imports;
 import dev.varve.api.Import;
 import dev.varve.api.ImportItem;
 import dev.varve.api.ImportWriter;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
@@ -178,6 +179,12 @@ public final class ImportQueue implements ImportWriter {
   }
 
   private void awaitAsCaller(BooleanSupplier condition) {
+    if (host.network().era().hasPassed()) {
+      hasThrown = true;
+      throw new VarveException(
+          ErrorCode.LOST_HISTORY,
+          "the database has been recovered, and may lack what this import saved: connect again, and add it all again");
+    }
     try {
       await(condition);
     } catch (VarveException e) {
