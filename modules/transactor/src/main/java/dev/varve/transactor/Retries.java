@@ -1,6 +1,7 @@
 package dev.varve.transactor;
 
 import dev.varve.index.root.StoredDatabase;
+import dev.varve.model.BuiltIns;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
@@ -101,6 +102,19 @@ final class Retries {
       }
     }
     return new SavedKeys.Digests(saved);
+  }
+
+  /** Takes a committed transaction. Blocks. */
+  SavedKeys.Labels labels(long t) {
+    String user = null;
+    String reason = null;
+    for (Frame.Cursor at = host.await(frames.get(t)).cursor(); at.next(); ) {
+      if (at.e() == Ids.transaction(t)) {
+        user = at.a() == BuiltIns.TX_USER ? (String) at.value() : user;
+        reason = at.a() == BuiltIns.TX_REASON ? (String) at.value() : reason;
+      }
+    }
+    return new SavedKeys.Labels(user, reason);
   }
 
   private static TxResult firstReply(Attempt attempt, Frame first) {

@@ -192,6 +192,7 @@ public final class Transactor implements AutoCloseable {
     network.serve(TxProtocol.AWAIT_LOAD, (_, call) -> writing().awaitLoad(call));
     network.serve(SavedKeys.FIND, (_, keys) -> keys.findIn(newest(), host));
     network.serve(SavedKeys.DIGESTS, (_, keys) -> writing().digests(keys));
+    network.serve(SavedKeys.LABELS, (_, t) -> writing().labels(t));
     network.serve(
         TxProtocol.RETURNED, (_, _) -> CompletableFuture.completedFuture(writing().returned()));
     network.serve(TxProtocol.HAIL, (_, hail) -> detector.hailed(hail));

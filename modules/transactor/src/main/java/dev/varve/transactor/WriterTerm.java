@@ -398,6 +398,13 @@ final class WriterTerm {
     });
   }
 
+  CompletableFuture<SavedKeys.Labels> labels(long t) {
+    if (t < 1 || t > committer.committed().t()) {
+      throw unavailable("transaction " + t + " has not committed here");
+    }
+    return host.spawn(() -> retries.labels(t));
+  }
+
   /** An import stops short of slowing other writes. */
   private boolean hasRoomToLoad() {
     return live.noveltyBytes() < config.noveltyLimit(committer.committed()) / 2;

@@ -89,6 +89,7 @@ class CallsTest {
             "tx.offerForViewer",
             "tx.savedDigests",
             "tx.savedKeys",
+            "tx.savedLabels",
             "tx.send",
             "tx.sync",
             "tx.ticket");

@@ -12,9 +12,11 @@ import dev.varve.api.Sender;
 import dev.varve.cli.data.Transact.Item;
 import dev.varve.model.ConflictException;
 import dev.varve.model.Index;
+import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.node.Embedded;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.StreamSupport;
@@ -189,6 +192,31 @@ class RunKeysTest {
         assertThat(refusal).isInstanceOf(ConflictException.class).hasMessageContaining("itself");
       }
     }
+  }
+
+  @Test
+  void norIfTheCommandGaveItAUserOrAReason() {
+    varve.transact(
+        "[{:db/ident :pay/tags :db/valueType :keyword :db/cardinality :many} {:db/ident :pay/sum :db/valueType :bigdec :db/cardinality :one}]");
+    Set<Keyword> tags = Set.of(Keyword.of("late"), Keyword.of("large"));
+    TxRequest payment =
+        TxRequest.of(
+            List.of(
+                Map.of(
+                    "db/doc", "optioned 1", "pay/tags", tags, "pay/sum", new BigDecimal("7.50"))));
+    List<TxRequest> inFiles = List.of(payment, payment.withUser("ann"), payment.withReason("due"));
+    int names = 0;
+    for (TxRequest inFile : inFiles) {
+      String name = "optioned" + names++;
+      varve.transact(payment.withUser("ann").withReason("due").withKey(name));
+      Import job = Import.of(name, List.<ImportItem>of(() -> inFile));
+      for (Import each : List.of(job, job.inAnyOrder())) {
+        assertThatThrownBy(() -> varve.importAll(each)).hasMessageContaining("itself");
+      }
+    }
+    assertThat(saved("optioned")).hasSize(3);
+    varve.importAll(Import.of("optioned0", List.<ImportItem>of(() -> payment.withUser("bob"))));
+    assertThat(saved("optioned")).hasSize(4);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.varve.peer.imports;
 
 import dev.varve.model.Coercion;
 import dev.varve.peer.imports.ImportEncoder.Entry;
+import dev.varve.tx.protocol.SavedKeys.Labels;
 import dev.varve.tx.protocol.SavedKeys.Saved;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ final class BareName {
   private final Importer writer;
   private final String name;
   private @Nullable Saved lone;
+  private @Nullable Labels labels;
 
   /** Whether a transaction of the input has had the name as its own key. */
   private boolean isClaimed;
@@ -58,7 +60,7 @@ final class BareName {
     if (bare.t() == 0) {
       return;
     }
-    if (!isClaimed && bare.digest() == entry.request().digest() && isFree(entry.key())) {
+    if (!isClaimed && isSame(bare, entry) && isFree(entry.key())) {
       throw PlaceKeys.conflict(
           "%s: this was saved at t = %s, with the key %s itself. Leave it out of the import"
               .formatted(entry.place(), bare.t(), Coercion.describe(name)),
@@ -68,6 +70,16 @@ final class BareName {
     if (entry.number() == 1) {
       requireNoGap(entry);
     }
+  }
+
+  /** The command's options may have given it a user or a reason, which an import cannot. */
+  private boolean isSame(Saved bare, Entry entry) {
+    if (labels == null) {
+      labels = writer.labels(bare.t());
+    }
+    return bare.digest() == entry.request().digest()
+        || (!labels.equals(Labels.NONE)
+            && bare.digest() == entry.request().digestWith(labels.user(), labels.reason()));
   }
 
   /** It asks about the second key before the first, since another run may be saving both. */

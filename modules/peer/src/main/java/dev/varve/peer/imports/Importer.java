@@ -140,6 +140,22 @@ public final class Importer {
     return saved;
   }
 
+  /** Returns none while the writer is of a release that cannot tell. Blocks. */
+  SavedKeys.Labels labels(long t) {
+    return patiently(asked -> {
+      try {
+        return call(asked, SavedKeys.LABELS, t);
+      } catch (VarveException e) {
+        if (!SavedKeys.LABELS.isNotServed(e)) {
+          throw e;
+        }
+        // A standby, or a transactor that is starting, fails this too.
+        call(asked, TxProtocol.SYNC, Unit.UNIT);
+        return SavedKeys.Labels.NONE;
+      }
+    });
+  }
+
   /** Has a key {@link PlaceKeys#isShutOut shut out}, unless it is saved. Blocks. */
   void shutOut(String key) {
     TxProtocol.Submit invalid =

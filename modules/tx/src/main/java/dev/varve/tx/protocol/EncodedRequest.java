@@ -97,6 +97,17 @@ public record EncodedRequest(@Nullable String key, byte[] body) {
     return Hashing.xxh3_64().hashBytesToLong(body, start, body.length - start);
   }
 
+  /**
+   * Returns the digest that it would have with these in place of a user or reason that it lacks.
+   */
+  public long digestWith(@Nullable String user, @Nullable String reason) {
+    TxRequest own = CODEC.decode(Arrays.copyOfRange(body, start(), body.length));
+    TxRequest filled =
+        own.withUser(own.user() == null ? user : own.user())
+            .withReason(own.reason() == null ? reason : own.reason());
+    return new EncodedRequest(key, CODEC.encode(filled)).digest();
+  }
+
   private int start() {
     return Math.max(Doubt.length(body), SetMarks.length(body));
   }

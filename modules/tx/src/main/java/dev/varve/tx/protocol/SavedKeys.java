@@ -10,6 +10,7 @@ import dev.varve.runtime.Rpc;
 import dev.varve.tx.Slices;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An import's question to the writer: which transactions have these keys? */
 public record SavedKeys(List<String> keys) {
@@ -26,6 +27,15 @@ public record SavedKeys(List<String> keys) {
   public static final Rpc<SavedKeys, Digests> DIGESTS =
       Rpc.restricted("tx.savedDigests", SavedKeys.class, Digests.class, Role.PEER)
           .needingFooting(true);
+
+  /** The user and the reason of a committed transaction, which its digest covers. */
+  public record Labels(@Nullable String user, @Nullable String reason) {
+    public static final Labels NONE = new Labels(null, null);
+  }
+
+  /** Takes a {@link Saved#t}. Release 0.5.0 lacks it. */
+  public static final Rpc<Long, Labels> LABELS =
+      Rpc.restricted("tx.savedLabels", Long.class, Labels.class, Role.PEER);
 
   public CompletableFuture<long[]> findIn(Db db, Host host) {
     return host.spawnHeavy(
