@@ -34,8 +34,9 @@ record FirstTold(long request, long t, long seal) {
     return seal == seal(viewer, reply);
   }
 
-  private static long seal(Viewer viewer, byte[] reply) {
-    var hash = Hashing.xxh3_64().hashStream().putByteArray(reply).putBoolean(viewer.admin());
+  /** Hashes some bytes together with a viewer's groups and role. */
+  static long seal(Viewer viewer, byte[] bytes) {
+    var hash = Hashing.xxh3_64().hashStream().putByteArray(bytes).putBoolean(viewer.admin());
     viewer.groups().stream().sorted().forEach(hash::putString);
     return hash.getAsLong();
   }

@@ -14,6 +14,7 @@ import dev.varve.runtime.Unit;
 import dev.varve.tx.Author;
 import dev.varve.tx.protocol.TxProtocol;
 import dev.varve.tx.rules.TxRules;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -338,8 +339,8 @@ final class RefusalGuard {
     long hash =
         Hashing.xxh3_64().hashLongLongLongToLong(name.hash(), attempt.digest(), number(attempt));
     if (viewer != null && !viewer.equals(Author.UNDESCRIBED)) {
-      // A reply quotes what its caller may see, which others may not.
-      hash ^= Hashing.xxh3_64().hashCharsToLong(viewer.name());
+      // A reply quotes what its caller may see, which others may not, even under that name.
+      hash ^= FirstTold.seal(viewer, viewer.name().getBytes(StandardCharsets.UTF_8));
     }
     return bindsAdmins ? hash : ~hash;
   }

@@ -309,6 +309,23 @@ class FinalRefusalTest {
         .doesNotContain("ann@", "client");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNameDoesNotMakeItTheSameCaller(boolean wasAdmin) {
+    String swap = "[:db/cas [:claim/number \"C\"] :claim/text \"a\" \"b\"]";
+    rig.a.commit("text", "{:claim/number \"C\" :claim/text \"xxx\"}");
+    String policy = "[:db/setPolicy [{:group \"all\" :write [\"claim/*\"]}]]";
+    for (String operation : List.of("[:db/enableRights]", policy)) {
+      rig.world.await(rig.a.send(rig.admin, operation, operation, null));
+    }
+    Viewer former = new Viewer("desk", wasAdmin ? List.of("x") : List.of("x", "all"), wasAdmin);
+    TxProtocol.Refusal first = toldTo(former, "copied", swap);
+
+    assertThat(first.toString()).contains("xxx");
+    assertThat(toldTo(Viewer.of("desk", "x"), "copied", swap).toString()).doesNotContain("xxx");
+    assertThat(toldTo(former, "copied", swap)).isEqualTo(first);
+  }
+
   private TxProtocol.Refusal toldTo(Viewer viewer, String key, String request) {
     Sender sender = Rig.sender(null, 0L).withViewer(viewer);
     return told(rig.new Client(rig.peer).send(sender, key, request, Duration.ofMinutes(1)));
