@@ -8,4 +8,4 @@
 
 **Fix.** It asks `/v1/token` for the role, which costs one call after such a refusal. The command of 0.5.0 still says the wrong words to a newer peer.
 
-**Test.** `ClientTest.aWriteWithAReadTokenNamesItsRole`.
+**Test.** `ClientTest.aWriteWithAReadTokenNamesItsRole`. With the fix disabled it failed, since the token was called unknown.

@@ -8,4 +8,4 @@
 
 **Fix.** Under a policy such a caller gets no stored reply, and so is told `unavailable`. Only the look-up of a refused key does more work.
 
-**Test.** `FinalRefusalTest.norThroughAPeerThatHasNotHeardOfThePolicy`.
+**Test.** `FinalRefusalTest.norThroughAPeerThatHasNotHeardOfThePolicy`. With the fix disabled it failed, since the copy was told the hidden value.
