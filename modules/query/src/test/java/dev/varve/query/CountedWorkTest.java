@@ -14,6 +14,12 @@ import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import dev.varve.query.ast.Steering;
+import dev.varve.query.budget.Budget;
+import dev.varve.query.budget.Counted;
+import dev.varve.query.budget.Lanes;
+import dev.varve.query.budget.PauseDebt;
+import dev.varve.query.rows.Sorter;
+import dev.varve.query.value.Ordering;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
@@ -23,6 +29,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -152,6 +159,60 @@ class CountedWorkTest {
     String query = "[:find (pull ?c [*]) :where [?c :claim/number]]";
 
     assertThat(Desk.ask(datalog, desk.live.latest(), 2 << 20, true, query).toList()).hasSize(20);
+  }
+
+  /** Copies for the rows of one batch would be held together. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[?c :claim/days ?d] [(+ ?n ?d) ?s] [(* ?s 7) ?k] [(< ?k 1)]",
+        "(or-join [?n ?x ?k] (and [(< ?n 0)] [(first ?x) ?k]) (and [(< ?n 1)] [(inc ?n) ?k]))"
+      })
+  void aLongListIsNotCopiedForEachRow(String where) {
+    pairsOfClaims(3000);
+    List<Long> list = LongStream.range(0, 20_000).boxed().toList();
+    String query =
+        "[:find [?n ...] :in $ ?x :where [?c :claim/number ?n] %s [(contains? ?x ?k)]]"
+            .formatted(where);
+    assertThat(ask(query, list)).containsExactly(0L);
+
+    assertThat(allocatedBy(() -> ask(query, list))).isLessThan(128 << 20);
+  }
+
+  @Test
+  void aThousandGivenPairsAreFoundInLittleMemory() {
+    List<List<Long>> pairs = pairsOfClaims(5000).subList(0, 1000);
+    String query =
+        "[:find ?k :in $ ?x :where [?c :claim/number ?n] [(tuple ?c ?n) ?k] [(contains? ?x ?k)]]";
+
+    Answer answer = Desk.ask(datalog, desk.live.latest(), 4 << 20, false, query, pairs);
+
+    assertThat(answer.toList()).hasSize(1000);
+  }
+
+  @Test
+  void aLongArgumentIsNotReadBackForEachRunOfASort() {
+    Object argument = Counted.of(LongStream.range(0, 5000).boxed().toList());
+    Budget.Shared shared =
+        new Budget.Shared(
+            desk.host, new Lanes(1), new PauseDebt(0), desk.live.latest()::allowance, false);
+    try (Budget budget = new Budget(shared, Duration.ofMinutes(1), 1 << 20);
+        Sorter sorter = new Sorter(budget, (a, b) -> Ordering.compare(a[0], b[0]), null)) {
+      LongStream.range(0, 5000).forEach(i -> sorter.add(new Object[] {-i, argument}));
+
+      assertThat(sorter.finish()).hasSize(5000).allMatch(row -> row[1] instanceof Counted);
+    }
+  }
+
+  /** Returns each claim's entity and number. Its days are that number too. */
+  private List<List<Long>> pairsOfClaims(int count) {
+    desk.transact(
+        IntStream.range(0, count)
+            .mapToObj("{:claim/number %d :claim/days %<d}"::formatted)
+            .collect(Collectors.joining(" ", "[", "]")));
+    return ask("[:find ?c ?n :in $ ?x :where [?c :claim/number ?n] :order-by ?n]", 0L).stream()
+        .map(row -> ((List<?>) row).stream().map(Long.class::cast).toList())
+        .toList();
   }
 
   private static String rules(int bases) {

@@ -6,6 +6,7 @@ import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import dev.varve.model.ValueCodec;
 import dev.varve.model.ValueSet;
+import dev.varve.query.budget.Counted;
 import dev.varve.query.value.Nil;
 import dev.varve.query.value.Ordering;
 import java.math.BigDecimal;
@@ -14,6 +15,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,13 +43,21 @@ final class RowCodec {
   private static final int TEXT = 12;
   private static final int DATE = 13;
   private static final int SYMBOL = 14;
+  private static final int ARGUMENT = 15;
   private static final int KEYWORD = 8;
   private static final int DIGITS_IN_A_LONG = 18;
 
-  private final @Nullable Object[] last;
+  /** A longer argument is not written, since each of many readers would make a copy of it. */
+  private static final int MOST_ARGUMENT_BYTES = 16 << 10;
 
-  RowCodec(int width) {
-    last = new Object[width];
+  private final @Nullable Object[] last;
+  private final List<Object> arguments;
+  private final IdentityHashMap<Object, Integer> places = new IdentityHashMap<>(0);
+
+  /** Takes the list in which a writer leaves long arguments for the readers of its rows. */
+  RowCodec(int width, List<Object> arguments) {
+    this.last = new Object[width];
+    this.arguments = arguments;
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -55,18 +65,28 @@ final class RowCodec {
     for (int i = 0; i < last.length; i++) {
       if (row[i] == last[i]) {
         out.writeByte(REPEATED);
+      } else if (row[i] instanceof Counted argument && isKept(argument)) {
+        out.writeByte(ARGUMENT).writeVarLong(Objects.requireNonNull(places.get(argument)));
       } else {
         writeValue(out, row[i]);
-        last[i] = row[i];
       }
+      last[i] = row[i];
     }
+  }
+
+  private boolean isKept(Counted argument) {
+    if (!places.containsKey(argument) && Rows.bytes(argument) > MOST_ARGUMENT_BYTES) {
+      places.put(argument, arguments.size());
+      arguments.add(argument);
+    }
+    return places.containsKey(argument);
   }
 
   @Nullable Object[] read(ByteReader in) {
     for (int i = 0; i < last.length; i++) {
       int tag = in.readByte();
       if (tag != REPEATED) {
-        last[i] = readValue(in, tag);
+        last[i] = tag == ARGUMENT ? arguments.get(in.readVarInt()) : readValue(in, tag);
       }
     }
     return last.clone();

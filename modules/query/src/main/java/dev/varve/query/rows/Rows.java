@@ -21,6 +21,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Rows: arrays with a slot for each variable, which is null until it is bound. */
@@ -105,6 +106,21 @@ public final class Rows {
     }
   }
 
+  /** A collection in a key. Many rows may share a long one, so no key keeps a copy. */
+  private record Spelled(Collection<?> items) {
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Spelled(Collection<?> others)
+          && (items == others || Objects.equals(Values.spelling(items), Values.spelling(others)));
+    }
+
+    @Override
+    public int hashCode() {
+      return items.hashCode();
+    }
+  }
+
   private Rows() {}
 
   public static @Nullable Object @Nullable [] poll(Iterator<@Nullable Object[]> rows) {
@@ -128,7 +144,7 @@ public final class Rows {
   public static List<@Nullable Object> key(List<?> held) {
     List<@Nullable Object> key = new ArrayList<>(held.size());
     for (Object one : held) {
-      key.add(Values.spelling(one));
+      key.add(one instanceof Collection<?> items ? new Spelled(items) : Values.spelling(one));
     }
     return key;
   }

@@ -88,7 +88,7 @@ public final class ScratchIndex implements AutoCloseable {
 
   private void write(int height) {
     Level level = levels.get(height);
-    RowCodec codec = new RowCodec(level.rows.getFirst().length);
+    RowCodec codec = new RowCodec(level.rows.getFirst().length, List.of());
     out.truncate(0);
     level.rows.forEach(row -> codec.write(out, row));
     @Nullable Object[] entry = {file.size(), (long) out.size(), keyOf(level.rows.getFirst())};
@@ -104,7 +104,7 @@ public final class ScratchIndex implements AutoCloseable {
       byte[] bytes = new byte[((Long) Objects.requireNonNull(entry[1])).intValue()];
       file.read(position, bytes, bytes.length);
       clear(level);
-      RowCodec codec = new RowCodec(height == 0 ? width : entry.length);
+      RowCodec codec = new RowCodec(height == 0 ? width : entry.length, List.of());
       for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
         keep(level, codec.read(in));
       }

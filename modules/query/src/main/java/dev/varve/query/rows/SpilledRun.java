@@ -4,8 +4,10 @@ import dev.varve.model.ByteReader;
 import dev.varve.model.ByteWriter;
 import dev.varve.runtime.ScratchFile;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,7 @@ final class SpilledRun implements Iterable<@Nullable Object[]> {
   private final long start;
   private final int width;
   private final int blockBytes;
+  private final List<Object> arguments = new ArrayList<>();
   private final RowCodec codec;
   private ByteWriter block = new ByteWriter();
   private long end;
@@ -27,7 +30,7 @@ final class SpilledRun implements Iterable<@Nullable Object[]> {
     this.start = file.size();
     this.end = start;
     this.width = width;
-    this.codec = new RowCodec(width);
+    this.codec = new RowCodec(width, arguments);
   }
 
   void add(@Nullable Object[] row) {
@@ -51,7 +54,7 @@ final class SpilledRun implements Iterable<@Nullable Object[]> {
   @Override
   public Iterator<@Nullable Object[]> iterator() {
     return new Rows.Reader() {
-      private final RowCodec decoder = new RowCodec(width);
+      private final RowCodec decoder = new RowCodec(width, arguments);
       private byte[] bytes = new byte[Integer.BYTES];
       private ByteReader in = new ByteReader(bytes, 0, 0);
       private long position = start;

@@ -7,6 +7,7 @@ import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
 import dev.varve.query.ast.Builtin;
 import dev.varve.query.ast.Context;
+import dev.varve.query.budget.Counted;
 import dev.varve.query.value.Ordering;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,7 @@ final class Marks {
       case Symbol(String text) when text.startsWith(ENTITY) ->
           Long.valueOf(text.substring(1, text.indexOf(' ')));
       case Symbol(String text) when text.startsWith(OWN_NAME) -> new Keyword(text.substring(1));
+      case Counted argument -> argument;
       case List<?> tuple -> each(tuple, i -> plain(tuple.get(i)));
       case null, default -> value;
     };
