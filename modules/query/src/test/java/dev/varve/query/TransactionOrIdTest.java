@@ -137,6 +137,28 @@ class TransactionOrIdTest {
           [?c :claim/days ?t] [(> ?c ?t)] | 0 | [1 2]
           [?c :claim/bookedIn ?e] [?c :claim/days ?t] [(<= ?n ?e ?t)] | 0 | [1]
           [?e :audit/note ?n] [(min ?e ?x) ?first] | 3 | refused
+          [?c :claim/bookedIn ?e] [(get-else $ ?c :desk/number ?x) ?t] [(> ?e ?t)] | 0 | [1 2]
+          [(get-else $ ?c :claim/days ?x) ?t] [(> ?c ?t)] | 0 | [1 2]
+          [?c :claim/bookedIn ?e] [(get-else $ ?c :claim/days ?x) ?t] [(> ?e ?t)] | 3 | refused
+          [?c :claim/bookedIn ?e] [(get-else $ ?c :claim/days 3) ?t] (not [(> ?e ?t)]) | 0 | refused
+          [?c :claim/bookedIn ?e] [(get-else $ ?c :claim/days ?x) ?t] [(> ?e ?t)] | [:claim/number 1] | refused
+          # A t in a tuple is one in a collection too.
+          [?c :claim/days ?d ?tx] [(tuple ?d ?tx) ?key] [(contains? ?x ?key)] | [[3 4] [9 3]] | [2]
+          [?c :claim/days ?d ?tx] [(tuple ?d ?tx) ?key] [(contains? ?x ?key)] | #{[3 4503599627370499]} | [1]
+          [?c :claim/days ?d ?tx] [(tuple ?d ?tx) ?key] (not [(contains? ?x ?key)]) | #{[3 4]} | [1]
+          [?c :claim/days ?d ?tx] [(tuple ?d ?tx) ?key] [(get ?x ?key) ?found] | {[3 4] 1} | [2]
+          [?c :claim/days ?d ?tx] [(tuple ?d ?tx) ?key] [(list ?key) ?all] [(contains? ?all ?x)] | [3 4] | [2]
+          [?c :claim/bookedIn ?e] [(tuple ?n ?e) ?key] [(contains? ?x ?key)] | [[2 4]] | refused
+          [(tuple ?n ?c) ?key] [(contains? ?x ?key)] | [[1 1048576]] | [1]
+          [?c :claim/days ?d ?tx] [(tuple ?d ?tx) ?key] [(get ?x ?key 0) ?found] [(pos? ?found)] | {[3 4] 1} | [2]
+          [?c :claim/days ?d ?tx] [(tuple ?d ?tx) ?key] [(get ?x ?key 0) ?found] [(zero? ?found)] | {[3 4] 1} | [1]
+          [?c ?a ?v ?tx] [(tuple ?c ?a ?tx ?tx) ?key] [(contains? ?x ?key)] | [[[:claim/number 2] "claim/days" 4 4.0] [[:claim/number 1] "claim/days" 3 4]] | [2]
+          [?c :claim/days ?d ?tx] [(tuple ?d ?tx) ?key] [(contains? ?x ?key)] | [[3 4.0] [3 3.5] nil [3]] | [2]
+          [?c :claim/days _ ?tx] [(tuple ?n ?tx) ?key] [(tuple 2 ?x) ?m] [(list ?m) ?all] [(contains? ?all ?key)] | 4 | [2]
+          [?c ?a ?n] [(tuple ?c ?a ?n) ?key] [(contains? ?x ?key)] | [[[:claim/number 1] :claim/number 1] [4503599627370499 :audit/note 1]] | [1]
+          [?e ?a ?n] [(tuple ?e ?a ?n) ?key] [(contains? ?x ?key)] | [[[:claim/number 1] :claim/number 1] [4503599627370500 :audit/note 2]] | [1 2]
+          [?c :claim/days ?d] [(tuple ?n ?d) ?key] [(contains? ?x ?key)] | [[1 4503599627370499]] | []
+          (or-join [?c ?v] (and [?c :claim/number 1] [?v :db/ident :db/ident]) [?c :claim/number _ ?v]) [(tuple ?n ?v) ?k] [(contains? ?x ?k)] | [[1 4503599627370497]] | []
           # A default need not name an entity, and one member does not change how another is read.
           [(get-else $ ?c :claim/days :none) ?t] [(number? ?t)] [(> ?c ?t)] | 0 | [1 2]
           (or-join [?c ?v] (and [?c :claim/days] [?v :claim/number 1]) [?c :claim/number _ ?v]) [(tuple ?n ?v) ?k] [(contains? ?x ?k)] | [[2 [:claim/number 1]] [1 4503599627370499]] | [1 2]
@@ -228,16 +250,6 @@ class TransactionOrIdTest {
 
     eachHasItsAnswerOrNamesTheRemedy(
         "[?c :claim/days _ ?tx] (past ?tx ?x) [?c :claim/on ?on] " + ofDates, "2", "[2]");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "W290: a t in a collection of tuples matches no transaction",
-      withExceptions = AssertionError.class)
-  void aTInACollectionOfTuplesIsATransaction() {
-    String where = "[?c :claim/days ?d ?tx] [(tuple ?d ?tx) ?key] [(contains? ?x ?key)]";
-
-    eachHasItsAnswerOrNamesTheRemedy(where, "[[3 4] [9 3]]", "[2]");
   }
 
   private String order(Db db, String found, String ordering, String bound) {

@@ -50,6 +50,12 @@ public record Builtin(
       return new Arguments(others, db, work, room, context);
     }
 
+    public Arguments with(int i, @Nullable Object other) {
+      List<@Nullable Object> others = new ArrayList<>(held);
+      others.set(i, other);
+      return with(others);
+    }
+
     public Arguments withoutNames() {
       return new Arguments(held, null, work, room, context);
     }

@@ -424,6 +424,25 @@ final class CallChecker {
         function = TxArithmetic.eitherWayInTuples(function, slot);
       }
     }
+    if (looksUp) {
+      Equality search = new Equality(name, 1, Math.max(0, sides.getFirst().raw()), count == 3);
+      for (int slot = 0; slot < graph.places; slot++) {
+        searchForTransactions(search, slot, true);
+        searchForTransactions(search, slot, false);
+      }
+    }
+  }
+
+  /** Lets a transaction in one slot of the key, or else of the members, match its t. */
+  private void searchForTransactions(Equality search, int slot, boolean isInKey) {
+    List<List<Integer>> paths = List.of(List.of(TypeGraph.ITEM, slot), List.of(slot));
+    int own = isInKey ? 1 : 0;
+    Kind kind = EntityKinds.of(body.node(call.args().get(own)), paths.get(own), budget);
+    TypeGraph.Node other = body.node(call.args().get(1 - own));
+    if ((kind == Kind.TRANSACTION || kind == Kind.UNKNOWN)
+        && mayBeT(TypeGraph.sourcesAt(other, paths.get(1 - own), budget))) {
+      function = TxArithmetic.amongTuples(function, search, slot, isInKey, kind);
+    }
   }
 
   private void lookUp(int i, Set<Type> others) {

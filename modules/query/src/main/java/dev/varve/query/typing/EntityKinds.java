@@ -31,7 +31,12 @@ final class EntityKinds {
 
   /** Returns {@link Kind#NONE} for a value that no clause makes an entity. */
   static Kind of(Node node, Budget budget) {
-    return new EntityKinds(budget, EntityKinds::either).of(new Visit(node, List.of()));
+    return of(node, List.of(), budget);
+  }
+
+  /** The same, for a part of a value. */
+  static Kind of(Node node, List<Integer> path, Budget budget) {
+    return new EntityKinds(budget, EntityKinds::either).of(new Visit(node, path));
   }
 
   /** Tells whether every branch and every caller makes it an entity. */

@@ -1,5 +1,7 @@
 package dev.varve.query.typing;
 
+import static dev.varve.query.typing.Equality.item;
+
 import dev.varve.model.Coercion;
 import dev.varve.model.Ids;
 import dev.varve.model.ValueType;
@@ -215,8 +217,31 @@ public final class TxArithmetic {
     });
   }
 
-  private static @Nullable Object item(@Nullable Object side, int slot) {
-    return side instanceof List<?> tuple && tuple.size() > slot ? tuple.get(slot) : null;
+  /**
+   * Returns a search of a collection of tuples, in one slot of which a transaction may meet its t.
+   * Each member is held against the key by itself.
+   *
+   * @param isInKey whether the key has the transaction, and not the members
+   * @param kind of the side that has it. Unless that is a transaction by the text, the number might
+   *     as well be an id
+   */
+  static Builtin amongTuples(Builtin search, Equality call, int slot, boolean isInKey, Kind kind) {
+    return search.with(args -> {
+      Object own = item(args.value(call.key()), slot);
+      Builtin.Arguments byNumber =
+          own == null || isTransaction(own) != isInKey
+              ? null
+              : call.respelled(
+                  search, args, slot, other -> isInKey ? isTOf(other, own) : isTOf(own, other));
+      if (byNumber != null && kind != Kind.TRANSACTION) {
+        throw ambiguous();
+      }
+      return search.implementation().apply(byNumber == null ? args : byNumber);
+    });
+  }
+
+  private static boolean isTOf(Object t, Object transaction) {
+    return t instanceof Number && mayBeT(t) && Ordering.same(entity(t), transaction);
   }
 
   private static @Nullable Object number(@Nullable Object value) {

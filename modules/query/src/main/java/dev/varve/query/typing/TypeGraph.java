@@ -443,7 +443,12 @@ final class TypeGraph {
 
   /** As {@link #sources}, for the members of a collection. */
   Set<Type> members(Node node, Budget budget) {
-    return sources(List.of(new Visit(node, List.of(ITEM))), null, budget);
+    return sourcesAt(node, List.of(ITEM), budget);
+  }
+
+  /** As {@link #sources}, for a part of a value. */
+  static Set<Type> sourcesAt(Node node, List<Integer> path, Budget budget) {
+    return sources(List.of(new Visit(node, path)), null, budget);
   }
 
   boolean mayBeTransaction(Node node, Budget budget) {
