@@ -1,4 +1,4 @@
-# W277: a given name still equalled a stored long (open)
+# W277: a given name still equalled a stored long (partly open)
 
 Found by a model that tried the fixes of queries.
 
@@ -14,19 +14,36 @@ A built tuple was taken for an input, and no name was looked up between two inpu
 
 ## Fix
 
-None. One was tried and undone.
+The two sides of `=`, `!=`, `contains?` and `get` are an input and a stored value that gets [W239](W239-names-lost-in-rules.md)'s marks (`GivenNames`). Where the marks prove nothing, the call runs as before.
+
+- A stored number that is a named entity's id has to equal the input as it was written. This holds only if no input, `min` or `max` can give that variable a value, and no rule is passed an entity that was looked up. Such entities bear no mark.
+- A name in a given tuple is looked up for a built tuple's slot that holds entities in only some rows, unless the marks show a number there.
+- `get` looks no name up for a long, and does look one up for a variable attribute's ref though the map's values meet entities.
+
+## Still open
+
+A given name equals a long in the cases that the first point leaves out. It does so too in a tuple's slot that an `or` fills with longs and refs, in a built list, and in a test of three sides.
+A name that `identity` is given or has to equal can miss the entity that a variable attribute found. One given as a text can miss an entity that `min` or `max` picked among keywords.
+Each needs marks from every function that passes an entity on, which is no small change.
 
 ## What was tried
 
 Commits 8ad6977c and 46705f7f gave W239's marks to every flow in which `=`, `!=`, `contains?` or `get` might hold an input against a stored long, and compared an unmarked long as a bigint.
 That passed a generator of 25 ways to test for a name, once four wrong answers of its own were mended. A model that tested it then found three regressions:
 
-- `[?c :p/n ?n] [(tuple ?c ?n) ?k] [(contains? ?x ?k)]` with 1,000 pairs and 5,000 entities ran the peer out of memory. By its plan, a copy of the list became a column of every row.
+- `[?c :p/n ?n] [(tuple ?c ?n) ?k] [(contains? ?x ?k)]` with 1,000 pairs and 5,000 entities ran the peer out of memory. That was [C339](C339-long-list-copied-for-each-row.md).
 - An entity that `min` or `max` picked missed its name if it was also pulled, or was picked beside a constant.
 - A long that a clause made an entity missed its name inside a tuple.
 
-The first is worse than the bug. The others show that each function that passes an entity on has to mark it, which is no small change.
+It was undone. A first draft of the present fix lost the rows of `[?c _ ?v] (is ?v :stage/new)`, where the rule takes an entity. A comparison of old and new answers found that.
 
 ## Test
 
-`StoredNamesTest.aGivenNameIsNoLongBesideARef` is expected to fail. Two cases of `eachHasItsAnswerByAnyPlan` hold the answers that the attempt changed.
+In `StoredNamesTest`, 23 cases failed before the fix, besides one that was added later. `aGivenNameMeetsWhatFunctionsPassOn` is expected to fail. Cases of `eachHasItsAnswerByAnyPlan` hold the answers that either attempt changed.
+
+Of 3,780 queries from that test's generator, 914 were wrong or refused before and 481 are now, all among those 914. The rest are the shapes that are still open, or refusals.
+Another 4,680 queries crossed 24 ways to find a value, 13 tests and 15 inputs. None lost an entity or a keyword. A long that only a rule or a `not` joins with its entity may no longer equal the name there.
+
+## Cost
+
+It is on the path of a read. A query that tests such a value against an input pays W239's cost, and a lookup ref in a list of tuples is looked up for each row. Neither was measured.

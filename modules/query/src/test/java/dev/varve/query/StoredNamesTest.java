@@ -13,10 +13,12 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -28,6 +30,10 @@ class StoredNamesTest {
   private static final String INVALID = "invalid";
   private static final String HAS =
       "[(has ?c ?a ?v) [?c ?a ?v]] [(has ?c ?a ?v) [?c :claim/parts ?p] (has ?p ?a ?v)]";
+  private static final String IS =
+      """
+      [(is ?v ?name) [?v :db/ident] (not [(!= ?v ?name)])] [(is ?v ?name) [?v :db/doc] [(= ?v ?name)]]
+      """;
 
   /** A stage, held as a ref, as a keyword in a status, or as an id in days. */
   private record Fact(String attribute, String stage) {
@@ -128,9 +134,24 @@ class StoredNamesTest {
           ?n | [?c _ ?v] [(= ?v :stage/new)] | [[0] [1]]
           ?n | [?c _ ?v] [(contains? #{":stage/new"} ?v)] | [[0] [1]]
           ?n | (or [?c :claim/days ?v] [?c :claim/status ?v]) [(!= ?v :stage/new)] | [[2] [4] [5]]
+          ?n | [(ground :stage/new) ?s] (or-join [?c ?s] [?c :claim/stage ?s] (and [?c _ ?v] [(= ?v ?s)])) | [[0] [1]]
+          ?n | (or [?c :claim/days ?v] [(get-else $ ?c :claim/stage :stage/old) ?v]) [(= ?v :stage/old)] | [[1] [2] [3] [4] [5] [6]]
+          ?n | [?c _ ?v] [(tuple ?c ?v) ?x] [(= ?x [[:claim/number 0] :stage/new])] | [[0]]
+          ?n | [?c :claim/stage ?v] [(max ?v ?v) ?m] [(= ?m :stage/new)] [(!= ?m ?n)] | [[0]]
+          ?n | [?c ?a ?v] [(tuple ?a ?v) ?x] [(contains? #{["claim/stage" :stage/new] ["claim/days" :stage/new] ["claim/number" 5]} ?x)] | [[0] [5]]
+          # It is its id where a clause that has to hold makes it an entity.
+          ?n | [(ground :stage/new) ?s] [_ :claim/stage ?s] (or [?c :claim/days ?v] [?c :claim/stage ?v]) [(= ?v ?s)] | [[0] [2]]
+          ?n | [(ground :stage/new) ?s] [_ :claim/stage ?s] (or [?c :claim/days ?v] [?c :claim/stage ?v]) (not [(= ?v ?s)]) | [[3] [5]]
+          ?n | [_ :claim/stage ?s] [?c _ ?v] [(= ?v ?s :stage/new)] | [[0] [1] [2]]
+          ?n | (or [?c :claim/days ?v] [?c :claim/stage ?v]) [?v :db/ident] [(= ?v :stage/new)] | [[0] [2]]
+          ?n | [?c _ ?v] [?v :db/ident] [(= ?v :stage/new)] | [[0] [1] [2]]
           # It names an entity that a function has passed on.
           ?n | (or-join [?c ?m] (and [?c :claim/number 5] [?c :claim/days ?m]) (and [?c :claim/stage ?v] [(min ?v :stage/old) ?m])) [(= ?m :stage/new)] | [[0]]
           ?n | [?c _ ?v] [?v :db/ident] (not [?c :claim/status]) [(tuple ?v) ?k] [(= ?k [:stage/new])] | [[0] [2]]
+          ?n | (or-join [?c ?m] (and [?c :claim/number 5] [?c :claim/days ?m]) (and [?c :claim/stage ?v] [(max ?v ?v) ?m])) (not [?m :db/doc]) [(= ?m :stage/new)] | [[0]]
+          ?n | (or [?c :claim/stage] [?c :claim/status]) [?c _ ?v] (is ?v :stage/new) | [[0] [1]]
+          # A lookup ref in a tuple names what a variable attribute has found.
+          ?n | [?c ?a ?v] [(tuple ?a ?v) ?x] [(contains? [["claim/stage" [:db/ident :stage/old]]] ?x)] | [[3]]
           # An entity's own ident is no reference to it.
           ?n (count ?d) | [?c :claim/stage] [?c _ ?v] [(!= ?v ?n)] [?d _ ?v] | [[0 3] [3 3]]
           ?n | [?c :claim/number 0] [?c ?a ?k] [?a :db/ident :claim/stage] (not [_ :claim/status ?k]) | []
@@ -143,6 +164,7 @@ class StoredNamesTest {
           ?v (count ?c) | [(keyword "stage" "new") ?v] [?c _ ?v] | [[:stage/new 2]]
           (count ?v) | [(entid $ :stage/new) ?v] [?c _ ?v] | [[1]]
           # Functions and the answer get the value as it was found.
+          ?n | [?c :claim/days] [?c _ ?v] [(tuple ?v) ?x] [(ground 0) ?i] [(get ?x ?i) ?w] [(int? ?w)] [(> ?w 9)] | [[2] [5]]
           ?n ?is | (or [?c :claim/stage ?k] [?c :claim/status ?k]) (not (has _ :claim/days ?k)) [(keyword? ?k) ?is] | [[1 true] [4 true]]
           ?n (count ?k) | (or [?c :claim/stage ?k] [?c :claim/status ?k]) (or-join [?c ?k] (has ?c :claim/stage ?k) (has ?c :claim/adjuster ?k)) | [[0 1] [3 1]]
           ?k (count ?d) | [?c :claim/status ?k] (or (has ?d :claim/status ?k) (has ?d :claim/stage ?k)) | [[:stage/new 2] [:stage/old 2]]
@@ -156,12 +178,115 @@ class StoredNamesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "W277: a given name equals a stored long in an or that also finds refs",
-      withExceptions = AssertionError.class)
   void aGivenNameIsNoLongBesideARef() {
     eachHasItsAnswerByAnyPlan(
         "?n", "(or [?c :claim/days ?v] [?c :claim/stage ?v]) [(= ?v :stage/new)]", "[[0]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[(contains? [:stage/new ID] ?v)]",
+        "[(get {:stage/new 1 ID 2} ?v) ?found]",
+        "[(ground [:stage/new ID]) [?g ...]] [(= ?v ?g)]"
+      })
+  void aGivenIdBesideANameEqualsItsEntityAndItsLong(String test) {
+    for (String found : List.of("[?c _ ?v]", "(or [?c :claim/days ?v] [?c :claim/stage ?v])")) {
+      eachHasItsAnswerByAnyPlan(
+          "?n",
+          found + test.replace("ID", stored(new Fact("days", "old"))),
+          "[[0] " + (found.startsWith("[") ? "[1] " : "") + "[3] [5]]");
+    }
+  }
+
+  /** Each clause holds if ?k is what NAME names. GIVEN is a constant or an argument. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [(= ?k GIVEN)] | NAME
+          (not [(!= GIVEN ?k)]) | NAME
+          [(first GIVEN) ?g] [(= ?g ?k)] | [NAME]
+          [(identity GIVEN) [?g ...]] [(= ?g ?k)] | [NAME]
+          [(contains? GIVEN ?k)] | #{NAME}
+          [(contains? GIVEN ?k)] | [NAME :db/doc]
+          [(contains? GIVEN ?k)] | {NAME 1}
+          [(get GIVEN ?k) ?found] | {NAME 1}
+          [(get GIVEN ?k 0) ?found] [(pos? ?found)] | {NAME 1 :stage/old 0}
+          [(get GIVEN ?k ?c) ?found] [(!= ?found ?c)] | {NAME 0}
+          [(vector GIVEN) ?all] [(contains? ?all ?k)] | NAME
+          """)
+  void aGivenNameEqualsItsEntityAndItsKeywordButNoLong(String test, String given) {
+    // A ref with a default beside a long is among the cases of W277.
+    assertThat(wrongAnswers(test, given, MIXTURES))
+        .allMatch(wrong -> wrong.contains("get-else") && wrong.contains(":claim/days"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [(vector ?k) ?all] [(contains? ?all GIVEN)] | NAME
+          [(vector ?n ?k) ?all] [(contains? ?all GIVEN)] | NAME
+          [(tuple ?k) ?x] [(= ?x GIVEN)] | [NAME]
+          [(tuple ?k ?k ?k) ?x] [(= GIVEN ?x)] | [NAME NAME NAME]
+          [(tuple 7 ?k) ?x] [(= ?x GIVEN)] | [7 NAME]
+          [(tuple 7 ?k) ?x] [(contains? GIVEN ?x)] | #{[7 NAME]}
+          [(tuple 7 ?k) ?x] [(get GIVEN ?x) ?found] | {[7 NAME] 1}
+          [(tuple ?k) ?x] [(identity GIVEN) ?x] | [NAME]
+          [(identity ?k) ?j] [(= ?j ?k GIVEN)] | NAME
+          [(= ?k GIVEN GIVEN)] | NAME
+          """)
+  void aGivenNameEqualsItsEntityAndItsKeyword(String test, String given) {
+    List<List<String>> withoutLongs =
+        MIXTURES.stream().filter(some -> !some.contains("days")).toList();
+
+    assertThat(wrongAnswers(test, given, withoutLongs)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W277: a given name equals a stored long, or misses its entity",
+      withExceptions = AssertionError.class)
+  void aGivenNameMeetsWhatFunctionsPassOn() {
+    """
+    (or [?c :claim/days ?v] (and [?c :claim/stage] [(get-else $ ?c :claim/stage 0) ?v])) [(= ?v :stage/new)] | [[0]]
+    (or [?c _ ?v] [?c :claim/stage ?v] (and [?c :claim/number 6] [(ground :stage/new) ?v])) [(= ?v :stage/new)] | [[0] [1] [6]]
+    (or-join [?c ?m] [?c :claim/days ?m] (and [?c :claim/stage ?v] [(max ?v ?v) ?m])) [(= ?m :stage/new)] | [[0]]
+    (or [?c :claim/days ?v] [?c :claim/stage ?v]) [(tuple ?v) ?x] [(= ?x [:stage/new])] | [[0]]
+    (or [?c :claim/days ?v] [?c :claim/stage ?v]) [(= ?v :stage/new :stage/new)] | [[0]]
+    [?c _ ?v] [(vector ?v) ?all] [(contains? ?all :stage/new)] | [[0] [1]]
+    [?c _ ?v] [(identity ?v) ?w] [(identity ":stage/new") ?w] | [[0] [1]]
+    """
+        .lines()
+        .map(line -> line.split(" \\| ", -1))
+        .forEach(parts -> eachHasItsAnswerByAnyPlan("?n", parts[0], parts[1]));
+  }
+
+  private List<String> wrongAnswers(String test, String given, List<List<String>> mixtures) {
+    Random random = new Random((test + given).hashCode());
+    Datalog forced = desk.datalog(Desk.atRandom(new Random(1)));
+    List<String> wrong = new ArrayList<>();
+    for (int round = 0; round < ROUNDS; round++) {
+      List<String> some = mixtures.get(round % mixtures.size());
+      Writer writer = new Writer(random);
+      String name = random.nextBoolean() ? ":stage/new" : "\":stage/new\"";
+      String query = writer.query(some, test, given.replace("NAME", name));
+      String answer = ask(forced, query, writer);
+      String expected =
+          Stream.of("stage", "status")
+              .filter(some::contains)
+              .map(one -> "[" + CLAIMS.indexOf(List.of(new Fact(one, "new"))) + "]")
+              .collect(joining(" ", "[", "]"));
+      if (!answer.equals(expected) && !(answer.startsWith(INVALID) && expected.equals("[]"))) {
+        wrong.add(
+            "%n%s %s %s gave %s for %s"
+                .formatted(query, writer.rules, writer.arguments, answer, expected));
+      }
+    }
+    return wrong;
   }
 
   private static String expected(Meeting meeting, List<String> some, List<String> others) {
@@ -218,6 +343,20 @@ class StoredNamesTest {
                   .replace("SAME", other)
                   .replace("OTHER", other)
                   .replace(" INPUTS", variables));
+    }
+
+    String query(List<String> attributes, String test, String given) {
+      String found = finder("?c", "?k", attributes, true);
+      boolean isArgument = random.nextBoolean() || test.endsWith(" GIVEN]");
+      if (isArgument) {
+        inputs.add("?given");
+        arguments.add(given);
+      }
+      return "[:find ?n :in $ %% %s :where [?c :claim/number ?n] %s %s]"
+          .formatted(
+              String.join(" ", inputs),
+              found,
+              test.replace("GIVEN", isArgument ? "?given" : given));
     }
 
     /**
@@ -293,7 +432,7 @@ class StoredNamesTest {
   }
 
   private String ask(Datalog datalog, String query, Writer writer) {
-    List<Object> arguments = new ArrayList<>(List.of("[" + HAS + writer.rules + "]"));
+    List<Object> arguments = new ArrayList<>(List.of("[" + HAS + IS + writer.rules + "]"));
     arguments.addAll(Edn.parseAll(String.join(" ", writer.arguments)));
     try {
       return Edn.print(Desk.ask(datalog, desk.live.latest(), query, arguments.toArray()).toList());

@@ -120,11 +120,7 @@ final class BodyMarking {
       Clause marked =
           switch (ready.get(next)) {
             case Clause.Pattern pattern -> marked(pattern);
-            case Clause.Call call ->
-                marked(
-                    call,
-                    Objects.requireNonNull(
-                        marking.mixture.results().get(body.clauses().get(next))));
+            case Clause.Call call -> marked(call, body.clauses().get(next));
             case Clause.Use use -> marked(use);
           };
       clauses.add(marked);
@@ -259,7 +255,8 @@ final class BodyMarking {
         });
   }
 
-  private Clause marked(Clause.Call call, NameFlow result) {
+  private Clause marked(Clause.Call call, Clause typed) {
+    NameFlow result = Objects.requireNonNull(marking.mixture.results().get(typed));
     List<Term> args = new ArrayList<>();
     List<Term> sides = new ArrayList<>();
     for (Term arg : call.args()) {
@@ -278,6 +275,12 @@ final class BodyMarking {
       args.addAll(sides);
     } else if (function.readsDatabase() && result.hasMarks()) {
       function = reading(function, call.read(), result);
+    }
+    GivenNames names = marking.mixture.givenNames().get(typed);
+    if (names != null && hasMarks(call.args().get(names.call().key()))) {
+      Term value = call.args().get(names.call().key());
+      function = names.guarding(call, function, args.size(), flow(value));
+      args.add(value);
     }
     Binding binding = call.binding() == null ? null : call.binding().renamed(this::matched);
     return new Clause.Call(call.text(), call.source(), function, args, binding);

@@ -27,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -65,6 +66,7 @@ final class CallChecker {
   private final List<Term> args = new ArrayList<>();
 
   private Builtin function;
+  private @Nullable GivenNames givenNames;
 
   CallChecker(BodyChecker body, Clause.Call call) {
     this.body = body;
@@ -115,15 +117,58 @@ final class CallChecker {
     if (besideNames.contains(new Type.AnyFact())) {
       body.checker.flows.comparingNames.add(typed);
     }
+    if (givenNames != null) {
+      body.checker.flows.givenNames.put(typed, givenNames);
+    }
     return typed;
+  }
+
+  /** Notes if one side is an input that may have names, and marks can show what the other is. */
+  private void findGivenNames(int given, int written) {
+    Term input = call.args().get(given);
+    TypeGraph.Node value = body.node(call.args().get(1 - given));
+    Set<Type> types = types(call.args().get(1 - given));
+    if (!mayBeGivenName(input)
+        || !IntStream.range(1, TypeGraph.DEEPEST_PATH)
+            .allMatch(depth -> isInput(input, Collections.nCopies(depth, TypeGraph.ITEM)))
+        || EntityKinds.isAlwaysEntity(body.node(input), budget)) {
+      return;
+    }
+    boolean isBuilt = types.equals(Set.of(new Type.Computed(ValueType.TUPLE)));
+    List<Integer> slots =
+        IntStream.range(0, isBuilt ? graph.places : 0)
+            .filter(slot ->
+                mixesEntities(
+                    TypeGraph.sourcesAt(value, List.of(slot), budget),
+                    type -> !type.isEntity() && !type.isInput()))
+            .boxed()
+            .toList();
+    if (!slots.isEmpty()
+        || (mixesEntities(types, Type::isNumber)
+            && value.types.stream().noneMatch(Type::isEntity)
+            && !(types.contains(new Type.AnyFact()) && EntityKinds.isAlwaysEntity(value, budget))
+            && graph.isOnlyStored(value, budget))) {
+      givenNames = new GivenNames(equality(1 - given, written), given, slots);
+    }
+  }
+
+  private static boolean mixesEntities(Set<Type> types, Predicate<Type> others) {
+    return types.contains(new Type.AnyFact())
+        || (types.stream().anyMatch(Type::isEntity) && types.stream().anyMatch(others));
+  }
+
+  private Equality equality(int key, int written) {
+    return new Equality(name, key, written, name.equals("get") && call.args().size() == 3);
   }
 
   /** Returns the types that it tests for equality with an input which may be a name. */
   private Set<Type> besideNames() {
     Set<Type> types = new HashSet<>();
-    if (NameFlows.equates(call, 0) && call.args().stream().anyMatch(this::mayBeGivenName)) {
-      call.args().forEach(side -> types.addAll(types(side)));
-      call.args().forEach(side -> types.addAll(body.node(side).types));
+    List<Term> sides = name.equals("get") ? call.args().subList(0, 2) : call.args();
+    if ((name.equals("get") || NameFlows.equates(call, 0))
+        && sides.stream().anyMatch(this::mayBeGivenName)) {
+      sides.forEach(side -> types.addAll(types(side)));
+      sides.forEach(side -> types.addAll(body.node(side).types));
     }
     return types;
   }
@@ -390,6 +435,8 @@ final class CallChecker {
       boolean lookedUp =
           raw >= 0
               && !staysWritten
+              // A map's values may meet entities, though its keys do not.
+              && !(name.equals("get") && types.getLast().contains(new Type.AnyFact()))
               && body.meetsEntity(term)
               && !graph.meetsAny(
                   body.origin(term),
@@ -424,8 +471,13 @@ final class CallChecker {
         function = TxArithmetic.eitherWayInTuples(function, slot);
       }
     }
+    if (looksUp || (count == 2 && NameFlows.equates(call, 0))) {
+      for (int i = 0; i < (looksUp ? 1 : 2); i++) {
+        findGivenNames(i, Math.max(i, sides.get(i).raw()));
+      }
+    }
     if (looksUp) {
-      Equality search = new Equality(name, 1, Math.max(0, sides.getFirst().raw()), count == 3);
+      Equality search = equality(1, Math.max(0, sides.getFirst().raw()));
       for (int slot = 0; slot < graph.places; slot++) {
         searchForTransactions(search, slot, true);
         searchForTransactions(search, slot, false);

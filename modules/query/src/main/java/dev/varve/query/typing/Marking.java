@@ -30,6 +30,7 @@ public final class Marking {
   record Mixture(
       Map<Body, List<NameFlow>> variables,
       Map<Clause, NameFlow> results,
+      Map<Clause, GivenNames> givenNames,
       Map<Body, BitSet> decimals,
       Map<Rule, List<Holding>> parameters) {}
 

@@ -34,6 +34,7 @@ final class NameFlow {
   private @Nullable NameFlow mergedInto;
   private int size = 1;
   private boolean meets;
+  private boolean meetsNames;
   private boolean isMixed;
 
   void addEntities(Place place, Symbol source) {
@@ -48,6 +49,11 @@ final class NameFlow {
   /** Notes that two of its values are held against each other. */
   void meet() {
     root().meets = true;
+  }
+
+  /** Notes that a test has to tell its entities from its numbers. */
+  void meetNames() {
+    root().meetsNames = true;
   }
 
   /** Returns the flow of a slot, or with {@link TypeGraph#ITEM} of all, and makes it if need be. */
@@ -81,6 +87,7 @@ final class NameFlow {
     kept.keywords.addAll(gone.keywords);
     kept.sources.addAll(gone.sources);
     kept.meets |= gone.meets;
+    kept.meetsNames |= gone.meetsNames;
     gone.slots.forEach((index, slot) -> kept.slot(index).merge(slot));
   }
 
@@ -94,6 +101,7 @@ final class NameFlow {
         flow.meets
             && flow.entities.stream()
                 .anyMatch(one -> flow.keywords.stream().anyMatch(other -> mayDiffer(one, other)));
+    flow.isMixed |= flow.meetsNames && !flow.entities.isEmpty();
     for (NameFlow each : flow.slots.values()) {
       NameFlow slot = each.root();
       boolean grew = flow.meets && !slot.meets;
@@ -113,7 +121,10 @@ final class NameFlow {
     }
   }
 
-  /** Tells whether an entity may meet a keyword in it. Its entities then bear {@link Marks}. */
+  /**
+   * Tells whether an entity may meet a keyword in it, or a number a given name. Its entities then
+   * bear {@link Marks}.
+   */
   boolean isMixed() {
     return root().isMixed;
   }

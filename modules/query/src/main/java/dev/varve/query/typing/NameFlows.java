@@ -40,6 +40,8 @@ final class NameFlows {
   /** The comparisons of a variable attribute's value with an input that may be a name. */
   final Set<Clause> comparingNames = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  final IdentityHashMap<Clause, GivenNames> givenNames = new IdentityHashMap<>();
+
   private final IdentityHashMap<Body, List<NameFlow>> flows = new IdentityHashMap<>();
   private final Context context;
 
@@ -122,6 +124,10 @@ final class NameFlows {
       if (comparingNames.contains(call)) {
         args.get(i).addKeywords(place(null, inRule));
       }
+    }
+    GivenNames names = givenNames.get(call);
+    if (names != null) {
+      names.flows(args.get(names.call().key())).forEach(NameFlow::meetNames);
     }
     switch (call.function().name()) {
       case "ground" -> result.merge(args.getFirst());

@@ -113,6 +113,11 @@ public final class TypeChecker {
   }
 
   private Marking.@Nullable Mixture mixture(Body query) {
+    if (rules.keySet().stream()
+        .anyMatch(way -> way.parameters().stream().anyMatch(Holding.Entity.class::isInstance))) {
+      // An entity that is looked up for a rule bears no mark, and must not pass for a number.
+      flows.givenNames.values().removeIf(names -> names.slots().isEmpty());
+    }
     Map<Body, List<NameFlow>> variables = flows.ifMixed(query);
     if (variables.isEmpty()) {
       return null;
@@ -127,7 +132,7 @@ public final class TypeChecker {
     });
     Map<Rule, List<Holding>> parameters = new HashMap<>();
     rules.forEach((way, rule) -> parameters.put(rule, way.parameters()));
-    return new Marking.Mixture(variables, flows.results, slots, parameters);
+    return new Marking.Mixture(variables, flows.results, flows.givenNames, slots, parameters);
   }
 
   /** Returns a rule as it runs with such parameters. Its bodies are added later. */

@@ -670,7 +670,24 @@ final class TypeGraph {
     return hasInput(List.of(new Visit(node, List.of())), null, budget);
   }
 
+  /**
+   * Tells whether a value can only be a stored one, which has not passed {@code min} or {@code
+   * max}.
+   */
+  boolean isOnlyStored(Node node, Budget budget) {
+    return sources(node, null, budget).stream()
+            .allMatch(type -> type instanceof Stored || type instanceof AnyFact)
+        && !mayHoldInput(node, budget)
+        && !comesFrom(List.of(new Visit(node, List.of())), null, Visit::compared, budget);
+  }
+
   private static boolean hasInput(List<Visit> from, @Nullable Node variable, Budget budget) {
+    Predicate<Node> isInput = at -> at.isConstant || at.isArgument || at.isCell;
+    return comesFrom(from, variable, visit -> isInput.test(visit.node()), budget);
+  }
+
+  private static boolean comesFrom(
+      List<Visit> from, @Nullable Node variable, Predicate<Visit> test, Budget budget) {
     Set<Visit> seen = new HashSet<>();
     Deque<Visit> waiting = new ArrayDeque<>(from);
     for (Visit visit = waiting.poll(); visit != null; visit = waiting.poll()) {
@@ -678,7 +695,7 @@ final class TypeGraph {
       if (at.equals(variable) || !seen.add(visit)) {
         continue;
       }
-      if (at.isConstant || at.isArgument || at.isCell) {
+      if (test.test(visit)) {
         return true;
       }
       budget.work(1L + at.edges.size());
