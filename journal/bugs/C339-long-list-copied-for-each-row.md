@@ -23,3 +23,5 @@ This is on the path of a read. It only removes work.
 
 `CountedWorkTest.aLongListIsNotCopiedForEachRow` allocated 1,415 and 768 MB before the fix, against a bound of 134. `aLongArgumentIsNotReadBackForEachRunOfASort` failed too.
 `aThousandGivenPairsAreFoundInLittleMemory` is the query that the undone fix broke, and passed before.
+
+On a real peer, both queries that had ended it were then answered, in 19 and 7 s on two busy cores. `contains?` still goes through its list for each row, so one with 40,000 longs timed out after 40 s, and the peer lived.

@@ -46,4 +46,5 @@ Another 4,680 queries crossed 24 ways to find a value, 13 tests and 15 inputs. N
 
 ## Cost
 
-It is on the path of a read. A query that tests such a value against an input pays W239's cost, and a lookup ref in a list of tuples is looked up for each row. Neither was measured.
+It is on the path of a read. A query that tests such a value against an input pays W239's cost, and a lookup ref in a list of tuples is looked up for each row.
+On a busy machine, 4,000 tuples of a variable attribute against 200 pairs took 208 and 466 ms in two runs, and 216 and 392 ms before. That noise hides the cost.
