@@ -13,12 +13,15 @@ import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +32,15 @@ final class QuorumRefs implements Refs {
   /** How one ballot ended. */
   private record Round(@Nullable Value chosen, Outcome<RefVote> outcome) {}
 
-  private record Written(long version, long id) {}
+  private record Seen(long version, long id) {
+    Seen(Value value) {
+      this(value.version(), value.id());
+    }
+
+    boolean contradicts(Value value) {
+      return version == value.version() && id != value.id();
+    }
+  }
 
   private final Electorate electorate;
   private final GrowthGuard guard;
@@ -41,7 +52,10 @@ final class QuorumRefs implements Refs {
    * What this client last set each ref to. If that was in a former group, the ref may have the same
    * version with another value.
    */
-  private final Map<String, Written> written = new ConcurrentHashMap<>();
+  private final Map<String, Seen> written = new ConcurrentHashMap<>();
+
+  /** The same for what it last read. */
+  private final Map<String, Seen> read = new ConcurrentHashMap<>();
 
   QuorumRefs(Electorate electorate, GrowthGuard guard, RefReader reader) {
     this.guard = guard;
@@ -57,7 +71,11 @@ final class QuorumRefs implements Refs {
 
   @Override
   public CompletableFuture<Ref> read(String name) {
-    return host.spawn(() -> current(name).toRef());
+    return host.spawn(() -> {
+      Value value = current(name);
+      read.put(name, new Seen(value));
+      return value.toRef();
+    });
   }
 
   @Override
@@ -118,12 +136,13 @@ final class QuorumRefs implements Refs {
   private boolean swap(
       String name, long expectedVersion, byte @Nullable [] expectedBytes, byte[] bytes) {
     Set<Long> proposed = new HashSet<>();
-    Written own = written.get(name);
+    List<Seen> seen =
+        Stream.of(written.get(name), read.get(name)).filter(Objects::nonNull).toList();
     UnaryOperator<Value> swap =
         current -> {
           if (current.version() != expectedVersion
               || (expectedBytes != null && !Arrays.equals(expectedBytes, current.toRef().bytes()))
-              || (own != null && own.version == expectedVersion && own.id != current.id())) {
+              || seen.stream().anyMatch(earlier -> earlier.contradicts(current))) {
             return current;
           }
           long id = host.random().nextLong(1, Long.MAX_VALUE);
@@ -140,8 +159,9 @@ final class QuorumRefs implements Refs {
       throw new VarveException(
           ErrorCode.UNKNOWN_OUTCOME, name + " has changed too often to tell who changed it first");
     }
+    read.remove(name);
     if (proposed.contains(chosen.id())) {
-      written.put(name, new Written(chosen.version(), chosen.id()));
+      written.put(name, new Seen(chosen));
     } else {
       written.remove(name);
     }

@@ -15,6 +15,7 @@ import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.storage.LogWriter;
+import dev.varve.storage.Refs;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.AccessWatch;
 import dev.varve.storage.tail.Group;
@@ -265,6 +266,21 @@ class FormerGroupTest {
     assertThat(rig.await(old.refs().compareAndSet("r", 1, Rig.bytes("forked")))).isFalse();
     assertThat(Rig.text(rig.await(old.refs().read("r")))).isEqualTo("1:true");
     assertThat(rig.await(old.refs().compareAndSet("r", 1, Rig.bytes("next")))).isTrue();
+  }
+
+  @Test
+  void norOneThatHasTheVersionThatItReadFromThem() {
+    Grown grown = Grown.from(1, 1);
+    Rig rig = grown.rig;
+    fork(grown);
+    Refs command =
+        new QuorumClient(rig.world.host("command", Role.ADMIN), rig.fileOf(1), Rig.SMALL).refs();
+    assertThat(Rig.text(rig.await(command.read("r")))).isEqualTo("1:forked");
+    grown.later.forEach(rig::start);
+    rig.run(3000);
+    assertThat(rig.await(command.compareAndSet("r", 1, Rig.bytes("forked too")))).isFalse();
+    assertThat(Rig.text(rig.await(command.read("r")))).isEqualTo("1:true");
+    assertThat(rig.await(command.compareAndSet("r", 1, Rig.bytes("next")))).isTrue();
   }
 
   @Test

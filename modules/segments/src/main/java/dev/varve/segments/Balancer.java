@@ -6,6 +6,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Timer;
+import dev.varve.storage.RefReader.Ref;
 import dev.varve.storage.Refs;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.segment.Keepers;
@@ -50,6 +51,7 @@ final class Balancer implements AutoCloseable {
   private static final Duration MOMENT = Duration.ofMillis(50);
 
   private final Host host;
+  private final Cluster cluster;
   private final SegmentConfig config;
   private final Refs refs;
   private final LocalSegmentStore localStore;
@@ -75,6 +77,7 @@ final class Balancer implements AutoCloseable {
       Repairer repairer,
       SegmentClient client) {
     this.host = host;
+    this.cluster = cluster;
     this.config = config;
     this.refs = refs;
     this.localStore = localStore;
@@ -350,7 +353,9 @@ final class Balancer implements AutoCloseable {
     host.await(localStore.syncDrops());
     Keepers next =
         keepers.next(keepers.all().stream().filter(keeper -> !keeper.equals(me)).toList());
-    if (host.await(refs.compareAndSet(Keepers.REF, keepers.version(), next.toRef().bytes()))) {
+    Ref ref = host.await(refs.read(Keepers.REF));
+    if (Keepers.of(cluster, ref).isSameAs(keepers)
+        && host.await(refs.replace(Keepers.REF, ref, next.toRef().bytes()))) {
       LOG.info("{} has handed over all its segments, and is no longer a keeper", host.name());
     }
   }

@@ -6,6 +6,7 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
+import dev.varve.storage.RefReader.Ref;
 import dev.varve.storage.Refs;
 import dev.varve.storage.SegmentReader;
 import dev.varve.storage.segment.Keepers;
@@ -202,7 +203,8 @@ public final class KeeperAdmin {
 
   private Keepers change(Consumer<Map<String, Keeper>> edit) {
     while (true) {
-      Keepers current = list();
+      Ref ref = host.await(refs.read(Keepers.REF));
+      Keepers current = Keepers.of(cluster, ref);
       Map<String, Keeper> members = new LinkedHashMap<>();
       current.all().forEach(keeper -> members.put(keeper.name(), keeper));
       edit.accept(members);
@@ -214,7 +216,7 @@ public final class KeeperAdmin {
       if (owners(next) < owners(current)) {
         departureCheck.accept(next);
       }
-      if (host.await(refs.compareAndSet(Keepers.REF, current.version(), next.toRef().bytes()))) {
+      if (host.await(refs.replace(Keepers.REF, ref, next.toRef().bytes()))) {
         return next;
       }
     }

@@ -59,8 +59,7 @@ final class ListReader {
 
   /** Tells whether a list is the same as another, or may have come after it. */
   static boolean follows(Keepers list, Keepers earlier) {
-    return list.version() > earlier.version()
-        || (list.version() == earlier.version() && list.all().equals(earlier.all()));
+    return list.version() > earlier.version() || list.isSameAs(earlier);
   }
 
   private Keepers writePast(Ref found, long lostVersion, List<Keeper> wanted) {

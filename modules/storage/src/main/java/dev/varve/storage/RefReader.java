@@ -17,4 +17,9 @@ public interface RefReader {
    * Returns a value that was committed at some time, usually the newest. One live copy is enough.
    */
   CompletableFuture<Ref> peek(String name);
+
+  /** Returns the latest generation of the log group that the replies so far have shown. */
+  default long generation() {
+    return 0;
+  }
 }

@@ -24,11 +24,6 @@ public interface Refs extends RefReader {
     return 0;
   }
 
-  /** Returns the latest generation of the log group that the replies so far have shown. */
-  default long generation() {
-    return 0;
-  }
-
   /**
    * Sets a ref if its version is still the one expected, making it the next version.
    *

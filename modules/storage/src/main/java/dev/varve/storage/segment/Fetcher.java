@@ -182,7 +182,7 @@ final class Fetcher {
       fetch.follow(roster.keepers());
       if (fetch.deniedByAll()) {
         if (fetch.confirming) {
-          fail(fetch, fetch.loss());
+          reportLoss(fetch);
           return;
         }
         fetch.startConfirming();
@@ -199,6 +199,21 @@ final class Fetcher {
       } else {
         ask(fetch, route);
       }
+    }
+
+    /** Denials prove nothing unless they came from the keepers of the present list. */
+    private void reportLoss(Fetch fetch) {
+      end(fetch);
+      long deniedUnder = fetch.keepersVersion();
+      VarveException loss = fetch.loss();
+      VarveException doubt =
+          cannotRead(fetch, ErrorCode.UNAVAILABLE, "the list of keepers may have changed");
+      afterwards.add(() ->
+          roster
+              .checkedKeepers()
+              .whenComplete((keepers, failure) ->
+                  fetch.result.completeExceptionally(
+                      failure == null && keepers.version() == deniedUnder ? loss : doubt)));
     }
 
     private void pause(Fetch fetch) {
@@ -223,11 +238,12 @@ final class Fetcher {
 
     private void giveUp(Fetch fetch, boolean overloaded) {
       refusalCount.add(overloaded ? 1 : 0);
-      fail(
-          fetch,
-          new VarveException(
-              overloaded ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE,
-              "cannot read " + fetch.rest.segment() + ": " + fetch.lastTrouble));
+      ErrorCode code = overloaded ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE;
+      fail(fetch, cannotRead(fetch, code, fetch.lastTrouble));
+    }
+
+    private static VarveException cannotRead(Fetch fetch, ErrorCode code, String why) {
+      return new VarveException(code, "cannot read " + fetch.rest.segment() + ": " + why);
     }
 
     private void resume(List<Fetch> waiting) {
@@ -363,7 +379,7 @@ final class Fetcher {
     /** Checks a reply outside the lock, and returns what to do with it inside. */
     private Consumer<Step> check(Answers reply) {
       long waitNs = host.nowNs() - sentNs;
-      roster.learn(reply.keepers());
+      roster.hear(reply.keepers());
       List<Checked> checked = new ArrayList<>(asks.size());
       for (int i = 0; i < asks.size(); i++) {
         checked.add(check(asks.get(i).range, reply.answers().get(i)));

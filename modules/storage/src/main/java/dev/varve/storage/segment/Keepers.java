@@ -173,6 +173,11 @@ public final class Keepers {
     return all;
   }
 
+  /** Versions alone do not tell, since a recovery or a former log group may give one twice. */
+  public boolean isSameAs(Keepers other) {
+    return version == other.version && all.equals(other.all);
+  }
+
   public Optional<Keeper> named(String name) {
     return all.stream().filter(keeper -> keeper.name().equals(name)).findFirst();
   }

@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Replies carry a newer list, so the ref is read only at first and after trouble. A silent
  * keeper is probed beside the reads, so that no read has to find out whether it is back.
+ *
+ * <p>Once the log group has changed, a keeper may follow a former group, whose list has any version
+ * and lacks the later keepers. So lists are then taken from the log alone.
  */
 final class Roster {
   private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
@@ -51,7 +54,30 @@ final class Roster {
     return Objects.requireNonNull(keepers.get());
   }
 
-  void learn(RefReader.Ref ref) {
+  /**
+   * Returns the list for a step that must not leave a keeper out. A former group's keepers would
+   * agree with an outdated one.
+   */
+  CompletableFuture<Keepers> checkedKeepers() {
+    return mayHaveFormerGroup()
+        ? refs.peek(Keepers.REF).thenAccept(this::learn).thenApply(unused -> keepers())
+        : CompletableFuture.completedFuture(keepers());
+  }
+
+  /** Takes in the list that came with a keeper's reply. */
+  void hear(RefReader.Ref ref) {
+    if (!mayHaveFormerGroup()) {
+      learn(ref);
+    } else if (ref.version() > keepers().version()) {
+      refresh();
+    }
+  }
+
+  private boolean mayHaveFormerGroup() {
+    return refs.generation() > 0;
+  }
+
+  private void learn(RefReader.Ref ref) {
     if (ref.version() > keepers().version() && ref.bytes().length > 0) {
       keepers.accumulateAndGet(
           Keepers.of(cluster, ref), (old, next) -> next.version() > old.version() ? next : old);

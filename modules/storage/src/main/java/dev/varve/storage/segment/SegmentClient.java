@@ -97,7 +97,9 @@ public final class SegmentClient implements SegmentStore {
   public CompletableFuture<Unit> put(SegmentId id, List<Block> blocks) {
     host.metrics().counter("segment_client_puts", "Segments given to be stored").increment();
     byte[] file = new SegmentFile(database, id).encode(blocks);
-    return new Upload(host, roster, config, id).start(file);
+    return roster
+        .checkedKeepers()
+        .thenCompose(unused -> new Upload(host, roster, config, id).start(file));
   }
 
   /** A stand-in's copy counts, so that one keeper's long absence holds nothing up. */
@@ -197,12 +199,14 @@ public final class SegmentClient implements SegmentStore {
 
   @Override
   public CompletableFuture<Boolean> checkCopies(List<SegmentId> ids) {
-    Keepers keepers = roster.keepers();
-    return haveCopies(
-        keepers,
-        ids,
-        keepers.safeDomains(),
-        (keeper, wanted) -> check(keeper, keepers.version(), wanted));
+    return roster
+        .checkedKeepers()
+        .thenCompose(keepers ->
+            haveCopies(
+                keepers,
+                ids,
+                keepers.safeDomains(),
+                (keeper, wanted) -> check(keeper, keepers.version(), wanted)));
   }
 
   private CompletableFuture<Boolean> haveCopies(Keepers keepers, List<SegmentId> ids, int copies) {
@@ -335,7 +339,7 @@ public final class SegmentClient implements SegmentStore {
           pages
               .thenCompose(unused -> ask.apply(page))
               .thenAccept(reply -> {
-                roster.learn(reply.keepers());
+                roster.hear(reply.keepers());
                 if (reply.keepers().version() == keepersVersion) {
                   for (int i = 0; i < page.size(); i++) {
                     found.put(page.get(i), reply.holdings().get(i));

@@ -193,7 +193,7 @@ final class Upload {
               config.putPatience().plusMillis(put.file().length / SLOW_BYTES_PER_MS))
           .whenComplete((receipt, thrown) -> {
             if (thrown == null) {
-              roster.learn(receipt.keepers());
+              roster.hear(receipt.keepers());
               step(() -> answered(keeper, spare, receipt.refusal()));
               return;
             }

@@ -98,6 +98,11 @@ public final class TailClient implements LogTail, RefReader {
     return found;
   }
 
+  @Override
+  public long generation() {
+    return view.group().generation();
+  }
+
   /** Questions that a passing fault has swallowed would otherwise be waited for to the end. */
   private void askAgainLater(String name, CompletableFuture<Ref> found) {
     Timer timer =
