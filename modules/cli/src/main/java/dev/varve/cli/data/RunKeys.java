@@ -11,7 +11,9 @@ import dev.varve.tx.protocol.TxProtocol;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,13 +68,46 @@ final class RunKeys {
     }
     // Without keys of their own, the first that differs is refused before any new one is sent.
     if (!keyed.isEmpty()) {
-      keyless.forEach(this::requireUnchanged);
-      String next = keyless.isEmpty() ? first : keys.keyOf(keyless.size() + 1);
-      long t = keyed.stream().anyMatch(item -> item.key().equals(next)) ? 0 : ask(next).t();
-      if (t > 0) {
-        throw PlaceKeys.displaced(keyed.getFirst().place(), next, t);
+      boolean hasNew = false;
+      for (Item item : items) {
+        hasNew |= !isSavedInItsPlace(item);
+      }
+      if (hasNew) {
+        requireNoneLeftOut(first);
       }
     }
+  }
+
+  /**
+   * What an earlier run saved under a key that this one lacks may be here under another. Saved keys
+   * have no gap, but that the bare name may stand for the first.
+   */
+  private void requireNoneLeftOut(String first) {
+    Set<String> used = items.stream().map(Item::key).collect(Collectors.toSet());
+    if (first.equals(keys.name()) && !used.contains(first)) {
+      requireFree(first);
+    }
+    for (long number = 1; ; number++) {
+      if (!used.contains(keys.keyOf(number))) {
+        requireFree(keys.keyOf(number));
+        if (number > 1) {
+          return;
+        }
+      }
+    }
+  }
+
+  private void requireFree(String key) {
+    long t = ask(key).t();
+    if (t > 0) {
+      Item moved =
+          keyed.stream().filter(item -> !isPlace(item.key())).findFirst().orElse(keyed.getFirst());
+      throw PlaceKeys.displaced(moved.place(), key, t);
+    }
+  }
+
+  private boolean isPlace(String key) {
+    return key.equals(keys.name()) || key.startsWith(keys.name() + "/");
   }
 
   /**
@@ -106,8 +141,12 @@ final class RunKeys {
     }
   }
 
-  private void requireUnchanged(Item item) {
-    if (keyed.stream().anyMatch(other -> other.key().equals(item.key()))) {
+  /** Throws if its place holds another. Of a key that is no place, it does not ask. */
+  private boolean isSavedInItsPlace(Item item) {
+    if (!isPlace(item.key())) {
+      return false;
+    }
+    if (item.isKeyless() && keyed.stream().anyMatch(other -> other.key().equals(item.key()))) {
       throw VarveException.invalid(
           "%s: this would get the key %s, which another transaction here has. Give it a key of its own"
               .formatted(item.place(), Coercion.describe(item.key())));
@@ -118,7 +157,7 @@ final class RunKeys {
     }
     // Release 0.5.0 counted the transactions with keys too.
     String former = keys.keyOf(item.number());
-    long t = own.t() > 0 || former.equals(item.key()) ? 0 : ask(former).t();
+    long t = own.t() > 0 || !item.isKeyless() || former.equals(item.key()) ? 0 : ask(former).t();
     if (t > 0) {
       throw PlaceKeys.conflict(
           "%s: an earlier release saved a transaction from this place, at t = %s. If it is this one, give it the key %s"
@@ -126,6 +165,7 @@ final class RunKeys {
           former,
           t);
     }
+    return own.t() > 0;
   }
 
   /**

@@ -28,11 +28,14 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs edited inputs again. A payment is a number, which is negative if it has its own key. */
 class RunKeysTest {
@@ -122,6 +125,45 @@ class RunKeysTest {
     return () ->
         TxRequest.of(List.of(Map.of("db/doc", name + " " + Math.abs(payment))))
             .withKey(payment < 0 ? name + payment : null);
+  }
+
+  /** Runs are parted by commas. A payment's own key follows its colon, and K is the name. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1 2 | 1:K/1 2:Kpay",
+        "1 2 3 | 1 2:K/2 3:Kpay",
+        "1, 1 2 | 1:K 2:Kpay",
+        "1 | 1 2:K",
+        "1, 1 2 3 | 3 1:K 2:K/2"
+      })
+  void givingOneItsSavedKeyHidesNoChangeOfAnother(String earlier, String last) {
+    String name = "rekeyed" + (earlier + last).hashCode();
+    Stream.of(earlier.split(", ")).forEach(input -> run(name, input));
+    List<String> before = saved(name);
+    Throwable refusal = catchThrowable(() -> run(name, last));
+    assertThat(saved(name)).isEqualTo(before);
+    assertThat(refusal).isInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void butAnInputThatAccountsForAllThatIsSavedGoesOn() {
+    for (String input : List.of("1", "1 2", "1:K", "1:K 2:K/2 3:Kpay", "1 2:K/2 3:Kpay 4:Kmore")) {
+      run("accounted", input);
+    }
+    assertThat(saved("accounted")).hasSize(4).doesNotHaveDuplicates();
+  }
+
+  private static void run(String name, String input) {
+    List<Item> items = new ArrayList<>();
+    for (String word : input.split(" ", -1)) {
+      String key = word.length() == 1 ? null : word.substring(2).replace("K", name);
+      int payment = Integer.parseInt(word.substring(0, 1));
+      items.add(new Item("here", items.size() + 1, key == null, payment(name, payment, key)));
+    }
+    new RunKeys(name, items, RunKeysTest::transact).giveAgain();
+    items.forEach(item -> transact(item.fields()));
   }
 
   @Test
