@@ -23,3 +23,9 @@ A transaction that retracts far more than it says is worked out in the serial st
 ## Tests
 
 `EffortTest.retractionsAreTooLargeBeforeAllOfThemHaveBeenRead`, `aShortRequestDoesNotWaitForItsTurnWithLongValuesInHand`, and `RetryTest.aWideRequestIsFetchedForInSlices`. The checks `wide_update`, `wide_transaction`, `large_retraction` and `documents_writer`.
+
+## A peer that exited
+
+A peer once exited beside `wide_transaction` on very busy cores, and its log was not kept. That did not repeat in three runs on three cores: as it is, with the relay stopped, and beside a compiler. The last two then read the changed entities through both peers.
+
+In each, the peers went on without their relay. In the third, their heaps of 416 MiB held up to 308 and 282 MiB after a collection, though only 101 after the one full collection. So running out of heap is neither shown nor ruled out.

@@ -53,3 +53,6 @@ Only a record of the facts would. `FinalRefusalTest.thoughThatFunctionMetNoWithh
 `FinalRefusalTest.anotherCallerIsToldTheSameIfNothingIsHiddenFromThem` failed before the first fix, after which the finder's script passed in one run on real processes.
 `andIfOnlyAnUnrelatedFactIsWithheld` failed before the second, which was not run on real processes. `butNotIfTheirGroupsDifferOrMoreHasBeenWithheldSince` guards against a leak.
 `evenIfTheyAreInOtherGroups`, and the first two cases of `anAdminHearsItUnlessItMayRestOnAWithheldFact`, failed before the third. Its other cases guard against a leak.
+
+After the third, `run_rights.py --seed 5100001 --rate 40 --faults late --alone --seconds 80` ran once, on three cores where it needs ten. Copies of 68 refused requests came from another caller, and each got its refusal again.
+That run failed all the same, with 34 timeouts and late calls, and was too short for two of its planted errors.

@@ -49,6 +49,7 @@ It costs such an import four more calls and one stored refusal, or twice that. A
 An import whose transactions all have keys shuts nothing out, as `transact` does not: giving one a key while it is in flight under another makes it another transaction.
 
 In `RunKeysTest`, `aLonePaymentThatIsHeldUpDuringItsImportSavesNothing`, `norDoesOneThatFollowsALoneOne` and `aLonePaymentThatOvertakesItsImportIsSavedOnce` failed before this. `aRunDoesNotSendAnewWhatAnotherHasShutOut` is for the resend.
+On real processes the two commands were started together, with a delay that was tuned towards a tie. Before the fix 2 of 20 payments were saved twice, and after it none of 25.
 
 ## What no fix can do
 
