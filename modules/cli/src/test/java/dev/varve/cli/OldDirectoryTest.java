@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.cli.directory.AccessFiles;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.KeptCredentials;
+import dev.varve.runtime.Address;
 import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Role;
 import dev.varve.server.auth.Access;
 import dev.varve.server.auth.Token;
 import dev.varve.server.auth.TokenFile;
@@ -29,7 +31,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands that are run in a copy of the operator's directory from before a change. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -95,6 +96,8 @@ class OldDirectoryTest {
     Files.writeString(dir.revokedTokens().path(), "varve-");
     String secret = Files.readString(dir.adminToken()).strip();
     assertThat(statusAfter(200, dir, secret)).isEqualTo(503);
+    Address peer = dir.nodes(Role.PEER).getFirst().http();
+    assertThat(DisasterDrillTest.get(peer, "/health", secret).statusCode()).isEqualTo(503);
     Files.delete(dir.revokedTokens().path());
     assertThat(statusAfter(503, dir, secret)).isEqualTo(200);
 
@@ -169,7 +172,6 @@ class OldDirectoryTest {
   }
 
   @Test
-  @ExpectedToFail("C330: without storage, a reissue cannot look for unsigned tokens")
   void nothingIsReissuedUnlessTheClusterWasAskedForUnsignedTokens() throws Exception {
     ClusterDir old = copyWithEarlierAuthority();
     String authority = Files.readString(old.credentials("authority"));
