@@ -70,7 +70,9 @@ public final class SalvagedSource extends DatabaseSource {
     // A folder from before a recovery may have transactions that it lost.
     Optional<DatabaseInfo.Fork> fork = folders.forkFromJournals();
     long sharedT = fork.map(DatabaseInfo.Fork::t).orElse(Long.MAX_VALUE);
-    chain.survey(segmentsIn(folders.holders()), sharedT);
+    folders
+        .bySharedT(whole.root().database())
+        .forEach((ownT, holders) -> chain.survey(segmentsIn(holders), Math.min(ownT, sharedT)));
     if (fork.isPresent()) {
       chain.survey(segmentsIn(folders.recovered()));
       risks.add(

@@ -211,9 +211,27 @@ public final class StoppedSource extends DatabaseSource {
 
   /** Returns where the database left the journals' history, if they are all from before that. */
   Optional<DatabaseInfo.Fork> forkFromJournals() {
+    return log.hasJournal() ? forkAfter(log.group().era(), rememberedDatabase()) : Optional.empty();
+  }
+
+  /** Groups the folders by how far their memos allow their log to be a database's. */
+  Map<Long, List<Holder>> bySharedT(DatabaseInfo database) {
+    Map<Long, List<Holder>> groups = new TreeMap<>();
+    for (Folder one : folders) {
+      long sharedT =
+          Optional.ofNullable(NodeMemo.read(one.disk, cluster.database()).database())
+              .flatMap(seen -> forkAfter(seen.era(), database))
+              .map(DatabaseInfo.Fork::t)
+              .orElse(Long.MAX_VALUE);
+      groups.computeIfAbsent(sharedT, _ -> new ArrayList<>()).add(one);
+    }
+    return groups;
+  }
+
+  /** Returns where a database left the history of an earlier era. */
+  private static Optional<DatabaseInfo.Fork> forkAfter(long era, DatabaseInfo database) {
     DatabaseInfo.Fork fork = null;
-    for (DatabaseInfo at = rememberedDatabase();
-        log.hasJournal() && at.era() > log.group().era(); ) {
+    for (DatabaseInfo at = database; at.era() > era; ) {
       fork = at.lineage().getLast();
       at = new DatabaseInfo(fork.parent(), at.lineage().subList(0, at.lineage().size() - 1));
     }

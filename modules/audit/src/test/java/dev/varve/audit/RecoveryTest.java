@@ -104,6 +104,28 @@ class RecoveryTest {
   }
 
   @Test
+  void norFromItsSegmentsWhenEveryJournalIsLost() throws IOException {
+    Map<String, SimDisk.Image> old = copyDisks();
+    SalvageTest.keepMemo(rig, "storage-1");
+    rig.write(3);
+    rig.settle();
+    SimDisk.Image before = rig.world.disk("storage-1").copy();
+    recoverOn(old);
+    DatabaseInfo child = finish();
+    SalvageTest.keepMemo(rig, "storage-2");
+    restart();
+    rig.settle();
+    rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    rig.world.disk("storage-1").restore(before);
+    SalvageTest.loseJournal(rig, "storage-1");
+    SalvageTest.loseJournal(rig, "storage-2");
+
+    BackupSource backup = SalvageTest.salvage(rig, "storage-1", "storage-2");
+    assertThat(backup.catalog().root().database()).isEqualTo(child);
+    assertThat(backup.lastT()).isEqualTo(child.forks().getLast().t());
+  }
+
+  @Test
   void aMemoForgetsTheEndOfAnImportThatWasLost() {
     Rig importing = Rig.created(4, true);
     importing.peer().transact("[]");
