@@ -145,6 +145,16 @@ class FormerKeeperTest {
   }
 
   @Test
+  void aCommandThatFirstMetTheImageGivesUpItsList() {
+    putBesideTheImage();
+    SimHost host = world.host("command", Role.ADMIN);
+    SegmentClient command = client(host);
+    GroupView.of(host, cluster).learn(world.await(quorum.steadyGroup()));
+    world.await(command.put(id(2), BLOCKS));
+    assertThat(holders(id(2))).contains("s2", "s3");
+  }
+
+  @Test
   void anIdleWriterDoesNotMakeDoWithTheImagesCopy() {
     SegmentClient idle = growBesideAnIdleClient();
     runFromTheImage();

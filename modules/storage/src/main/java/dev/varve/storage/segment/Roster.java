@@ -41,6 +41,9 @@ final class Roster {
   private final AtomicReference<Keepers> keepers;
   private final AtomicLong nextPeekNs;
 
+  /** The generation of the log group that was known when the log last gave a list. */
+  private long peekedIn;
+
   Roster(Host host, Cluster cluster, RefReader refs, Duration callTimeout) {
     this.host = host;
     this.cluster = cluster;
@@ -60,7 +63,7 @@ final class Roster {
    */
   CompletableFuture<Keepers> checkedKeepers() {
     return mayHaveFormerGroup()
-        ? refs.peek(Keepers.REF).thenAccept(this::learn).thenApply(unused -> keepers())
+        ? refs.peek(Keepers.REF).thenAccept(this::learnFromLog).thenApply(unused -> keepers())
         : CompletableFuture.completedFuture(keepers());
   }
 
@@ -77,6 +80,17 @@ final class Roster {
     return refs.generation() > 0;
   }
 
+  /** What was learned in an earlier generation may be a former group's, whatever its version. */
+  private synchronized void learnFromLog(RefReader.Ref ref) {
+    long generation = refs.generation();
+    if (generation > peekedIn) {
+      keepers.set(Keepers.of(cluster, ref));
+      peekedIn = generation;
+    } else {
+      learn(ref);
+    }
+  }
+
   private void learn(RefReader.Ref ref) {
     if (ref.version() > keepers().version() && ref.bytes().length > 0) {
       keepers.accumulateAndGet(
@@ -89,7 +103,7 @@ final class Roster {
     long due = nextPeekNs.get();
     long now = host.nowNs();
     if (now - due >= 0 && nextPeekNs.compareAndSet(due, now + PAUSE_NS)) {
-      refs.peek(Keepers.REF).thenAccept(this::learn);
+      refs.peek(Keepers.REF).thenAccept(this::learnFromLog);
     }
   }
 
