@@ -22,7 +22,7 @@ import {
   tenures,
 } from "./holders.js";
 import { parentNotice } from "./parents.js";
-import { go, link } from "./place.js";
+import { go, link, submit } from "./place.js";
 import { changesOf, readMoment, resolve, Story } from "./record.js";
 import { referrers } from "./referrers.js";
 import { othersNotice } from "./suggestions.js";
@@ -86,11 +86,11 @@ export async function entityPage(view, params, left) {
     : shared.find(({ ident }) => ident === titled);
   const subject = { story, newest, shared, known, name: title.slice(0, 80) };
   let submitted = 0;
-  const submit = async (/** @type {Record<string, string>} */ fields) => {
+  const show = async (/** @type {Record<string, string>} */ fields) => {
     const own = ++submitted;
     const then = await recordAt(subject, fields[view.moment]);
     if (own === submitted && !left.aborted) {
-      go(view.page, { e: then, by, is, ...fields });
+      await submit(view.page, { e: then, by, is, ...fields });
     }
   };
   const mentions = new Set([
@@ -138,7 +138,7 @@ export async function entityPage(view, params, left) {
     ),
     ...shared.map((value) => holdersNotice(value, e)),
     known && formerNotice(known, e, shown.t),
-    view.controls(story, params, submit),
+    view.controls(story, params, show),
     await view.body(subject, params).catch(problem),
   ];
 }

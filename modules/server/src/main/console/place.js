@@ -56,22 +56,27 @@ export function go(page, params) {
 
 /**
  * Shows the page that a form asks for. If the link was refused after a restore, its numbers mean
- * something else now, so its database stays for as long as one of them does.
+ * something else now, so its database stays for as long as one of them does. The URL remembers the
+ * refusal, since the next page may show something else.
  * @param {string} page @param {Params} fields
  */
 export async function submit(page, fields) {
   const { params } = here();
   const old = numbersIn(params);
-  const stays =
-    document.querySelector('.problem[data-code="lost-history"]') &&
-    numbersIn(fields).some((number) => old.includes(number));
+  const stays = wasRefused(params) && numbersIn(fields).some((number) => old.includes(number));
   // A link that names none is of the first database, as a basis that names none is.
-  go(page, stays ? { ...fields, db: params.db ?? (await basis(0)).db } : fields);
+  go(page, stays ? { ...fields, db: params.db ?? (await basis(0)).db, refused: 1 } : fields);
+}
+
+/** Any error counts for another database's link, since it may hide a refusal. @param {Params} params */
+function wasRefused({ db, refused }) {
+  const sign = db && db !== identity() ? ".problem" : '.problem[data-code="lost-history"]';
+  return refused || document.querySelector(sign);
 }
 
 /** Lists what may be ids or transactions in the fields that are typed. @param {Params} fields */
-function numbersIn({ q, args, v, at }) {
-  return [q, args, v, at]
+function numbersIn({ q, args, v, at, from, to }) {
+  return [q, args, v, at, from, to]
     .flatMap((typed) => String(typed).split(/[^\w.:-]+|":/))
     .flatMap((word) => /^t?(\d+)$/.exec(word)?.[1] ?? []);
 }

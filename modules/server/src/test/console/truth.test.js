@@ -320,6 +320,12 @@ test("after a restore, an old link gives its old answer or is refused", {
   /** @param {string} name @param {Record<string, string>} params */
   const openOld = (name, params) =>
     open(`/${name}?${new URLSearchParams({ at: kept, db, ...params })}`);
+  const run = () => turn(() => page.getByRole("button", { name: "Run" }).click());
+  /** @param {string} moment */
+  const runAt = async (moment) => {
+    await page.getByLabel("As of").fill(moment);
+    await run();
+  };
   const q = `[:find ?r :in $ $then :where [$then ${tempids.c} :clock/reading ?r]]`;
   for (const named of [db, ""]) {
     const link = (/** @type {number} */ t) =>
@@ -328,23 +334,52 @@ test("after a restore, an old link gives its old answer or is refused", {
     assert.deepEqual(await texts("td"), ["1"]);
     await open(link(later.t));
     assert.match(await shown(), /from before a restore/);
-    const run = () => turn(() => page.getByRole("button", { name: "Run" }).click());
     await run();
     assert.match(await shown(), /from before a restore/);
-    await page.getByLabel("As of").fill("now");
-    await run();
+    await runAt("now");
+    assert.match(await shown(), /from before a restore/);
+    await runAt("05/06/2024");
+    assert.doesNotMatch(await shown(), /from before a restore/);
+    await runAt("now");
     assert.match(await shown(), /from before a restore/);
     await page.getByLabel("Datalog").fill('[:find ?n :where [_ :claim/number ?n] [(= ?n "R-1")]]');
     await page.getByLabel("Arguments").fill("");
     await run();
     assert.deepEqual(await texts("td"), ["R-1"]);
   }
+  const byId = `[:find ?n :where [${later.tempids.n} :claim/number ?n]]`;
+  await openOld("query", { q: byId, at: later.t });
+  await runAt(`t${kept}`);
+  assert.deepEqual(await texts(".problem"), []);
+  await runAt("now");
+  assert.match(await shown(), /from before a restore/);
+
+  await openOld("query", { q: byId, at: later.t, db: crypto.randomUUID() });
+  await run();
+  assert.match(await shown(), /the request is for database/);
+
+  await openOld("query", { q, args: `{"asOf": ${kept}}` });
+  await runAt("now");
+  assert.deepEqual([await texts("td"), await texts(".problem")], [["1"], []]);
+
+  await open("/query");
+  await page.getByLabel("Datalog").fill(byId.slice(0, -1));
+  await run();
+  assert.equal((await texts(".problem")).length, 1);
+  await page.getByLabel("Datalog").fill(byId);
+  await run();
+  assert.deepEqual(await texts("td"), ["R-1"]);
+
   await openOld("timeline", { e: later.tempids.n });
   assert.match(await shown(), /from before a restore/);
   for (const name of ["timeline", "referrers", "compare"]) {
     await openOld(name, { e: tempids.c, to: kept });
     assert.deepEqual(await texts(".problem"), []);
   }
+  await openOld("compare", { e: tempids.c, from: later.t, to: kept });
+  await page.getByLabel("Later").fill("now");
+  await turn(() => press("Compare"));
+  assert.match(await shown(), /from before a restore/);
   await openOld("find", { q: later.tempids.n });
   await see("from before a restore");
 
