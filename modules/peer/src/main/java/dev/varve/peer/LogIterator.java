@@ -31,6 +31,7 @@ final class LogIterator implements Iterator<Transaction> {
   private static final Duration TIME_FOR_A_TRY = Duration.ofMillis(250);
 
   private final Host host;
+  private final Runnable requireOpen;
   private final LogFetcher fetcher;
   private final UUID database;
   private final Schema schema;
@@ -49,8 +50,15 @@ final class LogIterator implements Iterator<Transaction> {
 
   /** Takes a schema that is as new as {@code lastT}. */
   LogIterator(
-      Host host, LogFetcher fetcher, UUID database, Schema schema, long afterT, long lastT) {
+      Host host,
+      Runnable requireOpen,
+      LogFetcher fetcher,
+      UUID database,
+      Schema schema,
+      long afterT,
+      long lastT) {
     this.host = host;
+    this.requireOpen = requireOpen;
     this.fetcher = fetcher;
     this.database = database;
     this.schema = schema;
@@ -74,6 +82,8 @@ final class LogIterator implements Iterator<Transaction> {
     if (!hasNext()) {
       throw new NoSuchElementException();
     }
+    // A recovery may have given up what has been fetched.
+    requireOpen.run();
     Deque<Frame> frames = fetched.get();
     if (frames == null || frames.isEmpty()) {
       frames = TimeLimit.usual(host).read(this::fetch);

@@ -288,6 +288,7 @@ public final class Peer implements Connection {
     return () ->
         new LogIterator(
             host,
+            this::requireOpen,
             logFetcher,
             numbering.forBookmarks(database),
             newest.schema(),
@@ -298,7 +299,8 @@ public final class Peer implements Connection {
   /** Reads a transaction that this peer has reached. */
   private Frame frame(long t) {
     Schema schema = follower.view().db().schema();
-    return new LogIterator(host, logFetcher, info.id(), schema, t - 1, t).nextFrame();
+    return new LogIterator(host, this::requireOpen, logFetcher, info.id(), schema, t - 1, t)
+        .nextFrame();
   }
 
   @Override

@@ -255,7 +255,7 @@ class FailedStepTest {
           }
         };
     return new LogIterator(
-        host, new LogFetcher(host, stored), info.id(), live.schema(), t, frames.size());
+        host, () -> {}, new LogFetcher(host, stored), info.id(), live.schema(), t, frames.size());
   }
 
   private void assertWholeDespiteFailures(Supplier<Iterator<?>> open) {

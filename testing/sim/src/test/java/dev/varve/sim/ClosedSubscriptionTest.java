@@ -1,11 +1,16 @@
 package dev.varve.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.api.Subscription;
+import dev.varve.api.Transaction;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.simhost.SimNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -30,6 +35,37 @@ class ClosedSubscriptionTest {
 
           assertThat(stage.world.await(subscription.ended())).isZero();
           assertThat(handled).isEmpty();
+        });
+  }
+
+  @Test
+  void whatWasFetchedIsNotDeliveredOnceTheConnectionHasClosed() {
+    Stage.play(
+        1,
+        stage -> {
+          stage.changeClaims(5);
+          Rig.Client client = stage.rig.client("p1");
+          Iterator<Transaction> held =
+              stage.world.await(client.host().spawn(() -> client.peer().log(1, 5).iterator()));
+          stage.world.await(client.host().spawn(held::next));
+          List<Long> handled = new ArrayList<>();
+          Subscription subscription =
+              client
+                  .peer()
+                  .subscribe(
+                      0,
+                      saved -> {
+                        handled.add(saved.t());
+                        client.peer().close();
+                      });
+
+          stage.world.runFor(Duration.ofSeconds(1));
+
+          assertThat(handled).containsExactly(1L);
+          assertThat(VarveException.from(subscription.ended().exceptionNow()).code())
+              .isEqualTo(ErrorCode.UNAVAILABLE);
+          assertThatThrownBy(held::next).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+          stage.restart("p1");
         });
   }
 
