@@ -27,4 +27,4 @@ It is on the path of a read only when the list has changed or a segment is lost,
 **Limits, by reading.** A client of 0.5.0 still takes the image's list. A keeper on an image still answers that a job was deleted if the image's own indexer deleted it, and that read fails with `gone`.
 
 **Tests.** Six of `FormerKeeperTest`, three of `FormerListTest` and `FormerGroupTest.norOneThatHasTheVersionThatItReadFromThem` failed without their fixes. The other two in the first two classes are controls.
-With the fix, the case on real processes kept all 131 transactions and `verify` passed, in one run.
+With the fix, the case on real processes kept every transaction and `verify` passed, in one run before the last row of the table and one after.
