@@ -64,7 +64,9 @@ A writer of 0.5.0 does not answer, and its successor then starts with none. The 
 `OneOfferTest.norDoesAFailover` failed before this. `aKeyThatWasSettledJustBeforeAFailoverHoldsNobodyUp` has a copy that is out of date. Neither was run on real processes.
 
 The attempt does not reach keys of the last 2 s, those past the 4,096, or a writer that no standby outlives. A key that the filter of refusals mistakes for a refused one is left out too.
-Storing each key before it is sent back would reach them, and was not tried. It would put a write to the log group behind each `overloaded`, just when the writer has to shed work.
+Storing each key that is sent back was tried, and not kept. The writer put a mark for it in the journal of refusals, without waiting, and held any follower of a marked key that had no verdict.
+`norDoesTheLossOfEveryTransactor` then passed, but eight cases of `FinalRefusalTest` failed: some 24,000 calls that had been told `cas` got `overloaded`. A key is sent back for an old ticket too, so the marks filled the queue that refusals need.
+They would also stay for good. A store of their own would still put a write to the log group behind each `overloaded`, just when the writer has to shed work.
 
 In the part that has no fix, only the caller knows that K will come. Two rules would not need to know, and each was rejected:
 

@@ -24,7 +24,10 @@ Expiry goes by the earliest time that any of them gives, with the timer's count 
 
 ## What remains
 
-That attempt does not reach a successor that started after the step. Left to try: ask the members' own timers.
+That attempt does not reach a successor that started after the step. Another was tried, and not kept: a transactor with less than ten minutes of readings gives a whole life to any reply that seems expired.
+`andClocksThatWereAlwaysSlow` then passed, but `andAtOnceAfterALongOutage` failed. A value was told again an hour after its refusal, when it must have been erased, and each restart would have kept it longer.
+
+Asking the members' own timers was not tried. It takes a new call at every takeover, and readings in each member.
 If they have all restarted too, no fix exists. Every disk and clock is then as after an outage of that length, in which case the reply must be gone.
 
 ## Cost

@@ -187,6 +187,16 @@ class RefusalsTest {
     assertThat(takeOver().reply(name, ~name.hash())).isEmpty();
   }
 
+  @Test
+  void andAtOnceAfterALongOutage() {
+    Refusals writer = takeOver();
+    refuse(writer, "k", 1);
+    writer.close();
+    world.runFor(Duration.ofHours(1));
+    Name name = Name.of("k");
+    assertThat(takeOver().reply(name, ~name.hash())).isEmpty();
+  }
+
   private Optional<byte[]> replyAfterClocksAreSet(Refusals writer) {
     world.runFor(Duration.ofSeconds(30));
     refuse(writer, "k", 1);
