@@ -326,6 +326,33 @@ class FinalRefusalTest {
     assertThat(toldTo(former, "copied", swap)).isEqualTo(first);
   }
 
+  @Test
+  @ExpectedToFail("S104: a caller's own refusal is repeated whatever has been withheld since")
+  void aValueThatHasBeenWithheldSinceIsNotQuotedAgain() {
+    assertThat(toldAgainAfterWithholdingFrom("C").toString()).doesNotContain("xxx");
+  }
+
+  @Test
+  void butOneThatHasNotIs() {
+    assertThat(toldAgainAfterWithholdingFrom("D").toString()).contains("xxx");
+  }
+
+  private TxProtocol.Refusal toldAgainAfterWithholdingFrom(String claim) {
+    String swap = "[:db/cas [:claim/number \"C\"] :claim/text \"a\" \"b\"]";
+    Viewer desk = Viewer.of("desk", "all");
+    Consumer<String> administer =
+        operation -> rig.world.await(rig.a.send(rig.admin, operation, operation, null));
+    rig.a.commit(
+        "text",
+        "{:claim/number \"C\" :claim/text \"xxx\"} {:claim/number \"D\" :claim/text \"d\"}");
+    administer.accept("[:db/enableRights]");
+    administer.accept("[:db/setPolicy [{:group \"all\" :write [\"*\"]}]]");
+    toldTo(desk, "swap", swap);
+    rig.a.commit("cause", "{:claim/number \"C\" :claim/text \"a\"}");
+    administer.accept("[:db/withhold [:claim/number \"" + claim + "\"] :claim/text 3]");
+    return toldTo(desk, "swap", swap);
+  }
+
   private TxProtocol.Refusal toldTo(Viewer viewer, String key, String request) {
     Sender sender = Rig.sender(null, 0L).withViewer(viewer);
     return told(rig.new Client(rig.peer).send(sender, key, request, Duration.ofMinutes(1)));
