@@ -12,4 +12,6 @@ Found by a model that tested the clients. The fix of [W288](W288-console-run-ren
 
 **Cost.** A sound old link that fails for another reason, such as a timeout, also stays with its database while its numbers are in the form. One that was answered moves to the present as before, with whatever ids are typed in it. This is not on the path of a peer's read or of a commit.
 
+**A second try.** A model that tested this fix found a moment typed as `T3` still answered, since only `t3` counted as a number. Both now do. It also saw the cost above: an old Compare link that shows any error stays refused until the record is found again.
+
 **Test.** `truth.test.js`, "after a restore, an old link gives its old answer or is refused". Without the fix it failed at the mistyped date, which is the first of its new cases.

@@ -78,7 +78,7 @@ function wasRefused({ db, refused }) {
 function numbersIn({ q, args, v, at, from, to }) {
   return [q, args, v, at, from, to]
     .flatMap((typed) => String(typed).split(/[^\w.:-]+|":/))
-    .flatMap((word) => /^t?(\d+)$/.exec(word)?.[1] ?? []);
+    .flatMap((word) => /^t?(\d+)$/i.exec(word)?.[1] ?? []);
 }
 
 export function refresh() {

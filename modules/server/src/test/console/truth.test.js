@@ -354,6 +354,10 @@ test("after a restore, an old link gives its old answer or is refused", {
   await runAt("now");
   assert.match(await shown(), /from before a restore/);
 
+  await openOld("query", { q: "[:find ?n :where [_ :claim/number ?n]]", at: `T${later.t}` });
+  await run();
+  assert.match(await shown(), /from before a restore/);
+
   await openOld("query", { q: byId, at: later.t, db: crypto.randomUUID() });
   await run();
   assert.match(await shown(), /the request is for database/);
