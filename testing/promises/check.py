@@ -28,6 +28,15 @@ CLOCK_LEAD_S = 2 + 1
 """By docs/log.md, how far an instant may lead most members' clocks; and their skew."""
 CLOCK_NOTICED_S = 3
 IMPORT_PATIENCE_S = 180
+REFUSAL_KEPT_S = 600
+"""By docs/edge-cases.md, for so long a copy of a refused request gets that refusal again."""
+STATUS = {
+    "ok": 200, "invalid": 400, "forbidden": 403, "conflict": 409, "not-ready": 503, "unavailable": 503,
+    "overloaded": 503, "unknown-outcome": 504, "timeout": 504,
+}  # fmt: skip
+"""By docs/http.md, for each code that some load may meet."""
+GUARDS = {"cas": ("db/cas", 3), "changed": ("db/unchangedSince", 2)}
+"""For a conflict's reason, the operation that gives it, and the place there of what was expected."""
 
 Span = tuple[float, float]
 Life = tuple[str, int]
@@ -65,6 +74,11 @@ PROMISE = {kind: f"promise {number}" for kind, number in NUMBERED.items()} | {
     "EXPORT_WRONG": "docs/audit.md",
     "POLICY_NOT_TOLD": "docs/rights.md, reading",
     "REFUSAL_NOT_REPEATED": "docs/edge-cases.md, refused keys",
+    "REFUSAL_DIFFERS": "docs/edge-cases.md, refused keys",
+    "SAVED_KEY_OVERLOADED": "docs/edge-cases.md, refused keys",
+    "WRONG_CONFLICT_DETAIL": "docs/transactions.md, errors",
+    "WRONG_STATUS": "docs/http.md, errors",
+    "WRONG_NEXT": "docs/http.md, pages",
     "PATH_NOT_TAKEN": "docs/read-path.md, or of this harness's layout",
 }
 
@@ -191,6 +205,10 @@ class Checker:
             counts["asked again"] += "again" in call.tags
         if call.code not in PASSING_ERRORS and call.code not in self._expected_codes(call):
             self.found.add("UNEXPECTED_ERROR", call.code, call)
+        elif call.code == "timeout" and call.call == "transact":
+            self.found.add("UNEXPECTED_ERROR", "only a read gets timeout", call)
+        elif call.status > 0 and not is_embedded(call.peer) and call.status != STATUS.get(call.code):
+            self.found.add("WRONG_STATUS", f"{call.code} has {STATUS.get(call.code)}", call)
 
     def _expected_codes(self, call: Call) -> tuple[str, ...]:
         return ("ok", "conflict", "unknown-outcome") if call.call == "transact" else ("ok",)
@@ -336,12 +354,15 @@ class Checker:
         body, t = call.body, call.reply["t"]
         e = model.subject(body["entity"], t) if "entity" in body else None
         right: Any = given
+        has_more = False
         if call.call == "pull":
             right = model.pull(model.lookup(body["entity"], t), body["pattern"], t)
         elif call.call == "query":
-            right = model.query(body["query"], body["args"], t, page=int("cursor" in body))
+            right, has_more = model.page(body["query"], body["args"], t, int("cursor" in body))
         elif call.call == "history":
-            right = model.history(e, body.get("attribute"), t, body["limit"])
+            rows = model.history(e, body.get("attribute"), t, body["limit"] + 1)
+            # An app passes on no cursor of a history.
+            right, has_more = rows[: body["limit"]], len(rows) > body["limit"] and not is_embedded(call.peer)
         elif call.call == "datoms":
             right = model.datoms(body["components"][0], t, body["limit"])
         elif call.call == "log":
@@ -351,7 +372,8 @@ class Checker:
             right = sorted(model.diff(e, body["from"], t), key=repr)
             given = sorted(map(model.fact, true), key=repr) if true == given else given
         if given == right:
-            return None
+            is_told = ("next" in call.reply) == has_more
+            return None if is_told else ("WRONG_NEXT", f"the model has {'more' if has_more else 'no more'}")
         kind = "WRONG_HISTORY" if call.call in ("history", "diff", "log") else "WRONG_ANSWER"
         return kind, f"the model has {json.dumps(right)}"
 
@@ -445,10 +467,15 @@ class Checker:
         for call in calls:
             if call.body != body and call.status == 200:
                 found.add("KEY_TWICE", "a key was accepted with another request", call)
-            elif call.body != body and call.status == 409 and call.reply["error"]["actual"] != t:
+            elif call.body != body and call.status == 409 and call.conflict != ("key-reused", t):
                 found.add("REPLY_DIFFERS", f"the key was used at t={t}", call)
             elif call.body == body and call.conflict:
                 self._check_conflict(call, t, same)
+            if call.code == "overloaded" and t and t <= self.known.before(call.sent):
+                found.add("SAVED_KEY_OVERLOADED", f"its key was known to be saved as t={t}", call)
+            if call.status == 409 and not is_embedded(call.peer):
+                self._check_detail(call)
+        self._check_repeats(same)
         if any(call.is_open for call in same):
             found.counts[f"in doubt, then {'saved' if t else 'not saved'}"] += 1
         if t is None:
@@ -471,6 +498,28 @@ class Checker:
                 found.add("LOST_WRITE", f"the log has it at t={t}, {self.model.about[t]}", ack)
             elif ack.reply != acks[0].reply or ack.reply["tempids"] != effect.tempids:
                 found.add("REPLY_DIFFERS", f"{acks[0].reply}, {effect.tempids}", ack)
+
+    def _check_detail(self, call: Call) -> None:
+        """A failed guard's path leads to it, and `expected` is what it gave. An app passes on neither."""
+        error = call.reply["error"]
+        if error["reason"] == "key-reused" and error.get("expected") != call.body["key"]:
+            self.found.add("WRONG_CONFLICT_DETAIL", "its key was expected", call)
+        elif error["reason"] in GUARDS:
+            name, place = GUARDS[error["reason"]]
+            ops = enumerate(call.body["data"])
+            right = [(["data", i], op[place]) for i, op in ops if isinstance(op, list) and op[0] == name]
+            if ((error.get("path") or [])[:2], error.get("expected")) not in right:
+                self.found.add("WRONG_CONFLICT_DETAIL", f"its guards are {right}", call)
+
+    def _check_repeats(self, same: list[Call]) -> None:
+        """Over HTTP, a caller's copies of one attempt are all refused alike."""
+        told: dict[tuple[str, int], Call] = {}
+        for call in same:
+            if call.caller and call.conflict:
+                first = told.setdefault((call.caller, call.attempt), call)
+                self.found.counts["repeated refusals"] += first is not call
+                if call.conflict != first.conflict and call.done < first.sent + REFUSAL_KEPT_S:
+                    self.found.add("REFUSAL_DIFFERS", f"{first.peer} gave {first.reply} at {first.done:.3f}", call)
 
     def _changes(self, t: int) -> list[Fact]:
         return [fact for fact in self.model.facts[t] if fact[0] != TX_BASE + t]

@@ -50,9 +50,9 @@ class View(Model):
         parts = {part for since, part in self.ever_parts.get(e, ()) if since <= t}
         return {e}.union(*(self.family(part, t) for part in parts if self._reads(e, self.world.held_by[part])))
 
-    def query(self, text: str, args: list[Any], t: int, page: int) -> list[list[Any]]:
+    def query(self, text: str, args: list[Any], t: int) -> list[list[Any]]:
         if text not in QUERY_NAMES:
-            return super().query(text, args, t, page)
+            return super().query(text, args, t)
         return sorted(map(list, set(map(tuple, self._answer(QUERY_NAMES[text], args, t)))))
 
     def _search(self, a: str, search: str, t: int) -> Iterator[tuple[int, str, int]]:
