@@ -41,7 +41,7 @@ Neither command saw what the other had on its way, so both saved it. A first att
 
 An import that has an unsaved transaction without a key now does what `transact` does for several. Before it checks anything, it has `K` refused at the marked attempt, by an ordinary offer that 0.5.0 takes too.
 A held request is then saved already, and is seen, or never commits. A later lone `transact` finds the mark and uses `K/1`, the import's own key.
-If `K` is saved and `K/1` is not, the import shuts out `K/2` too, which is where `transact` goes on. Its own session begins later, and so may use that key.
+If `K` is saved and `K/1` is not, the import shuts out `K/2` too ([after its checks](C342-ended-import-blocks-transact.md)), which is where `transact` goes on. Its own session begins later, and so may use that key.
 
 `transact` sent a refused request anew at the next attempt, even past the mark. So by reading, two runs of it could race in the same way. It now stops with a `conflict`. A `transact` of 0.5.0 still goes past the mark.
 

@@ -78,10 +78,7 @@ final class RunKeys {
     }
   }
 
-  /**
-   * What an earlier run saved under a key that this one lacks may be here under another. Saved keys
-   * have no gap, but that the bare name may stand for the first.
-   */
+  /** What an earlier run saved under a key that this one lacks may be here under another. */
   private void requireNoneLeftOut(String first) {
     Set<String> used = items.stream().map(Item::key).collect(Collectors.toSet());
     if (first.equals(keys.name()) && !used.contains(first)) {
@@ -115,17 +112,25 @@ final class RunKeys {
    * run has shut out the key that it was given here.
    */
   long attemptAfter(Item item, long refused) {
-    boolean followsImport =
-        item.key().equals(keys.keyOf(2))
-            && keyed.stream().anyMatch(other -> other.key().equals(keys.keyOf(1)));
-    if (item.isKeyless() && !followsImport && PlaceKeys.isShutOut(refused)) {
+    // An import shuts out the second key since it saves under the first, which this run may skip.
+    boolean isSecond = item.key().equals(keys.keyOf(2));
+    if (item.isKeyless() && PlaceKeys.isShutOut(refused) && !(isSecond && hasSavedFirst())) {
       throw new ConflictException(
-          "an import or another run with this --key may be saving this under another key. If it is not, give it the key "
-              + Coercion.describe(item.key()),
+          "an import or another run with this --key may be saving this under another key. %s the key %s"
+              .formatted(
+                  isSecond ? "To save it only once, give it" : "If it is not, give it",
+                  Coercion.describe(isSecond ? keys.keyOf(1) : item.key())),
           new ConflictException.Detail(
               ConflictException.Reason.REFUSED_BEFORE, List.of("attempt"), 0L, refused));
     }
     return refused + 1;
+  }
+
+  /** Tells whether the first numbered key holds a transaction of this input. */
+  private boolean hasSavedFirst() {
+    return items.stream()
+        .anyMatch(
+            item -> item.key().equals(keys.keyOf(1)) && ask(item.key(), item.fields()).isSame());
   }
 
   /** An import numbers from 1 even if the bare name is saved, and a run would skip that key. */

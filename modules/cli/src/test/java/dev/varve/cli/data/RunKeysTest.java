@@ -155,15 +155,40 @@ class RunKeysTest {
     assertThat(saved("accounted")).hasSize(4).doesNotHaveDuplicates();
   }
 
+  private static Import job(String name, String input) {
+    return Import.of(
+        name,
+        items(name, input).stream().<ImportItem>map(item -> () -> request(item.fields())).toList());
+  }
+
   private static void run(String name, String input) {
+    List<Item> items = items(name, input);
+    RunKeys keys = new RunKeys(name, items, RunKeysTest::transact);
+    keys.giveAgain();
+    items.forEach(item -> send(keys, item));
+  }
+
+  /** Sends a refused one anew, as the command does. */
+  private static void send(RunKeys keys, Item item) {
+    try {
+      transact(item.fields());
+    } catch (ConflictException e) {
+      if (e.detail().reason() != ConflictException.Reason.REFUSED_BEFORE) {
+        throw e;
+      }
+      item.fields().put("attempt", keys.attemptAfter(item, (Long) e.detail().actual()));
+      transact(item.fields());
+    }
+  }
+
+  private static List<Item> items(String name, String input) {
     List<Item> items = new ArrayList<>();
     for (String word : input.split(" ", -1)) {
       String key = word.length() == 1 ? null : word.substring(2).replace("K", name);
       int payment = Integer.parseInt(word.substring(0, 1));
       items.add(new Item("here", items.size() + 1, key == null, payment(name, payment, key)));
     }
-    new RunKeys(name, items, RunKeysTest::transact).giveAgain();
-    items.forEach(item -> transact(item.fields()));
+    return items;
   }
 
   @Test
@@ -342,6 +367,61 @@ class RunKeysTest {
     assertThat(saved("after")).containsExactlyInAnyOrder("after 1", "after 2", "after 3");
   }
 
+  @Test
+  void orWhoseFirstKeyItDraws() {
+    run("draws", "1");
+    varve.importAll(job("draws", "2"));
+    run("draws", "1:K 2 3");
+    assertThat(saved("draws")).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void orThatItsCheckRefused() {
+    run("checked", "1");
+    for (Import job :
+        List.of(
+            job("checked", "1 2 3"), job("checked", "2 1"), job("checked", "1 2").inAnyOrder())) {
+      assertThatThrownBy(() -> varve.importAll(job)).hasMessageContaining("itself");
+    }
+    run("checked", "1 2 3");
+    assertThat(saved("checked")).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void afterAnImportThatMayStillSaveItsFirstTheAdvisedKeyGoesOn() {
+    run("advised", "1");
+    ImportItem unknown = () -> TxRequest.of(List.of(Map.of("no/such", 1)));
+    assertThatThrownBy(() -> varve.importAll(Import.of("advised", List.of(unknown))))
+        .hasMessageContaining("no/such");
+    for (String input : List.of("1 2 3", "1 2 3:K/1")) {
+      assertThatThrownBy(() -> run("advised", input)).hasMessageEndingWith("\"advised/1\"");
+    }
+    run("advised", "1 2:K/1 3");
+    varve.importAll(job("advised", "2 3"));
+    assertThat(saved("advised")).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aPaymentThatFollowsALoneOneWhileItsImportIsCheckedIsSavedOnce() {
+    String name = "during";
+    run(name, "1");
+    // The input is read ahead, but not this far before its first has been checked.
+    int count = 20_000;
+    Iterable<ImportItem> items =
+        () ->
+            Stream.iterate(2, payment -> payment <= count, payment -> payment + 1)
+                .map(payment -> {
+                  if (payment == count) {
+                    run(name, "1 2");
+                  }
+                  return item(name, payment);
+                })
+                .iterator();
+    assertThatThrownBy(() -> varve.importAll(Import.of(name, items)))
+        .hasMessageContaining("during/2");
+    assertThat(saved(name)).containsExactlyInAnyOrder("during 1", "during 2");
+  }
+
   private static long highestRefused(Item item) {
     return (Long)
         catchThrowableOfType(ConflictException.class, () -> transact(item.fields()))
@@ -389,13 +469,15 @@ class RunKeysTest {
     return fields;
   }
 
+  private static TxRequest request(Map<String, Object> fields) {
+    return TxRequest.of((List<?>) fields.get("data")).withKey((String) fields.get("key"));
+  }
+
   private static long transact(Map<String, Object> fields) {
     Sender sender =
         new Sender(null, null, null, Duration.ZERO, (Long) fields.getOrDefault("attempt", 0L));
-    TxRequest request =
-        TxRequest.of((List<?>) fields.get("data")).withKey((String) fields.get("key"));
     try {
-      return varve.transactFor(sender, request, Duration.ofMinutes(1)).join().t();
+      return varve.transactFor(sender, request(fields), Duration.ofMinutes(1)).join().t();
     } catch (CompletionException e) {
       throw VarveException.from(e);
     }

@@ -36,9 +36,8 @@ final class BareName {
   }
 
   /**
-   * Takes one that may be unsaved. If it has no key, this shuts out the first key that the command
-   * would give where the import gives another. So a request that is on its way is saved by now, or
-   * never. Blocks.
+   * Takes one that may be unsaved. If it has no key, this shuts out the name. So a lone request
+   * that is on its way is saved by now, or never. Blocks.
    */
   void shutOutBefore(Entry entry) {
     if (hasShutOut || encoder.hasOwnKey(entry) || name.isBlank()) {
@@ -46,8 +45,17 @@ final class BareName {
     }
     hasShutOut = true;
     writer.shutOut(name);
-    if (!isFree(name) && isFree(encoder.keyOf(1))) {
+  }
+
+  /**
+   * Takes one that is about to be sent. If it is the first and the name is saved, the command might
+   * save it under the second key, so this shuts that out. The mark stays, so it comes after every
+   * other check. Blocks.
+   */
+  void admit(Entry entry) {
+    if (entry.number() == 1 && !encoder.hasOwnKey(entry) && !isFree(name) && isFree(entry.key())) {
       writer.shutOut(encoder.keyOf(2));
+      requireNoGap(entry);
     }
   }
 

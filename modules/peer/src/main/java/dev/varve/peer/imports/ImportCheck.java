@@ -85,6 +85,7 @@ final class ImportCheck {
       Entry entry = source.get();
       if (entry != null) {
         bare.check(entry);
+        bare.admit(entry);
       }
       if (entry != null && !isChecked.get() && encoder.hasOwnKey(entry)) {
         String key = encoder.keyOf(entry.number());
@@ -105,6 +106,9 @@ final class ImportCheck {
       checked.accept(ImportEncoder.batch(() -> nextAfter(first)));
     }
     encoder.throwAnyFailure();
+    if (first != null) {
+      bare.admit(first);
+    }
   }
 
   /** A mark may come from another database, or from before a restore. */
