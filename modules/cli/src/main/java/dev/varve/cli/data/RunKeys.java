@@ -87,7 +87,7 @@ final class RunKeys {
     for (long number = 1; ; number++) {
       if (!used.contains(keys.keyOf(number))) {
         requireFree(keys.keyOf(number));
-        if (number > 1) {
+        if (PlaceKeys.endsWhereFree(number)) {
           return;
         }
       }

@@ -155,6 +155,29 @@ class RunKeysTest {
     assertThat(saved("accounted")).hasSize(4).doesNotHaveDuplicates();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1 2 | 1:K 2:Kpay",
+        "1 2 | 1:K 2:K/1",
+        "1 2 3 | 1:K 2:K/2 3:Kpay",
+        "1 2 3 | 2:K/2 3:Kpay"
+      })
+  void norDoesItInAnImport(String grown, String last) {
+    String name = "reimported" + (grown + last).hashCode();
+    run(name, "1");
+    run(name, grown);
+    List<String> before = saved(name);
+    for (Import job : List.of(job(name, last), job(name, last).inAnyOrder())) {
+      Throwable refusal = catchThrowable(() -> varve.importAll(job));
+      assertThat(saved(name)).isEqualTo(before);
+      assertThat(refusal).isInstanceOf(ConflictException.class);
+    }
+    varve.importAll(job(name, "1:K 2:K/2 3:K/3 4:Kmore").inAnyOrder());
+    assertThat(saved(name)).hasSize(4).doesNotHaveDuplicates();
+  }
+
   private static Import job(String name, String input) {
     return Import.of(
         name,

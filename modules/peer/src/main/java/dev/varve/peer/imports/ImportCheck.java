@@ -93,7 +93,7 @@ final class ImportCheck {
         if (t > 0) {
           throw PlaceKeys.displaced(entry.place(), key, t);
         }
-        isChecked.set(true);
+        isChecked.set(PlaceKeys.endsWhereFree(entry.number()));
       }
       return entry;
     };

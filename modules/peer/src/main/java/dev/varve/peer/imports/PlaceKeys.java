@@ -10,7 +10,7 @@ import java.util.List;
  * input that differs from what was saved under its name.
  *
  * <p>Those transactions are counted among themselves and saved in order. So the saved keys have no
- * gap, and the first that is free shows where they end.
+ * gap, but that the bare name may stand for the first.
  */
 public record PlaceKeys(String name) {
   /** The data of a request that every writer refuses. */
@@ -31,6 +31,11 @@ public record PlaceKeys(String name) {
   /** Returns the attempt that shuts a key out, given the highest that was refused. */
   public static long shuttingAttempt(long refused) {
     return Math.min((refused / MARK + 1) * MARK, TxProtocol.Relayed.HIGHEST);
+  }
+
+  /** Tells whether no later place is saved, given that the one with this number is free. */
+  public static boolean endsWhereFree(long number) {
+    return number > 1;
   }
 
   public String keyOf(long number) {
