@@ -263,7 +263,7 @@ public final class Peer implements Connection {
           imported(progress);
           job.listener().accept(progress);
         });
-    return Importer.run(host, cluster, numbering.checked(heard));
+    return Importer.run(host, cluster, numbering.checked(heard), stored);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package dev.varve.transactor;
 
 import dev.varve.index.root.StoredDatabase;
-import dev.varve.model.BuiltIns;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
@@ -106,15 +105,7 @@ final class Retries {
 
   /** Takes a committed transaction. Blocks. */
   SavedKeys.Labels labels(long t) {
-    String user = null;
-    String reason = null;
-    for (Frame.Cursor at = host.await(frames.get(t)).cursor(); at.next(); ) {
-      if (at.e() == Ids.transaction(t)) {
-        user = at.a() == BuiltIns.TX_USER ? (String) at.value() : user;
-        reason = at.a() == BuiltIns.TX_REASON ? (String) at.value() : reason;
-      }
-    }
-    return new SavedKeys.Labels(user, reason);
+    return SavedKeys.Labels.of(host.await(frames.get(t)));
   }
 
   private static TxResult firstReply(Attempt attempt, Frame first) {

@@ -2,6 +2,7 @@ package dev.varve.tx.protocol;
 
 import dev.varve.db.Db;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.runtime.Host;
@@ -31,6 +32,18 @@ public record SavedKeys(List<String> keys) {
   /** The user and the reason of a committed transaction, which its digest covers. */
   public record Labels(@Nullable String user, @Nullable String reason) {
     public static final Labels NONE = new Labels(null, null);
+
+    public static Labels of(Frame frame) {
+      String user = null;
+      String reason = null;
+      for (Frame.Cursor at = frame.cursor(); at.next(); ) {
+        if (at.e() == Ids.transaction(frame.t())) {
+          user = at.a() == BuiltIns.TX_USER ? (String) at.value() : user;
+          reason = at.a() == BuiltIns.TX_REASON ? (String) at.value() : reason;
+        }
+      }
+      return new Labels(user, reason);
+    }
   }
 
   /** Takes a {@link Saved#t}. Release 0.5.0 lacks it. */
