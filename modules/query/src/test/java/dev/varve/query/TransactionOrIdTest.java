@@ -159,6 +159,42 @@ class TransactionOrIdTest {
           [?e ?a ?n] [(tuple ?e ?a ?n) ?key] [(contains? ?x ?key)] | [[[:claim/number 1] :claim/number 1] [4503599627370500 :audit/note 2]] | [1 2]
           [?c :claim/days ?d] [(tuple ?n ?d) ?key] [(contains? ?x ?key)] | [[1 4503599627370499]] | []
           (or-join [?c ?v] (and [?c :claim/number 1] [?v :db/ident :db/ident]) [?c :claim/number _ ?v]) [(tuple ?n ?v) ?k] [(contains? ?x ?k)] | [[1 4503599627370497]] | []
+          # A name is no t, though :db/cardinality is entity 3.
+          [?e :db/ident :db/cardinality] [(= ?e 3)] | 0 | [1 2]
+          [?c :claim/days _ ?tx] [(= ?tx ?x)] | :db/cardinality | []
+          [?c :claim/days _ ?tx] [(= ?tx :db/cardinality)] | 0 | []
+          [?c :claim/days _ ?tx] [(!= ?tx ?x)] | [:db/ident :db/cardinality] | [1 2]
+          [?c :claim/days _ ?tx] (other ?tx ?x) | ":db/cardinality" | [1 2]
+          [?c :claim/days _ ?tx] [(= ?tx ?x)] | [:audit/note 1] | [1]
+          [?c :claim/days _ ?tx] [(contains? ?x ?tx)] | [:db/cardinality 4] | [2]
+          [?c :claim/days _ ?tx] [(contains? ?x ?tx)] | #{:db/cardinality 3 [:audit/note 2]} | [1 2]
+          [?c :claim/days _ ?tx] [(contains? ?x ?tx)] | [:db/cardinality 4.0 nil] | [2]
+          [?c :claim/days _ ?tx] [(get ?x ?tx) ?found] | {:db/cardinality 1 4.0 2} | [2]
+          [?c :claim/days _ ?tx] [(tuple ?tx 1) ?k] [(= ?k ?x)] | [:db/cardinality 1] | []
+          [?c :claim/days _ ?tx] [(tuple ?tx 1) ?k] [(= ?k ?x)] | [[:audit/note 2] 1] | [2]
+          [?c :claim/days _ ?tx] [(tuple ?tx 1) ?k] [(contains? ?x ?k)] | [[:db/cardinality 1] [4 1]] | [2]
+          [?c :claim/days _ ?tx] [(tuple ?tx 1) ?k] [(list ?k) ?l] [(contains? ?l ?x)] | [:db/cardinality 1] | []
+          [?c :claim/days _ ?tx] [(tuple ?tx 1) ?k] [(list ?k) ?l] [(contains? ?l ?x)] | [[:db/ident :db/cardinality] 1] | []
+          [?c :claim/days _ ?tx] [(tuple ?tx 1) ?k] [(list ?k) ?l] [(contains? ?l ?x)] | [[:audit/note 1] 1] | [1]
+          (or [?c :claim/bookedIn ?tx] [?c :claim/days _ ?tx]) [(tuple ?tx 1) ?k] [(list ?k) ?l] [(contains? ?l ?x)] | [:db/cardinality 1] | []
+          [?c :claim/days _ ?tx] [(tuple ?tx 1) ?k] [(list ?k) ?l] [(tuple ?x 1) ?m] [(contains? ?l ?m)] | :db/cardinality | []
+          [?c :claim/days _ ?tx] [(tuple ?tx 1) ?k] [(tuple ?x 1) ?m] [(list ?m) ?l] [(contains? ?l ?k)] | :db/cardinality | []
+          [?c :claim/days _ ?tx] [(tuple ?tx 1) ?k] [(tuple :db/cardinality 1) ?m] [(list ?m) ?l] [(contains? ?l ?k)] | 0 | []
+          [?c :claim/days _ ?tx] [(tuple ?tx 1) ?k] [(list ?k) ?l] [(tuple ?x 1) ?m] [(contains? ?l ?m)] | 3 | [1]
+          [?c :claim/days _ ?tx] [(tuple ?tx 1) ?k] [(list ?k) ?l] [(tuple ?x 1) ?m] [(contains? ?l ?m)] | [:audit/note 2] | [2]
+          [?c :claim/days _ ?tx] [(tuple ?tx 1) ?k] [(list ?k) ?l] [(tuple :db/cardinality 1) ?m] [(contains? ?l ?m)] | 0 | []
+          [?c :claim/days _ ?tx] [(identity ?x) ?y] [(= ?y ?tx)] | :db/cardinality | []
+          [?c :claim/days _ ?tx] [(first ?x) ?y] [(= ?y ?tx)] | [:db/cardinality] | []
+          [?c :claim/days _ ?x] | :db/cardinality | []
+          [?c :claim/days _ ?tx] [(tuple ?tx 1) ?x] | [:db/cardinality 1] | []
+          [?c :claim/days _ ?tx] [(tuple ?tx 1) ?k] [(tuple ?x 1) ?m] [(= ?k ?m)] | :db/cardinality | []
+          [?c :claim/days _ ?tx] [(list ?x) ?l] [(contains? ?l ?tx)] | :db/cardinality | []
+          [(ground [:db/cardinality 4]) [?y ...]] [(tuple ?y 1) ?m] [?c :claim/days _ ?tx] [(tuple ?tx 1) ?k] [(list ?k) ?l] [(contains? ?l ?m)] | 0 | [2]
+          [?c :claim/days _ ?tx] [(tuple ?tx ?n) ?k] [(list ?k) ?l] [(tuple ?x ?n) ?m] [(contains? ?l ?m)] | :db/cardinality | []
+          [?c :claim/days _ ?tx] [(tuple ?tx ?n) ?k] [(tuple ?x ?n) ?m] [(list ?m) ?l] [(contains? ?l ?k)] | :db/cardinality | []
+          [?c :claim/days _ ?tx] [(tuple ?tx 1) ?k] (not [(contains? ?x ?k)]) | [[:db/cardinality 1] [4 1]] | [1]
+          [?c :claim/days _ ?tx] [(tuple ?tx 1) ?k] [(first ?x) ?l] [(contains? ?l ?k)] | [[[:db/cardinality 1] [4 1]]] | [2]
+          [?c :claim/days ?d ?tx] [(tuple ?tx ?n) ?k] [(tuple ?d ?n) ?m] [(list ?m) ?l] [(contains? ?l ?k)] | 0 | [1]
           # A default need not name an entity, and one member does not change how another is read.
           [(get-else $ ?c :claim/days :none) ?t] [(number? ?t)] [(> ?c ?t)] | 0 | [1 2]
           (or-join [?c ?v] (and [?c :claim/days] [?v :claim/number 1]) [?c :claim/number _ ?v]) [(tuple ?n ?v) ?k] [(contains? ?x ?k)] | [[2 [:claim/number 1]] [1 4503599627370499]] | [1 2]
@@ -250,6 +286,19 @@ class TransactionOrIdTest {
 
     eachHasItsAnswerOrNamesTheRemedy(
         "[?c :claim/days _ ?tx] (past ?tx ?x) [?c :claim/on ?on] " + ofDates, "2", "[2]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W299: a name that is built in with stored values equals the t that is its id",
+      withExceptions = AssertionError.class)
+  void aNameBuiltInWithStoredValuesIsNoT() {
+    for (String test :
+        List.of(
+            "[(tuple ?tx ?n) ?k] [(tuple ?x ?n) ?m] [(= ?k ?m)]",
+            "[(list ?x ?c) ?l] [(contains? ?l ?tx)]")) {
+      eachHasItsAnswerOrNamesTheRemedy("[?c :claim/days _ ?tx] " + test, ":db/cardinality", "[]");
+    }
   }
 
   private String order(Db db, String found, String ordering, String bound) {

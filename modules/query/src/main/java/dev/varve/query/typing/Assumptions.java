@@ -6,6 +6,7 @@ import dev.varve.model.Symbol;
 import dev.varve.query.ast.Context;
 import dev.varve.query.ast.Source;
 import dev.varve.query.rows.Rows;
+import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Term;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,13 @@ final class Assumptions {
 
   private record Name(Symbol source, Object name) {}
 
+  private record Part(Term variable, int depth) {
+    boolean hasNames(Map<Term, List<Object>> given) {
+      return given.getOrDefault(variable, List.of()).stream()
+          .anyMatch(value -> Inputs.hasName(value, depth));
+    }
+  }
+
   /** An attribute's type never changes, so one that was created after the basis has it already. */
   record Found(@Nullable Attribute attribute, boolean existsYet) {
     private static Found of(Context context, Name name) {
@@ -33,6 +41,7 @@ final class Assumptions {
 
   private final Map<Name, Found> attributes = new HashMap<>();
   private final Map<Term, Optional<Object>> arguments = new HashMap<>();
+  private final Map<Part, Boolean> names = new HashMap<>();
   private final Map<Symbol, Optional<Boolean>> databases = new HashMap<>();
 
   Assumptions(Context context) {
@@ -48,6 +57,11 @@ final class Assumptions {
     return arguments.computeIfAbsent(variable, unused -> sole(given, variable)).orElse(null);
   }
 
+  /** Tells whether any value of an argument has a name at some depth. */
+  boolean hasNames(Map<Term, List<Object>> given, Term variable, int depth) {
+    return names.computeIfAbsent(new Part(variable, depth), part -> part.hasNames(given));
+  }
+
   boolean areSmall() {
     return arguments.values().stream().flatMap(Optional::stream).mapToLong(Rows::bytes).sum()
         <= MOST_KEPT_BYTES;
@@ -61,6 +75,11 @@ final class Assumptions {
     }
     for (var each : arguments.entrySet()) {
       if (!sole(given, each.getKey()).equals(each.getValue())) {
+        return false;
+      }
+    }
+    for (var each : names.entrySet()) {
+      if (each.getKey().hasNames(given) != each.getValue()) {
         return false;
       }
     }

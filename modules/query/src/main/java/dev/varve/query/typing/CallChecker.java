@@ -460,41 +460,50 @@ final class CallChecker {
     if (!sides.stream().allMatch(Side.PLAIN::equals)) {
       function = comparing(function, sides, transactions.stream().toArray(), looksUp);
     }
+    int[] written = IntStream.range(0, count).map(i -> Math.max(i, sides.get(i).raw())).toArray();
     for (int slot = 0; slot < graph.places && !looksUp; slot++) {
       Set<Type> met = new HashSet<>();
       graph
           .met(body.node(compared.getFirst()), List.of(slot), budget)
           .forEach(one -> met.add(one.type()));
       if (met.stream().anyMatch(Type::mayBeTransaction) && transactions.isEmpty()) {
-        function = TxArithmetic.inTuples(function, slot);
+        function = TxArithmetic.inTuples(function, slot, written);
       } else if (met.stream().anyMatch(Type::isEntity)) {
-        function = TxArithmetic.eitherWayInTuples(function, slot);
+        function = TxArithmetic.eitherWayInTuples(function, slot, written);
       }
     }
     if (looksUp || (count == 2 && NameFlows.equates(call, 0))) {
       for (int i = 0; i < (looksUp ? 1 : 2); i++) {
-        findGivenNames(i, Math.max(i, sides.get(i).raw()));
+        findGivenNames(i, written[i]);
       }
     }
     if (looksUp) {
-      Equality search = equality(1, Math.max(0, sides.getFirst().raw()));
+      Equality search = equality(1, written[0]);
       for (int slot = 0; slot < graph.places; slot++) {
-        searchForTransactions(search, slot, true);
-        searchForTransactions(search, slot, false);
+        searchForTransactions(search, slot, true, written[1]);
+        searchForTransactions(search, slot, false, written[1]);
       }
     }
   }
 
   /** Lets a transaction in one slot of the key, or else of the members, match its t. */
-  private void searchForTransactions(Equality search, int slot, boolean isInKey) {
+  private void searchForTransactions(Equality search, int slot, boolean isInKey, int writtenKey) {
     List<List<Integer>> paths = List.of(List.of(TypeGraph.ITEM, slot), List.of(slot));
     int own = isInKey ? 1 : 0;
     Kind kind = EntityKinds.of(body.node(call.args().get(own)), paths.get(own), budget);
     TypeGraph.Node other = body.node(call.args().get(1 - own));
     if ((kind == Kind.TRANSACTION || kind == Kind.UNKNOWN)
-        && mayBeT(TypeGraph.sourcesAt(other, paths.get(1 - own), budget))) {
-      function = TxArithmetic.amongTuples(function, search, slot, isInKey, kind);
+        && mayBeT(TypeGraph.sourcesAt(other, paths.get(1 - own), budget))
+        && !isBuiltFromName(call.args().get(1 - own), paths.get(1 - own))) {
+      function = TxArithmetic.amongTuples(function, search, slot, isInKey, kind, writtenKey);
     }
+  }
+
+  /** A tuple that is built with stored values has only a name's id, which would pass for a t. */
+  private boolean isBuiltFromName(Term side, List<Integer> toSlot) {
+    return !body.isWritten(side)
+        && !body.isDirect(side)
+        && TypeGraph.comesFrom(body.node(side), toSlot, body.checker.schema::isGivenNames, budget);
   }
 
   private void lookUp(int i, Set<Type> others) {
@@ -713,7 +722,7 @@ final class CallChecker {
             Object value = args.held().get(i);
             Object raw = side.raw() < 0 ? value : args.held().get(side.raw());
             if (side.asTransaction() && besideOne) {
-              value = TxArithmetic.entities(Nil.wrap(value), looksUp && i == 0);
+              value = TxArithmetic.unlessNamed(Nil.wrap(value), Nil.wrap(raw), looksUp && i == 0);
               raw = TxArithmetic.entities(Nil.wrap(raw), looksUp && i == 0);
             }
             held[i] =

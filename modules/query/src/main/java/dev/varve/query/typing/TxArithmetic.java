@@ -21,7 +21,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,8 +167,8 @@ public final class TxArithmetic {
   }
 
   /** As {@link #eitherWay}, for one slot of tuples. */
-  static Builtin eitherWayInTuples(Builtin comparison, int slot) {
-    Builtin byNumber = inTuples(comparison, slot);
+  static Builtin eitherWayInTuples(Builtin comparison, int slot, int[] written) {
+    Builtin byNumber = inTuples(comparison, slot, written);
     return comparison.with(args -> {
       Object result = comparison.implementation().apply(args);
       if (args.held().stream().anyMatch(side -> isTransaction(item(side, slot)))
@@ -191,23 +194,46 @@ public final class TxArithmetic {
 
   /** As {@link #entity}, or for each member or key of a collection. */
   static Object entities(Object value, boolean isCollection) {
+    return each(value, isCollection, TxArithmetic::entity);
+  }
+
+  /** As {@link #entities}, but an id that was given as a name is no t. */
+  static Object unlessNamed(Object value, Object written, boolean isCollection) {
+    if (!isCollection) {
+      return Inputs.isName(written) ? value : entity(value);
+    }
+    if (!(written instanceof Collection || written instanceof Map)
+        || Builtin.Arguments.itemsOf(written).stream().noneMatch(Inputs::isName)) {
+      return entities(value, true);
+    }
+    Set<@Nullable Object> given = new TreeSet<>(Ordering::compare);
+    given.addAll(Builtin.Arguments.itemsOf(entities(written, true)));
+    return each(value, true, one -> given.contains(entity(one)) ? entity(one) : one);
+  }
+
+  private static Object each(Object value, boolean isCollection, UnaryOperator<Object> reading) {
     if (isCollection && value instanceof Map<?, ?> map) {
       Map<@Nullable Object, @Nullable Object> keyed = new TreeMap<>(Ordering::compare);
-      map.forEach((key, item) -> keyed.put(key == null ? null : entity(key), item));
+      map.forEach((key, item) -> keyed.put(key == null ? null : reading.apply(key), item));
       return keyed;
     }
     return isCollection && value instanceof Collection<?> items
-        ? items.stream().filter(Objects::nonNull).map(TxArithmetic::entity).toList()
-        : entity(value);
+        ? items.stream().filter(Objects::nonNull).map(reading).toList()
+        : reading.apply(value);
   }
 
-  /** Returns a comparison of tuples that may have a transaction in one slot. */
-  static Builtin inTuples(Builtin comparison, int slot) {
+  /**
+   * Returns a comparison of tuples that may have a transaction in one slot.
+   *
+   * @param written for each side, the place that has it as it was written, or else its own
+   */
+  static Builtin inTuples(Builtin comparison, int slot, int[] written) {
     return comparison.with(args -> {
       List<@Nullable Object> sides = new ArrayList<>(args.held());
       boolean besideOne = sides.stream().anyMatch(side -> isTransaction(item(side, slot)));
       for (int i = 0; besideOne && i < sides.size(); i++) {
-        if (item(sides.get(i), slot) instanceof Number t) {
+        if (item(sides.get(i), slot) instanceof Number t
+            && !(i < written.length && Inputs.isName(item(args.value(written[i]), slot)))) {
           List<@Nullable Object> tuple = new ArrayList<>(args.items(i));
           tuple.set(slot, entity(t));
           sides.set(i, tuple);
@@ -224,12 +250,16 @@ public final class TxArithmetic {
    * @param isInKey whether the key has the transaction, and not the members
    * @param kind of the side that has it. Unless that is a transaction by the text, the number might
    *     as well be an id
+   * @param writtenKey the place that has the key as it was written, or else its own
    */
-  static Builtin amongTuples(Builtin search, Equality call, int slot, boolean isInKey, Kind kind) {
+  static Builtin amongTuples(
+      Builtin search, Equality call, int slot, boolean isInKey, Kind kind, int writtenKey) {
     return search.with(args -> {
       Object own = item(args.value(call.key()), slot);
       Builtin.Arguments byNumber =
-          own == null || isTransaction(own) != isInKey
+          own == null
+                  || isTransaction(own) != isInKey
+                  || (!isInKey && Inputs.isName(item(args.value(writtenKey), slot)))
               ? null
               : call.respelled(
                   search, args, slot, other -> isInKey ? isTOf(other, own) : isTOf(own, other));

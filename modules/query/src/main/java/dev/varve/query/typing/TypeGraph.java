@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,9 @@ final class TypeGraph {
     boolean isArgument;
     boolean isVariable;
     boolean isConstant;
+
+    /** The variable or constant that it stands for, if any. */
+    @Nullable Term term;
 
     /** The call that binds a variable to this result, or to this part of one. */
     @Nullable Clause boundBy;
@@ -265,6 +269,7 @@ final class TypeGraph {
         };
     node.isVariable = term instanceof Term.Variable;
     node.isConstant = term instanceof Term.Constant;
+    node.term = term;
 
     return node;
   }
@@ -684,6 +689,16 @@ final class TypeGraph {
   private static boolean hasInput(List<Visit> from, @Nullable Node variable, Budget budget) {
     Predicate<Node> isInput = at -> at.isConstant || at.isArgument || at.isCell;
     return comesFrom(from, variable, visit -> isInput.test(visit.node()), budget);
+  }
+
+  /** Tells whether a part of a value may come from a node, at a depth in it, that passes a test. */
+  static boolean comesFrom(
+      Node node, List<Integer> path, BiPredicate<Node, Integer> test, Budget budget) {
+    return comesFrom(
+        List.of(new Visit(node, path)),
+        null,
+        visit -> test.test(visit.node(), visit.path().size()),
+        budget);
   }
 
   private static boolean comesFrom(

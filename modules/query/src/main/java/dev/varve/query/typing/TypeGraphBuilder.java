@@ -138,6 +138,13 @@ final class TypeGraphBuilder {
     return sole == null ? null : assumptions.attribute(context, source, sole).attribute();
   }
 
+  /** Tells whether a node is a constant or an argument that has a name at some depth. */
+  boolean isGivenNames(Node node, int depth) {
+    return node.term instanceof Term.Constant(Object value)
+        ? Inputs.hasName(value, depth)
+        : node.isArgument && node.term != null && assumptions.hasNames(arguments, node.term, depth);
+  }
+
   /** Returns the query's own variable that a node always stands for, or null. */
   @Nullable Node inQuery(Node node) {
     List<Edge> callers =

@@ -53,6 +53,15 @@ public final class Inputs {
         || (raw instanceof String text && text.startsWith(":"));
   }
 
+  /** As {@link #isName}, for the members or keys that lie so many collections deep. */
+  public static boolean hasName(@Nullable Object raw, int depth) {
+    Object parts = raw instanceof Map<?, ?> map ? map.keySet() : raw;
+    if (depth > 0 && parts instanceof Collection<?> items) {
+      return items.stream().anyMatch(item -> hasName(item, depth - 1));
+    }
+    return isName(raw);
+  }
+
   /** Returns an input as an attribute's value, or null. Only the names of the basis count. */
   public static @Nullable Object valueIfItFits(Db db, Attribute attribute, Object raw) {
     return ifItFits(
