@@ -48,3 +48,14 @@ Another 4,680 queries crossed 24 ways to find a value, 13 tests and 15 inputs. N
 
 It is on the path of a read. A query that tests such a value against an input pays W239's cost, and a lookup ref in a list of tuples is looked up for each row.
 On a busy machine, 4,000 tuples of a variable attribute against 200 pairs took 208 and 466 ms in two runs, and 216 and 392 ms before. That noise hides the cost.
+
+## Two regressions of the fix
+
+A model that tested the fix found both.
+
+Every argument was taken to have names, so 40,000 entities against 30 given numbers took 5.8 s in place of 0.9 s, which is past the default limit.
+A constant or an argument without a name now asks for no marks, and the typed query is kept only for runs that agree on that. `onlyAGivenNameCostsMarks` shows it.
+An input that has names still pays, as does one that comes from a function, a list of tuples or several callers. The work also triples with each slot of a built tuple that a name matches: nine slots timed out.
+
+`get` on a map with the key `[10 20]` was refused beside a variable attribute, since the key was read as a lookup ref. `=` and `contains?` did that in 0.5.0 too.
+A list that is no lookup ref now stays a tuple there, as in a data pattern. `aTupleNeedNotBeALookupRef` shows it.

@@ -1,5 +1,6 @@
 package dev.varve.query;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -199,6 +200,52 @@ class StoredNamesTest {
     }
   }
 
+  /** One engine keeps the typed query, and is given numbers and a name in turn. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [?x ...] | [(= ?v ?x)]
+          ?x | [(contains? ?x ?v)]
+          ?x | (not (not [(contains? ?x ?v)]))
+          """)
+  void onlyAGivenNameCostsMarks(String in, String test) {
+    String query =
+        "[:find [?n ...] :in $ %s :where [?c :claim/number ?n] (or [?c :claim/days ?v] [?c :claim/stage ?v]) %s]"
+            .formatted(in, test);
+    Object id = Edn.parse("[7 " + stored(new Fact("days", "new")) + "]");
+    Object name = Edn.parse("[7 :stage/new]");
+    Datalog datalog = desk.datalog(Steering.NONE);
+
+    for (int turn = 0; turn < 2; turn++) {
+      Answer byId = Desk.ask(datalog, desk.live.latest(), query, requireNonNull(id));
+      Answer byName = Desk.ask(datalog, desk.live.latest(), query, requireNonNull(name));
+
+      assertThat(byId.toList()).containsExactly(0L, 2L);
+      assertThat(byId.plan()).isNotEmpty().noneMatch(step -> step.contains("?v in "));
+      assertThat(byName.toList()).containsExactly(0L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[(get {[10 20] :stage/old} ?v) ?f] [?f :db/ident]",
+        "[(get {[1 2 3] :stage/new [10 20] :stage/old} ?v) ?f] [?f :db/ident]",
+        "[(contains? #{[10 20]} ?v)]",
+        "[(= ?v [10 20])]"
+      })
+  void aTupleNeedNotBeALookupRef(String test) {
+    desk.transact(
+        """
+        [{:db/ident :claim/band :db/valueType "tuple" :db/tupleTypes ["long" "long"] :db/cardinality "one"}]
+        """);
+    desk.transact("[{:claim/number 1000 :claim/band [10 20]}]");
+
+    eachHasItsAnswerByAnyPlan("?n", "[(> ?n 99)] [?c _ ?v] " + test, "[[1000]]");
+  }
+
   /** Each clause holds if ?k is what NAME names. GIVEN is a constant or an argument. */
   @ParameterizedTest
   @CsvSource(
@@ -218,9 +265,13 @@ class StoredNamesTest {
           [(vector GIVEN) ?all] [(contains? ?all ?k)] | NAME
           """)
   void aGivenNameEqualsItsEntityAndItsKeywordButNoLong(String test, String given) {
-    // A ref with a default beside a long is among the cases of W277.
+    // W277: beside a ref with a default, the long's claim is found too. Nothing else may differ.
     assertThat(wrongAnswers(test, given, MIXTURES))
-        .allMatch(wrong -> wrong.contains("get-else") && wrong.contains(":claim/days"));
+        .allMatch(wrong ->
+            wrong.contains("(or (and [?c :claim/stage] [(get-else")
+                && wrong.contains("[?c :claim/days ")
+                && (wrong.endsWith(" gave [[0] [2]] for [[0]]")
+                    || wrong.endsWith(" gave [[0] [1] [2]] for [[0] [1]]")));
   }
 
   @ParameterizedTest

@@ -143,13 +143,25 @@ final class CallChecker {
                     type -> !type.isEntity() && !type.isInput()))
             .boxed()
             .toList();
-    if (!slots.isEmpty()
-        || (mixesEntities(types, Type::isNumber)
-            && value.types.stream().noneMatch(Type::isEntity)
-            && !(types.contains(new Type.AnyFact()) && EntityKinds.isAlwaysEntity(value, budget))
-            && graph.isOnlyStored(value, budget))) {
+    if ((!slots.isEmpty()
+            || (mixesEntities(types, Type::isNumber)
+                && value.types.stream().noneMatch(Type::isEntity)
+                && !(types.contains(new Type.AnyFact())
+                    && EntityKinds.isAlwaysEntity(value, budget))
+                && graph.isOnlyStored(value, budget)))
+        && !lacksNames(input, (name.endsWith("=") ? 0 : 1) + (isBuilt ? 1 : 0))) {
       givenNames = new GivenNames(equality(1 - given, written), given, slots);
     }
+  }
+
+  /** Marks cost time for each row, so they are spared where an input is known to have no name. */
+  private boolean lacksNames(Term input, int depth) {
+    TypeGraphBuilder schema = body.checker.schema;
+    TypeGraph.Node node =
+        input instanceof Term.Constant ? body.node(input) : schema.inQuery(body.node(input));
+    return node != null
+        && (node.isConstant || node.isArgument)
+        && !schema.isGivenNames(node, depth);
   }
 
   private static boolean mixesEntities(Set<Type> types, Predicate<Type> others) {

@@ -97,7 +97,7 @@ public record Operand(@Nullable Object raw, @Nullable Object value, boolean look
       return value;
     }
     if (type == ValueType.LONG && Inputs.isName(raw) && (lookedUp || db != null)) {
-      return db == null || (lookedUp && Inputs.isName(value)) ? Ids.NONE : db.resolve(raw);
+      return db == null || (lookedUp && Inputs.isName(value)) ? Ids.NONE : resolved(db, raw, value);
     }
     if (raw instanceof Number number && type != ValueType.DOUBLE && type != ValueType.FLOAT) {
       return other instanceof Number same && Numbers.compare(number, same) == 0 ? same : number;
@@ -108,6 +108,16 @@ public record Operand(@Nullable Object raw, @Nullable Object value, boolean look
             : value;
     return Objects.requireNonNullElse(
         Inputs.ifItFits(type, () -> Coercion.to(type, raw)), otherwise);
+  }
+
+  /** A list that is no lookup ref stays a tuple, which another row may have. */
+  private static Object resolved(Db db, Object name, Object value) {
+    if (!(name instanceof List<?> list)) {
+      return db.resolve(name);
+    }
+    return list.size() == 2
+        ? Objects.requireNonNullElse(Inputs.ifItFits(ValueType.REF, () -> db.resolve(name)), value)
+        : value;
   }
 
   /** A name with no entity is read as {@link Ids#NONE}, but is not that number. */
