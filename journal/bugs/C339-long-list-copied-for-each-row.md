@@ -25,3 +25,8 @@ This is on the path of a read. It only removes work.
 `aThousandGivenPairsAreFoundInLittleMemory` is the query that the undone fix broke, and passed before.
 
 On a real peer, both queries that had ended it were then answered, in 19 and 7 s on two busy cores. `contains?` still goes through its list for each row, so one with 40,000 longs timed out after 40 s, and the peer lived.
+
+## A list inside a `not`
+
+A model that tested the fix found that 1,000 numbers in `(not [(contains? ?x ?v)])` were `too-large` for 3,000 rows, as in 0.5.0. Each question of a rule counted the shared list in full.
+Questions and answers are now counted as rows are. `CountedWorkTest.aLongListIsNotCountedForEachQuestionOfANot` shows it.

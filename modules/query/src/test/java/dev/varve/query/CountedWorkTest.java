@@ -191,6 +191,15 @@ class CountedWorkTest {
   }
 
   @Test
+  void aLongListIsNotCountedForEachQuestionOfANot() {
+    pairsOfClaims(3000);
+    String query = "[:find ?n :in $ ?x :where [?c :claim/number ?n] (not [(contains? ?x ?n)])]";
+    List<Long> numbers = LongStream.range(0, 1000).boxed().toList();
+
+    assertThat(Desk.ask(datalog, desk.live.latest(), query, numbers).toList()).hasSize(2000);
+  }
+
+  @Test
   void aLongArgumentIsNotReadBackForEachRunOfASort() {
     Object argument = Counted.of(LongStream.range(0, 5000).boxed().toList());
     Budget.Shared shared =

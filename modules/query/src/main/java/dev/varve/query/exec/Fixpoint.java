@@ -67,8 +67,7 @@ final class Fixpoint {
     private void answer(Body.Outcome answer) {
       List<?> key = Rows.key(answer.values());
       if (seen.add(answer.failure() == null ? key : new Failed(key))) {
-        hold(
-            (answer.failure() == null ? ENTRY_BYTES : FAILURE_BYTES) + Rows.bytes(answer.values()));
+        hold((answer.failure() == null ? ENTRY_BYTES : FAILURE_BYTES) + bytes(answer.values()));
         failure = failure == null ? answer.failure() : failure;
         answers.add(answer);
         announce();
@@ -135,7 +134,7 @@ final class Fixpoint {
       List<?> key = Rows.key(values);
       Goal goal = goals.get(key);
       if (goal == null) {
-        hold(3L * ENTRY_BYTES + Rows.bytes(values));
+        hold(3L * ENTRY_BYTES + bytes(values));
         goal = new Goal();
         goals.put(key, goal);
         unstarted.add(new Start(this, goal, values));
@@ -164,7 +163,7 @@ final class Fixpoint {
         goal.carriedOnFrom = new HashSet<>();
       }
       if (goal.carriedOnFrom.add(key)) {
-        hold(ENTRY_BYTES + Rows.bytes(values));
+        hold(ENTRY_BYTES + bytes(values));
         unstarted.add(new Start(this, goal, values));
       }
       return true;
@@ -282,5 +281,10 @@ final class Fixpoint {
   private void hold(long bytes) {
     heldBytes += bytes;
     context.budget().hold(bytes);
+  }
+
+  /** Counts a list of values as a row, which leaves out the arguments that all rows share. */
+  private static long bytes(List<?> values) {
+    return 24 + Rows.rowBytes(values.toArray());
   }
 }
