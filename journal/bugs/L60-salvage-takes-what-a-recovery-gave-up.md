@@ -8,7 +8,7 @@ Found by a model that tested the operator's tools. It is a case that the fix of 
 
 **Fix.** A folder's segments count only up to where the database left the one in that folder's memo, whatever the journals say.
 
-**Left, by reading.** A folder with no memo, or whose memo has the recovery while it still holds given-up segments, counts in full, as before.
+**Left, by reading.** A folder with no memo, or whose memo has the recovery while it still holds given-up segments, counted in full. [W300](W300-salvage-joins-given-up-log.md) mends that, and replaces this fix.
 
 **Cost.** If a folder's memo missed a recovery, its later segments count only where the catalog lists them or another folder has them. It is not on the path of a read or a commit.
 

@@ -25,10 +25,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ToLongBiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sealed log, and whatever can be found to follow it without a gap. Each block of a stretch has
@@ -64,6 +67,7 @@ final class LogChain implements LogTail {
   private final Map<SegmentId, String> damage = new LinkedHashMap<>();
   private Frontier tree;
   private Position end;
+  private SegmentId.@Nullable Job lastJob;
 
   /** Starts with a sealed log, which reaches {@code end}. */
   LogChain(
@@ -93,6 +97,11 @@ final class LogChain implements LogTail {
     return end;
   }
 
+  /** Returns the job of the last segment that it followed, whose tree vouches for all before. */
+  Optional<SegmentId.Job> lastJob() {
+    return Optional.ofNullable(lastJob);
+  }
+
   /** Returns the last transaction that any segment gave a sign of. */
   long lastSeenT() {
     return parts.stream().mapToLong(Part::lastT).reduce(end.t(), Math::max);
@@ -117,11 +126,11 @@ final class LogChain implements LogTail {
 
   /** Notes which of these segments reach past the end. Of other jobs it reads only the last. */
   void survey(Collection<SegmentId> ids) {
-    survey(ids, Long.MAX_VALUE);
+    survey(ids, (_, _) -> Long.MAX_VALUE);
   }
 
   /** As that, for segments that may be of another history after {@code sharedT}. */
-  void survey(Collection<SegmentId> ids, long sharedT) {
+  void survey(Collection<SegmentId> ids, ToLongBiFunction<SegmentId.Job, List<Block>> sharedT) {
     Set<SegmentId.Job> passed = new HashSet<>();
     Comparator<SegmentId> order =
         Comparator.comparing(SegmentId::job, Tombstones.AGE).thenComparingInt(SegmentId::part);
@@ -130,9 +139,14 @@ final class LogChain implements LogTail {
         continue;
       }
       try {
-        Part part = Part.of(id, segments.apply(id));
+        List<Block> blocks = segments.apply(id);
+        Part part = Part.of(id, blocks);
         if (part.lastT > end.t()) {
-          parts.add(new Part(id, part.afterT, Math.min(part.lastT, sharedT)));
+          long lastT = Math.min(part.lastT, sharedT.applyAsLong(id.job(), blocks));
+          // What begins after a fork is no sign of this history.
+          if (lastT > part.afterT) {
+            parts.add(new Part(id, part.afterT, lastT));
+          }
         } else {
           passed.add(id.job());
         }
@@ -166,6 +180,7 @@ final class LogChain implements LogTail {
           return;
         }
         add(link, block.frames().stream().skip(known).filter(one -> one.t() <= lastT).toList());
+        lastJob = part.id.job();
       }
     }
   }
@@ -239,7 +254,7 @@ final class LogChain implements LogTail {
     return new Position(frame.t(), frame.instantMicros(), false);
   }
 
-  private static long lastT(Block block) {
+  static long lastT(Block block) {
     return new ByteReader(block.lastKey()).readLong();
   }
 }

@@ -9,6 +9,7 @@ import dev.varve.index.run.RunRef;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Instants;
 import dev.varve.model.Position;
+import dev.varve.model.VarveException;
 import dev.varve.quorum.JournalRemains;
 import dev.varve.quorum.StoppedLog;
 import dev.varve.runtime.Unit;
@@ -45,7 +46,8 @@ public final class SalvagedSource extends DatabaseSource {
   static SalvagedSource of(StoppedSource folders, StoppedLog log, JournalRemains remains) {
     Catalog whole = folders.catalog();
     List<String> risks = new ArrayList<>(folders.losses());
-    if (!folders.isCurrent(folders.host.await(log.peek(Catalog.REF)))) {
+    boolean hasCatalog = folders.isCurrent(folders.host.await(log.peek(Catalog.REF)));
+    if (!hasCatalog) {
       risks.add(
           "No folder has the newest catalog, so this is taken for database %s after %d restores and recoveries. Any others are forgotten, and the dates that they lost will not be lost-history"
               .formatted(whole.root().database().id(), whole.root().database().forks().size()));
@@ -67,19 +69,24 @@ public final class SalvagedSource extends DatabaseSource {
             folders::soundBlocks,
             CatalogPrefix.stretchesUpTo(sealedT, whole.log(), folders),
             CatalogPrefix.positionAt(sealedT, folders));
-    // A folder from before a recovery may have transactions that it lost.
+    // Any folder may have transactions that a recovery gave up.
+    DatabaseInfo database = whole.root().database();
+    Descent descent = new Descent(database);
+    Set<SegmentId> segments = segmentsIn(folders.holders());
+    chain.survey(segments, descent::sharedT);
+    long newestEra =
+        segments.stream()
+            .map(SegmentId::job)
+            .filter(job -> job.holdsLog() && !job.holdsRefusals())
+            .mapToLong(descent::eraOf)
+            .reduce(hasCatalog ? 0 : log.era(), Math::max);
+    // No catalog or memo says where the newest of that log left the database's.
+    long leaseEra = descent.eraOf(new SegmentId.Job(whole.lease().epoch(), 0));
+    boolean forkIsUnknown = newestEra > Math.max(database.era(), leaseEra);
+    boolean mayUseJournals = !forkIsUnknown || log.era() >= newestEra;
     Optional<DatabaseInfo.Fork> fork = folders.forkFromJournals();
-    long sharedT = fork.map(DatabaseInfo.Fork::t).orElse(Long.MAX_VALUE);
-    folders
-        .bySharedT(whole.root().database())
-        .forEach((ownT, holders) -> chain.survey(segmentsIn(holders), Math.min(ownT, sharedT)));
-    if (fork.isPresent()) {
-      chain.survey(segmentsIn(folders.recovered()));
-      risks.add(
-          "Every journal is from before a recovery, so those folders count only up to t = "
-              + sharedT);
-    }
-    Position certain = folders.certain();
+    long sharedT = mayUseJournals ? fork.map(DatabaseInfo.Fork::t).orElse(Long.MAX_VALUE) : 0;
+    Position certain = mayUseJournals ? folders.certain() : Position.start(false);
     for (long reached = -1; reached < chain.end().t(); ) {
       reached = chain.end().t();
       chain.follow(log, certain.t());
@@ -88,12 +95,26 @@ public final class SalvagedSource extends DatabaseSource {
           .forEach(tail -> chain.follow(tail, certain.t()));
       chain.follow(remains, Math.min(remains.lastT(), sharedT));
       chain.followSegments();
+      if (reached == chain.end().t() && !forkIsUnknown) {
+        for (StoppedLog.Outdated one : log.outdated()) {
+          descent.forkAfter(one.era()).ifPresent(left -> chain.follow(one.committed(), left.t()));
+        }
+      }
     }
+    if (forkIsUnknown
+        && chain
+            .lastJob()
+            .map(job -> descent.eraOf(job) < newestEra)
+            .orElse(!mayUseJournals && sealedT > 0)) {
+      throw VarveException.corrupt(
+          "these folders have log from before and after a recovery, which may have given up some of the earlier, and none says where. Add a folder whose memo or log has the recovery, or leave out those from before it");
+    }
+    risks.addAll(recoveryRisks(log, database, descent, mayUseJournals));
     chain.settle(certain);
     chain.settle(
         Position.start(
-            (fork.isEmpty() && remains.isLive())
-                || folders.isRememberedLive(whole.root().database())));
+            (mayUseJournals && fork.isEmpty() && remains.isLive())
+                || folders.isRememberedLive(database)));
     chain.settle(whole.root().indexed());
 
     long endT = chain.end().t();
@@ -108,6 +129,27 @@ public final class SalvagedSource extends DatabaseSource {
               .formatted(endT + 1, log.lastT()));
     }
     return new SalvagedSource(folders, whole, chain, sealedT, risks);
+  }
+
+  private static List<String> recoveryRisks(
+      StoppedLog log, DatabaseInfo database, Descent descent, boolean usesJournals) {
+    List<String> risks = new ArrayList<>();
+    descent
+        .forkAfter(database.era() - 1)
+        .ifPresent(last ->
+            risks.add(
+                "The database was recovered at t = %d. Nothing after that is taken from a journal or segment that may be older"
+                    .formatted(last.t())));
+    if (log.hasJournal() && (log.era() < database.era() || !usesJournals)) {
+      risks.add("Every journal is from before a recovery");
+    }
+    log.outdated()
+        .forEach(one -> risks.add("The journal of " + one.name() + " is from before a recovery"));
+    if (log.group().era() > database.era()) {
+      risks.add(
+          "A recovery began, and no folder says how it ended. So this is saved as the database from before it, and may have transactions that it gave up");
+    }
+    return risks;
   }
 
   private SalvagedSource(

@@ -211,40 +211,9 @@ public final class StoppedSource extends DatabaseSource {
 
   /** Returns where the database left the journals' history, if they are all from before that. */
   Optional<DatabaseInfo.Fork> forkFromJournals() {
-    return log.hasJournal() ? forkAfter(log.group().era(), rememberedDatabase()) : Optional.empty();
-  }
-
-  /** Groups the folders by how far their memos allow their log to be a database's. */
-  Map<Long, List<Holder>> bySharedT(DatabaseInfo database) {
-    Map<Long, List<Holder>> groups = new TreeMap<>();
-    for (Folder one : folders) {
-      long sharedT =
-          Optional.ofNullable(NodeMemo.read(one.disk, cluster.database()).database())
-              .flatMap(seen -> forkAfter(seen.era(), database))
-              .map(DatabaseInfo.Fork::t)
-              .orElse(Long.MAX_VALUE);
-      groups.computeIfAbsent(sharedT, _ -> new ArrayList<>()).add(one);
-    }
-    return groups;
-  }
-
-  /** Returns where a database left the history of an earlier era. */
-  private static Optional<DatabaseInfo.Fork> forkAfter(long era, DatabaseInfo database) {
-    DatabaseInfo.Fork fork = null;
-    for (DatabaseInfo at = database; at.era() > era; ) {
-      fork = at.lineage().getLast();
-      at = new DatabaseInfo(fork.parent(), at.lineage().subList(0, at.lineage().size() - 1));
-    }
-    return Optional.ofNullable(fork);
-  }
-
-  /** Returns the folders whose memos have every recovery. */
-  List<Holder> recovered() {
-    DatabaseInfo database = rememberedDatabase();
-    return folders.stream()
-        .filter(one -> database.equals(NodeMemo.read(one.disk, cluster.database()).database()))
-        .map(Holder.class::cast)
-        .toList();
+    return log.hasJournal()
+        ? new Descent(rememberedDatabase()).forkAfter(log.era())
+        : Optional.empty();
   }
 
   /** Returns those of the nodes that had seen the database. */
@@ -289,7 +258,7 @@ public final class StoppedSource extends DatabaseSource {
   Position certain() {
     Position certain = log.certain();
     long era = catalog().root().database().era();
-    DatabaseInfo.Fork fork = era > log.group().era() ? forkFromJournals().orElse(null) : null;
+    DatabaseInfo.Fork fork = era > log.era() ? forkFromJournals().orElse(null) : null;
     if (fork != null) {
       return new Position(
           Math.min(certain.t(), fork.t()),

@@ -37,6 +37,7 @@ import dev.varve.storage.segment.SegmentClient;
 import dev.varve.storage.tail.Group;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -123,6 +124,124 @@ class RecoveryTest {
     BackupSource backup = SalvageTest.salvage(rig, "storage-1", "storage-2");
     assertThat(backup.catalog().root().database()).isEqualTo(child);
     assertThat(backup.lastT()).isEqualTo(child.forks().getLast().t());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norFromAnOldJournalBesideACurrentOne(boolean sealed) throws IOException {
+    Map<String, SimDisk.Image> old = copyDisks();
+    if (!sealed) {
+      rig.stop(Role.INDEXER);
+    }
+    rig.write(6);
+    SimDisk.Image before = copyDisks().get("storage-2");
+    recoverOn(old);
+    DatabaseInfo child = finish();
+    List<Frame> log = writeOnceAndStop(rig);
+    rig.world.disk("storage-2").restore(before);
+
+    assertSalvages(rig, child, log, "storage-2", "storage-3");
+  }
+
+  @Test
+  void norFromAnOldJournalBesideAKeeperThatKnowsTheNewGroup() throws IOException {
+    Map<String, SimDisk.Image> old = copyDisks();
+    rig.stop(Role.INDEXER);
+    rig.write(6);
+    SimDisk.Image before = copyDisks().get("storage-2");
+    recoverOn(old);
+    DatabaseInfo child = finish();
+    SalvageTest.keepMemo(rig, "storage-3");
+    List<Frame> log = writeOnceAndStop(rig);
+    // Under the name of a node that is no member, a current folder counts as a keeper's does.
+    rig.world.disk("storage-1").restore(rig.world.disk("storage-3").copy());
+    rig.world.disk("storage-2").restore(before);
+
+    assertSalvages(rig, child, log, "storage-1", "storage-2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norFromSegmentsThatACurrentFolderHasYetToDelete(boolean inheritsEpochs) throws IOException {
+    Rig at = inheritsEpochs ? restoredAfterARecovery() : rig;
+    String survivor = at.cluster.nodes(Role.STORAGE).getLast().name();
+    Map<String, SimDisk.Image> old = copyDisks(at);
+    List<Frame> log = at.frames();
+    at.write(6);
+    at.settle();
+    Map<String, byte[]> givenUp = segmentFiles(at, survivor);
+    recoverOn(at, old);
+    DatabaseInfo child = new Recovery(at.admin, at.cluster).finish();
+    SalvageTest.keepMemo(at, survivor);
+    at.world.runFor(Duration.ofSeconds(5));
+    at.stop(Role.STORAGE);
+    addFiles(at, survivor, givenUp);
+    assertSalvages(at, child, log, survivor);
+
+    at.start(Role.STORAGE);
+    at.host(at.cluster.nodes(Role.STORAGE).getFirst().name()).kill();
+    log = writeOnceAndStop(at);
+    addFiles(at, survivor, givenUp);
+    SalvageTest.loseJournal(at, survivor);
+    assertSalvages(at, child, log, survivor);
+  }
+
+  @Test
+  void aSalvageThatCannotFindTheForkRefusesUnlessLaterSegmentsVouchForTheLog() throws IOException {
+    Map<String, SimDisk.Image> old = copyDisks();
+    rig.write(6);
+    SimDisk.Image before = copyDisks().get("storage-2");
+    recoverOn(old);
+    finish();
+    List<Frame> log = writeOnceAndStop(rig);
+    rig.world.disk("storage-2").restore(before);
+    SalvageTest.loseJournal(rig, "storage-3");
+
+    assertThatThrownBy(() -> SalvageTest.salvage(rig, "storage-2", "storage-3"))
+        .hasMessageContaining("may have given up");
+    assertSalvages(rig, new DatabaseInfo(parent), log, "storage-3");
+  }
+
+  private Rig restoredAfterARecovery() {
+    recoverOn(copyDisks());
+    finish();
+    restart().transact("[]");
+    rig.settle();
+    NavigableMap<String, byte[]> files = new TreeMap<>();
+    backUp(files);
+    return Rig.restored(rig.world, RestorePoint.latest(open(files)), "child-");
+  }
+
+  /** Returns the whole log of a recovered database, which then has one transaction of its own. */
+  private static List<Frame> writeOnceAndStop(Rig rig) {
+    rig.start(Role.TRANSACTOR, Role.INDEXER);
+    connect(rig).transact("[]");
+    rig.settle();
+    List<Frame> log = rig.frames();
+    rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    return log;
+  }
+
+  private static Map<String, byte[]> segmentFiles(Rig rig, String node) {
+    Map<String, byte[]> files = new TreeMap<>(rig.world.disk(node).copy().files());
+    files.keySet().removeIf(path -> !path.startsWith(SegmentFolder.OF_NODE + "/"));
+    return files;
+  }
+
+  private static void addFiles(Rig rig, String node, Map<String, byte[]> files) {
+    SimDisk.Image image = rig.world.disk(node).copy();
+    files.forEach(image.files()::putIfAbsent);
+    rig.world.disk(node).restore(image);
+  }
+
+  private static void assertSalvages(
+      Rig rig, DatabaseInfo database, List<Frame> log, String... survivors) throws IOException {
+    BackupSource backup = SalvageTest.salvage(rig, survivors);
+    assertThat(backup.lastT()).isEqualTo(log.getLast().t());
+    List<Frame> saved = new ArrayList<>();
+    backup.stored.replay(0, backup.lastT(), saved::add);
+    assertThat(saved).isEqualTo(log);
+    assertThat(backup.catalog().root().database()).isEqualTo(database);
   }
 
   @Test
@@ -612,9 +731,11 @@ class RecoveryTest {
 
   private static Map<String, SimDisk.Image> copyDisks(Rig rig) {
     rig.settle();
-    return Map.of(
-        "storage-2", rig.world.disk("storage-2").copy(),
-        "storage-3", rig.world.disk("storage-3").copy());
+    Map<String, SimDisk.Image> disks = new TreeMap<>();
+    rig.cluster.nodes(Role.STORAGE).stream()
+        .skip(1)
+        .forEach(node -> disks.put(node.name(), rig.world.disk(node.name()).copy()));
+    return disks;
   }
 
   private void recoverOn(Map<String, SimDisk.Image> disks) {
@@ -626,9 +747,10 @@ class RecoveryTest {
     rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
     disks.forEach((name, image) -> rig.world.disk(name).restore(image));
     rig.start(Role.STORAGE);
-    rig.host("storage-1").kill();
+    String first = rig.cluster.nodes(Role.STORAGE).getFirst().name();
+    rig.host(first).kill();
     rig.world.runFor(Duration.ofSeconds(3));
-    assertThat(rig.world.await(rig.quorum.recoverWithout("storage-1"))).isTrue();
+    assertThat(rig.world.await(rig.quorum.recoverWithout(first))).isTrue();
     rig.world.runFor(Duration.ofSeconds(1));
   }
 
@@ -646,6 +768,10 @@ class RecoveryTest {
   }
 
   private Connection connect() {
+    return connect(rig);
+  }
+
+  private static Connection connect(Rig rig) {
     PeerConfig named = PeerConfig.defaults().withDatabase(rig.catalog().root().database().id());
     return Peer.start(rig.world.host("new peer", Role.ADMIN), rig.cluster, named);
   }

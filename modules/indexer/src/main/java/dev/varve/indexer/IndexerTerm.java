@@ -44,7 +44,6 @@ final class IndexerTerm {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(IndexerTerm.class);
-  private static final long EPOCHS_PER_RECOVERY = 1_000_000_000;
   private static final int JOB_BITS = 16;
 
   private final Host host;
@@ -73,7 +72,7 @@ final class IndexerTerm {
     // A former log group may have given this epoch too, and a segment's name must not repeat.
     nextJob = (taken.lease().nonce() >>> Integer.SIZE) << JOB_BITS;
     // A node that was given up may hold segments of epochs that the catalog has forgotten.
-    long epoch = Math.max(taken.lease().epoch(), recoveries * EPOCHS_PER_RECOVERY);
+    long epoch = Math.max(taken.lease().epoch(), recoveries * SegmentId.Job.EPOCHS_PER_RECOVERY);
     catalog =
         new Catalog(
             taken.root(),

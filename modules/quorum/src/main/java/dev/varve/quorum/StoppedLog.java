@@ -32,6 +32,14 @@ public final class StoppedLog implements LogTail, RefReader {
       return held.chain();
     }
 
+    long era() {
+      return held.state().group().era();
+    }
+
+    LogTail committed() {
+      return (afterT, maxBytes) -> read(afterT, maxBytes, chain().committed().position());
+    }
+
     CompletableFuture<Batch> read(long afterT, int maxBytes, Position end) {
       if (afterT < chain().base().t()) {
         return CompletableFuture.failedFuture(
@@ -54,6 +62,10 @@ public final class StoppedLog implements LogTail, RefReader {
     }
   }
 
+  /** What a member knew to be committed in an era before that of the other journals. */
+  public record Outdated(String name, long era, LogTail committed) {}
+
+  private final List<Outdated> outdated = new ArrayList<>();
   private final Map<String, Member> members = new TreeMap<>();
   private final Set<String> former = new TreeSet<>();
   private final Group group;
@@ -64,7 +76,10 @@ public final class StoppedLog implements LogTail, RefReader {
     this(cluster, disks, false);
   }
 
-  /** For a salvage, it does without sectors that cannot be read, and even without any log. */
+  /**
+   * For a salvage, it does without sectors that cannot be read, and even without any log. It then
+   * sets aside the journals that are {@link #outdated}.
+   */
   public StoppedLog(Cluster cluster, Map<String, ? extends Disk> disks, boolean salvage)
       throws IOException {
     Group newest = Group.founding(cluster);
@@ -83,6 +98,13 @@ public final class StoppedLog implements LogTail, RefReader {
     members
         .entrySet()
         .removeIf(m -> !group.includes(m.getKey()) || m.getValue().held.files().isEmpty());
+    long era = era();
+    members.forEach((name, member) -> {
+      if (salvage && member.era() < era && !member.held.damage().isFormer()) {
+        outdated.add(new Outdated(name, member.era(), member.committed()));
+      }
+    });
+    members.values().removeIf(member -> salvage && member.era() < era);
     members.forEach((name, member) -> {
       if (member.held.damage().isFormer() || group.hasLeftBehind(member.held.state().group())) {
         former.add(name);
@@ -106,6 +128,16 @@ public final class StoppedLog implements LogTail, RefReader {
   /** Tells whether any member's folder has a journal. */
   public boolean hasJournal() {
     return !members.isEmpty();
+  }
+
+  /** Returns the latest era of a member's journal. Other folders may know of a later group. */
+  public long era() {
+    return members.values().stream().mapToLong(Member::era).max().orElse(0);
+  }
+
+  /** Returns the journals from before a recovery that another has seen. Nothing else uses them. */
+  public List<Outdated> outdated() {
+    return outdated;
   }
 
   /** Says what a member is known to have lost. */
@@ -137,9 +169,7 @@ public final class StoppedLog implements LogTail, RefReader {
 
   /** Returns what one member knows to be committed. */
   public LogTail committedOn(String name) {
-    Member member = Objects.requireNonNull(members.get(name));
-    return (afterT, maxBytes) ->
-        member.read(afterT, maxBytes, member.chain().committed().position());
+    return Objects.requireNonNull(members.get(name)).committed();
   }
 
   /** Reads the members' journals again, for what damage has cut off. */

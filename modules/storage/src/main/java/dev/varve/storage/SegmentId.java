@@ -17,6 +17,9 @@ public record SegmentId(Job job, int part, long shard) {
     /** The epoch of the jobs in which writers keep refusals. No indexer's tombstones reach it. */
     public static final long REFUSALS = Long.MAX_VALUE;
 
+    /** An indexer's epoch is at least this many times the log group's recoveries. */
+    public static final long EPOCHS_PER_RECOVERY = 1_000_000_000;
+
     /** Half the last byte of the number of a job that {@link #holdsReplies}. */
     public static final int REPLIES_TAG = 127;
 
