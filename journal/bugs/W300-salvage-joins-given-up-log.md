@@ -23,6 +23,8 @@ Found by a model that tested backups. These are the cases that the fixes of [W28
 - An import went on after a recovery, in a cluster that was restored from a recovered one, and only unlisted segments have it.
 - A cluster was restored from a recovered one, and no folder has a catalog or a memo. Its segments then seem later than its journals, which are left out.
 
-**Not tried.** A backup of stopped folders without `--salvage` still reads journals of different eras together.
+**Left, by reading.** A cluster that was restored from the backup of an unfinished recovery may inherit epochs that its lineage does not show. After a recovery of its own, its given-up segments would then seem current.
+
+**Without `--salvage`.** A backup of stopped folders still reads journals of different eras together. In one simulated try of the first case it failed, with "no storage node that answers has transaction 13".
 
 **Tests.** In `audit`'s `RecoveryTest`, these failed first: `norFromAnOldJournalBesideACurrentOne` (when unsealed), `norFromAnOldJournalBesideAKeeperThatKnowsTheNewGroup`, `norFromSegmentsThatACurrentFolderHasYetToDelete` (both forms) and `aSalvageThatCannotFindTheForkRefusesUnlessLaterSegmentsVouchForTheLog`.

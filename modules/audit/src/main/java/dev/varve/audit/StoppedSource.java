@@ -55,7 +55,7 @@ public final class StoppedSource extends DatabaseSource {
 
     @Override
     public @Nullable LogTail tail() {
-      return log.group().includes(name) && log.lost(name).isEmpty() ? log.committedOn(name) : null;
+      return log.lost(name).isEmpty() ? log.committedOn(name).orElse(null) : null;
     }
 
     @Override

@@ -19,6 +19,7 @@ import dev.varve.storage.Block;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.AccessWatch;
+import dev.varve.storage.tail.Group;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -60,6 +61,18 @@ class SalvageTest {
           .isEqualTo(LogBlock.decode(blocks.getLast()).before().size());
     }
     assertThat(salvage(rig, "storage-2", "storage-3").lastT()).isEqualTo(log.lastT());
+  }
+
+  @Test
+  void aFolderFromBeforeAChangeOfMembersDoesNotStopIt() throws IOException {
+    Rig rig = Rig.withClaims(3, 5);
+    SimDisk.Image before = rig.world.disk("storage-2").copy();
+    rig.world.await(rig.quorum.changeGroup(Group.founding(rig.cluster).members().subList(0, 2)));
+    long t = rig.write(3).t();
+    rig.settle();
+    rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    rig.world.disk("storage-2").restore(before);
+    assertThat(salvage(rig, "storage-1", "storage-2").lastT()).isEqualTo(t);
   }
 
   @Test

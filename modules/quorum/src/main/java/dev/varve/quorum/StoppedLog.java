@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -167,9 +166,9 @@ public final class StoppedLog implements LogTail, RefReader {
     return Holdings.problems(group, held, held);
   }
 
-  /** Returns what one member knows to be committed. */
-  public LogTail committedOn(String name) {
-    return Objects.requireNonNull(members.get(name)).committed();
+  /** Returns what one member knows to be committed, unless its journal is left out. */
+  public Optional<LogTail> committedOn(String name) {
+    return Optional.ofNullable(members.get(name)).map(Member::committed);
   }
 
   /** Reads the members' journals again, for what damage has cut off. */
