@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A cluster has grown from one storage node to three. The founder runs from an old image, apart
@@ -152,6 +153,17 @@ class FormerKeeperTest {
     GroupView.of(host, cluster).learn(world.await(quorum.steadyGroup()));
     world.await(command.put(id(2), BLOCKS));
     assertThat(holders(id(2))).contains("s2", "s3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W297: a command takes the image's list",
+      withExceptions = AssertionError.class)
+  void aCommandThatStartsCallsNothingLostThatTheImageLacks() {
+    grow();
+    world.await(client(admin).put(id(1), BLOCKS));
+    runFromTheImage();
+    assertThat(failure(client(world.host("command", Role.ADMIN)).readAll(id(1)))).isNull();
   }
 
   @Test
