@@ -6,3 +6,20 @@
 `verify` called a sound database corrupt, `can-lose` said that no keeper had a segment, and `member list` showed the founder as the whole group.
 
 **Cause.** A new process knows only the founding group, and took its first answer. Only votes and glances asked whether the group had grown.
+
+**Fix.** Before a process takes its first answer from the log, or reports its state, it looks once for a later group: `GroupView.lookBeyond`. If it finds one, the founder's answer is refused as any former group's is, and the present members are asked.
+It is in `Search`, so it covers reads of the log, peeks and glances alike. It also fixes [C341](C341-starting-afresh-beside-an-image.md).
+
+**Rejected, by reasoning.**
+
+- Having `peek` check as `glance` does. That comes after the answer has been believed, so the node would still start afresh. It would also make peeks fail where they work today.
+- Having a read that learns a newer list ask its keepers. It fails with `unavailable`, which is true and can be retried, and a command now begins with the right list.
+
+**Cost.** The look never fails, and a process makes it once. It sends nothing if every storage node of the cluster file is a founder or a member, and otherwise one call to the member that answered.
+If that member is not in touch with a quorum, runs 0.5.0 or does not know the other nodes, they are asked. Silent ones can then delay the first answer by 2 s, or by 4 s if the member falls silent too.
+A read of the log that finds nothing new counts as such an answer. Later reads pay one test of a flag, and commits nothing. No format changes.
+
+**Limit, by reading.** A process that reaches none of the later members within 2 s peeks at the image as before. Its votes and glances still refuse, and it gives up the image's keeper list once it hears of the group.
+
+**Tests.** `FirstAnswerTest.aCommandTakesNoRefFromTheImage` and `theStatusIsThatOfThePresentGroup`, and `FormerKeeperTest.aCommandThatStartsCallsNothingLostThatTheImageLacks`, failed first. The last two of `FirstAnswerTest` are controls for the cost.
+With the fix, the case on real processes called no segment lost, in one run. `member list` was not run there.

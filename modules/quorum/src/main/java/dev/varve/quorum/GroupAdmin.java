@@ -55,6 +55,8 @@ final class GroupAdmin {
     List<Probed> probed = probe(group.everyone());
     if (probed.stream().allMatch(node -> node.report == null)) {
       probe(view.outsiders());
+    } else if (view.group().generation() == group.generation()) {
+      host.await(view.lookBeyond(group, Stamp.votes(group, reports(probed))::containsKey));
     }
     if (view.group().generation() > group.generation()) {
       return status();

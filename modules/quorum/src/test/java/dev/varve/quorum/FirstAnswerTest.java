@@ -11,7 +11,6 @@ import dev.varve.storage.tail.TailClient;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node or command starts with the present cluster file, and so first asks the founders. */
 class FirstAnswerTest {
@@ -28,7 +27,7 @@ class FirstAnswerTest {
 
   private static void requireNoFreshStart(Rig rig) {
     Era era = Era.first();
-    SimHost host = rig.world.host("starting", Role.INDEXER);
+    SimHost host = rig.world.host("starting", Role.TRANSACTOR);
     SimNetwork.holdTo(host, era);
     QuorumClient client = new QuorumClient(host, rig.cluster, Rig.SMALL);
     rig.failure(client.refs().peek("r"));
@@ -47,33 +46,21 @@ class FirstAnswerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C341: a node that starts believes the image",
-      withExceptions = AssertionError.class)
   void aNodeThatStartsBesideAnImageNeedNotStartAfresh() {
     requireNoFreshStart(besideAnImage(true));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C341: a node that starts believes the old disk",
-      withExceptions = AssertionError.class)
   void norBesideAnOldDiskThatWaitsForTheOthers() {
     requireNoFreshStart(besideAnImage(false));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "W297: a command takes the image's refs",
-      withExceptions = AssertionError.class)
   void aCommandTakesNoRefFromTheImage() {
     requirePromptAnswer(besideAnImage(true), Duration.ofMillis(200));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "W297: a command shows the image's group",
-      withExceptions = AssertionError.class)
   void theStatusIsThatOfThePresentGroup() {
     Rig rig = besideAnImage(true);
     var command = new QuorumClient(rig.world.host("command", Role.ADMIN), rig.cluster, Rig.SMALL);

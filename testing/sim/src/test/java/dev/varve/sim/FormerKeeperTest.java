@@ -29,7 +29,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A cluster has grown from one storage node to three. The founder runs from an old image, apart
@@ -156,9 +155,6 @@ class FormerKeeperTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "W297: a command takes the image's list",
-      withExceptions = AssertionError.class)
   void aCommandThatStartsCallsNothingLostThatTheImageLacks() {
     grow();
     world.await(client(admin).put(id(1), BLOCKS));

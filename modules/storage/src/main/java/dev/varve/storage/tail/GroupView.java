@@ -14,8 +14,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The newest group that a node has heard of. Every reply names its sender's. Thread-safe. */
@@ -34,6 +36,8 @@ public final class GroupView {
 
   private final AtomicLong nextInquiryNs;
   private final AtomicLong nextLookBackNs;
+  private final AtomicBoolean hasBegunToLookBeyond = new AtomicBoolean();
+  private final CompletableFuture<Unit> lookedBeyond = new CompletableFuture<>();
 
   /** The last group whose word this node has taken. */
   private volatile @Nullable Group believed;
@@ -123,6 +127,21 @@ public final class GroupView {
     long dueNs = nextNs.get();
     long nowNs = host.nowNs();
     return nowNs - dueNs >= 0 && nextNs.compareAndSet(dueNs, nowNs + INQUIRY_PACE.toNanos());
+  }
+
+  /**
+   * Looks for a later group than the first that answers this node, which may be the founders on old
+   * disks. It looks once, and never fails: a node that finds out nothing goes on with that group.
+   *
+   * @param inTouch the members that need no other node's word. One that lags or waits may know of
+   *     later nodes from its cluster file alone, so those are then asked themselves
+   */
+  public CompletableFuture<Unit> lookBeyond(Group first, Predicate<String> inTouch) {
+    if (!hasBegunToLookBeyond.getAndSet(true)) {
+      Growth.isPresent(host, this, first, inTouch, Growth.TIMEOUT)
+          .whenComplete((unused, unused2) -> lookedBeyond.complete(Unit.UNIT));
+    }
+    return lookedBeyond;
   }
 
   /** Notes that this node has taken a group's word for some of the log or a ref. */

@@ -28,6 +28,8 @@ public final class Growth {
   /** Asks a member which other storage nodes it knows of. 0.5.0 lacks this call. */
   public static final Rpc<Unit, Known> KNOWN = Rpc.open("log.outsiders", Unit.class, Known.class);
 
+  static final Duration TIMEOUT = Duration.ofSeconds(2);
+
   public record Known(Group group, List<String> names) {}
 
   private final Host host;

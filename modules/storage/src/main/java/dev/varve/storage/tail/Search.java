@@ -78,6 +78,7 @@ final class Search<Q, R extends Answer> {
       host.network()
           .call(view.address(member), rpc, request, TIMEOUT)
           .thenCompose(answer -> vouchedFor(member, answer))
+          .thenCompose(answer -> afterLookingBeyond(member, answer))
           .whenComplete((answer, failure) -> heard(member, answer, failure));
     }
   }
@@ -102,6 +103,15 @@ final class Search<Q, R extends Answer> {
           }
           return answer;
         });
+  }
+
+  /** A node that starts knows only the founders, so it could not tell a former group's answer. */
+  private CompletableFuture<R> afterLookingBeyond(Member member, R answer) {
+    if (!answer.group().includes(member.name())) {
+      return CompletableFuture.completedFuture(answer);
+    }
+    return view.lookBeyond(answer.group(), name -> answer.suffices() && name.equals(member.name()))
+        .thenApply(unused -> answer);
   }
 
   private void heard(Member member, @Nullable R answer, @Nullable Throwable failure) {

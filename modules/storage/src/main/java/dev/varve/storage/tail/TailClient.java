@@ -19,7 +19,6 @@ import java.util.concurrent.atomic.AtomicReference;
 /** Reads the committed log tail and refs from whichever member has them. Thread-safe. */
 public final class TailClient implements LogTail, RefReader {
   private static final Duration ASK_AGAIN_AFTER = Duration.ofMillis(700);
-  private static final Duration GROWTH_TIMEOUT = Duration.ofSeconds(2);
 
   private final Host host;
   private final GroupView view;
@@ -80,7 +79,7 @@ public final class TailClient implements LogTail, RefReader {
     CompletableFuture<Boolean> isPresent =
         present.isEmpty() || group.generation() == presentGeneration
             ? CompletableFuture.completedFuture(!present.isEmpty())
-            : Growth.isPresent(host, view, group, unused -> true, GROWTH_TIMEOUT);
+            : Growth.isPresent(host, view, group, unused -> true, Growth.TIMEOUT);
     return isPresent.thenApply(confirmed -> {
       if (!confirmed) {
         throw new VarveException(
