@@ -155,6 +155,14 @@ class FormerKeeperTest {
   }
 
   @Test
+  void aCommandThatStartsCallsNothingLostThatTheImageLacks() {
+    grow();
+    world.await(client(admin).put(id(1), BLOCKS));
+    runFromTheImage();
+    assertThat(failure(client(world.host("command", Role.ADMIN)).readAll(id(1)))).isNull();
+  }
+
+  @Test
   void anIdleWriterDoesNotMakeDoWithTheImagesCopy() {
     SegmentClient idle = growBesideAnIdleClient();
     runFromTheImage();
