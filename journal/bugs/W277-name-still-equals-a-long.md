@@ -58,4 +58,7 @@ A constant or an argument without a name now asks for no marks, and the typed qu
 An input that has names still pays, as does one that comes from a function, a list of tuples or several callers. The work also triples with each slot of a built tuple that a name matches: nine slots timed out.
 
 `get` on a map with the key `[10 20]` was refused beside a variable attribute, since the key was read as a lookup ref. `=` and `contains?` did that in 0.5.0 too.
-A list that is no lookup ref now stays a tuple there, as in a data pattern. `aTupleNeedNotBeALookupRef` shows it.
+A list that is no lookup ref now stays a tuple there, as in a data pattern. `aTupleNeedNotBeALookupRef` shows it. That mend went too far: see [C344](C344-a-pair-is-taken-for-a-lookup-ref.md).
+
+A second tester measured what inputs with names still pay, on busy cores. Against an `or` of a long and a ref over 40,000 entities, 30 idents or lookup refs took 4 to 6 s, where they took 0.6 to 1.5 s. The default limit is 5 s.
+Since [W299](W299-name-equals-a-transaction.md), a search for a transaction in 30 lookup refs takes 1.7 s, where it took 0.5. Both fixes stay, since they mend wrong answers.

@@ -246,6 +246,30 @@ class StoredNamesTest {
     eachHasItsAnswerByAnyPlan("?n", "[(> ?n 99)] [?c _ ?v] " + test, "[[1000]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"[:claim/numbr 7]", "[\":claim/numbr\" 7]", "[:claim/days 7]"})
+  void butOneThatStartsWithANameMustBe(String faulty) {
+    String query = "[:find ?c :in $ % :where [?c _ ?v] [(= ?v " + faulty + ")]]";
+    assertThat(ask(desk.datalog(Steering.NONE), query, new Writer(new Random(1))))
+        .startsWith(INVALID)
+        .contains(":claim/");
+  }
+
+  @Test
+  @ExpectedToFail("C344: a pair that starts with a text is taken for a lookup ref")
+  void thoughATupleMayStartWithAText() {
+    desk.transact(
+        """
+        [{:db/ident :claim/band :db/valueType "tuple" :db/tupleTypes ["string" "long"] :db/cardinality "one"}]
+        """);
+    desk.transact("[{:claim/number 1000 :claim/band [\"a\" 20]}]");
+
+    eachHasItsAnswerByAnyPlan(
+        "?n",
+        "[(> ?n 99)] [?c _ ?v] [(get {[\"a\" 20] :stage/old} ?v) ?f] [?f :db/ident]",
+        "[[1000]]");
+  }
+
   /** Each clause holds if ?k is what NAME names. GIVEN is a constant or an argument. */
   @ParameterizedTest
   @CsvSource(

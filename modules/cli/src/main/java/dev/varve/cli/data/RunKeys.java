@@ -67,15 +67,35 @@ final class RunKeys {
       }
     }
     // Without keys of their own, the first that differs is refused before any new one is sent.
-    if (!keyed.isEmpty()) {
-      boolean hasNew = false;
-      for (Item item : items) {
-        hasNew |= !isSavedInItsPlace(item);
-      }
-      if (hasNew) {
-        requireNoneLeftOut(first);
+    if (keyed.isEmpty()) {
+      return;
+    }
+    checkPlaces(first);
+    if (isFirstAfterLone(first)) {
+      // A run that is held up gives this one the second key, and may have saved it since the check.
+      Standing second = ask(keys.keyOf(2));
+      if (second.t() > 0 || !shutOut(keys.keyOf(2), second.refused())) {
+        checkPlaces(first);
       }
     }
+  }
+
+  private void checkPlaces(String first) {
+    boolean hasNew = false;
+    for (Item item : items) {
+      hasNew |= !isSavedInItsPlace(item);
+    }
+    if (hasNew) {
+      requireNoneLeftOut(first);
+    }
+  }
+
+  /** Tells whether this run is to save the first numbered key, though the bare name is saved. */
+  private boolean isFirstAfterLone(String first) {
+    return !keyless.isEmpty()
+        && keyed.stream().anyMatch(item -> item.key().equals(keys.name()))
+        && ask(keys.name()).t() > 0
+        && ask(first).t() == 0;
   }
 
   /** What an earlier run saved under a key that this one lacks may be here under another. */
@@ -122,6 +142,10 @@ final class RunKeys {
                   Coercion.describe(isSecond ? keys.keyOf(1) : item.key())),
           new ConflictException.Detail(
               ConflictException.Reason.REFUSED_BEFORE, List.of("attempt"), 0L, refused));
+    }
+    if (item.isKeyless() && isSecond && keyless.getFirst().key().equals(keys.name())) {
+      // A later refusal may have replaced the mark of a run that has saved the first key since.
+      requireOneFirst();
     }
     return refused + 1;
   }

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs edited inputs again. A payment is a number, which is negative if it has its own key. */
 class RunKeysTest {
@@ -388,6 +389,28 @@ class RunKeysTest {
     third.fields().put("attempt", keys.attemptAfter(third, highestRefused(third)));
     transact(third.fields());
     assertThat(saved("after")).containsExactlyInAnyOrder("after 1", "after 2", "after 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotIfItWasHeldUpWhileAnotherSavedThatKey(boolean markIsPassed) {
+    String name = "held-" + markIsPassed;
+    run(name, "1");
+    List<Item> items = items(name, "1 2");
+    RunKeys held = new RunKeys(name, items, RunKeysTest::transact);
+    held.giveAgain();
+    if (markIsPassed) {
+      varve.importAll(job(name, "2"));
+      Map<String, Object> bad = payment(name, 3, name + "/2");
+      bad.put("attempt", highestRefused(new Item("here", 3, true, bad)) + 1);
+      bad.put("data", List.of(Map.of("no/such", 1)));
+      assertThatThrownBy(() -> transact(bad)).hasMessageContaining("no/such");
+    } else {
+      run(name, "1:K 2");
+    }
+    assertThatThrownBy(() -> send(held, items.getLast())).isInstanceOf(ConflictException.class);
+    run(name, "1:K 2 3");
+    assertThat(saved(name)).containsExactlyInAnyOrder(name + " 1", name + " 2", name + " 3");
   }
 
   @Test

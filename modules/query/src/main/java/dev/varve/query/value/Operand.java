@@ -3,6 +3,7 @@ package dev.varve.query.value;
 import dev.varve.db.Db;
 import dev.varve.model.Coercion;
 import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import java.util.ArrayList;
@@ -110,9 +111,14 @@ public record Operand(@Nullable Object raw, @Nullable Object value, boolean look
         Inputs.ifItFits(type, () -> Coercion.to(type, raw)), otherwise);
   }
 
-  /** A list that is no lookup ref stays a tuple, which another row may have. */
+  /**
+   * A list that is no lookup ref stays a tuple, which another row may have. A pair that starts with
+   * a name may be a faulty lookup ref, so it is refused.
+   */
   private static Object resolved(Db db, Object name, Object value) {
-    if (!(name instanceof List<?> list)) {
+    if (!(name instanceof List<?> list)
+        || (list.size() == 2
+            && (list.getFirst() instanceof Keyword || list.getFirst() instanceof String))) {
       return db.resolve(name);
     }
     return list.size() == 2

@@ -1,0 +1,12 @@
+# Beside a variable attribute, a given pair is taken for a lookup ref
+
+**Found by** two models that tested the fix of [W277](W277-name-still-equals-a-long.md). **It is open.**
+
+**How it shows.** `[?c _ ?v]` with a test of `?v` against `["a" 20]` is `invalid` once a row has a long or a ref, though a tuple attribute has that value. 0.5.0 does that for `=` and `contains?`. W277's fix spread it to a key of `get`.
+
+**Cause.** Only the row shows whether the pair is a tuple or a lookup ref, and no attribute is named `"a"`.
+
+**A failed attempt.** Any pair that did not resolve stayed a tuple. A misspelt lookup ref then matched nothing, and inside a `not` gave rows that it should have left out. That was worse, and was in no release.
+A pair that starts with a text or a keyword is now refused again. Any other stays a tuple.
+
+**Tests.** `StoredNamesTest.thoughATupleMayStartWithAText` is expected to fail. `butOneThatStartsWithANameMustBe` has the misspelt lookup refs, which the attempt answered.
