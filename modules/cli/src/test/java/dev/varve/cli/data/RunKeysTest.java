@@ -401,8 +401,8 @@ class RunKeysTest {
     held.giveAgain();
     if (markIsPassed) {
       varve.importAll(job(name, "2"));
-      Map<String, Object> bad = payment(name, 3, name + "/2");
-      bad.put("attempt", highestRefused(new Item("here", 3, true, bad)) + 1);
+      Map<String, Object> bad = payment(name, 9, name + "/2");
+      bad.put("attempt", highestRefused(new Item("here", 9, true, bad)) + 1);
       bad.put("data", List.of(Map.of("no/such", 1)));
       assertThatThrownBy(() -> transact(bad)).hasMessageContaining("no/such");
     } else {
