@@ -76,6 +76,22 @@ The two alternated three times with [75 peers and 12,000 reads a second](../docs
 The host spoilt the baseline's first run. Against the mean of the other two, medians rose by 6% for a claim, 7% for a history or a commit, 16% for totals and 18% for a worklist.
 Only the worklist's ranges do not overlap. The host does not explain the commits' p99 of 60 ms, in a run whose slowest commit took 175 ms. It was not traced, and may be C159.
 
+## From e433ccbf to 82feba02
+
+This has nearly all of 0.6.0's fixes. The two alternated three times on 32 quiet cores, with 5 million facts, 8 peers, 3,000 writes and 1,280 reads a second. No call failed, and no answer was wrong.
+
+| Each run | e433ccbf | 82feba02 |
+| --- | --- | --- |
+| Whole claim, median, ms | 0.43, 0.43, 0.42 | 0.43, 0.43, 0.49 |
+| Whole claim, p99 | 3.81, 3.28, 3.44 | 3.89, 4.00, 4.16 |
+| Worklist, median | 2.02, 1.94, 1.94 | 2.13, 2.16, 2.46 |
+| Totals, median | 1.30, 1.33, 1.30 | 1.44, 1.51, 1.58 |
+| History, median | 1.33, 1.30, 1.34 | 1.32, 1.30, 1.57 |
+| Commit, median | 2.46, 2.42, 2.42 | 2.48, 2.37, 2.91 |
+| Commit, p99 | 8.45, 7.65, 8.51 | 8.38, 8.26, 9.66 |
+
+By the middle runs, a worklist is 11% slower, totals 16% and a claim's p99 16%. The medians of claims, histories and commits are within 3%. The third run of 82feba02 was slower throughout, which was not traced.
+
 ## Not measured
 
 No fix was timed by itself. Nor were the greatest rate of commits, imports, HTTP calls or peers on Java 21.

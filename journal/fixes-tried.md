@@ -21,7 +21,6 @@ The mends of S76, C243, C245, L43, W220, C247, W223, C249, C250 and C254 have ha
 The readers judged every changed fault test as strict as before, or stricter, with these remarks.
 
 - `ZoneNemesisTest` is back in CI, and excuses failed reads, in any number.
-- The simulation's faults aim at `tx.send`, and no longer at the `tx.offer` of 0.5.0's peers.
 - `AnyRouteTest` is weaker. Its refusals rose from 341 to 391, and two seeds reach its floor of answers only by 60 further queries.
 - `PolicyTest` no longer has an adjuster delete a claim and leave its payment, which is now forbidden.
 
@@ -86,6 +85,25 @@ The mends of S99 and C332 have had no such try.
 
 On 8d0ddb6d, 300 of the 302 scripts that first showed bugs held. `export_from_bad_index` has a stand-in, and `wide_transaction` is among the leads.
 
+## The fixes after e698c4ba
+
+Each group had 10 to 30 minutes, at load averages of 100 to 250.
+
+| Group | Caused by a fix | Missed by a fix | Only read, or not tried |
+| --- | --- | --- | --- |
+| Earlier fixes that had had no try | | L60, W292, W293, W295, and L59 for clients | S92, S94, S96, W279, C329 |
+| Storage | | W297, C341 | C336, C338 |
+| Writes | C342 | W298, W301, S104, and W292 beside 0.5.0 | |
+| Backups | | W300, and then W302 | C343, and C340 with two forks |
+| Queries | A wider W299, slower tests of given values, C344, and a misspelt lookup ref that was answered | W299 | |
+| Clients | A needless refusal in Compare | W295 with a capital T | |
+
+Readers found the changed tests as strict as before, and the simulated disk's new flip too.
+
+On 68f39f2d, which has only C333 more than e698c4ba, 117 of 118 scripts of listed bugs held. Those of queries were not run. A control of `damage_under_page_cache` failed, and passed when it was run again. A read that mends the damage first gives that result.
+
+A full CI on 0009610b, at load averages of up to 250, failed two lanes. In `ZoneNemesisTest` the writer took seconds to reach the log, and `can-lose` would not spare a zone. In `two-cores` the database was never created.
+
 ## Leads
 
 None has a number, since none was repeated with a control.
@@ -95,19 +113,18 @@ Seen:
 - On two cores, 452 threads were blocked at `TimerThread`'s monitor, which nobody held. That may be the cause of C24's hangs.
 - A peer stayed off its own relay for 30 s after every node was killed: see [the record](record-6ee13088.md).
 - A Java application printed nothing for 20 s after a pause through a change of the log group, in one run of three.
-- After two forks, the refusal of `export --since` names the earliest.
-- On very busy cores, a peer exited beside a transaction that changed 989,000 entities. Its log was not kept.
-- A refusal that is repeated to another caller can name the first.
-- A kept checkpoint whose origin was changed passes both checkers, which do not say that its signature went unchecked.
-- After a recovery, an idle `ImportWriter` ends with `UNKNOWN_OUTCOME`, and not `LOST_HISTORY`.
-- A new peer's `/health` is 200 before it has read the tokens.
+- On very busy cores, a peer exited beside a transaction that changed 989,000 entities. Its log was not kept. None exited in three more runs, where a heap reached 308 of 416 MiB.
 - Many writes of 250 KB on a slow link brought takeovers, but so did the control, on very busy cores.
+- `member list` shows a founder on an old image as voting.
+- `status --json` once gave a `db` that a peer which had just started then refused, after a recovery.
+- An import of EDN with a set, into a writer of 0.5.0, gave "the request does not parse".
+- `extract --since X --as-of X` into a new folder repeats rows with the same `_t`, so two folders that are read together have them twice.
 
 By reading:
 
 - Two leads after C281 and L53 became [S96](bugs/S96-a-lost-version-hides-a-revocation.md) and [C322](bugs/C322-back-to-0.5.0-on-an-empty-disk.md).
 - Those on the memo became [S97](bugs/S97-a-memo-lacks-providers-and-replacements.md).
 - A peer whose clock is behind can still pass for current in its first 10 s.
-- A client may learn a list of keepers that a former group wrote forward.
-- A memo learns of a replaced certificate up to 2 s after its revocation.
-- `contains?` of a long list against a variable attribute's values copies the list to each row, which may end a peer.
+- `verify` can wait five minutes for a node that falls silent.
+- Under a policy, an iterator of the log may give one transaction that it had fetched, after its connection has closed.
+- The files of L59, W297, W299 and W300 name further cases.
