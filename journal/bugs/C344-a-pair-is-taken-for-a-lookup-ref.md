@@ -2,7 +2,7 @@
 
 **Found by** two models that tested the fix of [W277](W277-name-still-equals-a-long.md). **It is open.**
 
-**How it shows.** `[?c _ ?v]` with a test of `?v` against `["a" 20]` is `invalid` once a row has a long or a ref, though a tuple attribute has that value. 0.5.0 does that for `=` and `contains?`. W277's fix spread it to a key of `get`.
+**How it shows.** `[?c _ ?v]` with a test of `?v` against `["a" 20]` is `invalid` once a row has a long or a ref, though a tuple attribute has that value. 0.5.0 does that for `=` and `contains?`, and for a key of `get` in some queries. W277's fix spread it to others with `get`.
 
 **Cause.** Only the row shows whether the pair is a tuple or a lookup ref, and no attribute is named `"a"`.
 

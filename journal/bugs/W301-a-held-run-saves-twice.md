@@ -6,8 +6,10 @@
 
 **Causes.** An import has `K/2` refused before it saves `K/1`, but `transact` only looked whether it was free. 0.5.0 gave both runs `K/2`. And a later refusal of `K/2` replaced an import's mark, so the held run sent anew.
 
-**Fix.** After its checks, `transact` shuts out `K/2` as an import does, and checks again if that key has been saved. A run that uses the bare `K` looks at `K/1` again before it sends `K/2` anew.
+**Fix.** A `transact` that is to save `K/1` while `K` is saved shuts out the next free key after its checks, and then checks again. A run that uses the bare `K` looks at `K/1` again before it sends a later key anew.
 
-**Cost.** Only runs that give the lone transaction its key make up to five more calls. If `K/1` is then refused, a later run without that key is a `conflict`, which names `K/1`. Nothing is on the path of other commits.
+The first fix shut out only `K/2`, and only for a transaction without a key. A model that tested it saved a payment twice as `K/3`, and by giving it the key `K/1`. The wider fix has had no independent try.
 
-**Test.** `RunKeysTest.butNotIfItWasHeldUpWhileAnotherSavedThatKey` has a case for each cause.
+**Cost.** Such a run asks about each saved key once more, and repeats its checks. If `K/1` is then refused, a later run without that key is a `conflict`, which names `K/1`. Nothing is on the path of other commits.
+
+**Test.** `RunKeysTest.butNotIfItWasHeldUpWhileAnotherSavedThatKey` has a case for each cause, and `whicheverKeyItWasAboutToSend` has the two that the first fix missed. All four failed first.

@@ -71,13 +71,19 @@ final class RunKeys {
       return;
     }
     checkPlaces(first);
-    if (isFirstAfterLone(first)) {
-      // A run that is held up gives this one the second key, and may have saved it since the check.
-      Standing second = ask(keys.keyOf(2));
-      if (second.t() > 0 || !shutOut(keys.keyOf(2), second.refused())) {
-        checkPlaces(first);
+    if (isFirstAfterLone()) {
+      // A run that is held up gives this one the next free key, and may have saved it meanwhile.
+      long next = 2;
+      while (!shutOutIfFree(keys.keyOf(next))) {
+        next++;
       }
+      checkPlaces(first);
     }
+  }
+
+  private boolean shutOutIfFree(String key) {
+    Standing standing = ask(key);
+    return standing.t() == 0 && shutOut(key, standing.refused());
   }
 
   private void checkPlaces(String first) {
@@ -91,11 +97,10 @@ final class RunKeys {
   }
 
   /** Tells whether this run is to save the first numbered key, though the bare name is saved. */
-  private boolean isFirstAfterLone(String first) {
-    return !keyless.isEmpty()
-        && keyed.stream().anyMatch(item -> item.key().equals(keys.name()))
+  private boolean isFirstAfterLone() {
+    return items.stream().anyMatch(item -> item.key().equals(keys.keyOf(1)))
         && ask(keys.name()).t() > 0
-        && ask(first).t() == 0;
+        && ask(keys.keyOf(1)).t() == 0;
   }
 
   /** What an earlier run saved under a key that this one lacks may be here under another. */
@@ -132,9 +137,10 @@ final class RunKeys {
    * run has shut out the key that it was given here.
    */
   long attemptAfter(Item item, long refused) {
-    // An import shuts out the second key since it saves under the first, which this run may skip.
+    // Whoever saves under the first key shuts out a later one, since this run may skip the first.
     boolean isSecond = item.key().equals(keys.keyOf(2));
-    if (item.isKeyless() && PlaceKeys.isShutOut(refused) && !(isSecond && hasSavedFirst())) {
+    boolean isLater = item.isKeyless() && !item.key().equals(keyless.getFirst().key());
+    if (item.isKeyless() && PlaceKeys.isShutOut(refused) && !(isLater && hasSavedFirst())) {
       throw new ConflictException(
           "an import or another run with this --key may be saving this under another key. %s the key %s"
               .formatted(
@@ -143,7 +149,7 @@ final class RunKeys {
           new ConflictException.Detail(
               ConflictException.Reason.REFUSED_BEFORE, List.of("attempt"), 0L, refused));
     }
-    if (item.isKeyless() && isSecond && keyless.getFirst().key().equals(keys.name())) {
+    if (isLater && keyless.getFirst().key().equals(keys.name())) {
       // A later refusal may have replaced the mark of a run that has saved the first key since.
       requireOneFirst();
     }

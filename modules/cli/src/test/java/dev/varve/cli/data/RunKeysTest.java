@@ -413,6 +413,21 @@ class RunKeysTest {
     assertThat(saved(name)).containsExactlyInAnyOrder(name + " 1", name + " 2", name + " 3");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1 2|1 2 3|1:K 2:K/2 3", "1|1 2|1:K 2:K/1"})
+  void whicheverKeyItWasAboutToSend(String steps) {
+    String[] inputs = steps.split("\\|", -1);
+    String name = "about-" + inputs[0].length();
+    run(name, "1");
+    run(name, inputs[0]);
+    List<Item> items = items(name, inputs[1]);
+    RunKeys held = new RunKeys(name, items, RunKeysTest::transact);
+    held.giveAgain();
+    run(name, inputs[2]);
+    assertThatThrownBy(() -> send(held, items.getLast())).isInstanceOf(ConflictException.class);
+    assertThat(saved(name)).hasSameSizeAs(items).doesNotHaveDuplicates();
+  }
+
   @Test
   void orWhoseFirstKeyItDraws() {
     run("draws", "1");
