@@ -145,6 +145,28 @@ class SalvageTest {
   }
 
   @Test
+  void aRestoredClusterThatLacksASegmentKeepsTheLogBeforeIt() throws IOException {
+    Rig rig = Rig.withClaims(3, 60);
+    rig.settle();
+    MemoryStore store = new MemoryStore(rig.admin, new TreeMap<>());
+    Backup.run(rig.running(), store, _ -> {});
+    Rig child =
+        Rig.restored(rig.world, RestorePoint.latest(BackupSource.of(rig.admin, store)), "child-");
+    child.stop(Role.INDEXER);
+    child.write(2);
+    SegmentId lost = child.catalog().log().stretches().getLast().segments().getFirst();
+    long beforeT = LogChain.Part.of(lost, child.running().readAll(lost)).afterT();
+    child.settle();
+    child.stop(Role.STORAGE, Role.TRANSACTOR);
+    SimDisk disk = rig.world.disk("child-storage-1");
+    SimDisk.Image image = disk.copy();
+    image.files().remove(SegmentFolder.OF_NODE + "/" + SegmentFolder.fileName(lost));
+    disk.restore(image);
+
+    assertThat(salvage(child, "child-storage-1").lastT()).isEqualTo(beforeT).isPositive();
+  }
+
+  @Test
   void theEndOfAnImportIsFoundBeyondDamage() throws IOException {
     Rig rig = Rig.created(4, true);
     rig.stop(Role.INDEXER);
@@ -268,12 +290,12 @@ class SalvageTest {
     NodeMemo.keep(node, rig.cluster, AccessWatch.start(node, rig.cluster, Revocations.NONE));
   }
 
-  private interface Fault {
+  interface Fault {
     void strike(SimDisk disk, String path, int position);
   }
 
   /** Strikes the last place where a text is, in each file of a journal. */
-  private static void spoil(Rig rig, String node, String text, Fault fault) {
+  static void spoil(Rig rig, String node, String text, Fault fault) {
     SimDisk disk = rig.world.disk(node);
     disk.copy()
         .files()

@@ -111,18 +111,23 @@ public final class JournalRemains implements LogTail, RefReader {
   public CompletableFuture<Batch> read(long afterT, int maxBytes) {
     Map.Entry<Long, Link> next = committed.higherEntry(afterT);
     if (next == null || next.getValue().afterT > afterT) {
-      return CompletableFuture.failedFuture(
-          new VarveException(ErrorCode.GONE, "no journal has transaction " + (afterT + 1)));
+      return lacks(afterT);
     }
     Link link = next.getValue();
     try {
       List<LogRecord> records =
           LogReader.load(link.disk, new Chain.Span(link.afterT, link.mark, link.place));
-      return CompletableFuture.completedFuture(
-          LogReader.batch(records, afterT, maxBytes, link.mark.position()));
+      Batch batch = LogReader.batch(records, afterT, maxBytes, link.mark.position());
+      // A restore's first record spans the whole sealed log, but holds only its last transaction.
+      return batch.afterT() == afterT ? CompletableFuture.completedFuture(batch) : lacks(afterT);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(new VarveException(ErrorCode.GONE, e.toString(), e));
     }
+  }
+
+  private static CompletableFuture<Batch> lacks(long afterT) {
+    return CompletableFuture.failedFuture(
+        new VarveException(ErrorCode.GONE, "no journal has transaction " + (afterT + 1)));
   }
 
   /** Returns the last committed value that can still be read. */
