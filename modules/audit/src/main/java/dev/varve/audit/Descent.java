@@ -51,7 +51,8 @@ final class Descent {
     return era > inheritedEra ? era : 0;
   }
 
-  private static long latestEraOf(SegmentId.Job job) {
+  /** Returns the latest era in which a job may have run. */
+  static long latestEraOf(SegmentId.Job job) {
     return Group.eraAfter(job.epoch() / SegmentId.Job.EPOCHS_PER_RECOVERY);
   }
 

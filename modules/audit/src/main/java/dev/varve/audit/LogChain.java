@@ -68,6 +68,7 @@ final class LogChain implements LogTail {
   private Frontier tree;
   private Position end;
   private SegmentId.@Nullable Job lastJob;
+  private long vouchedT;
 
   /** Starts with a sealed log, which reaches {@code end}. */
   LogChain(
@@ -100,6 +101,11 @@ final class LogChain implements LogTail {
   /** Returns the job of the last segment that it followed, whose tree vouches for all before. */
   Optional<SegmentId.Job> lastJob() {
     return Optional.ofNullable(lastJob);
+  }
+
+  /** Returns that job if a journal went on from it, which no tree checks. */
+  Optional<SegmentId.Job> jobBeforeJournal() {
+    return lastJob().filter(_ -> vouchedT < end.t());
   }
 
   /** Returns the last transaction that any segment gave a sign of. */
@@ -181,6 +187,7 @@ final class LogChain implements LogTail {
         }
         add(link, block.frames().stream().skip(known).filter(one -> one.t() <= lastT).toList());
         lastJob = part.id.job();
+        vouchedT = end.t();
       }
     }
   }

@@ -101,11 +101,20 @@ public final class SalvagedSource extends DatabaseSource {
         }
       }
     }
-    if (forkIsUnknown
-        && chain
-            .lastJob()
-            .map(job -> descent.eraOf(job) < newestEra)
-            .orElse(!mayUseJournals && sealedT > 0)) {
+    // Inherited epochs can hide a recovery that only the group shows.
+    long knownEra = Math.max(database.era(), log.era());
+    boolean mayBeSpliced =
+        log.group().era() > knownEra
+            && chain
+                .jobBeforeJournal()
+                .filter(job -> Descent.latestEraOf(job) > knownEra)
+                .isPresent();
+    if (mayBeSpliced
+        || (forkIsUnknown
+            && chain
+                .lastJob()
+                .map(job -> descent.eraOf(job) < newestEra)
+                .orElse(!mayUseJournals && sealedT > 0))) {
       throw VarveException.corrupt(
           "these folders have log from before and after a recovery, which may have given up some of the earlier, and none says where. Add a folder whose memo or log has the recovery, or leave out those from before it");
     }

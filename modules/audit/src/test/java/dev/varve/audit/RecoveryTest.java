@@ -202,6 +202,26 @@ class RecoveryTest {
     assertSalvages(rig, new DatabaseInfo(parent), log, "storage-3");
   }
 
+  @Test
+  void itAlsoRefusesIfInheritedEpochsHideTheRecovery() throws IOException {
+    Rig at = restoredAfterARecovery();
+    Map<String, SimDisk.Image> old = copyDisks(at);
+    at.stop(Role.INDEXER);
+    long firstGivenUp = at.write(1).t();
+    at.write(5);
+    SimDisk.Image before = copyDisks(at).get("child-storage-2");
+    recoverOn(at, old);
+    new Recovery(at.admin, at.cluster).finish();
+    writeOnceAndStop(at);
+    // Under the name of a node that is no member, a current folder counts as a keeper's does.
+    at.world.disk("child-storage-1").restore(at.world.disk("child-storage-3").copy());
+    at.world.disk("child-storage-2").restore(before);
+    SalvageTest.spoil(at, "child-storage-2", "note " + firstGivenUp, SimDisk::flipByte);
+
+    assertThatThrownBy(() -> SalvageTest.salvage(at, "child-storage-1", "child-storage-2"))
+        .hasMessageContaining("may have given up");
+  }
+
   private Rig restoredAfterARecovery() {
     recoverOn(copyDisks());
     finish();
