@@ -12,4 +12,4 @@ Found by a model that tested backups. It is a case that the fix of W300 missed.
 
 **Left, by reading.** If no folder has even the new group, nothing shows the recovery, and the histories can still be joined.
 
-**Test.** `RecoveryTest.itAlsoRefusesIfInheritedEpochsHideTheRecovery`. Without the fix its salvage had the recovered transaction 13 and the given-up 14 to 18. A first form of the test showed nothing: the old journal had every given-up transaction, so no recovered segment was followed. It now damages the first of them.
+**Test.** `RecoveryTest.itAlsoRefusesIfInheritedEpochsHideTheRecovery`. Without the fix its salvage had the recovered transaction 13 and the given-up 14 to 18. A first form of the test showed nothing: the old journal had every given-up transaction, so no recovered segment was followed. It now damages the first of them. The folders of 0.5.0 that first showed it are now refused.
