@@ -109,7 +109,7 @@ class Model:
         else:
             right = {(f["a"], json.dumps(f["v"])) for f in self.view(self.by_e[body["entity"]], t, {})}
             rows = []
-            for a, v in got.items():
+            for a, v in (got or {}).items():
                 nested = isinstance(v, list) and a != "both/pair" and (KINDS[a] != "tuple" or isinstance(v[0], list))
                 rows += [
                     (a, json.dumps(x["db/id"] if isinstance(x, dict) else x))
