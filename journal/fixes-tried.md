@@ -98,6 +98,8 @@ Each group had 10 to 30 minutes, at load averages of 100 to 250.
 | Queries | A wider W299, slower tests of given values, C344, and a misspelt lookup ref that was answered | W299 | |
 | Clients | A needless refusal in Compare | W295 with a capital T | |
 
+The fixes of W302 and C345, W301's second fix and W295's second have had no such try.
+
 Readers found the changed tests as strict as before, and the simulated disk's new flip too.
 
 On 68f39f2d, which has only C333 more than e698c4ba, 117 of 118 scripts of listed bugs held. Those of queries were not run. A control of `damage_under_page_cache` failed, and passed when it was run again. A read that mends the damage first gives that result.
@@ -115,6 +117,7 @@ Seen:
 - A Java application printed nothing for 20 s after a pause through a change of the log group, in one run of three.
 - On very busy cores, a peer exited beside a transaction that changed 989,000 entities. Its log was not kept. None exited in three more runs, where a heap reached 308 of 416 MiB.
 - Many writes of 250 KB on a slow link brought takeovers, but so did the control, on very busy cores.
+- After a loss of power everywhere, a cluster once took 110 s to be whole.
 - `member list` shows a founder on an old image as voting.
 - `status --json` once gave a `db` that a peer which had just started then refused, after a recovery.
 - An import of EDN with a set, into a writer of 0.5.0, gave "the request does not parse".
@@ -127,4 +130,4 @@ By reading:
 - A peer whose clock is behind can still pass for current in its first 10 s.
 - `verify` can wait five minutes for a node that falls silent.
 - Under a policy, an iterator of the log may give one transaction that it had fetched, after its connection has closed.
-- The files of L59, W297, W299 and W300 name further cases.
+- The files of L59, W297, W299, W300 and W302 name further cases.

@@ -31,6 +31,10 @@ Every group of faults had at least one that ended, and those chosen were ones th
   The judge now takes null as no facts, and holds that against the model. 5200010 and 5200011 had no such pull.
 - **5200002 passed narrowly.** After `power_everywhere` a writer was back in 19 s, but the cluster took 110 s of the 120 allowed to be whole. Which node held that up was not traced.
 
+## The simulation
+
+Seeds 1 to 10,000 all passed on this commit. C334, C336, C337 and C338 explain the 17 that failed on 94398690. `--growth` and `--zones` ran only for the seeds of CI.
+
 ## A trial of the new clauses
 
 Seed 5200001 ran on 12b4b150, with `--rate 100 --seconds 15 --alone --faults kill_writer --no-watchers --no-import`, on four cores that others shared. It failed, with 53 `READ_FAILED_IN_FAILOVER` and two `NO_RECOVERY` in 31,268 calls.

@@ -47,7 +47,7 @@ I read these independently, and ran none.
 
 ## The simulation
 
-Of seeds 1 to 10,000, 17 failed. None has been traced, and none showed a loss or a wrong answer.
+Of seeds 1 to 10,000, 17 failed. They were later traced to C334, C336, C337 and C338. None showed a loss or a wrong answer.
 
 | What failed | Seeds |
 | --- | --- |
