@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Varve
-  version: 0.6.0
+  version: 0.7.0
   description: >-
     The HTTP interface of a peer. docs/http.md explains it. Wherever application/edn is listed, so is
     application/vnd.varve.typed+json allowed, which is JSON with the type of each value named.

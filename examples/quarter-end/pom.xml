@@ -35,7 +35,7 @@
     <dependency>
       <groupId>dev.varve</groupId>
       <artifactId>varve-node</artifactId>
-      <version>0.6.0</version>
+      <version>0.7.0</version>
     </dependency>
   </dependencies>
 

@@ -22,7 +22,7 @@
     <dependency>
       <groupId>dev.varve</groupId>
       <artifactId>varve-peer</artifactId>
-      <version>0.6.0</version>
+      <version>0.7.0</version>
     </dependency>
   </dependencies>
 

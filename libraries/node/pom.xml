@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.varve</groupId>
     <artifactId>varve-libraries</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>varve-node</artifactId>
   <description>A whole database in one process. It adds to varve-peer.</description>

@@ -52,7 +52,7 @@ import picocli.CommandLine.ScopeType;
     name = "varve",
     description = "An immutable fact database.",
     mixinStandardHelpOptions = true,
-    version = "varve 0.6.0",
+    version = "varve 0.7.0",
     scope = ScopeType.INHERIT,
     usageHelpWidth = 100,
     sortOptions = false)
