@@ -34,6 +34,7 @@
     <module>modules/node</module>
     <module>modules/extract</module>
     <module>modules/server</module>
+    <module>modules/sql</module>
     <module>modules/cli</module>
     <module>libraries</module>
     <module>testing/oracle</module>
@@ -179,6 +180,11 @@
       </dependency>
       <dependency>
         <groupId>dev.varve</groupId>
+        <artifactId>varve-sql</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.varve</groupId>
         <artifactId>varve-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -314,6 +320,11 @@
         <groupId>org.duckdb</groupId>
         <artifactId>duckdb_jdbc</artifactId>
         <version>1.5.6.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.postgresql</groupId>
+        <artifactId>postgresql</artifactId>
+        <version>42.7.13</version>
       </dependency>
       <dependency>
         <groupId>com.tngtech.archunit</groupId>

@@ -54,7 +54,8 @@ class ArchitectureTest {
           Map.entry("audit", List.of("peer", "quorum", "segments")),
           Map.entry("node", List.of("audit", "indexer", "transactor", "relay")),
           Map.entry("extract", List.of("audit", "linux")),
-          Map.entry("cli", List.of("server", "node", "extract")),
+          Map.entry("sql", List.of("server", "extract")),
+          Map.entry("cli", List.of("sql", "node")),
           Map.entry("simhost", List.of("linux")),
           Map.entry("memstore", List.of("storage")),
           Map.entry("oracle", List.of()),
@@ -122,6 +123,7 @@ class ArchitectureTest {
             "indexer",
             "node",
             "server",
+            "sql",
             "cli",
             "simhost",
             "memstore");
