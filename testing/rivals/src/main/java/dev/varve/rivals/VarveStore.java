@@ -29,8 +29,8 @@ final class VarveStore implements Store {
   private final FactModel<Keyword> model = new FactModel<>(Keyword::new);
   private final long[] ts = new long[MAX_TXS];
 
-  /** The last transaction sent for each claim, while it is in flight. */
-  private final Map<Integer, String> inFlight = new ConcurrentHashMap<>();
+  /** The last transaction submitted for each claim, until it is saved. */
+  private final Map<Integer, CompletableFuture<?>> inFlight = new ConcurrentHashMap<>();
 
   private final Path directory;
   private final Connection connection;
@@ -51,21 +51,20 @@ final class VarveStore implements Store {
     connection.transact(model.schema());
   }
 
-  /** Transactions in flight commit in any order, unless one names the key of another. */
+  /** Transactions in flight commit in any order, so each waits for the one before on its claim. */
   @Override
   public CompletableFuture<?> submit(Workload.Tx tx) {
-    String key = "tx-" + tx.index();
-    List<Object> operations = model.operations(tx);
-    String earlier = inFlight.put(tx.claim(), key);
-    if (earlier != null) {
-      operations.add(List.of("db/retract", List.of("db/txKey", earlier), "db/doc"));
-    }
+    CompletableFuture<?> earlier = inFlight.get(tx.claim());
+    CompletableFuture<?> saved = earlier == null ? send(tx) : earlier.thenCompose(_ -> send(tx));
+    inFlight.put(tx.claim(), saved);
+    return saved.thenRun(() -> inFlight.remove(tx.claim(), saved));
+  }
+
+  private CompletableFuture<Void> send(Workload.Tx tx) {
+    TxRequest request = TxRequest.of(model.operations(tx)).withKey("tx-" + tx.index());
     return connection
-        .transactAsync(TxRequest.of(operations).withKey(key), null, Duration.ofMinutes(1))
-        .thenAccept(saved -> {
-          ts[tx.index()] = saved.t();
-          inFlight.remove(tx.claim(), key);
-        });
+        .transactAsync(request, null, Duration.ofMinutes(1))
+        .thenAccept(saved -> ts[tx.index()] = saved.t());
   }
 
   @Override
