@@ -338,7 +338,7 @@ components:
       properties:
         data: { type: array, items: { type: [array, object] } }
         key: { type: string }
-        attempt: { type: integer, format: int64, minimum: -1, maximum: 9007199254740990, default: 0, description: Raise it to use a key again after a refusal. Attempt -1 never commits and is told the highest that was refused. }
+        attempt: { type: integer, format: int64, minimum: -1, maximum: 9007199254740990, default: 0, description: Raise it to use a key again after a refusal. An attempt that is no higher than a refused one gets the conflict refused-before. Attempt -1 never commits and is told the highest that was refused. }
         user: { type: string, description: Not allowed with a provider's token. }
         reason: { type: string }
         timeoutMs: { $ref: "#/components/schemas/TimeoutMs" }

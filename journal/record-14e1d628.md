@@ -54,7 +54,7 @@ So no disk hung or died, and no segment or transactor's file was spoilt. No run 
 ## A wrong clock makes a later writer forget why it refused
 
 This is [C186](bugs/C186-refusal-expires-early.md). In 191007, four swaps were refused for `cas`. Copies with the same `attempt`, held up in the network, got a `conflict` with the reason `refused-before` 18 s later.
-[The manual](../docs/edge-cases.md#refused-keys) promises the first refusal again for ten minutes. No copy was saved, so only the reason was lost.
+The manual promises the first refusal again for ten minutes. No copy was saved, so only the reason was lost.
 
 | Seconds | Event |
 | --- | --- |
