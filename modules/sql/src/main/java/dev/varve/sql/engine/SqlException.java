@@ -11,6 +11,11 @@ public final class SqlException extends RuntimeException {
     this.state = state;
   }
 
+  /** Refuses what PostgreSQL might accept. */
+  public static SqlException unsupported(String what) {
+    return new SqlException("0A000", what + " is not supported");
+  }
+
   public String state() {
     return state;
   }

@@ -1,75 +1,106 @@
 package dev.varve.sql.engine;
 
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 
 /**
  * PostgreSQL's types, as far as parameters and answers have them. A value of {@code TIMESTAMPTZ} is
- * an {@code Instant}, one of an array is a {@code List}, and any other has the class that JDBC 4.2
- * gives it.
+ * an {@code Instant}, and any other has the class that JDBC 4.2 gives it. Numbers, and likewise
+ * moments, are in the order in which they widen.
  */
 public enum SqlType {
-  BOOL(16),
-  BYTEA(17),
-  INT8(20),
-  INT2(21),
-  INT4(23),
-  TEXT(25),
-  /** Its values are strings. */
-  JSON(114),
-  FLOAT4(700),
-  FLOAT8(701),
-  DATE(1082),
-  TIME(1083),
-  TIMESTAMP(1114),
-  TIMESTAMPTZ(1184),
+  BOOL(16, "boolean"),
+  BYTEA(17, "bytea"),
+  TEXT(25, "text"),
+  /** Only a parameter has it. It stands for its text, which is how columns hold one. */
+  UUID(2950, "uuid"),
   /** Its values are {@link Interval}s. */
-  INTERVAL(1186),
-  NUMERIC(1700),
-  UUID(2950),
-  BOOL_ARRAY(1000, BOOL),
-  BYTEA_ARRAY(1001, BYTEA),
-  INT8_ARRAY(1016, INT8),
-  INT2_ARRAY(1005, INT2),
-  INT4_ARRAY(1007, INT4),
-  TEXT_ARRAY(1009, TEXT),
-  JSON_ARRAY(199, JSON),
-  FLOAT4_ARRAY(1021, FLOAT4),
-  FLOAT8_ARRAY(1022, FLOAT8),
-  DATE_ARRAY(1182, DATE),
-  TIME_ARRAY(1183, TIME),
-  TIMESTAMP_ARRAY(1115, TIMESTAMP),
-  TIMESTAMPTZ_ARRAY(1185, TIMESTAMPTZ),
-  INTERVAL_ARRAY(1187, INTERVAL),
-  NUMERIC_ARRAY(1231, NUMERIC),
-  UUID_ARRAY(2951, UUID);
+  INTERVAL(1186, "interval"),
+  INT2(21, "smallint"),
+  INT4(23, "integer"),
+  INT8(20, "bigint"),
+  NUMERIC(1700, "numeric"),
+  FLOAT4(700, "real"),
+  FLOAT8(701, "double precision"),
+  DATE(1082, "date"),
+  TIMESTAMP(1114, "timestamp without time zone"),
+  TIMESTAMPTZ(1184, "timestamp with time zone");
 
   /** A span of time, in PostgreSQL's three parts. */
-  public record Interval(int months, int days, long micros) {}
+  public record Interval(int months, int days, long micros) {
+    Interval plus(Interval other) {
+      return new Interval(
+          Math.addExact(months, other.months),
+          Math.addExact(days, other.days),
+          Math.addExact(micros, other.micros));
+    }
 
-  private final int oid;
-  private final @Nullable SqlType element;
-
-  SqlType(int oid) {
-    this(oid, null);
+    Interval times(long factor) {
+      return new Interval(
+          Math.toIntExact(Math.multiplyExact(factor, months)),
+          Math.toIntExact(Math.multiplyExact(factor, days)),
+          Math.multiplyExact(factor, micros));
+    }
   }
 
-  SqlType(int oid, @Nullable SqlType element) {
+  private final int oid;
+  private final String sqlName;
+
+  SqlType(int oid, String sqlName) {
     this.oid = oid;
-    this.element = element;
+    this.sqlName = sqlName;
   }
 
   public int oid() {
     return oid;
   }
 
-  /** Returns the type of an array's items, or null if this is no array. */
-  public @Nullable SqlType element() {
-    return element;
-  }
-
   /** Returns the name in {@code pg_type}. */
   public String label() {
-    return element == null ? name().toLowerCase(Locale.ROOT) : "_" + element.label();
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the name in messages. */
+  String sqlName() {
+    return sqlName;
+  }
+
+  boolean isWhole() {
+    return this == INT2 || this == INT4 || this == INT8;
+  }
+
+  boolean isFloat() {
+    return this == FLOAT4 || this == FLOAT8;
+  }
+
+  boolean isNumber() {
+    return isWhole() || isFloat() || this == NUMERIC;
+  }
+
+  boolean isMoment() {
+    return this == DATE || this == TIMESTAMP || this == TIMESTAMPTZ;
+  }
+
+  /** Tells whether its values serve as the other's with no cast written. */
+  boolean widensTo(SqlType other) {
+    boolean isAlike = (isNumber() && other.isNumber()) || (isMoment() && other.isMoment());
+    return this == other || (isAlike && compareTo(other) < 0);
+  }
+
+  /** Returns a whole number in this type's class, if it is in range. */
+  Number whole(long number) {
+    if (this == INT8) {
+      return number;
+    }
+    if (number != (this == INT2 ? (short) number : (int) number)) {
+      throw new SqlException("22003", sqlName + " out of range");
+    }
+    return this == INT2 ? (Number) (short) number : (Number) (int) number;
+  }
+
+  /** Returns the nearest number in this type's class, if it is in range. */
+  Number floating(double number) {
+    return this == FLOAT8
+        ? (Number) number
+        : (Number) (float) Numbers.finite((float) number, Double.isInfinite(number), number == 0);
   }
 }
