@@ -237,6 +237,8 @@ class BackupTest {
     parent.world.runFor(Duration.ofSeconds(5));
     checked(BackupSource.of(parent.admin, disk)).into(child.admin, child.cluster, true, _ -> {});
     child.start(Role.TRANSACTOR, Role.INDEXER);
+    assertThatThrownBy(() -> child.peer().transact("[{:db/doc \"undated\"}]"))
+        .hasMessageContaining("needs a date");
     Instant last = child.peer().transact(dated.formatted(2003)).instant();
     goLive(child);
     Instant live = child.peer().transact("[]").instant();

@@ -53,9 +53,13 @@ class ImportTest {
               ? "{:claim/number \"%s\" :claim/count %d}".formatted(claim, i)
               : "[:db/cas [:claim/number \"%s\"] :claim/count %d %d] {:claim/number \"%s\" :claim/notes [{:claim/text \"%s\"}]}"
                   .formatted(claim, i - CLAIMS, i, claim, PADDING);
-      story.add(change + "[:db/add \"db/tx\" :db/txInstant \"" + START.plusSeconds(i) + "\"]");
+      story.add(change + dated(START.plusSeconds(i)));
     }
     return story;
+  }
+
+  private static String dated(Instant instant) {
+    return "[:db/add \"db/tx\" :db/txInstant \"" + instant + "\"]";
   }
 
   private static Import job(List<String> story) {
@@ -155,8 +159,10 @@ class ImportTest {
   void givesTheSameLogAsOneTransactionAtATime() {
     List<String> story = story(1500);
     story.add(700, "{:db/ident :claim/late :db/valueType :long :db/cardinality :one}");
-    story.add(701, "{:claim/number \"C-1\" :claim/late 7} [:db/add \"db/tx\" :claim/late 8]");
-    story.add(702, "{:claim/number \"C-1\" :claim/notes [\"db/tx\"]}");
+    String late = "{:claim/number \"C-1\" :claim/late 7} [:db/add \"db/tx\" :claim/late 8]";
+    story.add(701, late + dated(START.plusMillis(699_100)));
+    String note = "{:claim/number \"C-1\" :claim/notes [\"db/tx\"]}";
+    story.add(702, note + dated(START.plusMillis(699_200)));
     Rig slow = new Rig(1, true, TransactorConfig.defaults());
     for (int i = 0; i < story.size(); i++) {
       slow.a.commit("f/" + (i + 1), story.get(i));

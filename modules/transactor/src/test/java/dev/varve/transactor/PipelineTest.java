@@ -140,6 +140,19 @@ class PipelineTest {
   }
 
   @Test
+  void aSuccessorRefusesAnUndatedWriteUntilTheImportEnds() {
+    Rig importing = new Rig(1, true, TransactorConfig.defaults());
+    String claim = "{:claim/number \"C-1\"}";
+    importing.a.commit("past", "[:db/add \"db/tx\" :db/txInstant \"2015-03-01T00:00:00Z\"]");
+    assertThat(importing.outcome(importing.a.send("first", claim))).isEqualTo("invalid");
+    importing.a.host.kill();
+    importing.failOver();
+    assertThat(importing.outcome(importing.b.send("second", claim))).isEqualTo("invalid");
+    importing.world.await(importing.b.ask(TxProtocol.GO_LIVE));
+    assertThat(importing.outcome(importing.b.send("third", claim))).isEqualTo("t=3");
+  }
+
+  @Test
   void anImportKeepsItsOwnTimeUntilItGoesLiveForGood() {
     Rig importing = new Rig(1, true, TransactorConfig.defaults());
     String past = "[:db/add \"db/tx\" :db/txInstant \"2015-03-01T00:00:00Z\"]";

@@ -66,7 +66,7 @@ class ProvenanceTest {
     ledger.tx("");
     assertThat(ledger.last.instant()).isEqualTo("0001-01-01T00:00:00Z");
     ledger.tx(at("1961-04-12T06:07:00Z"));
-    ledger.tx("");
+    ledger.tx(Ledger.CLAIMS);
     assertThat(ledger.last.instant()).isEqualTo("1961-04-12T06:07:00.000001Z");
     assertThat(ledger.refusal(at("1961-04-12T06:07:00.000001Z"))).contains("must be later");
     assertThat(ledger.refusal(at("2026-01-01T00:00:00Z"))).endsWith("is in the future");

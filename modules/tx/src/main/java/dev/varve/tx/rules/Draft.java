@@ -35,6 +35,7 @@ public final class Draft {
 
   private final FrameTemplate frame;
   private final Plan.@Nullable ExplicitInstant instant;
+  private final boolean onlyChangesSchema;
 
   /** How many families it starts, whose ids depend on every transaction before it. */
   private final long newFamilies;
@@ -49,6 +50,7 @@ public final class Draft {
 
     this.frame = frame;
     this.instant = plan.instant;
+    this.onlyChangesSchema = plan.onlyChangesSchema(changes);
   }
 
   /** Overlaps the cache misses that applying some drafts would take one after another. */
@@ -83,8 +85,8 @@ public final class Draft {
   public TxRules.Outcome apply(
       long t, long nextFamily, Schema schema, Stamp stamp, RecentChanges recent) {
     Allocator.checkFamilies(nextFamily + newFamilies);
-    Frame next =
-        frame.frame(t, stamp.instantMicros(instant), stamp.checkedAuthor(), nextFamily, schema);
+    long micros = stamp.instantMicros(instant, onlyChangesSchema);
+    Frame next = frame.frame(t, micros, stamp.checkedAuthor(), nextFamily, schema);
     Limits.check(next);
     recent.changed(written, t);
     for (long family = nextFamily; family < nextFamily + newFamilies; family++) {

@@ -2,6 +2,8 @@ package dev.varve.tx.rules;
 
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Ids;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
@@ -125,6 +127,9 @@ public final class Plan {
   boolean changesPolicy;
   boolean enablesRights;
 
+  /** Whether it sets the policy, withholds or releases, even if that changes nothing. */
+  boolean usesRights;
+
   /** Whose rights it has, or null if it has all. */
   final @Nullable Viewer viewer;
 
@@ -196,6 +201,26 @@ public final class Plan {
                 .filter(Ref.Lookup.class::isInstance)
                 .map(ref -> ((Ref.Lookup) ref).attribute()))
         .flatMap(Function.identity());
+  }
+
+  /**
+   * Tells whether it writes to the schema and to nothing else. A write that changes nothing counts,
+   * as when a schema or a payment is sent again.
+   */
+  boolean onlyChangesSchema(List<Change> changes) {
+    for (Change change : changes) {
+      if (Ids.family(change.e()) != Ids.SCHEMA_FAMILY || !isOfSchema(change.attribute())) {
+        return false;
+      }
+    }
+    return !usesRights
+        && (changesPolicy || !changes.isEmpty() || !asserts.isEmpty() || !retracts.isEmpty())
+        && asserts.stream().allMatch(add -> isOfSchema(add.attribute()))
+        && retracts.stream().allMatch(drop -> isOfSchema(drop.attribute()));
+  }
+
+  private static boolean isOfSchema(Attribute attribute) {
+    return attribute.id() <= BuiltIns.ATTR_PREDS;
   }
 
   int size() {

@@ -179,6 +179,7 @@ final class PolicyOperations {
     if (!RightsSchema.isEnabled(db.schema())) {
       throw place.invalid("rights are not enabled: run \"varve rights enable\" first");
     }
+    plan.usesRights = true;
     return reader.entity(RightsSchema.RULES, place);
   }
 

@@ -5,6 +5,7 @@ import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.tx.Author;
 import dev.varve.tx.Limits;
+import dev.varve.tx.Place;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +29,17 @@ public record Stamp(Author author, Position after, long wallMicros) {
     return author.name();
   }
 
-  long instantMicros(Plan.@Nullable ExplicitInstant given) {
+  /** Takes whether the transaction {@link Plan#onlyChangesSchema}. */
+  long instantMicros(Plan.@Nullable ExplicitInstant given, boolean onlyChangesSchema) {
     long earliest = after.settledMicros() + 1;
     if (given == null) {
+      if (!after.live() && !onlyChangesSchema && hasHadDate()) {
+        throw Place.DATA.invalid(
+            "this database is importing dated transactions, so one that changes more than the"
+                + " schema needs a date: give it a db/txInstant after "
+                + Instants.format(Instants.ofMicros(after.settledMicros()))
+                + ", or first run \"varve import --finish\"");
+      }
       return Math.max(earliest, after.live() ? wallMicros : FIRST_MICROS);
     }
     if (after.live()) {
@@ -46,6 +55,14 @@ public record Stamp(Author author, Position after, long wallMicros) {
       throw refusal(given, "is in the future");
     }
     return given.micros();
+  }
+
+  /**
+   * Until an import's first date, its instants count up from {@link #FIRST_MICROS}. So the position
+   * alone tells, which a successor and a restored database have too.
+   */
+  private boolean hasHadDate() {
+    return after.t() > 0 && after.settledMicros() != FIRST_MICROS + after.t() - 1;
   }
 
   private static VarveException refusal(Plan.ExplicitInstant given, String why) {

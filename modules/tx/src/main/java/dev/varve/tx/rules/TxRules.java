@@ -163,7 +163,7 @@ public final class TxRules {
         db.t() == 0 ? List.of() : db.facts(Ids.transaction(db.t()), BuiltIns.TX_INSTANT);
     long settled =
         last.isEmpty() ? Position.NEVER : Instants.toMicros((Instant) last.getFirst().v());
-    Position after = new Position(db.t(), settled, live || plan.instant == null);
+    Position after = new Position(db.t(), settled, live);
     Stamp stamp = new Stamp(new Author(author, true, () -> false, viewer), after, instantMicros);
     return apply(db, plan, stamp, new RecentChanges(0)).frame();
   }
@@ -489,9 +489,9 @@ public final class TxRules {
       Reads reads, Plan plan, Stamp stamp, RecentChanges recent, boolean patient) {
     Db db = reads.db;
     long t = db.t() + 1;
-    long instant = stamp.instantMicros(plan.instant);
     Resolver resolver = new Resolver(reads, plan);
     List<Change> changes = Changes.of(reads, plan, resolver, composites(db.schema()), minder);
+    long instant = stamp.instantMicros(plan.instant, plan.onlyChangesSchema(changes));
     List<Change> toSchema = new ArrayList<>();
     for (Change change : changes) {
       if (SchemaRules.covers(change)) {
