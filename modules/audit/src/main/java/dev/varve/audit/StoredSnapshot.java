@@ -27,7 +27,11 @@ import org.jspecify.annotations.Nullable;
 public record StoredSnapshot(Host host, DatabaseInfo info, Db db, Position end) {
   /** Opens a value with everything that was acknowledged before this call. Blocks. */
   public static StoredSnapshot of(DatabaseSource source) {
-    Position acknowledged = source.acknowledged();
+    return upTo(source, source.acknowledged());
+  }
+
+  /** Opens a value that reaches at least a position which the source holds. Needs no writer. */
+  public static StoredSnapshot upTo(DatabaseSource source, Position end) {
     StoredDatabase.Opened opened = source.host.await(source.stored.newest());
     // Nothing else shares this process, so only the heap limits what its scans hold.
     DbConfig usual = DbConfig.defaults();
@@ -40,10 +44,9 @@ public record StoredSnapshot(Host host, DatabaseInfo info, Db db, Position end) 
             usual.chunkLinks(),
             Runtime.getRuntime().maxMemory());
     LiveDb live = new TieredDb(source.host, opened.runs(), source.stored::newestRuns, config);
-    source.stored.replay(opened.runs().indexedT(), acknowledged.t(), live::append);
+    source.stored.replay(opened.runs().indexedT(), end.t(), live::append);
     Root root = opened.root();
-    return new StoredSnapshot(
-        source.host, root.database(), live.latest(), acknowledged.max(root.indexed()));
+    return new StoredSnapshot(source.host, root.database(), live.latest(), end.max(root.indexed()));
   }
 
   /**

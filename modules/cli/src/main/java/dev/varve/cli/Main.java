@@ -23,6 +23,7 @@ import dev.varve.cli.cluster.Up;
 import dev.varve.cli.cluster.ZonesCommand;
 import dev.varve.cli.data.DatomsCommand;
 import dev.varve.cli.data.Evidence;
+import dev.varve.cli.data.FillCommand;
 import dev.varve.cli.data.QueryCommand;
 import dev.varve.cli.data.Reads;
 import dev.varve.cli.data.Transact;
@@ -72,6 +73,7 @@ public final class Main {
           Reads.Diff.class,
           Reads.Log.class,
           ImportCommand.class,
+          FillCommand.class,
           ExtractCommand.class,
           Evidence.Sign.class,
           Evidence.Fetch.class,

@@ -83,7 +83,7 @@ class EffectiveDatesTest {
       varve.transact(entry.formatted(700, "2024-01-10"));
       Long misspelled = varve.transact(entry.formatted(2000, "2024-3-16")).tempids().get("e");
 
-      varve.transact(blocks.getFirst());
+      varve.transact(blocks.getFirst().replaceAll("(?s)(:reserve/id .*) :db/unique [^}]*", "$1"));
       varve.transact("[[:db/retract :reserve/key :db/unique]]");
       assertThatThrownBy(() -> varve.transact(Edn.print(varve.db().query(upgrade))))
           .hasMessageContaining("\"2024-3-16\" is not of type date");
@@ -92,6 +92,7 @@ class EffectiveDatesTest {
               .formatted(misspelled));
       varve.transact(Edn.print(varve.db().query(upgrade)));
       assertThat(Edn.print(varve.db().query(upgrade))).isEqualTo("[]");
+      varve.transact(blocks.getFirst());
 
       assertThat(Edn.print(varve.db().query(blocks.getLast(), "2024-12-31")))
           .isEqualTo("[[\"C-1\" 2000M]]");

@@ -40,6 +40,7 @@ enum Difference {
   REVERSE_KEY_IN_A_NESTED_MAP("Unable to resolve entity: :item/_"),
   NESTED_MAP_WITH_A_UNIQUE_VALUE("invalid-nested-entity"),
   RENAMED_SOURCE_OF_A_COMPOSITE("r cannot become many-valued: it is part of"),
+  UNIQUE_COMPOSITE_OF_OLDER_ENTITIES("cannot be unique while older entities lack it"),
   XFORM_OF_NOTHING("clojure.lang.Named.*is null|no conversion to symbol");
 
   private final UnaryOperator<Object> hide;

@@ -1,12 +1,17 @@
 package dev.varve.cli.backup;
 
 import dev.varve.audit.DatabaseSource;
+import dev.varve.audit.StoredSnapshot;
 import dev.varve.audit.Verifier;
 import dev.varve.cli.data.Evidence;
 import dev.varve.cli.directory.AccessSeal;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.output.Console;
+import dev.varve.db.Db;
+import dev.varve.db.Unfilled;
+import dev.varve.model.Attribute;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.PublicKey;
@@ -70,6 +75,9 @@ public final class VerifyCommand implements Callable<Integer> {
       if (backup == null && !dir().isEmbedded()) {
         requireNone(accessProblems(source), report, ErrorCode.CORRUPT);
       }
+      Db verified =
+          StoredSnapshot.upTo(source, new Position(report.t(), Position.NEVER, false)).db();
+      requireNone(unkeptConstraints(verified), report, ErrorCode.CONFLICT);
     }
     Console.print(
         "Sound: database %s up to t = %d, with %s in %s up to t = %d, %s and %s"
@@ -96,7 +104,26 @@ public final class VerifyCommand implements Callable<Integer> {
     }
   }
 
-  /** This comes last, since reading a ref would commit a value that only one member has. */
+  /**
+   * Releases up to 0.6.0 let a composite be unique while older entities lacked it. That is no
+   * damage, so the checks of a backup and of a restore leave it out.
+   */
+  private static List<String> unkeptConstraints(Db db) {
+    List<String> problems = new ArrayList<>();
+    for (Attribute attribute : db.schema().attributes()) {
+      if (attribute.isUnique() && !attribute.tupleAttributes().isEmpty()) {
+        long lacking = Unfilled.of(db, attribute.id()).count();
+        if (lacking > 0) {
+          problems.add(
+              "%s is unique, but that does not hold for the entities that lack it, %,d in all: run \"varve fill %s\""
+                  .formatted(attribute.ident(), lacking, attribute.ident().text()));
+        }
+      }
+    }
+    return problems;
+  }
+
+  /** This comes after the copies, since reading a ref would commit a value that only one has. */
   private List<String> accessProblems(DatabaseSource source) {
     if (!Files.exists(dir().credentials("admin"))) {
       Console.note(

@@ -47,6 +47,7 @@ final class SchemaRules {
   private final boolean enablesRights;
   private final Map<Long, Definition> definitions = new LinkedHashMap<>();
   private final Map<Keyword, Long> newIdents = new HashMap<>();
+  private final List<Definition> madeUnique = new ArrayList<>();
 
   SchemaRules(Db db, Extensions extensions, boolean enablesRights) {
     this.enablesRights = enablesRights;
@@ -72,6 +73,9 @@ final class SchemaRules {
       if (change.added()) {
         definition.facts().put(change.a(), change.v());
         checkValue(change);
+        if (change.a() == BuiltIns.UNIQUE) {
+          madeUnique.add(definition);
+        }
       } else {
         definition.facts().remove(change.a(), change.v());
       }
@@ -111,6 +115,29 @@ final class SchemaRules {
       }
     }
     return constraints;
+  }
+
+  /** Returns the composites of existing attributes that the checked changes give db/unique. */
+  List<Coverage> newUniqueComposites() {
+    List<Coverage> composites = new ArrayList<>();
+    for (Definition definition : madeUnique) {
+      List<Integer> sources =
+          listed(definition.facts().get(BuiltIns.TUPLE_ATTRS)).stream()
+              .map(name -> schema.attribute(entity((Keyword) name)))
+              .filter(Objects::nonNull)
+              .map(Attribute::id)
+              .toList();
+      if (!sources.isEmpty()) {
+        Integer id = schema.attribute(definition.e()) == null ? null : (int) definition.e();
+        Keyword ident = (Keyword) Objects.requireNonNull(definition.facts().get(BuiltIns.IDENT));
+        composites.add(new Coverage(ident, new Coverage.Subject(id, sources), definition.place()));
+      }
+    }
+    return composites;
+  }
+
+  private long entity(Keyword ident) {
+    return newIdents.getOrDefault(ident, schema.entity(ident));
   }
 
   private static boolean isReserved(Keyword ident) {
@@ -243,7 +270,7 @@ final class SchemaRules {
   }
 
   private boolean canBeSource(Keyword ident) {
-    long e = newIdents.getOrDefault(ident, schema.entity(ident));
+    long e = entity(ident);
     Definition changed = definitions.get(e);
     if (changed != null) {
       return typeOf(changed) != null

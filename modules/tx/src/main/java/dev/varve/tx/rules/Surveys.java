@@ -38,6 +38,8 @@ public final class Surveys {
 
   public final Map<Subject, Finding> findings = new HashMap<>();
 
+  final Map<Coverage.Subject, Coverage.Finding> coverage = new HashMap<>();
+
   /** Whether each attribute had too many values to become unique without an index. */
   final Map<Integer, Boolean> needsIndex = new HashMap<>();
 

@@ -397,6 +397,9 @@ public final class TxRules {
       SchemaRules rules = new SchemaRules(db, extensions, plan.enablesRights);
       SchemaRights.check(db, toSchema, author);
       rules.check(toSchema);
+      for (Coverage coverage : rules.newUniqueComposites()) {
+        timed(plan, () -> coverage.survey(db, plan.surveys));
+      }
       for (Constraint constraint : rules.newConstraints()) {
         reads.guard.checkConstraint(constraint.attribute());
         timed(plan, () -> constraint.survey(reads, plan.surveys, changes));
@@ -509,6 +512,9 @@ public final class TxRules {
       Schema schema = db.schema().with(datoms(changes, t));
       Limits.check(db.schema().size(), schema.size());
       SchemaRights.checkShare(db.schema(), schema, toSchema, stamp.author());
+      for (Coverage coverage : rules.newUniqueComposites()) {
+        coverage.check(db, changes, plan.surveys, recent);
+      }
       for (Constraint constraint : rules.newConstraints()) {
         reads.guard.checkConstraint(constraint.attribute());
         constraint.check(reads, frame, plan.surveys);

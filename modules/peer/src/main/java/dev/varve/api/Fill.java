@@ -1,0 +1,107 @@
+package dev.varve.api;
+
+import dev.varve.db.Unfilled;
+import dev.varve.model.Attribute;
+import dev.varve.model.ConflictException;
+import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Index;
+import dev.varve.model.Keyword;
+import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.StreamSupport;
+
+/**
+ * Gives a composite to the entities that are older than it, by ordinary transactions. Each swaps a
+ * source's value for itself, so it undoes no other write.
+ */
+public final class Fill {
+  /**
+   * What a fill did.
+   *
+   * @param filled how many entities lacked the composite, and lack it no more
+   * @param refused why each of the others could not have it. A fill stops at {@link #MOST_REFUSED}
+   */
+  public record Result(long filled, Map<Long, VarveException> refused) {}
+
+  public static final int MOST_REFUSED = 100;
+
+  private static final int ENTITIES_AT_ONCE = 1000;
+
+  private final Connection connection;
+  private final String reason;
+  private final Map<Long, VarveException> refused = new LinkedHashMap<>();
+  private long filled;
+
+  private Fill(Connection connection, Keyword composite) {
+    this.connection = connection;
+    this.reason = "Filling in " + composite.text();
+  }
+
+  /** Blocks until it is done. After a failure, running it again fills what is left. */
+  public static Result run(Connection connection, String composite) {
+    Database db = connection.db(Basis.NEWEST.synced());
+    Attribute attribute = db.schema().attribute(Keyword.of(composite));
+    if (attribute == null || attribute.tupleAttributes().isEmpty()) {
+      throw VarveException.invalid(
+          composite + " is not a composite: first define it with db/tupleAttrs");
+    }
+    Fill fill = new Fill(connection, attribute.ident());
+    List<Iterator<Datom>> sources =
+        attribute.tupleAttributes().stream().map(a -> facts(db, a)).toList();
+    Iterator<Datom> lacking = Unfilled.of(sources, facts(db, attribute.id())).iterator();
+    while (fill.mayGoOn() && lacking.hasNext()) {
+      List<Datom> batch = new ArrayList<>();
+      while (batch.size() < ENTITIES_AT_ONCE && lacking.hasNext()) {
+        batch.add(lacking.next());
+      }
+      fill.swap(batch);
+    }
+    return new Result(fill.filled, Collections.unmodifiableMap(fill.refused));
+  }
+
+  private static Iterator<Datom> facts(Database db, int a) {
+    Iterable<Fact> facts = db.datoms(Index.AEVT, db.schema().attributeOf(a).ident());
+    return StreamSupport.stream(facts.spliterator(), false)
+        .map(fact -> new Datom(fact.e(), a, fact.v(), fact.t(), true))
+        .iterator();
+  }
+
+  private boolean mayGoOn() {
+    return refused.size() < MOST_REFUSED;
+  }
+
+  /** Halves a transaction that is refused, until it has found the entities that are the cause. */
+  private void swap(List<Datom> sources) {
+    if (!mayGoOn()) {
+      return;
+    }
+    List<Object> swaps = new ArrayList<>();
+    for (Datom fact : sources) {
+      swaps.add(List.of("db/cas", fact.e(), (long) fact.a(), fact.v(), fact.v()));
+    }
+    try {
+      connection.transact(TxRequest.of(swaps).withReason(reason));
+      filled += sources.size();
+    } catch (VarveException e) {
+      if (e.code() != ErrorCode.CONFLICT && e.code() != ErrorCode.TOO_LARGE) {
+        throw e;
+      } else if (sources.size() > 1) {
+        swap(sources.subList(0, sources.size() / 2));
+        swap(sources.subList(sources.size() / 2, sources.size()));
+      } else if (e instanceof ConflictException conflict
+          && conflict.detail().reason() == ConflictException.Reason.CAS) {
+        // Another write has changed the source, and so derived the composite.
+        filled++;
+      } else {
+        refused.put(sources.getFirst().e(), e);
+      }
+    }
+  }
+}

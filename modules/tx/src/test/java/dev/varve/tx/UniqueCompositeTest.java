@@ -1,0 +1,102 @@
+package dev.varve.tx;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.rules.NotPrepared;
+import dev.varve.tx.rules.Plan;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A composite may be unique only if every entity with one of its sources has it. */
+class UniqueCompositeTest {
+  private static final String COMPOSITE =
+      """
+      {:db/ident :claim/pair :db/valueType :tuple :db/cardinality :one
+       :db/tupleAttrs [:claim/status :claim/amount] %s}
+      """;
+  private static final String PLAIN = COMPOSITE.formatted("");
+  private static final String UNIQUE = COMPOSITE.formatted(":db/unique :value");
+  private static final String LACKING = "cannot be unique while older entities lack it";
+
+  private final Ledger ledger = new Ledger(Ledger.CLAIMS, "{:claim/number \"C-1\"}");
+
+  /** Plans and rehearses it, and then holds it to the serial stage's rule. */
+  private Plan prepared(String operations) {
+    return rehearsed(ledger.rules.plan(ledger.db(), EncodedRequest.of(Ledger.request(operations))));
+  }
+
+  private Plan rehearsed(Plan plan) {
+    ledger.rules.rehearse(ledger.db(), plan, ledger.recent);
+    plan.surveys.mustBeAhead = true;
+    return plan;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {":claim/status :open", ":claim/amount 5"})
+  void oneSourceOfOneEntityStopsItUntilThatIsFilled(String source) {
+    ledger.tx("{:db/id 1048576 " + source + "}");
+    assertThat(ledger.refusal(UNIQUE))
+        .startsWith("unique")
+        .contains(LACKING, "without db/unique", "varve fill claim/pair");
+    ledger.tx(PLAIN);
+    ledger.tx("{:claim/status :closed :claim/amount 1}");
+    assertThat(ledger.refusal(UNIQUE)).contains(LACKING).doesNotContain("without db/unique");
+    assertThat(ledger.refusal("[:db/add :claim/pair :db/unique :identity]")).contains(LACKING);
+    ledger.tx("{:db/id 1048576 " + source + "}");
+    ledger.tx(UNIQUE);
+    assertThat(ledger.refusal("{" + source + "}")).contains("entity 1048576 has it");
+  }
+
+  @Test
+  void theSameTransactionCannotBringTheOlderEntity() {
+    assertThat(ledger.refusal(UNIQUE + "{:claim/amount 5}")).contains(LACKING);
+    ledger.tx(UNIQUE);
+  }
+
+  @Test
+  void aSourceCountsUnderANewNameAndBesideANewSource() {
+    assertThat(
+            ledger.refusal(
+                """
+                [:db/add :claim/number :db/ident :claim/id]
+                {:db/ident :claim/year :db/valueType :long :db/cardinality :one}
+                {:db/ident :claim/pair :db/valueType :tuple :db/cardinality :one :db/unique :value
+                 :db/tupleAttrs [:claim/year :claim/id]}
+                """))
+        .contains(LACKING);
+  }
+
+  @Test
+  void anEntityThatComesAfterTheSurveyIsNotMissed() {
+    Plan plan = prepared(UNIQUE);
+    ledger.tx("{:claim/amount 5}");
+    assertThatThrownBy(() -> ledger.commit(plan)).isInstanceOf(NotPrepared.class);
+    rehearsed(plan);
+    ledger.tx("{:claim/amount 6}");
+    assertThatThrownBy(() -> ledger.commit(plan)).hasMessageContaining(LACKING);
+  }
+
+  @Test
+  void aFillThatComesAfterTheSurveyCounts() {
+    ledger.tx("{:db/id 1048576 :claim/amount 5}");
+    ledger.tx(PLAIN);
+    Plan plan = prepared(UNIQUE);
+    ledger.tx("{:db/id 1048576 :claim/amount 5}");
+    assertThatThrownBy(() -> ledger.commit(plan)).isInstanceOf(NotPrepared.class);
+    rehearsed(plan);
+    ledger.tx("{:claim/amount 6}");
+    assertThat(ledger.show(ledger.commit(plan).datoms()))
+        .contains("+:claim/pair db/unique :db.unique/value");
+  }
+
+  @Test
+  void writesOfOtherAttributesDoNotSpoilTheSurvey() {
+    Plan plan = prepared(UNIQUE);
+    ledger.tx("{:db/id 1048576 :claim/code 5}");
+    assertThat(ledger.show(ledger.commit(plan).datoms()))
+        .contains("+:claim/pair db/unique :db.unique/value");
+  }
+}
