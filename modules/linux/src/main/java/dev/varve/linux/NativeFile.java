@@ -28,6 +28,7 @@ final class NativeFile implements Disk.LookupFile {
   private static final int FADV_WILLNEED = 3;
   private static final int FADV_DONTNEED = 4;
   private static final int RWF_NOWAIT = 8;
+  private static final int WRITE_AND_WAIT = 7;
 
   private static final int EINTR = 4;
 
@@ -45,37 +46,43 @@ final class NativeFile implements Disk.LookupFile {
       Libc.link(
           "posix_fadvise",
           FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle SYNC_FILE_RANGE =
+      Libc.link(
+          "sync_file_range",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
   private final Path path;
   private final long size;
-  private final boolean direct;
+  private final boolean uncached;
   private final Descriptor descriptor;
   private final Consumer<NativeFile> onClose;
+  private volatile boolean evicted;
 
   NativeFile(Path path, Consumer<NativeFile> onClose) throws IOException {
-    this(path, false, onClose);
+    this(path, false, Libc.O_RDONLY, onClose);
   }
 
-  private NativeFile(Path path, boolean direct, Consumer<NativeFile> onClose) throws IOException {
-    this.direct = direct;
+  private NativeFile(Path path, boolean uncached, int flags, Consumer<NativeFile> onClose)
+      throws IOException {
+    this.uncached = uncached;
     this.path = path;
     this.onClose = onClose;
     size = Files.size(path);
-    descriptor = new Descriptor(path, direct ? Libc.O_DIRECT : Libc.O_RDONLY);
+    descriptor = new Descriptor(path, flags);
     advise(0, 0, FADV_RANDOM);
   }
 
   /**
-   * Opens a file to be read past the page cache, which keeps its copy. Some file systems refuse
-   * that, such as tmpfs before Linux 6.6. There the copy is evicted instead.
+   * Opens a file to be read from its device. A direct read leaves the page cache its copy. But some
+   * file systems refuse the flag, and others accept it and read the cache all the same: ext4 with
+   * {@code data=journal}, and Btrfs for compressed data. So each read is measured, and if the
+   * device did not supply it, the cache's copy is evicted and it is made again.
    */
   static NativeFile uncached(Path path, Consumer<NativeFile> onClose) throws IOException {
     try {
-      return new NativeFile(path, true, onClose);
+      return new NativeFile(path, true, Libc.O_DIRECT, onClose);
     } catch (IOException refused) {
-      NativeFile file = new NativeFile(path, onClose);
-      file.advise(0, 0, FADV_DONTNEED);
-      return file;
+      return new NativeFile(path, true, Libc.O_RDONLY, onClose);
     }
   }
 
@@ -118,8 +125,8 @@ final class NativeFile implements Disk.LookupFile {
 
   /** Returns how many bytes came. A read that may not wait leaves failures to one that may. */
   private int transfer(long position, byte[] bytes, int offset, int flags) throws IOException {
-    int length = Math.min(bytes.length - offset, direct ? MOST_DIRECT_BYTES : Integer.MAX_VALUE);
-    int unit = direct ? SECTOR_BYTES : 1;
+    int length = Math.min(bytes.length - offset, uncached ? MOST_DIRECT_BYTES : Integer.MAX_VALUE);
+    int unit = uncached ? SECTOR_BYTES : 1;
     int before = (int) (position % unit);
     long stamp = descriptor.hold();
     try (Arena arena = Arena.ofConfined()) {
@@ -130,7 +137,10 @@ final class NativeFile implements Disk.LookupFile {
       MemorySegment buffer =
           arena.allocate(Math.ceilDiv((long) before + length, unit) * unit, unit);
       MemorySegment vector = arena.allocateFrom(JAVA_LONG, buffer.address(), buffer.byteSize());
-      int read = (int) preadv2(errno, vector, position - before, flags);
+      int read =
+          uncached
+              ? readDevice(errno, vector, position - before, flags)
+              : preadv2(errno, vector, position - before, flags);
       if (read > before) {
         int wanted = Math.min(read - before, length);
         MemorySegment.copy(buffer, JAVA_BYTE, before, bytes, offset, wanted);
@@ -147,9 +157,29 @@ final class NativeFile implements Disk.LookupFile {
     }
   }
 
-  private long preadv2(MemorySegment errno, MemorySegment vector, long position, int flags) {
+  private int readDevice(MemorySegment errno, MemorySegment vector, long position, int flags) {
+    boolean fresh = evicted;
+    long before = DeviceReads.bytesOfThisThread();
+    int read = preadv2(errno, vector, position, flags);
+    long supplied = DeviceReads.bytesOfThisThread() - before;
+    // A surplus is the file system's own metadata, which could stand in for cached bytes.
+    if (fresh || read <= 0 || (supplied >= read && supplied < (long) read + SECTOR_BYTES)) {
+      return read;
+    }
     try {
-      return (long) PREADV2.invokeExact(errno, descriptor.number, vector, 1, position, flags);
+      // Linux evicts no page that it has yet to write.
+      int unused = (int) SYNC_FILE_RANGE.invokeExact(descriptor.number, 0L, 0L, WRITE_AND_WAIT);
+      unused = (int) FADVISE.invokeExact(descriptor.number, 0L, 0L, FADV_DONTNEED);
+    } catch (Throwable e) {
+      throw Libc.unexpected(e);
+    }
+    evicted = true;
+    return preadv2(errno, vector, position, flags);
+  }
+
+  private int preadv2(MemorySegment errno, MemorySegment vector, long position, int flags) {
+    try {
+      return (int) (long) PREADV2.invokeExact(errno, descriptor.number, vector, 1, position, flags);
     } catch (Throwable e) {
       throw Libc.unexpected(e);
     }
