@@ -182,6 +182,25 @@ class SignInTest {
   }
 
   @Test
+  void keysThatCannotBeReadStopNoRotation() throws Exception {
+    String old = provider.sign(ann());
+    provider.key = TestProvider.newKey("second");
+    provider.otherKeys =
+        """
+        {"kty": "EC", "use": "enc", "crv": "BP-256", "x": "AQ", "y": "AQ"},
+        {"kty": "EC", "kid": "second", "crv": "P-256", "x": "AQ", "y": "AQ"},
+        {"kty": "AKP", "alg": "ML-DSA-44"}, {"kty": "RSA", "kid": 7}, {"kty": "RSA"},
+        {"kty": "RSA", "n": "AQ", "e": "AQAB", "key_ops": ["new"], "x5c": ["AQ"]},
+        {"kty": "RSA", "kid": "second", "n": "AQ", "e": "AQAB"},
+        {}, null, 7, "key", [],
+        """;
+    http.clockAhead = Duration.ofSeconds(10);
+    await(provider.sign(ann()), "corp:ann");
+    http.clockAhead = Duration.ofSeconds(20);
+    await(old, "unauthorized");
+  }
+
+  @Test
   void aNewKeyIsNotRefusedBeforeTheProviderHasBeenAsked() throws Exception {
     provider.key = TestProvider.newKey("second");
     assertWaitsForItsKey(provider.sign(ann()));

@@ -5,7 +5,6 @@ import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.JWSSigner;
 import com.nimbusds.jose.crypto.RSASSASigner;
-import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
@@ -25,6 +24,7 @@ final class TestProvider implements AutoCloseable {
   final String issuer;
   final AtomicInteger calls = new AtomicInteger();
   volatile RSAKey key = newKey("first");
+  volatile String otherKeys = "";
   volatile boolean down;
   private final HttpServer server;
 
@@ -34,7 +34,7 @@ final class TestProvider implements AutoCloseable {
     serve(
         "/.well-known/openid-configuration",
         () -> "{\"issuer\": \"%s\", \"jwks_uri\": \"%s/keys\"}".formatted(issuer, issuer));
-    serve("/keys", () -> new JWKSet(key).toString());
+    serve("/keys", () -> "{\"keys\": [%s%s]}".formatted(otherKeys, key.toPublicJWK()));
     server.start();
   }
 

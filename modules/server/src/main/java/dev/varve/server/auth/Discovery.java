@@ -1,5 +1,6 @@
 package dev.varve.server.auth;
 
+import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jose.util.JSONObjectUtils;
@@ -10,12 +11,18 @@ import java.net.URI;
 import java.net.URLConnection;
 import java.text.ParseException;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What an OpenID Connect provider publishes: its public keys, and where a browser signs in. */
 public record Discovery(
     JWKSet keys, @Nullable URI authorizationEndpoint, @Nullable URI tokenEndpoint) {
+  private static final Logger LOG = LoggerFactory.getLogger(Discovery.class);
   private static final int TIMEOUT_MS = 5000;
   private static final int MAX_BYTES = 1 << 20;
   private static final String LOOPBACK = "localhost|127(\\.\\d+){3}|\\[::1]";
@@ -34,7 +41,7 @@ public record Discovery(
         throw VarveException.invalid(home + " has no jwks_uri");
       }
       return new Discovery(
-          JWKSet.parse(get(keys)),
+          usableKeys(get(keys)),
           endpoint(settings, "authorization_endpoint", home),
           endpoint(settings, "token_endpoint", home));
     } catch (IOException | ParseException | IllegalArgumentException e) {
@@ -55,6 +62,26 @@ public record Discovery(
       throw new VarveException(
           ErrorCode.UNAVAILABLE, "cannot ask " + issuer + " for the time: " + e, e);
     }
+  }
+
+  /**
+   * Skips each key that cannot be read, as RFC 7517 asks in section 5. To refuse the whole set
+   * would leave the keys that it withdraws in use.
+   */
+  private static JWKSet usableKeys(Map<String, Object> set) throws ParseException {
+    List<Object> listed = JSONObjectUtils.getJSONArray(set, "keys");
+    if (listed == null) {
+      throw new ParseException("the set has no \"keys\"", 0);
+    }
+    List<JWK> usable = new ArrayList<>();
+    for (Object key : listed) {
+      try {
+        usable.addAll(JWKSet.parse(Map.of("keys", Collections.singletonList(key))).getKeys());
+      } catch (ParseException | RuntimeException e) {
+        LOG.debug("Skipping a provider's key: {}", e.toString());
+      }
+    }
+    return new JWKSet(usable);
   }
 
   private static URI home(String issuer) {
