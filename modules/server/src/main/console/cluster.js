@@ -1,7 +1,8 @@
 // The nodes, and plots of what they have reported since this page was opened.
 
-import { call } from "./api.js";
+import { call, Refusal } from "./api.js";
 import { count, h, problem, table } from "./dom.js";
+import { refresh } from "./place.js";
 import { plot } from "./plot.js";
 
 /**
@@ -49,6 +50,9 @@ export async function clusterPage(_, left) {
   async function keepPolling() {
     if (!left.aborted) {
       await poll().catch((error) => {
+        if (error instanceof Refusal && error.code === "unauthorized" && !left.aborted) {
+          refresh();
+        }
         record([]);
         summary.replaceChildren(problem(error));
       });

@@ -74,9 +74,11 @@ async function body({ story, newest, shared, known, name }, params) {
         `${count(changed, "difference")}, after ${count(between, "transaction")} in between`,
       ),
       pin({ from: earlier, to: later }),
-      saveButton("Differences as CSV", `${name}-t${earlier.t}-t${later.t}.csv`, () =>
-        differencesCsv(entity, earlier, later),
-      ),
+      saveButton("Differences as CSV", `${name}-t${earlier.t}-t${later.t}.csv`, async (recount) => {
+        const file = await differencesCsv(entity, earlier, later);
+        await Promise.all([...new Set([former, story])].map((one) => one.reread(recount)));
+        return file;
+      }),
     ),
     elsewhereNotices(shared, e, earlier.t, "the earlier moment"),
     elsewhereNotices(shared, e, later.t, "the later moment"),

@@ -3,6 +3,7 @@
 /**
  * @typedef {Node | string | number | false | null | undefined} Child
  * @typedef {Record<string, string | number | boolean | undefined | ((event: any) => void)>} Props
+ * @typedef {(known: number, found: number) => void} Recount
  */
 
 /**
@@ -48,7 +49,8 @@ export function svg(tag, props, ...children) {
  * @param {...(Child | Child[])} children
  */
 export function form(props, submit, ...children) {
-  const element = h("form", props, ...children);
+  // A browser would offer what was typed to the next person.
+  const element = h("form", { autocomplete: "off", ...props }, ...children);
   element.addEventListener("submit", (event) => {
     event.preventDefault();
     const fields = [...new FormData(element)].map(([name, value]) => [name, String(value)]);
@@ -114,19 +116,31 @@ export function table(kind, headings, items, row, marked = () => false) {
 }
 
 /**
- * A button that saves a file, or says why it could not.
+ * A button that saves a file, or says why it could not. The file is read under the newest rights,
+ * which may not be the page's. So its reader tells `recount` how many rows the page knew of, and
+ * how many it found.
  * @param {string} label
  * @param {string} fileName
- * @param {() => Promise<Blob>} content
+ * @param {(recount: Recount) => Promise<Blob>} content
  */
 export function saveButton(label, fileName, content) {
   const button = h("button", { type: "button", click: save }, label);
   const holder = h("span", { class: "save" }, button);
+  /** @type {Recount} */
+  function recount(known, found) {
+    const cause = "You may no longer see";
+    if (found === 0 && known > 0) {
+      throw new Error(`${cause} what this page shows, so no file was saved.`);
+    }
+    if (found < known) {
+      holder.append(problem(`${cause} all that this page shows, so the file has less.`));
+    }
+  }
   async function save() {
     button.disabled = true;
     holder.replaceChildren(button);
     try {
-      const href = URL.createObjectURL(await content());
+      const href = URL.createObjectURL(await content(recount));
       h("a", { href, download: fileName.replace(/[^\p{L}\p{N}._-]+/gu, "_") }).click();
       setTimeout(() => URL.revokeObjectURL(href), 60_000);
     } catch (error) {

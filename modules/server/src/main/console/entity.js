@@ -23,7 +23,7 @@ import {
 } from "./holders.js";
 import { parentNotice } from "./parents.js";
 import { go, link, submit } from "./place.js";
-import { changesOf, readMoment, resolve, Story } from "./record.js";
+import { readMoment, resolve, Story } from "./record.js";
 import { referrers } from "./referrers.js";
 import { othersNotice } from "./suggestions.js";
 import { namedChangesCsv, names, text } from "./values.js";
@@ -114,8 +114,8 @@ export async function entityPage(view, params, left) {
         await parentNotice(e, shown),
         params.q && othersNotice(params.q, e, shown),
       ),
-      saveButton("History as CSV", `${file}.csv`, async () =>
-        namedChangesCsv(await changesOf(e, newest), newest),
+      saveButton("History as CSV", `${file}.csv`, async (recount) =>
+        namedChangesCsv(await story.reread(recount), newest),
       ),
       saveButton("History with proofs", `${file}.export.json`, () =>
         send("v1/export", { entity: e, asOf: newest.t, db: newest.db }),

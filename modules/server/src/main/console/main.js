@@ -1,7 +1,14 @@
 // Shows the page that the URL names.
 
 /** @import { Child } from "./dom.js" */
-import { call, policyApplies, Refusal } from "./api.js";
+import { policyApplies, Refusal } from "./api.js";
+import {
+  askForCaller,
+  caller,
+  followBlankAddresses,
+  guardAddress,
+  returnFromSignIn,
+} from "./caller.js";
 import { clusterPage } from "./cluster.js";
 import { compare } from "./compare.js";
 import { form, h, labelled, problem } from "./dom.js";
@@ -14,7 +21,15 @@ import { queryPage } from "./query.js";
 import { readsPage } from "./reads.js";
 import { referrers } from "./referrers.js";
 import { timeline } from "./timeline.js";
-import { hasToken, keepTokenOverLoads, setToken, shareToken, signOut, token } from "./token.js";
+import {
+  hasToken,
+  keepTokenOverLoads,
+  setToken,
+  shareToken,
+  signInWith,
+  signOut,
+  token,
+} from "./token.js";
 
 /** @typedef {(params: Record<string, string>, left: AbortSignal) => Promise<Child[]>} Page */
 
@@ -29,7 +44,6 @@ const PAGES = {
   reads: readsPage,
   cluster: clusterPage,
 };
-const MENU_PATIENCE_MS = 4000;
 const MENU = { find: "Find", list: "List", query: "Query", reads: "Reads", cluster: "Cluster" };
 
 const [header, main] = document.body.children;
@@ -45,7 +59,7 @@ const arrows = [];
 async function show() {
   const linked = /^#token=([\w.~+/=-]+)$/.exec(location.hash);
   if (linked) {
-    setToken(linked[1]);
+    signInWith(linked[1]);
     history.replaceState(null, "", link("find"));
   }
   if (token() !== shownTo) {
@@ -54,20 +68,15 @@ async function show() {
   visit.abort();
   visit = new AbortController();
   const { signal } = visit;
-  const { page: named, params } = here();
-  const page = Object.hasOwn(PAGES, named) ? named : "find";
   main.ariaBusy = "true";
-  const [content, caller] = await Promise.all([
-    hasToken() ? PAGES[page](params, signal).catch(failure) : signIn(),
-    // The page itself reports a peer that refuses or is silent.
-    hasToken() && call("v1/token", undefined, { patienceMs: MENU_PATIENCE_MS }).catch(() => null),
-  ]);
+  guardAddress();
+  const content = await (hasToken() ? callersPage(signal) : signIn()).catch(failure);
   if (signal.aborted) {
     return;
   }
   const focused = document.activeElement?.id;
-  header.replaceChildren(...menu(page));
-  document.body.classList.toggle("not-admin", caller?.admin === false);
+  header.replaceChildren(...menu(pageName()));
+  document.body.classList.toggle("not-admin", caller()?.admin === false);
   main.replaceChildren(h("div", {}, content));
   for (const [id, typed] of drafts.splice(0)) {
     const field = document.getElementById(id);
@@ -77,7 +86,7 @@ async function show() {
   }
   const pinned = main.querySelector(".pin")?.getAttribute("href");
   if (pinned) {
-    history.replaceState(null, "", pinned);
+    history.replaceState(history.state, "", pinned);
   }
   const marked = main.querySelector(".marked");
   if (marked && marked.getBoundingClientRect().bottom > innerHeight) {
@@ -96,11 +105,28 @@ async function show() {
   followArrows();
 }
 
+/** @param {AbortSignal} left */
+async function callersPage(left) {
+  if (!caller()) {
+    await askForCaller();
+    left.throwIfAborted();
+    guardAddress();
+  }
+  return PAGES[pageName()](here().params, left);
+}
+
+function pageName() {
+  const { page } = here();
+  return Object.hasOwn(PAGES, page) ? page : "find";
+}
+
 /** The next page may be long in coming, and the last person's must not stay until then. */
 function forgetCaller() {
   visit.abort();
   shownTo = token();
   drafts = [];
+  guardAddress();
+  header.replaceChildren();
   main.replaceChildren();
   document.title = "Varve";
 }
@@ -120,6 +146,7 @@ function followArrows() {
 async function failure(error) {
   if (error instanceof Refusal && error.code === "unauthorized") {
     setToken(null);
+    guardAddress();
     return signIn(error);
   }
   return [problem(error)];
@@ -128,7 +155,7 @@ async function failure(error) {
 /** @param {Error} [refusal] */
 async function signIn(refusal) {
   const submit = (/** @type {Record<string, string>} */ { token }) => {
-    setToken(token.trim());
+    signInWith(token.trim());
     refresh();
   };
   return [
@@ -190,6 +217,7 @@ function menu(current) {
       ? h("span", { role: "note", title: "Some facts may be hidden from you" }, "A policy applies")
       : "",
     labelled("Dates and times in", zonePicker),
+    h("span", { class: "caller" }, caller() && `Signed in as ${caller()?.name}`),
     h("button", { type: "button", click: signOut }, "Sign out"),
   ];
 }
@@ -203,7 +231,9 @@ function changeZone(name) {
 }
 
 keepTokenOverLoads();
+returnFromSignIn();
 addEventListener("hashchange", show);
+followBlankAddresses();
 addEventListener("pageshow", ({ persisted }) => {
   if (persisted) {
     forgetCaller();

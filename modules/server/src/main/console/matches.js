@@ -152,7 +152,9 @@ export async function matchesSection(search, moment, file, hint = "") {
           { class: "button", href: link(page, { ...fixed, cursor: next, rows: upTo }) },
           "Next page",
         ),
-      saveButton("All rows as CSV", `${file}-t${moment.t}.csv`, () => matchesCsv(search, moment)),
+      saveButton("All rows as CSV", `${file}-t${moment.t}.csv`, (recount) =>
+        matchesCsv(search, moment, (found) => recount(upTo + (next ? 1 : 0), found)),
+      ),
     ),
     matches.length === 0
       ? h("p", { class: "notice" }, `${noRecord()} matched at that moment.${hint}`)
@@ -178,9 +180,10 @@ export async function matchesSection(search, moment, file, hint = "") {
   );
 }
 
-/** @param {Search} search @param {Basis} basis */
-async function matchesCsv({ query, args, match }, basis) {
+/** @param {Search} search @param {Basis} basis @param {(rows: number) => void} found */
+async function matchesCsv({ query, args, match }, basis, found) {
   const rows = await allRows({ query, args, asOf: basis.t, db: basis.db }, String);
+  found(rows.length);
   const matches = rows.map((row) => match(/** @type {Value[]} */ (row)));
   const { above, known } = await describe(matches, basis);
   const name = (/** @type {number} */ e) => known.get(e)?.text ?? e;

@@ -5,6 +5,7 @@
  *   authorizationEndpoint: string, tokenEndpoint: string}} Provider
  */
 
+import { leaveToSignIn } from "./caller.js";
 import { h } from "./dom.js";
 
 const PATIENCE_MS = 4000;
@@ -21,11 +22,12 @@ export async function providers() {
 
 /** Returns a button for each provider, which leads back to the page that is open. */
 export async function providerButtons() {
-  return (await providers()).map(({ name }) =>
-    h(
-      "a",
-      { class: "button", href: `console/sign-in.html?provider=${name}${location.hash}` },
-      `Continue with ${name}`,
-    ),
-  );
+  return (await providers()).map(({ name }) => {
+    const href = `console/sign-in.html?provider=${name}${location.hash}`;
+    const click = (/** @type {Event} */ event) => {
+      event.preventDefault();
+      leaveToSignIn(href);
+    };
+    return h("a", { class: "button", href, click }, `Continue with ${name}`);
+  });
 }

@@ -113,7 +113,7 @@ async function run({ q, args = "", at, db }, newest) {
       { class: "stepper" },
       h("h2", {}, `${size} · ${moment.note}`),
       pin({ at: moment }),
-      saveButton("All rows as CSV", `query-t${moment.t}.csv`, async () => {
+      saveButton("All rows as CSV", `query-t${moment.t}.csv`, async (recount) => {
         /** @param {string} text @param {string} tag */
         const instant = (text, tag) => (tag === "#date" ? new Day(text) : new Time(text, zone()));
         const options = { edn: true, instant };
@@ -121,6 +121,7 @@ async function run({ q, args = "", at, db }, newest) {
           ? (await call("v1/query", request, options)).result
           : await allRows(request, options.instant);
         const all = tabulate(shape, answer).rows.map(withRefs);
+        recount(rows.length + (next ? 1 : 0), all.length);
         const named = await namesIn(all);
         return csv([
           [...columns, ...entities.map((i) => `${columns[i]} id`)],

@@ -1,6 +1,7 @@
 // Reads two states of an entity, and knows who made each of its facts.
 
 /** @import { Basis, Change, Value } from "./api.js" */
+/** @import { Recount } from "./dom.js" */
 /** @import { Row } from "./rows.js" */
 import { allPages, basis, call, peerTimeMs } from "./api.js";
 import { h } from "./dom.js";
@@ -49,6 +50,13 @@ export class Story {
     }
   }
 
+  /** Reads the changes again, for a file. @param {Recount} recount */
+  async reread(recount) {
+    const changes = await changesOf(this.e, this.basis);
+    recount(this.changes.length, changes.length);
+    return changes;
+  }
+
   /** Tells whether a transaction only moved the part that has a fact. @param {Change} change */
   isMove({ e, a, t, added }) {
     return (
@@ -65,7 +73,7 @@ export class Story {
 }
 
 /** @param {number} entity @param {Basis} basis @returns {Promise<Change[]>} */
-export function changesOf(entity, { t, db }) {
+function changesOf(entity, { t, db }) {
   return allPages("v1/history", { entity, components: true, asOf: t, db });
 }
 

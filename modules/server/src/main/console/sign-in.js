@@ -3,7 +3,7 @@
 
 import { h, problem } from "./dom.js";
 import { providers } from "./providers.js";
-import { keepTokenOverLoads, setToken } from "./token.js";
+import { keepTokenOverLoads, signInWith } from "./token.js";
 
 const PENDING = "varve.sign-in";
 const THIS_PAGE = location.origin + location.pathname;
@@ -74,7 +74,7 @@ async function arrive(answer) {
   const tokens = await reply.json();
   requireSuccess(tokens);
   keepTokenOverLoads();
-  setToken(tokens.access_token);
+  signInWith(tokens.access_token);
   location.replace(`../${pending.place}`);
 }
 

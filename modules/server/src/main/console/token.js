@@ -1,4 +1,4 @@
-// The token is in the memory of each tab that shows the console. A new tab asks the others for it.
+// All tabs have one token, which is in the memory of each. A new tab asks the others for it.
 // A browser's storage outlives the tab, so that only carries it over a load.
 
 const TOKEN = "varve.token";
@@ -10,6 +10,14 @@ const RELOAD_AGAIN_MS = 5 * 60_000;
 
 /** @type {string | null} */
 let held = null;
+
+/** @type {BroadcastChannel | undefined} */
+let channel;
+
+function otherTabs() {
+  channel ??= new BroadcastChannel(TOKEN);
+  return channel;
+}
 
 export function token() {
   return held;
@@ -72,11 +80,23 @@ function take() {
   }
 }
 
-/** Signs every tab out, even one that runs no script, since any that kept the token would hand it back. */
-export function signOut() {
+/** Takes the token from each tab that runs no script, since that would hand it back later. */
+function destroyPads() {
   for (const name of Object.keys(localStorage).filter((key) => key.startsWith(PAD))) {
     localStorage.removeItem(name);
   }
+}
+
+/** Signs every tab in, in place of whoever was. @param {string} secret */
+export function signInWith(secret) {
+  destroyPads();
+  setToken(secret);
+  otherTabs().postMessage({ signIn: secret });
+}
+
+/** Signs every tab out. This one hears of it as the others do. */
+export function signOut() {
+  destroyPads();
   new BroadcastChannel(TOKEN).postMessage({ signOut: true });
 }
 
@@ -85,18 +105,19 @@ export function signOut() {
  * @param {() => void} signedOut must clear the screen, since a reload waits for the peer
  */
 export function shareToken(signedIn, signedOut) {
-  const tabs = new BroadcastChannel(TOKEN);
+  const tabs = otherTabs();
   let waiting = false;
   tabs.addEventListener("message", ({ data }) => {
+    const given = data.signIn ?? (waiting && !hasToken() ? data.token : undefined);
     if (data.signOut) {
       setToken(null);
       signedOut();
       location.reload();
     } else if (data.ask && hasToken()) {
       tabs.postMessage({ token: token() });
-    } else if (data.token && waiting && !hasToken()) {
+    } else if (given && given !== token()) {
       waiting = false;
-      setToken(data.token);
+      setToken(given);
       signedIn();
     }
   });

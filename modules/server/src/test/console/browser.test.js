@@ -457,12 +457,13 @@ test("a slow search does not override a later one", async () => {
     await (route.request().postData()?.includes('"M-1"') && held);
     await route.continue();
   });
-  await find("M-1");
+  const isSlow = (/** @type {import("playwright-core").Request} */ request) =>
+    request.url().endsWith("/v1/query") && !!request.postData()?.includes('"M-1"');
+  const [slow] = await Promise.all([page.waitForRequest(isSlow), find("M-1")]);
   await page.goto(`${start.origin}/#/find?q=M-2`);
   await page.getByRole("heading", { name: "M-2" }).waitFor();
-  const late = page.waitForResponse((reply) => !!reply.request().postData()?.includes('"M-1"'));
   release();
-  await late;
+  await slow.response();
   await page.waitForTimeout(1500);
   await page.unrouteAll({ behavior: "wait" });
   assert.deepEqual(await texts("h1"), ["M-2"]);

@@ -237,6 +237,25 @@ test("Back and Forward between two loads of the console keep a lone tab signed i
   }
 });
 
+test("whoever is signed out returns to their page, and another person does not", async () => {
+  for (const [next, shown] of [
+    ["auditors-1", "Query"],
+    ["auditors-2", "Find a record"],
+  ]) {
+    const page = await logIn("auditors-1", "#/query");
+    assert.equal(await heading(page), "Query");
+    await page.route("**/v1/schema*", (route) => route.continue({ headers: {} }), { times: 1 });
+    await page.reload();
+    assert.equal(await heading(page), "Sign in");
+    await page.context().clearCookies();
+    await page.getByRole("link", { name: "Continue with corp" }).click();
+    await page.getByLabel("Name").fill(next);
+    await page.getByRole("button", { name: "Log in" }).click();
+    await page.getByText(`Signed in as corp:${next}`).waitFor();
+    assert.equal(await heading(page), shown);
+  }
+});
+
 test("a sign-in that fails says why", async () => {
   await (await logIn("sales-1")).getByText("is in no group that has a role").waitFor();
   const page = await logIn("");

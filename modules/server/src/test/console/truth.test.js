@@ -82,6 +82,7 @@ test("a record's history follows a withholding and a release", async () => {
   assert.match(await shown(), /3 changes in/);
   await save(["db/withhold", tempids.note, "note/body", t]);
   assert.doesNotMatch(await file("History as CSV"), /card/);
+  await see("so the file has less");
   await turn(() => press("Show"));
   assert.match(await shown(), /2 changes in/);
   await save(["db/release", tempids.note, "note/body", t]);

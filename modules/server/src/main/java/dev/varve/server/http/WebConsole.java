@@ -33,6 +33,7 @@ public final class WebConsole {
   private static final List<String> FILES =
       List.of(
           "api.js",
+          "caller.js",
           "cluster.js",
           "compare.js",
           "conditions.js",
