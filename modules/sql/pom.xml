@@ -14,10 +14,6 @@
       <groupId>dev.varve</groupId>
       <artifactId>varve-server</artifactId>
     </dependency>
-    <dependency>
-      <groupId>dev.varve</groupId>
-      <artifactId>varve-extract</artifactId>
-    </dependency>
     <!-- A table engine uses H2's internal classes, which may change with any release. -->
     <dependency>
       <groupId>com.h2database</groupId>

@@ -1,5 +1,6 @@
 package dev.varve.extract;
 
+import dev.varve.db.tables.SqlNames;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.schema.MessageType;
@@ -15,16 +16,12 @@ import org.apache.parquet.schema.Types;
  * @param columns in the order of their attributes' ids, as an entity's facts are
  */
 record Table(int number, String name, List<Column> columns) {
-  static final String ID = "_id";
-  static final String T = "_t";
-  static final String DELETED = "_deleted";
-
   MessageType schema() {
     List<Type> fields = new ArrayList<>();
-    fields.add(Types.required(PrimitiveTypeName.INT64).named(ID));
+    fields.add(Types.required(PrimitiveTypeName.INT64).named(SqlNames.ID));
     columns.forEach(column -> fields.add(column.type()));
-    fields.add(Types.required(PrimitiveTypeName.INT64).named(T));
-    fields.add(Types.required(PrimitiveTypeName.BOOLEAN).named(DELETED));
+    fields.add(Types.required(PrimitiveTypeName.INT64).named(SqlNames.T));
+    fields.add(Types.required(PrimitiveTypeName.BOOLEAN).named(SqlNames.DELETED));
     return new MessageType(name, fields);
   }
 }

@@ -1,6 +1,7 @@
 package dev.varve.extract;
 
 import com.github.luben.zstd.Zstd;
+import dev.varve.db.tables.SqlNames;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import java.io.ByteArrayOutputStream;
@@ -53,7 +54,7 @@ final class TableBuffer {
   TableBuffer(Table table, long t, int columnsInAll) {
     properties =
         ParquetProperties.builder()
-            .withDictionaryEncoding(Table.ID, false)
+            .withDictionaryEncoding(SqlNames.ID, false)
             .withDictionaryPageSize(Math.ceilDiv(DICTIONARIES_BYTES, columnsInAll))
             .withStatisticsTruncateLength(STATISTICS_BYTES)
             // One value can take megabytes, so a page may be full after a single row.

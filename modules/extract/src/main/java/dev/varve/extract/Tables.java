@@ -1,6 +1,7 @@
 package dev.varve.extract;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
+import dev.varve.db.tables.SqlNames;
 import dev.varve.model.Attribute;
 import dev.varve.model.Schema;
 import java.util.ArrayList;

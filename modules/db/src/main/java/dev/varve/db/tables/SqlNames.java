@@ -1,4 +1,4 @@
-package dev.varve.extract;
+package dev.varve.db.tables;
 
 import dev.varve.model.Attribute;
 import dev.varve.model.Keyword;
@@ -13,10 +13,20 @@ import java.util.TreeMap;
  * Whatever first took a name keeps it for good, even after it is renamed, because a warehouse would
  * convert the values of a second attribute to the type of the first.
  */
-final class SqlNames {
+public final class SqlNames {
+  public static final String ID = "_id";
+  public static final String T = "_t";
+  public static final String DELETED = "_deleted";
+  public static final String FROM_T = "_from_t";
+  public static final String TO_T = "_to_t";
+
+  /** The column that has a transaction's number, beside attributes whose names all start "tx". */
+  public static final String NUMBER = "t";
+
   private static final int MAX_LENGTH = 60;
 
-  record Place(String table, String column) {}
+  /** Where an attribute's values are. */
+  public record Place(String table, String column) {}
 
   private record Taken(String name, Object owner) {}
 
@@ -29,7 +39,7 @@ final class SqlNames {
   }
 
   /** Returns the place of each attribute, by its id. */
-  static NavigableMap<Integer, Place> of(Schema schema) {
+  public static NavigableMap<Integer, Place> of(Schema schema) {
     NavigableMap<Integer, Place> places = new TreeMap<>();
     SqlNames tables = new SqlNames();
     Map<String, String> tableOf = new HashMap<>();
@@ -41,8 +51,7 @@ final class SqlNames {
       } else {
         String table =
             tableOf.computeIfAbsent(group(attribute), name -> tables.take(name, name, id));
-        SqlNames columns =
-            columnsOf.computeIfAbsent(table, _ -> new SqlNames(Table.ID, Table.T, Table.DELETED));
+        SqlNames columns = columnsOf.computeIfAbsent(table, name -> new SqlNames(ID, T, DELETED));
         places.put(id, new Place(table, columns.take(attribute.ident().name(), id, id)));
       }
     }

@@ -1,0 +1,303 @@
+package dev.varve.sql.engine;
+
+import static dev.varve.sql.engine.SqlType.BOOL;
+import static dev.varve.sql.engine.SqlType.FLOAT8;
+import static dev.varve.sql.engine.SqlType.INT4;
+import static dev.varve.sql.engine.SqlType.INT8;
+import static dev.varve.sql.engine.SqlType.NUMERIC;
+import static dev.varve.sql.engine.SqlType.TEXT;
+
+import dev.varve.sql.engine.Syntax.Call;
+import dev.varve.sql.engine.Syntax.Cast;
+import dev.varve.sql.engine.Syntax.Expr;
+import dev.varve.sql.engine.Syntax.Options;
+import dev.varve.sql.engine.Syntax.Order;
+import dev.varve.sql.engine.Syntax.Window;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Translates one call of an aggregate or a window function. H2 counts, sums and compares, and all
+ * that could round is worked out from those.
+ */
+final class Aggregates {
+  private static final Set<String> AGGREGATES =
+      Tokens.words(
+          "avg bool_and bool_or count max min stddev stddev_pop stddev_samp string_agg sum var_pop var_samp variance");
+  private static final Set<String> WINDOWED =
+      Tokens.words(
+          "cume_dist dense_rank first_value lag last_value lead ntile percent_rank rank row_number");
+
+  private final Run run;
+  private final Scope scope;
+  private final Expressions expressions;
+  private final Casts casts;
+
+  /** What H2 keeps of each row. */
+  private final List<Term> inputs = new ArrayList<>();
+
+  private String distinct = "";
+  private String suffix = "";
+
+  Aggregates(Run run, Scope scope, Expressions expressions) {
+    this.run = run;
+    this.scope = scope;
+    this.expressions = expressions;
+    casts = new Casts(run);
+  }
+
+  static boolean serves(Call call) {
+    return AGGREGATES.contains(call.name()) || WINDOWED.contains(call.name());
+  }
+
+  /** Tells whether an expression makes its SELECT group rows. */
+  static boolean areIn(Expr expression) {
+    return switch (expression) {
+      case Cast cast -> areIn(cast.value());
+      case Syntax.Subquery subquery -> subquery.operand() != null && areIn(subquery.operand());
+      case Call call -> {
+        Window over = call.options().over();
+        Stream<Expr> keys =
+            over == null
+                ? Stream.of()
+                : Stream.concat(over.partition().stream(), over.order().stream().map(Order::key));
+        yield (over == null && AGGREGATES.contains(call.name()))
+            || Stream.concat(call.arguments().stream(), keys).anyMatch(Aggregates::areIn);
+      }
+      default -> false;
+    };
+  }
+
+  static String direction(Order order) {
+    return (order.isDescending() ? " DESC" : " ASC")
+        + (order.hasNullsFirst() ? " NULLS FIRST" : " NULLS LAST");
+  }
+
+  Term term(Call call) {
+    Options options = call.options();
+    Window window = options.over();
+    List<Expr> keys = scope.groups;
+    boolean allowsWindows = scope.allowsWindows;
+    check(call);
+    int ownUses = scope.ownUses;
+    int outerUses = scope.outerUses;
+    scope.groups = window == null ? null : keys;
+    scope.allowsWindows = false;
+    List<Term> arguments = new ArrayList<>(expressions.terms(call.arguments()));
+    inputs.addAll(arguments);
+    String order = order(options.order());
+    Term filter =
+        options.filter() == null ? null : expressions.condition(options.filter(), "FILTER");
+    if (window == null && scope.ownUses == ownUses && scope.outerUses > outerUses) {
+      throw SqlException.unsupported("an aggregate of only an outer query's columns");
+    }
+    if (options.isDistinct() || call.name().equals("string_agg")) {
+      filter = counted(filter, options.isDistinct(), Objects.requireNonNull(keys));
+    }
+    distinct = options.isDistinct() ? "DISTINCT " : "";
+    if (filter != null && !arguments.isEmpty()) {
+      // Aggregates skip NULL. H2's own FILTER fails if the first group has no row that passes.
+      Term value = arguments.getFirst();
+      arguments.set(0, run.term(value.type(), "CASE WHEN %s THEN %s END", filter, value));
+    }
+    suffix = window == null ? "" : over(window, call.name());
+    Term result =
+        WINDOWED.contains(call.name())
+            ? windowed(call.name(), arguments)
+            : aggregate(call, arguments, order);
+    scope.groups = keys;
+    scope.allowsWindows = allowsWindows;
+    return result;
+  }
+
+  private void check(Call call) {
+    Options options = call.options();
+    boolean isText = call.name().equals("string_agg");
+    if (options.over() == null && WINDOWED.contains(call.name())) {
+      throw new SqlException(
+          "42809", "window function %s requires an OVER clause".formatted(call.name()));
+    } else if (options.over() == null && scope.groups == null) {
+      throw new SqlException("42803", "aggregate functions are not allowed here");
+    } else if (options.over() != null && !scope.allowsWindows) {
+      throw new SqlException("42P20", "window functions are not allowed here");
+    } else if (options.over() != null && (options.isDistinct() || isText)) {
+      throw SqlException.unsupported("DISTINCT or string_agg over a window");
+    } else if ((!options.order().isEmpty() && !isText)
+        || (options.filter() != null && WINDOWED.contains(call.name()))) {
+      throw SqlException.unsupported("such a clause in " + call.name());
+    }
+  }
+
+  /** Adds to the filter of an aggregate that keeps its values a call that counts them. */
+  private Term counted(@Nullable Term filter, boolean isDistinct, List<Expr> keys) {
+    List<Term> kept = new ArrayList<>(inputs);
+    if (isDistinct) {
+      kept.addAll(expressions.terms(keys));
+    }
+    Term count = scope.holdings.all(kept, scope.holdings.anchor(), isDistinct, false);
+    return filter == null ? count : run.term(BOOL, "CASE WHEN %s THEN %s END", filter, count);
+  }
+
+  private String order(List<Order> order) {
+    List<String> keys = new ArrayList<>();
+    for (Order each : order) {
+      Term key = casts.ordered(expressions.term(each.key()));
+      inputs.add(key);
+      keys.add(key + direction(each));
+    }
+    return String.join(", ", keys);
+  }
+
+  private String over(Window window, String name) {
+    List<Term> partition = new ArrayList<>(expressions.terms(window.partition()));
+    partition.replaceAll(casts::ordered);
+    inputs.addAll(partition);
+    String order = order(window.order());
+    Term anchor = anchor();
+    partition.add(scope.holdings.all(inputs, anchor, false, true));
+    boolean hasFrame = AGGREGATES.contains(name) || name.endsWith("_value");
+    if (order.isEmpty() && (!hasFrame || !window.frame().isEmpty())) {
+      // H2 wants an order here, so it gets one in which all rows tie.
+      order = run.call(BOOL, _ -> Carrier.pack(BOOL, true), List.of(anchor)).sql();
+    }
+    return " OVER (PARTITION BY %s%s%s)"
+        .formatted(
+            Expressions.join(partition, ", "),
+            order.isEmpty() ? "" : " ORDER BY " + order,
+            hasFrame ? window.frame() : "");
+  }
+
+  private Term anchor() {
+    return scope.groups == null ? scope.holdings.anchor() : new Term("COUNT(*)", INT8);
+  }
+
+  private Term windowed(String name, List<Term> arguments) {
+    int count = arguments.size();
+    if (count == 0 && name.matches("row_number|rank|dense_rank|percent_rank|cume_dist")) {
+      return h2(name.matches("percent_rank|cume_dist") ? FLOAT8 : INT8, name, "");
+    } else if (count == 1 && name.equals("ntile")) {
+      return h2(INT4, name, distance(name, arguments.getFirst(), 1));
+    } else if (count == 1 && name.matches("lag|lead|first_value|last_value")) {
+      return h2(arguments.getFirst().type(), name, arguments.getFirst());
+    } else if ((count == 2 || count == 3) && name.matches("lag|lead")) {
+      Term otherwise =
+          count == 3 ? arguments.get(2) : run.constant(arguments.getFirst().type(), null);
+      List<Term> both = casts.unify(name, List.of(arguments.getFirst(), otherwise));
+      Term distance = distance(name, arguments.get(1), 0);
+      return h2(both.getFirst().type(), name, both.get(0) + ", " + distance + ", " + both.get(1));
+    }
+    throw missing(name, arguments);
+  }
+
+  private Term distance(String name, Term given, int least) {
+    Term distance = casts.require(given, INT4, name);
+    distance.value(name);
+    return run.apply(
+        INT4,
+        a -> {
+          if (a.values()[0] == null || a.whole(0) < least) {
+            throw new SqlException(
+                "22023", "%s needs a number of at least %d".formatted(name, least));
+          }
+          return a.whole(0);
+        },
+        distance);
+  }
+
+  private Term aggregate(Call call, List<Term> arguments, String order) {
+    String name = call.name();
+    if (name.equals("string_agg") && arguments.size() == 2) {
+      return text(call, arguments, order);
+    } else if (arguments.size() != 1) {
+      throw missing(name, arguments);
+    }
+    Term value = arguments.getFirst();
+    SqlType type = value.type();
+    if (name.equals("count")) {
+      return h2(INT8, name, distinct.isEmpty() ? value : Casts.distinguishable(value));
+    }
+    Casts.distinguishable(value);
+    // H2 keeps one value of this for each group, which may be long.
+    boolean isKept =
+        scope.groups == null && call.options().over() == null && (type == TEXT || type == NUMERIC);
+    Term input =
+        isKept || value.constant() != null
+            ? scope.holdings.value(value, anchor(), 2 * Holdings.SLOT_BYTES)
+            : value;
+    if (name.matches("min|max") && type != BOOL && type != SqlType.BYTEA) {
+      return h2(type, name, input);
+    } else if (name.startsWith("bool_") && type == BOOL) {
+      return h2(BOOL, name, input);
+    } else if (name.matches("sum|avg") && type.isNumber()) {
+      SqlType total =
+          type.isWhole() ? NUMERIC : name.equals("avg") && type.isFloat() ? FLOAT8 : type;
+      Term sum = run.strict(total, a -> a.values()[0], h2(total, "sum", input));
+      return name.equals("avg")
+          ? Functions.call(run, "/", List.of(sum, h2(INT8, "count", input)))
+          : casts.cast(sum, type.isWhole() && type != INT8 ? INT8 : total);
+    } else if (name.matches("(stddev|var).*")
+        && type.isNumber()
+        && !type.isFloat()
+        && distinct.isEmpty()) {
+      return spread(name, casts.cast(input, NUMERIC));
+    }
+    throw missing(name, arguments);
+  }
+
+  private Term spread(String name, Term value) {
+    int lost = name.endsWith("_pop") ? 0 : 1;
+    Run.Operation spread =
+        a -> {
+          long n = a.whole(0);
+          BigDecimal sum = a.exact(1);
+          return n == lost
+              ? null
+              : Numbers.spread(n, n - lost, sum, a.exact(2), name.startsWith("stddev"));
+        };
+    Term square = Functions.call(run, "*", List.of(value, value));
+    return run.strict(
+        NUMERIC,
+        spread,
+        h2(INT8, "count", value),
+        h2(NUMERIC, "sum", value),
+        h2(NUMERIC, "sum", square));
+  }
+
+  /** H2 takes only a literal for the separator. So each value brings one, and the first is cut. */
+  private Term text(Call call, List<Term> arguments, String order) {
+    Term value = casts.require(arguments.get(0), TEXT, "string_agg");
+    Term given = casts.require(arguments.get(1), TEXT, "string_agg");
+    String separator =
+        Objects.requireNonNullElse(given.value("string_agg's separator").getString(), "");
+    Expr first = scope.resolve(call.arguments().getFirst());
+    if (!distinct.isEmpty()
+        && call.options().order().stream()
+            .anyMatch(each -> !scope.resolve(each.key()).equals(first))) {
+      throw new SqlException(
+          "42P10",
+          "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+    }
+    Term item = run.strict(TEXT, a -> separator + a.text(0), value);
+    String sorted = order.isEmpty() && !distinct.isEmpty() ? value.sql() : order;
+    suffix = sorted.isEmpty() ? suffix : " WITHIN GROUP (ORDER BY " + sorted + ")" + suffix;
+    return run.strict(
+        TEXT, a -> a.text(0).substring(separator.length()), h2(TEXT, "listagg", item + ", ''"));
+  }
+
+  private Term h2(SqlType type, String name, Object arguments) {
+    scope.holdings.slots++;
+    return run.term(type, "%s(%s%s)%s", name, distinct, arguments, suffix);
+  }
+
+  private static SqlException missing(String name, List<Term> arguments) {
+    List<String> types = arguments.stream().map(Term::typeName).toList();
+    return new SqlException(
+        "42883",
+        "function %s(%s) does not exist in Varve".formatted(name, String.join(", ", types)));
+  }
+}

@@ -1,0 +1,231 @@
+package dev.varve.sql.engine;
+
+import static dev.varve.sql.engine.SqlType.BOOL;
+import static dev.varve.sql.engine.SqlType.TEXT;
+
+import dev.varve.sql.engine.Syntax.Call;
+import dev.varve.sql.engine.Syntax.Cast;
+import dev.varve.sql.engine.Syntax.Expr;
+import dev.varve.sql.engine.Syntax.Literal;
+import dev.varve.sql.engine.Syntax.Options;
+import dev.varve.sql.engine.Syntax.Parameter;
+import dev.varve.sql.engine.Syntax.Reference;
+import dev.varve.sql.engine.Syntax.Resolved;
+import dev.varve.sql.engine.Syntax.Subquery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Gives the expressions of one SELECT their types, by PostgreSQL's rules, and translates them. */
+final class Expressions {
+  private final Translator translator;
+  private final Run run;
+  private final Casts casts;
+  private final Scope scope;
+
+  Expressions(Translator translator, Scope scope) {
+    this.translator = translator;
+    this.scope = scope;
+    run = translator.run;
+    casts = new Casts(run);
+  }
+
+  static String join(List<?> parts, String separator) {
+    return parts.stream().map(Object::toString).collect(Collectors.joining(separator));
+  }
+
+  Term condition(Expr expression, String clause) {
+    return casts.require(term(expression), BOOL, clause);
+  }
+
+  List<Term> terms(List<Expr> expressions) {
+    return expressions.stream().map(this::term).toList();
+  }
+
+  Term term(Expr expression) {
+    List<Expr> keys = scope.groups;
+    boolean isComputed =
+        expression instanceof Call || expression instanceof Cast || expression instanceof Subquery;
+    if (keys != null && isComputed && keys.contains(scope.resolve(expression))) {
+      // H2 knows a key only by its text, and only as a whole result.
+      scope.groups = null;
+      Term key = term(expression);
+      scope.groups = keys;
+      scope.holdings.slots++;
+      return key.constant() != null ? key : run.term(key.type(), "MIN(%s)", anchored(key));
+    }
+    return switch (expression) {
+      case Literal literal -> literal(literal);
+      case Parameter parameter -> translator.parameter(parameter.number());
+      case Reference reference -> term(scope.resolve(reference));
+      case Resolved resolved -> scope.use(resolved.field());
+      case Cast cast -> {
+        Term value = casts.cast(term(cast.value()), cast.type());
+        yield cast.digits().isEmpty() ? value : casts.fit(value, cast.digits());
+      }
+      case Subquery subquery -> subquery(subquery);
+      case Call call when Aggregates.serves(call) -> new Aggregates(run, scope, this).term(call);
+      case Call call when !call.options().equals(Options.NONE) ->
+          throw new SqlException(
+              "42809", call.name() + " is not an aggregate or a window function that Varve has");
+      case Call call -> call(call.name(), terms(call.arguments()));
+    };
+  }
+
+  /** Makes an aggregate's argument depend on the row, or H2 might take it for an outer query's. */
+  Term anchored(Term value) {
+    return scope.holdings.value(value, scope.holdings.anchor(), Holdings.SLOT_BYTES);
+  }
+
+  private Term literal(Literal literal) {
+    String text = literal.text();
+    Function<SqlType, Term> typed =
+        type ->
+            run.constant(type, text == null ? null : Texts.parse(type, text, run.context.zone()));
+    if (literal.type() != null) {
+      return typed.apply(literal.type());
+    }
+    Term asText = typed.apply(TEXT);
+    return new Term(asText.sql(), TEXT, asText.constant(), typed);
+  }
+
+  private Term call(String name, List<Term> arguments) {
+    return switch (name) {
+      case "AND", "OR" -> run.term(BOOL, "%s", join(conditions(name, arguments), " " + name + " "));
+      case "NOT" -> run.term(BOOL, "NOT %s", conditions(name, arguments).getFirst());
+      case "IS TRUE", "IS FALSE" ->
+          run.term(BOOL, "%s %s", conditions(name, arguments).getFirst(), name);
+      case "IS NULL" -> run.term(BOOL, "%s IS NULL", arguments.getFirst());
+      case "=", "<>", "<", "<=", ">", ">=", "IS DISTINCT FROM" ->
+          compare(arguments.get(0), name, arguments.get(1));
+      case "IN" -> in(arguments);
+      case "CASE" -> choice(arguments);
+      case "||" -> Functions.call(run, name, concatenated(arguments));
+      case "coalesce", "greatest", "least", "nullif", "concat" -> ofAnyType(name, arguments);
+      default -> Functions.call(run, name, arguments);
+    };
+  }
+
+  private List<Term> conditions(String name, List<Term> arguments) {
+    return arguments.stream().map(each -> casts.require(each, BOOL, name)).toList();
+  }
+
+  Term compare(Term left, String operator, Term right) {
+    List<Term> both = casts.comparable(left, operator, right);
+    return run.term(BOOL, "%s %s %s", both.get(0), operator, both.get(1));
+  }
+
+  /** PostgreSQL gives a list of constants one type, and compares with any other item by itself. */
+  private Term in(List<Term> all) {
+    Term value = all.getFirst();
+    List<Term> items = all.subList(1, all.size());
+    List<Term> listed =
+        new ArrayList<>(items.stream().filter(item -> item.constant() != null).toList());
+    listed.addFirst(value);
+    boolean isList = listed.size() > 2 && Casts.widest(listed) != null;
+    List<Term> tests = new ArrayList<>();
+    if (isList) {
+      List<Term> alike = casts.unify("IN", listed).stream().map(casts::ordered).toList();
+      tests.add(
+          run.term(
+              BOOL, "%s IN (%s)", alike.getFirst(), join(alike.subList(1, alike.size()), ", ")));
+    }
+    items.stream()
+        .filter(item -> !isList || item.constant() == null)
+        .forEach(item -> tests.add(compare(value, "=", item)));
+    return call("OR", tests);
+  }
+
+  private Term choice(List<Term> parts) {
+    List<Term> results =
+        casts.unify(
+            "CASE",
+            IntStream.range(0, parts.size())
+                .filter(i -> i % 2 == 1 || i == parts.size() - 1)
+                .mapToObj(parts::get)
+                .toList());
+    StringBuilder sql = new StringBuilder();
+    for (int i = 0; i < results.size() - 1; i++) {
+      sql.append(
+          " WHEN %s THEN %s"
+              .formatted(casts.require(parts.get(2 * i), BOOL, "CASE"), results.get(i)));
+    }
+    return run.term(results.getLast().type(), "CASE%s ELSE %s END", sql, results.getLast());
+  }
+
+  /** Text joins with a value of any type. An untyped operand beside bytes would be bytes too. */
+  private List<Term> concatenated(List<Term> both) {
+    boolean hasText = both.stream().anyMatch(each -> each.type() == TEXT);
+    boolean hasBytes = both.stream().anyMatch(each -> each.type() == SqlType.BYTEA);
+    return hasText && !hasBytes ? both.stream().map(each -> casts.cast(each, TEXT)).toList() : both;
+  }
+
+  private Term ofAnyType(String name, List<Term> arguments) {
+    if (arguments.isEmpty() || (name.equals("nullif") && arguments.size() != 2)) {
+      throw new SqlException("42601", name + " has the wrong number of arguments");
+    } else if (name.equals("concat")) {
+      return run.apply(TEXT, a -> concat(arguments, a), arguments.toArray(Term[]::new));
+    } else if (name.equals("nullif")) {
+      // Its type is that of the first argument as the chosen = takes it.
+      Term first = arguments.getFirst();
+      Term equal = compare(first, "=", arguments.getLast());
+      SqlType compared =
+          casts
+              .comparable(Casts.distinguishable(first), "=", arguments.getLast())
+              .getFirst()
+              .type();
+      boolean staysAsItIs =
+          !first.isUntyped()
+              && (compared.isWhole() || compared.isMoment() || first.type().isFloat());
+      Term value = staysAsItIs ? first : casts.cast(first, compared);
+      return choice(List.of(equal, run.constant(value.type(), null), value));
+    }
+    String construct = name.toUpperCase(Locale.ROOT);
+    List<Term> alike = casts.unify(construct, arguments);
+    SqlType type = alike.getFirst().type();
+    if (name.equals("coalesce")) {
+      return run.term(type, "COALESCE(%s)", join(alike, ", "));
+    }
+    Casts.distinguishable(alike.getFirst());
+    return run.term(type, "%s(%s) IGNORE NULLS", construct, join(alike, ", "));
+  }
+
+  private static String concat(List<Term> terms, Run.Arguments a) {
+    StringBuilder text = new StringBuilder();
+    for (int i = 0; i < terms.size(); i++) {
+      Object value = a.values()[i];
+      if (value != null) {
+        Strings.checkLength(
+            text.append(Texts.format(terms.get(i).type(), value, a.zone())).length());
+      }
+    }
+    return text.toString();
+  }
+
+  private Term subquery(Subquery subquery) {
+    Term operand = subquery.operand() == null ? null : term(subquery.operand());
+    Scope inner = new Scope(run, scope, false);
+    Selection selection = translator.select(subquery.query(), inner);
+    Term outcome;
+    if (subquery.use().equals("EXISTS")) {
+      outcome = run.term(BOOL, "EXISTS (%s)", selection.sql(selection.values()));
+    } else if (selection.values().size() != 1) {
+      throw new SqlException("42601", "subquery must return only one column");
+    } else {
+      Term value = selection.values().getFirst();
+      value = casts.cast(value, value.type());
+      if (operand == null) {
+        outcome = run.term(value.type(), "%s", selection.sql(List.of(value)));
+      } else {
+        List<Term> both = casts.comparable(operand, subquery.use(), value);
+        outcome =
+            run.term(
+                BOOL, "%s %s (%s)", both.get(0), subquery.use(), selection.sql(both.subList(1, 2)));
+      }
+    }
+    return inner.outerUses > 0 ? inner.holdings.releasedAfter(outcome) : outcome;
+  }
+}

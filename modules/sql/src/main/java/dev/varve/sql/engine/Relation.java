@@ -1,0 +1,152 @@
+package dev.varve.sql.engine;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Spliterators;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.h2.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One mention of a table in a query. H2 joins only by looking rows up, so this turns many look-ups
+ * into a hash join.
+ *
+ * <p>No table's size is known. So once look-ups are many, each also reads a few rows of a scan into
+ * a hash table, which serves the rest when it is whole. That costs at most about twice what the
+ * better of the two ways would. A table that outgrows the memory to spare is dropped.
+ */
+final class Relation {
+  private static final int FREE_LOOK_UPS = 100;
+  private static final int ROWS_PER_LOOK_UP = 16;
+
+  final String name;
+  final List<SqlType> types;
+  final BitSet used = new BitSet();
+
+  private final Run run;
+  private final Source source;
+  private final Map<BitSet, Hashed> hashed = new HashMap<>();
+  private Value[] current = {};
+
+  Relation(Run run, String name, List<SqlType> types, Source source) {
+    this.run = run;
+    this.name = name;
+    this.types = types;
+    this.source = source;
+  }
+
+  static <T> Stream<T> stream(Iterator<T> items) {
+    return StreamSupport.stream(Spliterators.spliteratorUnknownSize(items, 0), false);
+  }
+
+  Term column(int index) {
+    used.set(index);
+    return new Term(name + ".C" + index, types.get(index));
+  }
+
+  int cost(int column) {
+    return source.cost(column);
+  }
+
+  /** Notes the row that H2 is about to read. */
+  Value[] visit(Value[] row) {
+    run.check();
+    current = row;
+    return row;
+  }
+
+  long currentBytes() {
+    return Memory.bytes(current);
+  }
+
+  /** Returns exactly the rows that have the given values. NULL finds NULL, as IS NULL needs. */
+  Iterator<Value[]> find(@Nullable Value[] wanted) {
+    run.check();
+    BitSet keys = new BitSet();
+    int best = -1;
+    for (int column = 0; column < wanted.length; column++) {
+      Value value = wanted[column];
+      if (value != null) {
+        keys.set(column);
+        best = !Run.isNull(value) && (best < 0 || cost(column) < cost(best)) ? column : best;
+      }
+    }
+    if (keys.isEmpty()) {
+      return source.scan(used);
+    }
+    Value indexed = best >= 0 && cost(best) < Source.UNINDEXED ? wanted[best] : null;
+    List<@Nullable Object> key = key(keys, wanted);
+    Hashed table = hashed.computeIfAbsent(keys, Hashed::new);
+    if (table.grow(indexed != null)) {
+      return table.rows.getOrDefault(key, List.of()).iterator();
+    }
+    return stream(indexed == null ? source.scan(used) : source.find(best, indexed, used))
+        .filter(row -> key(keys, row).equals(key))
+        .iterator();
+  }
+
+  /** Values are equal here when they compare so, whatever their scale or H2's type for them. */
+  private List<@Nullable Object> key(BitSet keys, @Nullable Value[] row) {
+    run.check();
+    List<@Nullable Object> key = new ArrayList<>(keys.cardinality());
+    for (int column = keys.nextSetBit(0); column >= 0; column = keys.nextSetBit(column + 1)) {
+      Value value = row[column];
+      key.add(
+          value == null || Run.isNull(value)
+              ? null
+              : switch (Carrier.of(types.get(column))) {
+                case BIGINT -> (Object) value.getLong();
+                case NUMERIC -> value.getBigDecimal().stripTrailingZeros();
+                default -> value;
+              });
+    }
+    return key;
+  }
+
+  private final class Hashed {
+    private final BitSet keys;
+    private Map<List<@Nullable Object>, List<Value[]>> rows = new HashMap<>();
+    private @Nullable Iterator<Value[]> scan;
+    private boolean isDropped;
+    private long lookUps;
+    private long bytes;
+
+    Hashed(BitSet keys) {
+      this.keys = keys;
+    }
+
+    /** Counts a look-up, and tells whether the table is whole. */
+    boolean grow(boolean hasIndex) {
+      if (isDropped || ++lookUps <= (hasIndex ? FREE_LOOK_UPS : 1)) {
+        return false;
+      }
+      Iterator<Value[]> rest = scan == null ? source.scan(used) : scan;
+      scan = rest;
+      for (int read = 0; rest.hasNext(); read++) {
+        if (hasIndex && read == ROWS_PER_LOOK_UP) {
+          return false;
+        } else if (hasIndex && !run.memory.hasRoom()) {
+          isDropped = true;
+          rows = Map.of();
+          scan = null;
+          run.memory.add(-bytes);
+          return false;
+        }
+        Value[] row = rest.next();
+        List<Value[]> alike = rows.computeIfAbsent(key(keys, row), _ -> new ArrayList<>(1));
+        long more = Memory.bytes(row) + (alike.isEmpty() ? 2 * Memory.ROW_BYTES : 0);
+        alike.add(row);
+        bytes += more;
+        run.memory.add(more);
+      }
+      scan = Collections.emptyIterator();
+      return true;
+    }
+  }
+}

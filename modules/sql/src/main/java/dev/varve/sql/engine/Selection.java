@@ -1,0 +1,255 @@
+package dev.varve.sql.engine;
+
+import dev.varve.sql.engine.Syntax.Call;
+import dev.varve.sql.engine.Syntax.Cast;
+import dev.varve.sql.engine.Syntax.Expr;
+import dev.varve.sql.engine.Syntax.Literal;
+import dev.varve.sql.engine.Syntax.Name;
+import dev.varve.sql.engine.Syntax.Options;
+import dev.varve.sql.engine.Syntax.Order;
+import dev.varve.sql.engine.Syntax.Output;
+import dev.varve.sql.engine.Syntax.Query;
+import dev.varve.sql.engine.Syntax.Reference;
+import dev.varve.sql.engine.Syntax.Resolved;
+import dev.varve.sql.engine.Syntax.Select;
+import dev.varve.sql.engine.Syntax.Subquery;
+import dev.varve.sql.engine.Syntax.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One SELECT with its order and limit, checked by PostgreSQL's rules and translated for H2. */
+final class Selection {
+  /** More rows than memory could hold, and few enough that H2 can add an offset to them. */
+  private static final long ALL_ROWS = 1_000_000_000;
+
+  private static final int MAX_COLUMNS = 1664;
+
+  private final Run run;
+  private final Scope scope;
+  private final Expressions expressions;
+  private final Casts casts;
+  private final boolean isDistinct;
+  private final List<String> names = new ArrayList<>();
+  private final List<Expr> outputs = new ArrayList<>();
+  private final List<Term> values;
+  private final Term anchor;
+  private final StringBuilder clauses = new StringBuilder();
+
+  /** The scope has the tables of FROM, whose translation is given. */
+  Selection(Translator translator, Scope scope, Select select, Query query, String from) {
+    this.scope = scope;
+    run = translator.run;
+    expressions = new Expressions(translator, scope);
+    casts = new Casts(run);
+    isDistinct = select.isDistinct();
+    select.outputs().forEach(this::add);
+    clauses.append(from);
+    if (select.where() != null) {
+      clauses.append(" WHERE ").append(expressions.condition(select.where(), "WHERE"));
+    }
+    List<Order> order =
+        query.order().stream()
+            .map(each ->
+                new Order(
+                    key(each.key(), "ORDER BY", true), each.isDescending(), each.hasNullsFirst()))
+            .toList();
+    List<Expr> sortKeys = order.stream().map(Order::key).toList();
+    List<Expr> on =
+        select.distinctOn().stream().map(each -> key(each, "DISTINCT ON", true)).toList();
+    boolean isGrouped =
+        !select.groups().isEmpty()
+            || select.having() != null
+            || Stream.of(outputs, sortKeys, on).flatMap(List::stream).anyMatch(Aggregates::areIn);
+    anchor = isGrouped ? new Term("COUNT(*)", SqlType.INT8) : scope.holdings.anchor();
+    if (isGrouped) {
+      group(select);
+    }
+    scope.allowsWindows = true;
+    values = expressions.terms(outputs);
+    scope.holdings.slots += values.size();
+    distinguish(on, order, sortKeys);
+    order(order);
+    Expressions constants = new Expressions(translator, new Scope(run, scope, true));
+    if (query.offset() != null) {
+      clauses.append(
+          " OFFSET %s ROWS".formatted(rows(constants.term(query.offset()), "OFFSET", 0)));
+    }
+    if (query.limit() != null) {
+      clauses.append(
+          " FETCH NEXT %s ROWS ONLY"
+              .formatted(rows(constants.term(query.limit()), "LIMIT", ALL_ROWS)));
+    }
+  }
+
+  List<String> names() {
+    return names;
+  }
+
+  List<Term> values() {
+    return values;
+  }
+
+  /** Returns the query, with results that the caller may have converted to other types. */
+  String sql(List<Term> results) {
+    List<Term> counted = new ArrayList<>(results);
+    if (isDistinct) {
+      Term count = scope.holdings.all(values, anchor, true, false);
+      counted.set(
+          0,
+          run.term(
+              results.getFirst().type(), "CASE WHEN %s THEN %s END", count, results.getFirst()));
+    } else {
+      counted = scope.holdings.row(results, anchor);
+    }
+    return "SELECT " + (isDistinct ? "DISTINCT " : "") + Expressions.join(counted, ", ") + clauses;
+  }
+
+  private void add(Output output) {
+    if (output.value() instanceof Reference star && star.column() == null) {
+      for (Scope.Field field : scope.star(star.table())) {
+        names.add(field.name());
+        outputs.add(new Resolved(field));
+      }
+    } else {
+      Expr value = scope.resolve(output.value());
+      names.add(output.alias() == null ? label(value) : output.alias().text());
+      outputs.add(value);
+    }
+    if (outputs.size() > MAX_COLUMNS) {
+      throw new SqlException("54011", "target lists can have at most " + MAX_COLUMNS + " entries");
+    }
+  }
+
+  /** Returns the name that PostgreSQL gives a result. */
+  private static String label(Expr value) {
+    String fallback =
+        value instanceof Cast cast
+            ? cast.label()
+            : value instanceof Call call && call.name().equals("CASE") ? "case" : "?column?";
+    return Objects.requireNonNullElse(ownName(value), fallback);
+  }
+
+  private static @Nullable String ownName(Expr value) {
+    return switch (value) {
+      case Resolved resolved -> resolved.field().name();
+      case Reference reference -> reference.column() == null ? null : reference.column().text();
+      case Cast cast -> ownName(cast.value());
+      case Call call when call.name().equals("CASE") -> ownName(call.arguments().getLast());
+      case Call call -> Character.isLowerCase(call.name().charAt(0)) ? call.name() : null;
+      case Subquery subquery when subquery.use().isEmpty() -> firstName(subquery.query());
+      case Subquery subquery -> subquery.operand() == null ? "exists" : null;
+      default -> null;
+    };
+  }
+
+  private static String firstName(Syntax.Body body) {
+    return switch (body) {
+      case Query query -> firstName(query.body());
+      case Syntax.Combined combined -> firstName(combined.left());
+      case Select select -> {
+        Output first = select.outputs().getFirst();
+        yield first.alias() == null ? label(first.value()) : first.alias().text();
+      }
+      default -> "column1";
+    };
+  }
+
+  /**
+   * Reads a key, which may be a result's number or name. If a name is also an input's, ORDER BY
+   * means the result and GROUP BY the input.
+   */
+  private Expr key(Expr key, String clause, boolean prefersResult) {
+    if (key instanceof Literal literal) {
+      if (literal.type() != SqlType.INT4) {
+        throw new SqlException("42601", "non-integer constant in " + clause);
+      }
+      int position = Integer.parseInt(literal.text());
+      if (position < 1 || position > outputs.size()) {
+        throw new SqlException(
+            "42P10", "%s position %d is not in select list".formatted(clause, position));
+      }
+      return outputs.get(position - 1);
+    }
+    if (key instanceof Reference(Name table, Name name)
+        && table == null
+        && name != null
+        && (prefersResult || Scope.among(scope.visible.fields(), name) == null)) {
+      List<Expr> named =
+          IntStream.range(0, outputs.size())
+              .filter(i -> names.get(i).equals(name.text()))
+              .mapToObj(outputs::get)
+              .distinct()
+              .toList();
+      if (named.size() > 1) {
+        throw new SqlException("42702", "%s \"%s\" is ambiguous".formatted(clause, name.text()));
+      } else if (named.size() == 1) {
+        return named.getFirst();
+      }
+    }
+    return scope.resolve(key);
+  }
+
+  private void group(Select select) {
+    List<Expr> keys = select.groups().stream().map(each -> key(each, "GROUP BY", false)).toList();
+    if (!keys.isEmpty()) {
+      List<Term> terms = expressions.terms(keys).stream().map(Casts::distinguishable).toList();
+      Term count = scope.holdings.all(terms, scope.holdings.anchor(), true, true);
+      clauses.append(" GROUP BY ").append(Expressions.join(terms, ", ")).append(", ").append(count);
+    }
+    scope.groups = keys;
+    if (select.having() != null) {
+      clauses.append(" HAVING ").append(expressions.condition(select.having(), "HAVING"));
+    }
+  }
+
+  private void distinguish(List<Expr> on, List<Order> order, List<Expr> sortKeys) {
+    if (isDistinct) {
+      values.forEach(Casts::distinguishable);
+      if (!outputs.containsAll(sortKeys)) {
+        throw new SqlException(
+            "42P10", "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+      }
+    } else if (!on.isEmpty()) {
+      List<Expr> leading = sortKeys.stream().takeWhile(on::contains).toList();
+      if (leading.size() < order.size() && !leading.containsAll(on)) {
+        throw new SqlException(
+            "42P10", "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+      }
+      Options over = new Options(false, List.of(), null, new Window(on, order, ""));
+      clauses.append(
+          " QUALIFY %s = 1".formatted(expressions.term(new Call("row_number", List.of(), over))));
+    }
+  }
+
+  private void order(List<Order> order) {
+    for (int i = 0; i < order.size(); i++) {
+      Expr key = order.get(i).key();
+      int position = outputs.indexOf(key);
+      boolean isResult = position >= 0 && values.get(position).type() != SqlType.INTERVAL;
+      clauses.append(i == 0 ? " ORDER BY " : ", ");
+      clauses.append(isResult ? String.valueOf(position + 1) : hidden(key));
+      clauses.append(Aggregates.direction(order.get(i)));
+    }
+  }
+
+  /** Returns a key that H2 keeps beside each row's results. */
+  private Term hidden(Expr key) {
+    return scope.holdings.value(casts.ordered(expressions.term(key)), anchor, 0);
+  }
+
+  private Term rows(Term count, String clause, long ifNull) {
+    Run.Operation checked =
+        a -> {
+          if (a.values()[0] != null && a.whole(0) < 0) {
+            throw new SqlException(
+                ifNull == 0 ? "2201X" : "2201W", clause + " must not be negative");
+          }
+          return a.values()[0] == null ? ifNull : Math.min(a.whole(0), ALL_ROWS);
+        };
+    return run.apply(SqlType.INT8, checked, casts.require(count, SqlType.INT8, clause));
+  }
+}

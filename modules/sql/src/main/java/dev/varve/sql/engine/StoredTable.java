@@ -1,0 +1,259 @@
+package dev.varve.sql.engine;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.varve.api.Database;
+import dev.varve.api.Fact;
+import dev.varve.db.tables.SqlNames;
+import dev.varve.db.tables.TableRows;
+import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Bytes;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.model.Index;
+import dev.varve.model.Keyword;
+import dev.varve.model.Schema;
+import dev.varve.model.Symbol;
+import dev.varve.model.ValueType;
+import dev.varve.model.text.Edn;
+import dev.varve.sql.engine.Session.Column;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.h2.value.Value;
+import org.h2.value.ValueBigint;
+import org.h2.value.ValueNull;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of Varve's tables, or its history. Every fact comes from {@link Database#datoms} of the
+ * viewer's database, which alone decides what is hidden.
+ *
+ * <p>Column 0 is the entity, and the attributes follow. Then come a transaction's number, in that
+ * table alone, and a history's start and end.
+ */
+final class StoredTable implements Source {
+  private record Layout(String name, List<Attribute> attributes, List<Column> columns) {}
+
+  private static final LoadingCache<Schema, Map<String, Layout>> LAYOUTS =
+      Caffeine.newBuilder().weakKeys().maximumSize(16).build(StoredTable::layouts);
+
+  final List<Column> columns;
+  private final Run run;
+  private final Database db;
+  private final List<Attribute> attributes;
+  private final boolean isHistory;
+  private final boolean isList;
+  private final int numberColumn;
+
+  StoredTable(Run run, Database db, Syntax.Name name, boolean isHistory) {
+    Layout layout = LAYOUTS.get(db.schema()).get(name.text());
+    if (layout == null || !name.matchesStored(layout.name)) {
+      throw new SqlException(
+          "42P01", "relation \"%s\" does not exist at t = %d".formatted(name.text(), db.t()));
+    }
+    this.run = run;
+    this.db = isHistory ? db.history() : db;
+    this.isHistory = isHistory;
+    attributes = layout.attributes;
+    isList = attributes.getFirst().many();
+    columns = new ArrayList<>(layout.columns);
+    numberColumn = attributes.getFirst().id() == BuiltIns.TX_INSTANT ? columns.size() : -1;
+    if (numberColumn > 0) {
+      columns.add(new Column(SqlNames.NUMBER, SqlType.INT8));
+    }
+    if (isHistory) {
+      columns.add(new Column(SqlNames.FROM_T, SqlType.INT8));
+      columns.add(new Column(SqlNames.TO_T, SqlType.INT8));
+    }
+  }
+
+  private static Map<String, Layout> layouts(Schema schema) {
+    Map<String, Layout> layouts = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    SqlNames.of(schema)
+        .forEach((id, place) -> {
+          Column entity = new Column(SqlNames.ID, SqlType.INT8);
+          Layout layout =
+              layouts.computeIfAbsent(
+                  place.table(),
+                  name -> new Layout(name, new ArrayList<>(), new ArrayList<>(List.of(entity))));
+          Attribute attribute = schema.attributeOf(id);
+          layout.attributes.add(attribute);
+          layout.columns.add(new Column(place.column(), type(attribute.type())));
+        });
+    return layouts;
+  }
+
+  private static SqlType type(ValueType type) {
+    return switch (type) {
+      case STRING, KEYWORD, SYMBOL, URI, UUID, TUPLE -> SqlType.TEXT;
+      case REF, LONG -> SqlType.INT8;
+      case BIGDEC, BIGINT -> SqlType.NUMERIC;
+      case INSTANT -> SqlType.TIMESTAMPTZ;
+      case DATE -> SqlType.DATE;
+      case BOOLEAN -> SqlType.BOOL;
+      case DOUBLE -> SqlType.FLOAT8;
+      case FLOAT -> SqlType.FLOAT4;
+      case BYTES -> SqlType.BYTEA;
+    };
+  }
+
+  private static Object plain(Object stored) {
+    return switch (stored) {
+      case Keyword keyword -> keyword.text();
+      case Symbol symbol -> symbol.text();
+      case BigInteger whole -> new BigDecimal(whole);
+      case Bytes bytes -> bytes.toArray();
+      case List<?> tuple -> Edn.print(tuple);
+      default -> stored;
+    };
+  }
+
+  @Override
+  public int cost(int column) {
+    if (column == 0 || column == numberColumn) {
+      return isList || isHistory ? 4 : 1;
+    } else if (column > attributes.size()) {
+      return UNINDEXED;
+    }
+    Attribute attribute = attributes.get(column - 1);
+    boolean isPlain =
+        attribute.type() == ValueType.STRING
+            || attribute.type() == ValueType.LONG
+            || attribute.type() == ValueType.DATE;
+    if (attribute.isRef()) {
+      return attribute.component() || attribute.isUnique() ? 2 : 10;
+    }
+    return !isPlain || !attribute.indexed() ? UNINDEXED : attribute.isUnique() ? 2 : 100;
+  }
+
+  @Override
+  public Iterator<Value[]> scan(BitSet used) {
+    return rows(attribute -> db.datoms(Index.AEVT, attribute.ident()), used);
+  }
+
+  @Override
+  public Iterator<Value[]> find(int column, Value value, BitSet used) {
+    if (column == 0 || column == numberColumn) {
+      return ofEntity(column == 0 ? value.getLong() : Ids.transaction(value.getLong()), used);
+    }
+    Attribute attribute = attributes.get(column - 1);
+    Object v = Carrier.unpack(columns.get(column).type(), value);
+    if (v == null || !canBeStored(attribute, v)) {
+      return Collections.emptyIterator();
+    }
+    Iterable<Fact> holders =
+        attribute.isRef()
+            ? db.datoms(Index.VAET, v, attribute.ident())
+            : db.datoms(Index.AVET, attribute.ident(), v);
+    if (isList) {
+      return rows(_ -> holders, used);
+    }
+    // A history names a holder once for each time that it gained or lost the value.
+    Iterator<Fact> facts = holders.iterator();
+    return new Iterator<>() {
+      private Iterator<Value[]> rows = Collections.emptyIterator();
+      private long last = Ids.NONE;
+
+      @Override
+      public boolean hasNext() {
+        while (!rows.hasNext() && facts.hasNext()) {
+          long e = facts.next().e();
+          rows = e == last ? rows : ofEntity(e, used);
+          last = e;
+        }
+        return rows.hasNext();
+      }
+
+      @Override
+      public Value[] next() {
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
+        return rows.next();
+      }
+    };
+  }
+
+  private static boolean canBeStored(Attribute attribute, Object value) {
+    return !attribute.isRef() || isId((Long) value);
+  }
+
+  private static boolean isId(long e) {
+    return e >= 0 && e < Ids.LIMIT;
+  }
+
+  private Iterator<Value[]> ofEntity(long e, BitSet used) {
+    if (!isId(e)) {
+      return Collections.emptyIterator();
+    }
+    Function<Attribute, Iterable<Fact>> read = each -> db.datoms(Index.EAVT, e, each.ident());
+    if (!isHistory && !isList) {
+      // The other columns matter only if they alone give the entity a row.
+      Iterator<Value[]> narrow =
+          rows(each -> used.get(attributes.indexOf(each) + 1) ? read.apply(each) : List.of(), used);
+      if (narrow.hasNext()) {
+        return narrow;
+      }
+    }
+    return rows(read, used);
+  }
+
+  private Iterator<Value[]> rows(Function<Attribute, Iterable<Fact>> read, BitSet used) {
+    List<Iterator<Datom>> scans = new ArrayList<>(attributes.size());
+    for (Attribute attribute : attributes) {
+      scans.add(
+          map(
+              read.apply(attribute).iterator(),
+              fact -> new Datom(fact.e(), attribute.id(), fact.v(), fact.t(), fact.added())));
+    }
+    return map(new TableRows(scans, isHistory, isList), row -> values(row, used));
+  }
+
+  private Value[] values(TableRows.Row row, BitSet used) {
+    Value[] values = new Value[columns.size()];
+    Arrays.fill(values, ValueNull.INSTANCE);
+    values[0] = ValueBigint.get(row.e());
+    for (int column = 1; column <= attributes.size(); column++) {
+      @Nullable Datom fact = row.facts()[column - 1];
+      if (fact != null && used.get(column)) {
+        values[column] = Carrier.pack(columns.get(column).type(), plain(fact.v()));
+      }
+    }
+    if (numberColumn > 0 && Ids.isTransaction(row.e())) {
+      values[numberColumn] = ValueBigint.get(Ids.t(row.e()));
+    }
+    if (isHistory) {
+      values[values.length - 2] = ValueBigint.get(row.fromT());
+      if (row.toT() != TableRows.OPEN) {
+        values[values.length - 1] = ValueBigint.get(row.toT());
+      }
+    }
+    return values;
+  }
+
+  private <A, B> Iterator<B> map(Iterator<A> items, Function<A, B> mapping) {
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        run.check();
+        return items.hasNext();
+      }
+
+      @Override
+      public B next() {
+        return mapping.apply(items.next());
+      }
+    };
+  }
+}
