@@ -648,6 +648,7 @@ components:
         accessVersion: { type: integer, format: int64 }
         factsToMerge: { type: integer, format: int64 }
         peerLag: { type: integer, format: int64 }
+        sqlPort: { type: integer }
         member: { type: boolean }
         voting: { type: boolean }
         misplacedSegments: { type: integer, format: int64 }
@@ -723,6 +724,7 @@ components:
         accessVersion: { type: integer, format: int64 }
         factsToMerge: { type: integer, format: int64 }
         peerLag: { type: integer, format: int64 }
+        sqlPort: { type: integer }
         member: { type: boolean }
         voting: { type: boolean }
         misplacedSegments: { type: integer, format: int64 }

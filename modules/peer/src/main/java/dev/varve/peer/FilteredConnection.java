@@ -74,6 +74,25 @@ public final class FilteredConnection implements Connection {
     return db;
   }
 
+  /**
+   * As {@link #db(Basis)}, for a read of many steps. Its rights are not taken again when their
+   * lease ends: its reads then fail, if those may have changed.
+   */
+  public Database withFixedRights(Basis basis) {
+    return ((PeerDatabase) db(basis)).fixed();
+  }
+
+  /** Throws if what was read from a value {@link #withFixedRights} may no longer be shown. */
+  public static void requireRights(Database fixed) {
+    ((PeerDatabase) fixed).rights();
+  }
+
+  /** Tells whether two values of one viewer certainly have the same rights. */
+  public static boolean haveSameRights(Database earlier, Database later) {
+    Rights now = ((PeerDatabase) later).rights();
+    return now == null || ((PeerDatabase) earlier).hasRights(now);
+  }
+
   private Database opened(Peer peer, Basis basis) {
     long startNs = peer.host().nowNs();
     PeerDatabase db = (PeerDatabase) peer.db(basis);

@@ -231,7 +231,7 @@ final class PeerDatabase implements Database {
   }
 
   /** Returns this value with rights that stay as they are, for a read of several steps. */
-  private PeerDatabase fixed() {
+  PeerDatabase fixed() {
     ViewRights filter = shared.filter();
     return filter == null ? this : under(filter.fixed(time));
   }
@@ -261,6 +261,12 @@ final class PeerDatabase implements Database {
   @Nullable Rights rights() {
     ViewRights filter = shared.filter();
     return filter == null ? null : filter.get(time);
+  }
+
+  /** Tells whether this view's rights are certainly the same as some that were taken later. */
+  boolean hasRights(Rights later) {
+    ViewRights filter = shared.filter();
+    return filter != null && filter.areStill(later);
   }
 
   @Override

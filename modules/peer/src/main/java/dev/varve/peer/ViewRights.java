@@ -15,6 +15,10 @@ final class ViewRights {
     Held(Viewers.Taken taken) {
       this(taken.rights(), taken.view().db().t(), taken.leaseStart());
     }
+
+    boolean isStill(Rights later) {
+      return rights != null && later.heldAt(judgedT);
+    }
   }
 
   final Viewer viewer;
@@ -50,6 +54,11 @@ final class ViewRights {
     return new ViewRights(viewers, viewer, new Held(after, last.judgedT, last.leaseStart), true);
   }
 
+  /** Tells whether these rights are certainly the same as some that were taken later. */
+  boolean areStill(Rights later) {
+    return held.isStill(later);
+  }
+
   private Held renewed(TimeLimit time) {
     Held last = held;
     if (viewers.holds(last.leaseStart)) {
@@ -57,7 +66,7 @@ final class ViewRights {
     }
     Held next = new Held(viewers.take(viewer, time));
     if (isFixed) {
-      if (next.rights != null && (last.rights == null || !next.rights.heldAt(last.judgedT))) {
+      if (next.rights != null && !last.isStill(next.rights)) {
         throw VarveException.invalid(
             "this read has outlasted the %d s for which rights are kept, and those of %s may have changed: start it again"
                 .formatted(PolicyLease.LENGTH.toSeconds(), viewer.name()));

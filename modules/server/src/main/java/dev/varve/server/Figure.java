@@ -15,6 +15,7 @@ enum Figure {
   INDEXING("indexing", "indexer_active", true),
   FACTS_TO_MERGE("factsToMerge", "indexer_facts_to_merge", false),
   PEER_LAG("peerLag", "feed_peer_lag", false),
+  SQL_PORT("sqlPort", "sql_port", false),
   MEMBER("member", "log_member", true),
   VOTING("voting", "log_voting", true),
   MISPLACED_SEGMENTS("misplacedSegments", "segments_misplaced", false),

@@ -62,7 +62,7 @@ public final class Demo implements Callable<Integer> {
     Up up = new Up();
     up.port = port;
     up.importing = true;
-    Cluster cluster = up.bringUp(dir);
+    Cluster.Node peer = up.bringUp(dir).nodes(Role.PEER).getFirst();
     Client client = new Client(dir);
     load(client);
     ImportCommand.goLive(dir);
@@ -78,6 +78,7 @@ public final class Demo implements Callable<Integer> {
           %1$s diff --dir %2$s claim/number=C-1001 --from %3$s
           echo '[["db/add", ["claim/number", "C-1002"], "claim/reserve", "900.00"]]' | %1$s transact --dir %2$s -
           curl -H "Authorization: Bearer $(cat %2$s/token)" %4$s/v1/pull -d '{"entity": ["claim/number", "C-1002"], "pattern": ["*"]}'
+          PGPASSWORD=%5$s psql -h %6$s -p %7$s varve -c "SET varve.as_of = '%3$s'" -c 'SELECT number, status, reserve FROM claim'
         Stop it with:
           %1$s down --dir %2$s\
         """
@@ -85,8 +86,10 @@ public final class Demo implements Callable<Integer> {
                 quoted(System.getProperty("varve.command", "varve")),
                 quoted(root.toString()),
                 PAST,
-                Server.url(cluster.nodes(Role.PEER).getFirst().http()),
-                token));
+                Server.url(peer.http()),
+                token,
+                peer.http().host(),
+                peer.address().port()));
     return 0;
   }
 

@@ -7,6 +7,7 @@ import dev.varve.cli.directory.DirOption;
 import dev.varve.cli.output.Console;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.server.Server;
@@ -154,6 +155,10 @@ public final class Status implements Callable<Integer> {
     row.put("up", health.isUp());
     row.put("active", active);
     row.put("url", Server.url(node.http()));
+    Long sqlPort = health.number("sqlPort");
+    if (sqlPort != null) {
+      row.put("sql", new Address(node.http().host(), sqlPort.intValue()).toString());
+    }
     row.put("dataDir", dir.data(node.name()).toString());
     return row;
   }

@@ -185,6 +185,9 @@ public final class LocalNodes implements AutoCloseable {
     command.addAll(
         List.of(node.role().label(), "--dir", dir.root().toString(), "--name", node.name()));
     command.addAll(List.of("--pid-file", dir.pidFile(node.name()).path().toString()));
+    if (node.role() == Role.PEER) {
+      command.addAll(List.of("--sql-port", Integer.toString(node.address().port())));
+    }
     String indexAfter = dir.setting(ClusterDir.INDEX_AFTER);
     if (indexAfter != null) {
       command.addAll(List.of("--index-after", indexAfter));

@@ -36,6 +36,7 @@ import dev.varve.server.auth.TokenFile;
 import dev.varve.server.http.ServerConfig;
 import dev.varve.server.readlog.ReadLog;
 import dev.varve.server.readlog.ReadsCall;
+import dev.varve.sql.wire.SqlServer;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.AccessWatch;
 import dev.varve.storage.access.LogClock;
@@ -141,7 +142,7 @@ public class RunNode implements Callable<Integer> {
     }
   }
 
-  @Command(name = "peer", description = "Run a peer that serves HTTP, in the foreground.")
+  @Command(name = "peer", description = "Run a peer that serves HTTP and SQL, in the foreground.")
   public static final class PeerNode extends RunNode {
     @Option(
         names = "--token-lease",
@@ -150,8 +151,24 @@ public class RunNode implements Callable<Integer> {
             "How long to go on accepting tokens while the log group is out of reach. Default: 300.")
     private int tokenLease = (int) AcceptedTokens.LEASE.toSeconds();
 
+    @Option(
+        names = "--sql-port",
+        paramLabel = "PORT",
+        defaultValue = "${env:VARVE_SQL_PORT}",
+        description =
+            "Serve read-only SQL on this port of the HTTP address, by PostgreSQL's protocol. Default: $$VARVE_SQL_PORT, or none.")
+    private @Nullable Integer sqlPort;
+
     PeerNode() {
       super(Role.PEER);
+    }
+
+    @Override
+    @Nullable Address sqlAddress(Address http) {
+      if (sqlPort != null && (sqlPort < 1 || sqlPort > 65535)) {
+        throw VarveException.invalid("--sql-port must be from 1 to 65535");
+      }
+      return sqlPort == null ? null : new Address(http.host(), sqlPort);
     }
 
     @Override
@@ -211,7 +228,7 @@ public class RunNode implements Callable<Integer> {
   @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
-      description = "Where other nodes call. Default: as listed.")
+      description = "Where other nodes call. Default: as listed. None calls a peer.")
   private @Nullable Address listen;
 
   @Option(
@@ -278,6 +295,11 @@ public class RunNode implements Callable<Integer> {
     return config;
   }
 
+  /** Returns where to serve SQL, or null. */
+  @Nullable Address sqlAddress(Address http) {
+    return null;
+  }
+
   /** Other nodes take a token only for their metrics, which matter most during an outage. */
   Duration tokenLease() {
     return role == Role.PEER ? AcceptedTokens.LEASE : ChronoUnit.FOREVER.getDuration();
@@ -308,6 +330,7 @@ public class RunNode implements Callable<Integer> {
     }
     findAddresses(cluster, self);
     Address httpAddress = Objects.requireNonNull(http);
+    Address sql = sqlAddress(httpAddress);
     DirectoryDisk disk = openDisk(self);
     ClusterDir beside = new ClusterDir(file.resolveSibling("."));
     TokenFile tokenFile = tokens != null ? new TokenFile(tokens) : beside.tokens();
@@ -398,6 +421,10 @@ public class RunNode implements Callable<Integer> {
       // The server is closed first, so that its calls can finish.
       parts.remove(server);
       keep(peer);
+      if (sql != null && reads != null) {
+        keep(
+            new SqlServer(sql, tls(credentials), authenticator, reads.log(), peer, host.metrics()));
+      }
       keep(server).serve(peer);
     }
     log().info("{} is up at {}", self, Server.url(httpAddress));
@@ -440,7 +467,8 @@ public class RunNode implements Callable<Integer> {
         throw VarveException.invalid(
             "the cluster file gives " + self + " the role " + node.role().label());
       }
-      listen = listen != null ? listen : node.address();
+      // No node calls a peer, so its listed address is free for SQL.
+      listen = listen != null || role == Role.PEER ? listen : node.address();
       http = http != null ? http : node.http();
     } else if (http == null || (role == Role.RELAY && listen == null)) {
       throw VarveException.invalid(

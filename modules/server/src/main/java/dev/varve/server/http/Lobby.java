@@ -29,7 +29,7 @@ public final class Lobby {
   }
 
   /** Notes a new connection, with the way to drop it. */
-  Seat enter(Runnable drop) {
+  public Seat enter(Runnable drop) {
     return new Seat(drop, arrivals++);
   }
 
@@ -42,7 +42,7 @@ public final class Lobby {
   }
 
   /** One connection's share. */
-  final class Seat {
+  public final class Seat {
     private final Runnable drop;
     private final long arrival;
     private Room room = strangers;
@@ -55,7 +55,7 @@ public final class Lobby {
     }
 
     /** Notes what the connection holds now, which may drop it or others. */
-    void hold(long heldBytes, boolean hasShownToken, boolean tls) {
+    public void hold(long heldBytes, boolean hasShownToken, boolean tls) {
       Room next = hasShownToken ? known : strangers;
       long own = tls && !hasShownToken ? TLS_HANDSHAKE_BYTES : STEP_BYTES;
       long nextBytes = own + heldBytes / STEP_BYTES * STEP_BYTES;
@@ -74,7 +74,7 @@ public final class Lobby {
       }
     }
 
-    void leave() {
+    public void leave() {
       vacate();
       left = true;
     }

@@ -29,7 +29,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One peer's record of who read what over HTTP. Thread-safe.
+ * One peer's record of who read what. Thread-safe.
  *
  * <p>It keeps a line of JSON for each read in {@link ReadFiles}. A reply waits until its line is on
  * the disk, and is not sent if that fails.
@@ -164,8 +164,11 @@ public final class ReadLog implements AutoCloseable {
         .withOptional("traceparent", request.traceparent());
   }
 
-  /** The row is made once the reply has been encoded, since only that runs a query's pulls. */
-  private void log(Route route, Request request, String outcome, @Nullable Object value) {
+  /**
+   * Has {@link Request#mayReply} log a read, whose outcome is its t or its error. The row is made
+   * once the reply has been encoded, since only that runs a query's pulls.
+   */
+  public void log(Route route, Request request, String outcome, @Nullable Object value) {
     request.beforeReply(() ->
         add(
             request,

@@ -1,0 +1,38 @@
+# The SQL port
+
+Auditors know SQL, and their tools speak PostgreSQL's protocol. No Java library for the server's side of it was found, and H2's own server could not take a connection from the JDBC driver. So the protocol is written here, on Netty.
+This entry has the choices that the protocol left open. [The manual](../docs/sql-clients.md) has the rules.
+
+## Which port
+
+| Option | Outcome |
+| --- | --- |
+| A field `sql` in `cluster.json` | Rejected. 0.6.0 refuses a field that it does not know, so its nodes and applications could no longer read the file |
+| A third port for each peer, kept in `settings.properties` | Rejected. It needs its own choosing, moving and migration, and shifts the ports of every later node |
+| The peer's second listed port | Chosen. Every node has one for calls from other nodes, but no node calls a peer. Nothing new is stored, so a folder of 0.6.0 has SQL at its next start |
+
+## Rights between two fetches
+
+The engine may have sorted or grouped a whole answer before its first row leaves. A later fetch would then show rows that a withholding or a move has since hidden.
+
+| Option | Outcome |
+| --- | --- |
+| Keep the rights for their lease of five minutes, as an HTTP stream does | Rejected. A client decides when to fetch, so each fetch is a new read |
+| Fail if the rights may have changed | Rejected. Under a rule with a condition that is so after any transaction, so an adjuster could never fetch twice from a live database |
+| Run the query again, and compare a hash of the rows that were sent | Chosen. What the client ends up with is the whole answer under the newest rights, or an error |
+
+The cost is one run for each fetch, for callers with a condition while writes go on. Callers without one run again only after a change of the policy or the schema.
+
+## One path for tokens, moments and the log
+
+Each step of a query is made a `Request`, as an HTTP call is. So the same code parses `asOf`, checks forks, hashes what was shown and holds the reply until its row is synced.
+An answer that is longer than one part of 64 KiB is logged before its first part, with `foundMore`.
+
+## A platform thread for each connection
+
+Virtual threads are not preempted, so a few long queries would hold every carrier and stop the peer's HTTP calls. A connection gets its thread only once it has signed in, and there are 200 at most.
+
+## Settings
+
+PostgreSQL takes any name with a dot in it, so `SET varve.asof` would silently leave a report on the newest basis. Here every unknown setting is refused, and so is `SET LOCAL` outside a transaction, of which PostgreSQL only warns.
+For the same reason an idle connection is never closed: psql would reconnect, and forget its `varve.as_of`.

@@ -1,0 +1,168 @@
+package dev.varve.sql.wire;
+
+import dev.varve.model.merkle.Hash;
+import dev.varve.peer.FilteredConnection;
+import dev.varve.server.route.Request;
+import dev.varve.sql.engine.Session;
+import dev.varve.sql.engine.SqlException;
+import java.security.MessageDigest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A statement with its arguments, whose rows may be fetched a few at a time. */
+final class Portal implements AutoCloseable {
+  /** Where rows go. */
+  interface Outlet {
+    /** Throws if the statement has been told to stop. */
+    void check();
+
+    /** Takes rows that are in the log of reads. It may block. */
+    void accept(Replies rows);
+  }
+
+  final Statement statement;
+  final Message.Formats formats;
+
+  private final List<@Nullable Object> arguments;
+  private final List<@Nullable String> spelled;
+  private Session.@Nullable Context context;
+  private Session.@Nullable Rows rows;
+  private long sent;
+  private final MessageDigest sentHash = Hash.sha256();
+
+  /** Takes the arguments both as values and as the log of reads is to have them. */
+  Portal(
+      Statement statement,
+      List<@Nullable Object> arguments,
+      List<@Nullable String> spelled,
+      Message.Formats formats) {
+    this.statement = statement;
+    this.arguments = arguments;
+    this.spelled = spelled;
+    this.formats = formats;
+  }
+
+  /** Begins a fetch, with a check of the token. */
+  Request begin(Reads reads) {
+    Map<String, Object> fields = new HashMap<>(Map.of("sql", statement.sql()));
+    if (!spelled.isEmpty()) {
+      fields.put("parameters", spelled);
+    }
+    if (context != null) {
+      fields.put("afterRows", sent);
+    }
+    return reads.begin(fields);
+  }
+
+  /**
+   * Gives out rows, up to a limit unless that is 0, and returns how many. None leaves before the
+   * log has the fetch, or after the token or the rights have lapsed.
+   */
+  long fetch(Request request, Reads reads, int limit, Outlet outlet) {
+    Session.Context running = open(request, reads, outlet);
+    Replies part = new Replies();
+    long before = sent;
+    boolean logged = false;
+    boolean more = true;
+    while (more) {
+      @Nullable Object[] row = next(outlet);
+      if (row != null) {
+        sent++;
+        add(row, part, limit != 0);
+        for (int i = 0; i < row.length && !request.found().hasMore(); i++) {
+          request
+              .found()
+              .add(row[i] instanceof Integer small ? (Object) small.longValue() : row[i]);
+        }
+      }
+      more = row != null && sent - before != limit;
+      if (!more || part.size() >= Link.PART_BYTES) {
+        if (!logged) {
+          if (more) {
+            request.found().addMore();
+          }
+          reads.logAnswer(request, running.db().t());
+          logged = true;
+        }
+        reads.admit();
+        FilteredConnection.requireRights(running.db());
+        outlet.accept(part);
+      }
+    }
+    return sent - before;
+  }
+
+  /**
+   * The engine may hold rows that the newest rights hide. So if those may differ, the query runs
+   * again at its basis, and goes on only if it starts with the rows that the client has.
+   */
+  private Session.Context open(Request request, Reads reads, Outlet outlet) {
+    Session.Context old = context;
+    if (old == null) {
+      return run(reads.open(request));
+    }
+    Session.Context now = reads.at(request, old.db().bookmark());
+    if (rows == null || FilteredConnection.haveSameRights(old.db(), now.db())) {
+      return old;
+    }
+    byte[] expected = sentHash.digest();
+    close();
+    Session.Context again =
+        run(new Session.Context(now.db(), old.user(), old.zone(), old.limit(), old.setting()));
+    for (long i = 0; i < sent && rows != null; i++) {
+      @Nullable Object[] row = next(outlet);
+      if (row != null) {
+        add(row, new Replies(), true);
+      }
+    }
+    if (!MessageDigest.isEqual(hashSoFar(), expected)) {
+      throw new SqlException(
+          "40001",
+          "under the newest rights, this query no longer starts with the rows that were fetched: run it again");
+    }
+    return again;
+  }
+
+  private byte[] hashSoFar() {
+    try {
+      return ((MessageDigest) sentHash.clone()).digest();
+    } catch (CloneNotSupportedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private Session.Context run(Session.Context on) {
+    Session.Prepared query = Objects.requireNonNull(statement.query());
+    rows = query.run(on, arguments.subList(0, query.parameters().size()));
+    context = on;
+    return on;
+  }
+
+  private @Nullable Object @Nullable [] next(Outlet outlet) {
+    outlet.check();
+    @Nullable Object[] row = rows == null ? null : rows.next();
+    if (row == null) {
+      close();
+    }
+    return row;
+  }
+
+  private void add(@Nullable Object[] row, Replies part, boolean mayGoOn) {
+    var bytes = part.row(statement.columns(), formats, row, Objects.requireNonNull(context).zone());
+    if (mayGoOn) {
+      sentHash.update(bytes.nioBuffer());
+    }
+  }
+
+  @Override
+  public void close() {
+    Session.Rows open = rows;
+    rows = null;
+    if (open != null) {
+      open.close();
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package dev.varve.sql.wire;
+
+import dev.varve.sql.engine.SqlException;
+import java.util.concurrent.Semaphore;
+
+/**
+ * A connection's share of a budget of memory. A little is its own, so others cannot shut it out.
+ */
+final class Share {
+  private final Semaphore budget;
+  private final int ownBytes;
+  private int bytes;
+
+  Share(Semaphore budget, int ownBytes) {
+    this.budget = budget;
+    this.ownBytes = ownBytes;
+  }
+
+  int bytes() {
+    return bytes;
+  }
+
+  /** Takes more, or throws. A negative number gives back. */
+  void add(int more) {
+    int borrowed = Math.max(ownBytes, bytes + more) - Math.max(ownBytes, bytes);
+    if (borrowed <= 0) {
+      budget.release(-borrowed);
+    } else if (!budget.tryAcquire(borrowed)) {
+      throw new SqlException("53200", "this peer holds too many large statements: try again");
+    }
+    bytes += more;
+  }
+}
