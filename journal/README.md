@@ -28,6 +28,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Imports that guess nothing](explicit-imports.md) | Keys as the only identity, the check before saving, and the spool |
 | [Keeping refusals for good](refusals-for-good.md) | Refused keys in tables of segments, and erasing replies by deleting their keys |
 | [The type `date`](date-type.md) | Adding a value type without changing past answers, and what older nodes do with it |
+| [Refusals without their words](refusals-without-words.md) | Why a copy gets only `refused-before`, and why chains went |
 | [A cold writer](cold-writer.md) | Why it was slow, when a backlog is refused, and a standby during an import |
 | [Prefetching in an import](import-prefetch.md) | Overlapping cache misses, and what still limits the rate |
 | [Replacing a slow writer](slow-writer.md) | A standby tries once, and both remember the result |

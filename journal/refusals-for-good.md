@@ -1,5 +1,7 @@
 # Keeping refusals for good
 
+The replies are [no longer stored](refusals-without-words.md). The keys are, as below.
+
 ## The problem
 
 [Final refusals](final-refusals.md) had three mechanisms: tickets, `attempt`, and dating an HTTP request by its connection. They left three bugs.

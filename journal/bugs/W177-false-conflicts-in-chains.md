@@ -76,3 +76,8 @@ In the part that has no fix, only the caller knows that K will come. Two rules w
 | Refuse K too, with its follower | Any writer could have a sound payment refused by naming its key |
 
 The follower is not saved, order is kept, and it can be sent anew.
+
+## How it ended
+
+Release 0.7.0 has no chains. A lookup ref finds only what was saved before, so this conflict is now the rule, and callers keep an order by waiting or with an import. `PipelineTest.aLookupRefOnAKeySeesOnlyWhatWasSavedBefore` has it.
+The code and the tests that are named above have gone. See [Refusals without their words](../refusals-without-words.md).

@@ -54,3 +54,8 @@ A keyed refusal of over 4 KiB waits for a segment, for 2 s at most. That wait ca
 `aFloodOfLongRefusalsHoldsUpNoShortOne` has the limit. `RefusalsTest.soDoesOneWhoseWriterIsLostFirst` is expected to fail.
 
 On real processes, refusals of 6 KB and 800 KB took 0.4 and 0.8 s, and were repeated whole after the writer was killed. That ran once.
+
+## How it ended
+
+Release 0.7.0 stores no words, and every copy gets `refused-before`, from whichever writer. `FinalRefusalTest.aCopyIsToldOnlyThatItWasRefusedAndAHigherAttemptHearsWhy` has it.
+The code and the tests that are named above have gone. See [Refusals without their words](../refusals-without-words.md).

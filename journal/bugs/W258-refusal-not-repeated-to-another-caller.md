@@ -56,3 +56,8 @@ Only a record of the facts would. `FinalRefusalTest.thoughThatFunctionMetNoWithh
 
 After the third, `run_rights.py --seed 5100001 --rate 40 --faults late --alone --seconds 80` ran once, on three cores where it needs ten. Copies of 68 refused requests came from another caller, and each got its refusal again.
 That run failed all the same, with 34 timeouts and late calls, and was too short for two of its planted errors.
+
+## How it ended
+
+Release 0.7.0 repeats no refusal, so every caller's copy gets `refused-before`. A higher attempt is judged by its own caller's rights.
+The code and the tests that are named above have gone. See [Refusals without their words](../refusals-without-words.md).

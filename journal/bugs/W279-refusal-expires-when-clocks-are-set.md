@@ -39,3 +39,8 @@ After clocks have stepped either way, or a transactor's timer has stood still, a
 `RefusalsTest.aReplyOutlastsClocksThatWentBackAndWereSetRight` failed before the fix. `andClocksThatWentBackBeforeItsWriterTookOver` and `aReplyIsErasedOnTimeThoughClocksStayBack` are beside it. `andClocksThatWereAlwaysSlow` is expected to fail.
 After the first fix, the finder's script passed in one run on real processes.
 `andAnyStepThatItsSuccessorRanThrough` fails without the second, which was not run on real processes.
+
+## How it ended
+
+Release 0.7.0 stores no words, so nothing expires, and the transactor no longer reads the members' clocks.
+The code and the tests that are named above have gone. See [Refusals without their words](../refusals-without-words.md).

@@ -163,11 +163,11 @@ class Maker:
 
     def fill_a_table_of_refusals(self) -> None:
         self.refuse("first", REFUSED)
-        for key in range(1000):
+        for key in range(10_000):
             segments = self.cluster.folder.glob("storage-3/segments/7fffffffffffffff-*.seg")
             if any(segment.stat().st_size > 500 for segment in segments):
                 return
-            self.refuse(str(key), [["db/cas", CLAIM, "claim/region", random_text(1500), "east"]])
+            self.refuse(str(key), REFUSED)
         raise AssertionError("the writer made no table")
 
     def leave_a_refusal_in_the_journal(self) -> None:

@@ -28,8 +28,6 @@ CLOCK_LEAD_S = 2 + 1
 """By docs/log.md, how far an instant may lead most members' clocks; and their skew."""
 CLOCK_NOTICED_S = 3
 IMPORT_PATIENCE_S = 180
-REFUSAL_KEPT_S = 600
-"""By docs/edge-cases.md, for so long a copy of a refused request gets that refusal again."""
 STATUS = {
     "ok": 200, "invalid": 400, "forbidden": 403, "conflict": 409, "not-ready": 503, "unavailable": 503,
     "overloaded": 503, "unknown-outcome": 504, "timeout": 504,
@@ -73,9 +71,8 @@ PROMISE = {kind: f"promise {number}" for kind, number in NUMBERED.items()} | {
     "RESTORE_WRONG": "docs/backup.md",
     "EXPORT_WRONG": "docs/audit.md",
     "POLICY_NOT_TOLD": "docs/rights.md, reading",
-    "REFUSAL_NOT_REPEATED": "docs/edge-cases.md, refused keys",
-    "REFUSAL_DIFFERS": "docs/edge-cases.md, refused keys",
-    "SAVED_KEY_OVERLOADED": "docs/edge-cases.md, refused keys",
+    "COPY_JUDGED": "docs/transactions.md, using a refused key again",
+    "SAVED_KEY_OVERLOADED": "docs/transactions.md, retries",
     "WRONG_CONFLICT_DETAIL": "docs/transactions.md, errors",
     "WRONG_STATUS": "docs/http.md, errors",
     "WRONG_NEXT": "docs/http.md, pages",
@@ -475,7 +472,7 @@ class Checker:
                 found.add("SAVED_KEY_OVERLOADED", f"its key was known to be saved as t={t}", call)
             if call.status == 409 and not is_embedded(call.peer):
                 self._check_detail(call)
-        self._check_repeats(same)
+        self._check_copies(same)
         if any(call.is_open for call in same):
             found.counts[f"in doubt, then {'saved' if t else 'not saved'}"] += 1
         if t is None:
@@ -511,15 +508,15 @@ class Checker:
             if ((error.get("path") or [])[:2], error.get("expected")) not in right:
                 self.found.add("WRONG_CONFLICT_DETAIL", f"its guards are {right}", call)
 
-    def _check_repeats(self, same: list[Call]) -> None:
-        """Over HTTP, a caller's copies of one attempt are all refused alike."""
-        told: dict[tuple[str, int], Call] = {}
-        for call in same:
-            if call.caller and call.conflict:
-                first = told.setdefault((call.caller, call.attempt), call)
-                self.found.counts["repeated refusals"] += first is not call
-                if call.conflict != first.conflict and call.done < first.sent + REFUSAL_KEPT_S:
-                    self.found.add("REFUSAL_DIFFERS", f"{first.peer} gave {first.reply} at {first.done:.3f}", call)
+    def _check_copies(self, same: list[Call]) -> None:
+        """Over HTTP, whatever is sent after a refusal of its attempt is told only that."""
+        refused = [call for call in same if call.conflict]
+        for call in refused:
+            first = next((c for c in refused if c.done < call.sent and c.attempt >= call.attempt), None)
+            if first and call.caller:
+                self.found.counts["copies of refused requests"] += 1
+                if not call.is_refused_before or call.reply["error"]["actual"] < first.attempt:
+                    self.found.add("COPY_JUDGED", f"{first.peer} gave {first.reply} at {first.done:.3f}", call)
 
     def _changes(self, t: int) -> list[Fact]:
         return [fact for fact in self.model.facts[t] if fact[0] != TX_BASE + t]
@@ -539,19 +536,26 @@ class Checker:
     def _check_conflict(self, call: Call, saved_t: int | None, same: list[Call]) -> None:
         """Some state between the call's ends, before its key was saved, must give that conflict.
 
-        Over HTTP it may be the refusal of an earlier call with that attempt, told again. That call must
-        have been told the same, or be in doubt.
+        Over HTTP it may be shared with a slow earlier call of that attempt, which must have been told the same,
+        or be in doubt. `refused-before` needs a call with the attempt that it names, and any cause for that one.
         """
-        cause = call.conflict
-        refusable = (c for c in same if c.attempt == call.attempt and (c.conflict == cause or c.is_open))
-        judged = call.sent if is_embedded(call.peer) else min(c.sent for c in refusable)
-        first = self.known.before(judged)
-        last = min(self._possible_by(call.done), (saved_t or 2**62) - 1)
-        states = range(first, last + 1)
-        if not any(cause in self._effect(call, t).conflicts for t in states):
-            self.found.add("FALSE_CONFLICT", f"no t in {first}..{last} gives it", call)
+        cause, last = call.conflict, min(self._possible_by(call.done), (saved_t or 2**62) - 1)
+        if call.is_refused_before:
+            highest = call.reply["error"]["actual"]
+            refusable = [c for c in same if c.attempt == highest and c.sent < call.done and (c.conflict or c.is_open)]
+            causes = (self._effect(c, t).conflicts for c in refusable for t in self._states(c.sent, last))
+            is_true = call.caller and highest >= call.attempt and any(causes)
+        else:
+            shared = (c for c in same if c.attempt == call.attempt and (c.conflict == cause or c.is_open))
+            judged = call.sent if is_embedded(call.peer) else min(c.sent for c in shared)
+            is_true = any(cause in self._effect(call, t).conflicts for t in self._states(judged, last))
+        if not is_true:
+            self.found.add("FALSE_CONFLICT", f"no t up to {last} gives it", call)
         else:
             self._check_final(call, saved_t, same)
+
+    def _states(self, since: float, last: int) -> range:
+        return range(self.known.before(since), last + 1)
 
     def _check_final(self, call: Call, saved_t: int | None, same: list[Call]) -> None:
         if saved_t and saved_t <= self.known.before(call.sent):

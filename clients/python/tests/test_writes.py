@@ -39,6 +39,36 @@ def test_a_copy_cannot_commit_after_a_refusal(cluster: Cluster, proxy: Proxy, cl
     assert proxy.held[0]().startswith(b"HTTP/1.0 409")
 
 
+def test_a_refusal_whose_reply_is_lost_is_explained(cluster: Cluster, proxy: Proxy, claim: Entity) -> None:
+    proxy.faults.append(lose_reply)
+    with pytest.raises(varve.ConflictError) as caught:
+        cluster.connect(proxy.url).transact(swap(claim, "5.00", "6.00"))
+    assert (caught.value.reason, caught.value.actual) == ("cas", Decimal("100.00"))
+
+
+def test_one_whose_cause_has_gone_is_saved_once(
+    cluster: Cluster, connection: Connection, proxy: Proxy, claim: Entity
+) -> None:
+    def refuse_unheard(deliver: Deliver) -> bytes:
+        proxy.held.append(deliver)
+        deliver()
+        connection.transact(swap(claim, "100.00", "5.00"))
+        return b""
+
+    proxy.faults.append(refuse_unheard)
+    cluster.connect(proxy.url).transact(swap(claim, "5.00", "6.00") + note(claim))
+    connection.transact(swap(claim, "6.00", "5.00"))
+    proxy.held[0]()
+    assert notes(connection, claim) == 1
+
+
+def test_sending_anew_ends_though_every_request_is_doubled(cluster: Cluster, proxy: Proxy, claim: Entity) -> None:
+    proxy.faults += [lambda deliver: deliver() and deliver()] * 100
+    with pytest.raises(varve.ConflictError) as caught:
+        cluster.connect(proxy.url).transact(swap(claim, "5.00", "6.00"))
+    assert (caught.value.reason, proxy.requests) == ("refused-before", 12)
+
+
 def test_an_unsettled_write_gives_its_key(cluster: Cluster, proxy: Proxy, claim: Entity) -> None:
     connection = cluster.connect(proxy.url, retry_for=0)
     proxy.faults.append(lose_reply)

@@ -114,19 +114,6 @@ class Judge(Checker):
             return Effect(self.model, [], t)
         return GuardedEffect(self.model, data, t, call.caller) if call.caller else super()._effect(call, t)
 
-    def _check_conflict(self, call: Call, saved_t: int | None, same: list[Call]) -> None:
-        """Reports apart the false conflict of a caller who is told only that another was refused."""
-        of_others = (
-            other.attempt
-            for other in same
-            if other.caller != call.caller and other.sent < call.done and (other.conflict or other.is_open)
-        )
-        if call.conflict in {("refused-before", attempt) for attempt in of_others if attempt >= call.attempt}:
-            self.found.add("REFUSAL_NOT_REPEATED", "another caller had sent the same request", call)
-            self._check_final(call, saved_t, same)
-        else:
-            super()._check_conflict(call, saved_t, same)
-
     def _changes(self, t: int) -> list[Fact]:
         """The manual does not say in which facts rights are kept."""
         is_of_rights = self.model.regime(t).since == t

@@ -117,7 +117,7 @@ def _forbidden_but_saved(judge: Judge) -> Iterator[Call]:
 
 
 def _refused_before_by_nobody(judge: Judge) -> Iterator[Call]:
-    error = {"code": "conflict", "reason": "refused-before", "actual": 0}
+    error = {"code": "conflict", "reason": "refused-before", "actual": 1}
     return (replace(call, status=409, reply={"error": error}) for call in _writes(judge, 403))
 
 

@@ -19,6 +19,9 @@ from varve._session import Request, Session
 _INQUIRY = -1
 """An attempt that never commits. It gets the saved reply if there is one, and otherwise the highest refused attempt."""
 
+_MOST_SENT_ANEW = 5
+"""Behind a proxy that delivers every request twice, no attempt would ever hear why it was refused."""
+
 
 class Write:
     def __init__(self, session: Session, request: Request, *, key_is_new: bool) -> None:
@@ -47,7 +50,7 @@ class Write:
 
     def _settle(self) -> dict[str, Any]:
         attempt, is_fresh = 0, self._key_is_new
-        while True:
+        for _ in range(1 + _MOST_SENT_ANEW):
             outcome = self._send(attempt)
             if isinstance(outcome, dict):
                 return outcome
@@ -56,7 +59,7 @@ class Write:
                 outcome, "key-reused"
             ):
                 break
-            # The refusal may repeat what an earlier call was told, or come from a peer that never passed this one on.
+            # An earlier call may have used a higher attempt, or the peer may never have passed this one on.
             inquiry = self._send(_INQUIRY)
             if isinstance(inquiry, dict):
                 return inquiry

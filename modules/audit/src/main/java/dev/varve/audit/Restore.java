@@ -200,7 +200,7 @@ public final class Restore {
   }
 
   private void listRefusals(Host admin, Refs refs) {
-    var tables = new RefusalRefs.Tables(0, refs.recoveries(), backup.refusalTables(), List.of());
+    var tables = new RefusalRefs.Tables(0, refs.recoveries(), backup.refusalTables());
     set(admin, refs, RefusalRefs.TABLES.name(), RefusalRefs.TABLES.encode(0, tables));
   }
 

@@ -241,8 +241,7 @@ class LostFilesTest {
     Refs refs = rig.quorum.refs();
     String name = RefusalRefs.TABLES.name();
     byte[] value =
-        RefusalRefs.TABLES.encode(
-            0, new RefusalRefs.Tables(0, refs.recoveries(), tables, List.of()));
+        RefusalRefs.TABLES.encode(0, new RefusalRefs.Tables(0, refs.recoveries(), tables));
     long version = rig.world.await(refs.read(name)).version();
     assertThat(rig.world.await(refs.compareAndSet(name, version, value))).isTrue();
   }

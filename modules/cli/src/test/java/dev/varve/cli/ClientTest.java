@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -114,8 +115,46 @@ class ClientTest {
           String message = calls.getAndIncrement() == 0 ? "bad value" : unknown;
           return reply(400, "{\"error\":{\"code\":\"invalid\",\"message\":\"" + message + "\"}}");
         });
-    assertThatThrownBy(() -> Transact.send(client, new HashMap<>(), Format.JSON, LIMIT, n -> n + 1))
+    assertThatThrownBy(
+            () -> Transact.send(client, new HashMap<>(), Format.JSON, LIMIT, false, n -> n + 1))
         .hasMessage("bad value");
+  }
+
+  /** The inquiry and the first that is sent anew get it too. */
+  @Test
+  void aNewKeyThatIsToldRefusedBeforeIsSentAnewUntilItHearsWhy() throws IOException {
+    Iterator<String> replies =
+        List.of(
+                refusedBefore(0),
+                refusedBefore(0),
+                refusedBefore(1),
+                reply(400, "{\"error\":{\"code\":\"invalid\",\"message\":\"bad value\"}}"))
+            .iterator();
+    Client client = client(replies::next);
+    Map<String, Object> fields = new HashMap<>();
+    assertThatThrownBy(() -> Transact.send(client, fields, Format.JSON, LIMIT, true, n -> n + 1))
+        .hasMessage("bad value");
+    assertThat(fields).containsEntry("attempt", 2L);
+  }
+
+  @Test
+  void butNotForEver() throws IOException {
+    AtomicInteger calls = new AtomicInteger();
+    Client client = client(() -> refusedBefore(calls.getAndIncrement()));
+    assertThatThrownBy(
+            () -> Transact.send(client, new HashMap<>(), Format.JSON, LIMIT, true, n -> n + 1))
+        .hasMessage("refused before");
+    assertThat(calls).hasValue(7);
+  }
+
+  private static String refusedBefore(int highest) {
+    return reply(
+        409,
+        """
+        {"error":{"code":"conflict","message":"refused before","reason":"refused-before",\
+        "path":["attempt"],"expected":0,"actual":%d}}\
+        """
+            .formatted(highest));
   }
 
   @SafeVarargs

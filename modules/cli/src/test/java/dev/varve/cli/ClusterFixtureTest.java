@@ -64,6 +64,7 @@ class ClusterFixtureTest {
   @Test
   void theClusterOpensWholeAndGoesOn() throws Exception {
     assertSoundUpTo(lastT);
+    assertThat(wordsOfRefusals()).isNotEmpty();
     try {
       ReleasedClusterTest.up(varve, dir);
       varve.name(identity);
@@ -88,6 +89,10 @@ class ClusterFixtureTest {
 
       varve.ok("backup", "--to", "backup");
       assertSoundUpTo(lastT + 1, "--backup", "backup");
+      // The writer's first sweep takes them, or its next if a keeper was slow to start.
+      while (!wordsOfRefusals().isEmpty()) {
+        Thread.sleep(200);
+      }
     } finally {
       varve.run("down");
     }
@@ -136,15 +141,23 @@ class ClusterFixtureTest {
     assertThat(varve.ok("query", search, "--explain").out()).contains("full-text index");
     assertThat(varve.ok("import", "claims.jsonl", "--key", "claims").out()).contains("imported 0 ");
 
-    // The rules would now accept it. A refusal keeps its first reply for only ten minutes.
+    // The rules would now accept it.
     Object data = Format.JSON.read(Files.readAllBytes(home.resolve("refused.json"))).getFirst();
     for (String key : List.of("first", "last")) {
       assertThatThrownBy(
               () -> call("/v1/transact", Map.of("key", key, "data", data, "db", identity)))
-          .hasMessageFindingMatch("refused|is 5.00, not 6.00");
+          .hasMessageContaining("was refused before");
     }
     assertThat(varve.ok("transact", "refused.json").at("t")).isEqualTo(lastT + 1);
     assertSoundUpTo(lastT + 1);
+  }
+
+  /** Lists the segments in which releases up to 0.6.0 kept them, and their secrets. */
+  private List<String> wordsOfRefusals() {
+    return Stream.of("storage-1", "storage-3", "storage-4")
+        .flatMap(keeper -> Stream.of(home.resolve("db/" + keeper + "/segments").toFile().list()))
+        .filter(name -> name.matches("7f{15}-\\p{XDigit}*fe-.*"))
+        .toList();
   }
 
   private void assertSoundUpTo(long t, String... what) throws Exception {

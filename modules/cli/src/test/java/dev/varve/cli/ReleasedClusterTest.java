@@ -103,7 +103,7 @@ class ReleasedClusterTest {
       Map<String, Object> refused = Map.of("key", "refused", "data", data, "db", RECOVERED_AS);
       assertThatThrownBy(() ->
               new Client(dir).call("/v1/transact", refused, Format.JSON, Duration.ofMinutes(1)))
-          .hasMessageContaining("is 5.00, not 6.00");
+          .hasMessageContaining("was refused before");
       assertThat(varve.ok("verify", "--checkpoint", "checkpoint").out()).contains("up to t = 18");
     } finally {
       varve.run("down");

@@ -135,7 +135,7 @@ public final class Peer implements Connection {
     }
     PolicyLease lease = new PolicyLease(host, tail, this::heldT, this::hasRightsEnabled);
     this.freshness = Freshness.start(host, tail, follower::position, lease);
-    this.writer = new WriterClient(host, cluster, this::acknowledged, this::hasRightsEnabled);
+    this.writer = new WriterClient(host, cluster, this::acknowledged);
     this.exports = new Exports(host, cluster, stored);
     this.logFetcher = new LogFetcher(host, stored);
     this.bases = new Bases(host, info, numbering, follower, writer);
@@ -263,7 +263,7 @@ public final class Peer implements Connection {
           imported(progress);
           job.listener().accept(progress);
         });
-    return Importer.run(host, cluster, numbering.checked(heard), stored);
+    return Importer.run(host, cluster, numbering.checked(heard));
   }
 
   @Override

@@ -33,7 +33,7 @@ public final class QuorumClient {
     TailClient tail = new TailClient(host, cluster);
     this.host = host;
     GrowthGuard guard = new GrowthGuard(electorate);
-    this.log = new QuorumLog(electorate, guard, tail, this::clockMicros);
+    this.log = new QuorumLog(electorate, guard, tail);
     this.refs = new QuorumRefs(electorate, guard, tail);
     this.admin = new GroupAdmin(electorate, refs);
   }

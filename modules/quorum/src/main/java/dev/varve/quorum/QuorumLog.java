@@ -21,7 +21,6 @@ import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,26 +34,15 @@ final class QuorumLog implements LogStore {
   private final GrowthGuard guard;
   private final Host host;
   private final LogTail tail;
-  private final Supplier<CompletableFuture<Long>> clock;
 
   /** The highest epoch that has stood in the way, perhaps on a member too slow for any quorum. */
   private final AtomicLong obstacle = new AtomicLong();
 
-  QuorumLog(
-      Electorate electorate,
-      GrowthGuard guard,
-      LogTail tail,
-      Supplier<CompletableFuture<Long>> clock) {
+  QuorumLog(Electorate electorate, GrowthGuard guard, LogTail tail) {
     this.guard = guard;
     this.electorate = electorate;
     this.host = electorate.host();
     this.tail = tail;
-    this.clock = clock;
-  }
-
-  @Override
-  public CompletableFuture<Long> clockMicros() {
-    return clock.get();
   }
 
   @Override

@@ -168,7 +168,6 @@ public final class SegmentNode implements AutoCloseable {
       poll();
       loop.every(config.keepersPoll(), this::poll);
       loop.every(config.keepersPoll(), balancer::beat);
-      loop.every(ReplySweeper.PACE, new ReplySweeper(host, localStore)::sweep);
     } catch (VarveException e) {
       if (!e.getMessage().equals(refusal.getAndSet(e.getMessage()))) {
         LOG.error("{} cannot open its segments, and keeps trying: {}", host.name(), e.getMessage());

@@ -258,19 +258,4 @@ class PutTest {
     w.start("s0");
     w.check(w.client, id);
   }
-
-  @Test
-  void theRepliesOfRefusalsGoAfterTenMinutesThoughNoWriterRuns() {
-    SegmentWorld w = new SegmentWorld(1, 3);
-    SegmentId replies = new SegmentId(new SegmentId.Job(SegmentId.Job.REFUSALS, 0x1FE), 0, 1);
-    SegmentId keys = new SegmentId(new SegmentId.Job(SegmentId.Job.REFUSALS, 0x200), 0, 2);
-    for (SegmentId id : List.of(replies, keys)) {
-      w.world.await(w.client.put(id, SegmentWorld.blocks(w.world.random(), 1, 10)));
-    }
-    w.world.runFor(Duration.ofSeconds(630));
-    assertThat(w.holders(replies)).hasSize(3);
-    w.world.runFor(Duration.ofSeconds(30));
-    assertThat(w.holders(replies)).isEmpty();
-    assertThat(w.holders(keys)).hasSize(3);
-  }
 }

@@ -34,7 +34,7 @@ class LateRequestTest {
       assertThat(http.post("transact", SWAP).outcome()).isEqualTo("409 conflict");
       long t = varve.transact("[[:db/add :x/y :db/doc \"a\"]]").t();
 
-      assertThat(send(held, http, SWAP)).contains(" 409 ", "\"cas\"");
+      assertThat(send(held, http, SWAP)).contains(" 409 ", "refused-before");
       assertThat(varve.db().t()).isEqualTo(t);
       assertThat(send(held, http, ANEW)).contains(" 200 ");
     }
@@ -48,7 +48,7 @@ class LateRequestTest {
       assertThat(http.post("transact", SWAP).outcome()).isEqualTo("409 conflict");
       long t = varve.transact("[[:db/add :x/y :db/doc \"a\"]]").t();
       try (Socket fresh = new Socket(InetAddress.getLoopbackAddress(), http.server.port())) {
-        assertThat(send(fresh, http, SWAP)).contains(" 409 ", "\"cas\"");
+        assertThat(send(fresh, http, SWAP)).contains(" 409 ", "refused-before");
         assertThat(send(fresh, http, SWAP.replace("'b'", "'c'")))
             .contains(" 409 ", "refused-before");
         assertThat(varve.db().t()).isEqualTo(t);

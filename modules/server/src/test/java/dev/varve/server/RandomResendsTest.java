@@ -29,7 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * HTTP clients of every role send chains, swaps and slow functions until they have an answer.
+ * HTTP clients of every role send lookups, swaps and slow functions until they have an answer.
  * Behind the server, answers are lost, and each request comes once more at some later time.
  */
 public class RandomResendsTest {
@@ -86,7 +86,10 @@ public class RandomResendsTest {
         verdicts.put("k" + i, verdict);
         varve.transact("[[:db/add :x/it :x/count " + random.nextInt(2) + "]]");
         deliverAllBut(10);
-        assertThat(settle(http, body + "60000}")).as(body).isEqualTo(verdict);
+        boolean isStored = !(verdict instanceof Long) && !verdict.equals("role");
+        assertThat(settle(http, body + "60000}"))
+            .as(body)
+            .isEqualTo(isStored ? "refused-before" : verdict);
       }
       deliverAllBut(0);
 

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Clients of every role send chains of swaps, changes of the schema and slow functions over HTTP.
+ * Clients of every role send series of swaps, changes of the schema and slow functions over HTTP.
  * They give up early, send again until they have a verdict, and repeat everything after the cause
  * of each refusal has gone. What is asserted holds however the threads run.
  */
@@ -68,16 +68,16 @@ public class RandomWritesTest {
       String admin = http.addToken("admin", Access.ADMIN);
       String reader = http.addToken("reader", Access.READ);
       List<String> tokens = List.of(http.token, http.token, http.token, admin, admin, reader);
-      List<List<Write>> chains =
-          IntStream.range(0, 12).mapToObj(i -> chain("c" + i, tokens, random)).toList();
+      List<List<Write>> allSeries =
+          IntStream.range(0, 12).mapToObj(i -> series("c" + i, tokens, random)).toList();
       for (int round = 0; round < 3; round++) {
         http.ok(
             "transact",
             "{'timeoutMs': 60000, 'data': [{'claim/number': 'C', 'claim/count': %d}]}"
                 .formatted(round % 2));
-        chains.stream()
-            .map(chain ->
-                CompletableFuture.runAsync(() -> settle(chain), Thread::startVirtualThread))
+        allSeries.stream()
+            .map(series ->
+                CompletableFuture.runAsync(() -> settle(series), Thread::startVirtualThread))
             .toList()
             .forEach(CompletableFuture::join);
       }
@@ -85,8 +85,8 @@ public class RandomWritesTest {
     }
   }
 
-  private static List<Write> chain(String name, List<String> tokens, Random random) {
-    List<Write> chain = new ArrayList<>();
+  private static List<Write> series(String name, List<String> tokens, Random random) {
+    List<Write> series = new ArrayList<>();
     for (int left = random.nextInt(1, 5); left > 0; left--) {
       int count = random.nextInt(2);
       String operation =
@@ -98,20 +98,20 @@ public class RandomWritesTest {
             case 2 -> "['test/slowCheck', %d]".formatted(count);
             default -> "{'note/body': 'paid'}";
           };
-      String after = chain.isEmpty() ? null : chain.getLast().key;
-      chain.add(
+      String after = series.isEmpty() ? null : series.getLast().key;
+      series.add(
           new Write(
-              name + "-" + chain.size(),
+              name + "-" + series.size(),
               after,
               operation,
               tokens.get(random.nextInt(tokens.size()))));
     }
-    return chain;
+    return series;
   }
 
-  private void settle(List<Write> chain) {
-    chain.forEach(write -> send(write, Math.floorMod(write.key.hashCode(), 3) * 10));
-    for (Write write : chain) {
+  private void settle(List<Write> series) {
+    for (Write write : series) {
+      send(write, Math.floorMod(write.key.hashCode(), 3) * 10);
       for (int timeoutMs = 20; !send(write, timeoutMs); timeoutMs *= 2) {
         assertThat(timeoutMs).as("the wait for a verdict on " + write.key).isLessThan(60_000);
       }

@@ -1,7 +1,5 @@
 package dev.varve.storage;
 
-import dev.varve.model.ErrorCode;
-import dev.varve.model.VarveException;
 import dev.varve.runtime.Unit;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -30,12 +28,6 @@ public interface LogStore extends LogTail {
   /** Asks who has the lease, and disturbs nobody. Fails if too few members answer. */
   default CompletableFuture<Tenure> tenure() {
     return CompletableFuture.completedFuture(new Tenure(null, 0));
-  }
-
-  /** Asks the members for a time that most of their clocks have reached. */
-  default CompletableFuture<Long> clockMicros() {
-    return CompletableFuture.failedFuture(
-        new VarveException(ErrorCode.UNAVAILABLE, "this log has no clock"));
   }
 
   /**

@@ -27,7 +27,7 @@ public record SegmentId(Job job, int part, long shard) {
       return epoch == REFUSALS;
     }
 
-    /** Tells whether it holds the replies of refusals or their key, which are kept for minutes. */
+    /** Tells whether it holds words of refusals, or their key, which a writer of 0.6.0 stored. */
     public boolean holdsReplies() {
       return holdsRefusals() && (number & 0xFF) / 2 == REPLIES_TAG;
     }

@@ -17,7 +17,6 @@ import dev.varve.storage.access.RevokedTokens;
 import dev.varve.tx.Verdicts;
 import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.tx.functions.StillRunning;
-import dev.varve.tx.protocol.TxProtocol;
 import dev.varve.tx.rules.Draft;
 import dev.varve.tx.rules.KeyIsSaved;
 import dev.varve.tx.rules.NotPrepared;
@@ -28,7 +27,6 @@ import dev.varve.tx.rules.TxRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -80,7 +78,6 @@ final class Applier implements AutoCloseable {
   private final Retries retries;
   private final RefusalGuard guard;
   private final RevokedTokens tokens;
-  private final Releases releases;
   private final TransactorConfig config;
   private final Consumer<Throwable> fail;
   private final Loop loop;
@@ -107,7 +104,6 @@ final class Applier implements AutoCloseable {
       Retries retries,
       RefusalGuard guard,
       RevokedTokens tokens,
-      Releases releases,
       TransactorConfig config,
       Consumer<Throwable> fail) {
     this.host = host;
@@ -119,7 +115,6 @@ final class Applier implements AutoCloseable {
     this.retries = retries;
     this.guard = guard;
     this.tokens = tokens;
-    this.releases = releases;
     this.config = config;
     this.fail = fail;
     this.position = committer.committed();
@@ -347,10 +342,9 @@ final class Applier implements AutoCloseable {
   private void take(Attempt attempt, Group group) {
     refuseIfAbandoned(attempt);
     try {
-      Optional<VarveException> refusal = apply(attempt, group);
+      apply(attempt, group);
       attempt.plan = null;
       attempt.judgedNs = OptionalLong.of(host.nowNs());
-      attempt.judged.complete(refusal);
     } catch (NotPrepared _) {
       missTurn(attempt);
       attempt.prepareAgain.run();
@@ -367,12 +361,11 @@ final class Applier implements AutoCloseable {
     }
   }
 
-  /** Returns its refusal, if it has one. */
-  private Optional<VarveException> apply(Attempt attempt, Group group) {
+  private void apply(Attempt attempt, Group group) {
     CompletableFuture<TxResult> reply = attempt.reply;
     if (attempt.saved != Ids.NONE) {
       group.onConfirm.add(_ -> retries.repeat(attempt, Ids.t(attempt.saved)));
-      return Optional.empty();
+      return;
     }
     TxRules.Outcome outcome;
     try {
@@ -380,18 +373,17 @@ final class Applier implements AutoCloseable {
     } catch (KeyIsSaved e) {
       // An import has saved it meanwhile.
       group.onConfirm.add(_ -> retries.repeat(attempt, e.t()));
-      return Optional.empty();
+      return;
     } catch (NotPrepared e) {
       throw e;
     } catch (RuntimeException | StackOverflowError e) {
       VarveException refusal = refusal(attempt, e);
       group.onConfirm.add(
           _ -> once(binding(attempt, refusal), () -> reply.completeExceptionally(refusal), reply));
-      return Optional.of(refusal);
+      return;
     }
     append(outcome, group);
     group.onCommit.add(() -> reply.complete(outcome.result()));
-    return Optional.empty();
   }
 
   private boolean isFull(Group group) {
@@ -511,25 +503,19 @@ final class Applier implements AutoCloseable {
     group.add(outcome.frame());
   }
 
-  /** The rules go first, so that an attempt which is late and at fault hears of its fault. */
+  /** The rules go first, so that a call which is late and at fault hears of its fault. */
   private TxRules.Outcome judge(Attempt attempt, Position after) {
     TxRules.Outcome outcome;
     try {
       outcome = applyRules(attempt, after);
       if (outcome.changedRules()) {
-        requireNoOldPeers(outcome.frame());
-        requireNoOldNodes(attempt, outcome.frame());
+        requireRightsRequired(outcome.frame());
       }
-    } catch (NotPrepared e) {
-      // What its next preparation refuses will stand, so that must see the transactions it names.
-      requireNonePending(attempt);
-      throw e;
     } catch (VarveException e) {
       if (!Verdicts.isVerdict(e)) {
         throw e;
       }
       requireAccess(attempt);
-      requireNonePending(attempt);
       if (e.code() == ErrorCode.FORBIDDEN && attempt.hasUncheckedToken()) {
         attempt.wantsAdmin = true;
         throw new NotPrepared();
@@ -545,28 +531,6 @@ final class Applier implements AutoCloseable {
     return outcome;
   }
 
-  /** It may be at fault only for want of a transaction that is still to be sent again. */
-  private void requireNonePending(Attempt attempt) {
-    for (TxProtocol.Pending earlier : attempt.sending.call().after()) {
-      boolean isRefused = earlier.followsRefusal() && guard.hasRefused(earlier);
-      if (!isRefused && rules.savedAs(buffer.latest(), earlier.key()) == Ids.NONE) {
-        attempt.fate = Attempt.Fate.HANDED_BACK;
-        throw new VarveException(ErrorCode.UNAVAILABLE, "one whose key it names is still to come");
-      }
-    }
-    attempt.returned.forEach((key, how) -> {
-      if (rules.savedAs(buffer.latest(), key) == Ids.NONE) {
-        attempt.follows = how;
-        attempt.fate =
-            host.nowNs() - how.promptUntilNs() < 0
-                ? Attempt.Fate.HANDED_BACK
-                : Attempt.Fate.FOLLOWING;
-        throw new VarveException(
-            ErrorCode.UNAVAILABLE, "a transaction whose key it names is still to be sent again");
-      }
-    });
-  }
-
   private void requireUnsaved(Attempt attempt) {
     String key = attempt.request.key();
     long saved = key == null ? Ids.NONE : rules.savedAs(buffer.latest(), key);
@@ -575,30 +539,12 @@ final class Applier implements AutoCloseable {
     }
   }
 
-  /** A standby that cannot read the log would take the lease, and write nothing. */
-  private void requireNoOldNodes(Attempt attempt, Frame frame) {
-    if (!Releases.bringsDates(frame)) {
-      return;
-    }
-    if (attempt.oldNodes == null) {
-      attempt.oldNodes = releases.withoutDates();
-    }
-    if (!attempt.oldNodes.isDone()) {
-      throw new NotPrepared();
-    }
-    List<String> old = attempt.oldNodes.join();
-    if (!old.isEmpty()) {
-      throw VarveException.invalid(
-          "dates need a newer release: upgrade " + String.join(", ", old) + " first");
-    }
-  }
-
-  /** A peer that knows no rights would go on showing the past to every token. */
-  private void requireNoOldPeers(Frame frame) {
+  /**
+   * Peers and restores take an access list that does not require rights to mean that none apply.
+   */
+  private void requireRightsRequired(Frame frame) {
     if (!tokens.shutsOutOldPeers() && RightsSchema.isEnabledBy(frame)) {
-
-      throw VarveException.invalid(
-          "peers of an older release may still accept tokens: run \"varve rights enable\"");
+      throw VarveException.invalid("to enable rights, run \"varve rights enable\"");
     }
   }
 

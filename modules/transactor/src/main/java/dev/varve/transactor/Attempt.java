@@ -3,14 +3,10 @@ package dev.varve.transactor;
 import dev.varve.model.Ids;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
-import dev.varve.runtime.Unit;
 import dev.varve.tx.Author;
 import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.rules.Draft;
 import dev.varve.tx.rules.Plan;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -22,16 +18,11 @@ final class Attempt implements Applier.Work {
   enum Fate {
     /** Its error says it all. */
     PLAIN,
-    /** Its ticket or the list of tokens was too old, or one that it names is still to come. */
+    /** Its ticket or the list of tokens was too old. */
     HANDED_BACK,
-    /** An attempt that it names met a passing failure. */
-    FOLLOWING,
     /** Its key was refused after its caller had asked. */
     OVERTAKEN
   }
-
-  /** Rises in order of arrival. */
-  final long number;
 
   final EncodedRequest request;
 
@@ -43,29 +34,6 @@ final class Attempt implements Applier.Work {
 
   /** Follows {@link #reply} once the attempt holds nothing, so that its key is free again. */
   CompletableFuture<TxResult> released = reply;
-
-  /**
-   * Completes once it has been applied or refused, which is before it commits, with any refusal.
-   */
-  final CompletableFuture<Optional<VarveException>> judged = new CompletableFuture<>();
-
-  /** Follows {@link #judged} once {@link Returns} has heard of that. */
-  final CompletableFuture<Unit> noted = new CompletableFuture<>();
-
-  /** No database on which it is judged is older than this t. */
-  long arrivedT;
-
-  /** The keys that it names, once it has been read. */
-  @Nullable List<String> named;
-
-  /** The keys that it names whose last attempts were sent back. They may be saved all the same. */
-  Map<String, Returns.Return> returned = Map.of();
-
-  /** Set if it is sent back only because an attempt that it names was. */
-  Returns.@Nullable Return follows;
-
-  /** The attempt with the same key that came before, until that is answered. */
-  volatile @Nullable Attempt earlier;
 
   /** The request as it was read against a recent database, unless that failed. */
   @Nullable Plan plan;
@@ -83,9 +51,6 @@ final class Attempt implements Applier.Work {
 
   /** Whether the serial stage has found that it needs its admin's token checked. */
   boolean wantsAdmin;
-
-  /** The nodes that could not read it, if the serial stage has had to ask. */
-  @Nullable CompletableFuture<List<String>> oldNodes;
 
   /** How often the serial stage has sent it back to be prepared on the database of its turn. */
   int turnsMissed;
@@ -110,9 +75,6 @@ final class Attempt implements Applier.Work {
   /** The last of the {@link Refusals} that must be stored before it is answered. */
   long refusalNumber;
 
-  /** What a long refusal waits for besides. */
-  CompletableFuture<Unit> replyKept = Unit.done();
-
   /** When it was first worked on, was ready for the serial stage, and left that stage. */
   OptionalLong startedNs = OptionalLong.empty();
 
@@ -122,23 +84,21 @@ final class Attempt implements Applier.Work {
   /** The last moment at which a refusal would still reach its caller, if that is known. */
   OptionalLong refuseByNs = OptionalLong.empty();
 
-  /** When it joined the serial stage's queue, which is after the attempts that it names. */
+  /** When it joined the serial stage's queue. */
   long offeredNs;
 
   /** Set if the request's body was let go. */
   private final OptionalLong keptDigest;
 
-  Attempt(long number, EncodedRequest request, Author author, Origin origin) {
+  Attempt(EncodedRequest request, Author author, Origin origin) {
     this.origin = origin;
-    this.number = number;
     this.request = request;
     this.author = author;
     this.keptDigest = OptionalLong.empty();
   }
 
   /** Makes an attempt that keeps only what it takes to recognise a retry. */
-  Attempt(long number, EncodedRequest request, VarveException refusal) {
-    this.number = number;
+  Attempt(EncodedRequest request, VarveException refusal) {
     this.request = new EncodedRequest(request.key(), new byte[0]);
     this.author = new Author("", false);
     this.origin = new Origin.Numbered(0);

@@ -183,7 +183,7 @@ final class ImportSession {
         start(slice);
         slice = new Slice(call);
       }
-      Attempt attempt = new Attempt(0, request, author, origin);
+      Attempt attempt = new Attempt(request, author, origin);
       attempt.isWaitedFor = false;
       attempt.isDropped = isStopped;
       slice.attempts.add(attempt);

@@ -11,7 +11,6 @@ import dev.varve.storage.Refs;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.RevokedTokens;
 import dev.varve.tx.Author;
-import dev.varve.tx.protocol.AdminProtocol;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -39,32 +38,8 @@ final class Offers {
 
   void serve() {
     Network network = host.network();
-    network.serve(TxProtocol.SEND, (caller, sent) -> offer(caller, sent, true));
-    network.serve(
-        TxProtocol.OFFER, (caller, offer) -> earlier(caller, offer, null, null, null, null));
-    network.serve(
-        TxProtocol.FORWARDED,
-        (caller, call) ->
-            earlier(
-                caller,
-                call.relayed().offer(),
-                null,
-                call.relayed().attempt(),
-                call.relayed().adminToken(),
-                call.tokenHash()));
-    network.serve(
-        TxProtocol.FOR_VIEWER,
-        (caller, call) ->
-            earlier(
-                caller,
-                call.offer(),
-                call.viewer(),
-                call.attempt(),
-                call.adminToken(),
-                call.tokenHash()));
-    network.serve(
-        AdminProtocol.OFFER,
-        (caller, call) -> earlier(caller, call.offer(), null, null, call.token(), null));
+    network.serve(TxProtocol.SEND, this::offer);
+    network.serve(TxProtocol.FORWARDED, (caller, call) -> offer(caller, call.sent()));
   }
 
   static Author author(Network.Caller caller, @Nullable String client, @Nullable Viewer viewer) {
@@ -75,22 +50,7 @@ final class Offers {
         viewer);
   }
 
-  /** A peer of release 0.5.0 or earlier shows an admin's token only after {@code FORBIDDEN}. */
-  private CompletableFuture<TxProtocol.Answer> earlier(
-      Network.Caller caller,
-      TxProtocol.Offer offer,
-      @Nullable Viewer viewer,
-      @Nullable Long attempt,
-      @Nullable String adminToken,
-      @Nullable String tokenHash) {
-    return offer(
-        caller,
-        new TxProtocol.Sent(offer, viewer, attempt, adminToken, tokenHash, TxProtocol.Call.UNKNOWN),
-        false);
-  }
-
-  private CompletableFuture<TxProtocol.Answer> offer(
-      Network.Caller caller, TxProtocol.Sent sent, boolean isOnlyOffer) {
+  private CompletableFuture<TxProtocol.Answer> offer(Network.Caller caller, TxProtocol.Sent sent) {
     TxProtocol.Submit submit = sent.offer().submit();
     Viewer viewer =
         sent.viewer() == null && sent.tokenHash() != null ? Author.UNDESCRIBED : sent.viewer();
@@ -102,8 +62,7 @@ final class Offers {
     long beganNs = host.nowNs() - Math.clamp(sent.call().ageNs(), 0, LONGEST_GRACE.toNanos());
     Sending sending =
         new Sending(
-            sent.call(),
-            isOnlyOffer,
+            sent.call().leftNs(),
             sent.tokenHash(),
             secret == null ? null : () -> requireAdmin(secret, beganNs));
     return writing.offer(sent.offer(), sent.attempt(), author, sending, informed);

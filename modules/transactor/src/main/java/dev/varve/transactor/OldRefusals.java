@@ -1,7 +1,6 @@
 package dev.varve.transactor;
 
 import com.github.luben.zstd.Zstd;
-import dev.varve.index.refusal.HashSegment.Row;
 import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.index.refusal.RefusalRefs.Start;
 import dev.varve.index.refusal.RefusedKey;
@@ -11,15 +10,14 @@ import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Host;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
-import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Refusals in format 1, which kept them in refs alone, with their replies in clear. They are read,
- * moved to tables, and erased. An erased ref holds only a {@link Start}. Its methods block.
+ * Refusals in format 1, which kept them in refs alone, with their replies in clear. The keys move
+ * to tables, and the refs are erased. An erased ref holds only a {@link Start}. Its methods block.
  */
 final class OldRefusals {
   private record Entry(long key, long digest, long moment) {}
@@ -38,8 +36,6 @@ final class OldRefusals {
 
   private record Head(long moment, long[] pages, Packed newest) {}
 
-  private record Chunk(List<byte[]> refusals) {}
-
   /** A name is a key's, whose value is its attempt, or a request's, whose value is a place. */
   private record Page(
       long moment, long forgotten, long[] names, long[] values, List<Packed> chunks) {}
@@ -50,18 +46,15 @@ final class OldRefusals {
   private static final String OLDER = Refs.WRITERS + "older-refusals";
   private static final String HEAD = Refs.WRITERS + "verdicts";
   private static final int PAGES = 32;
-  private static final int CHUNK = 256;
 
   /** A log member keeps a ref's last value until it has heard that the next one is chosen. */
   private static final Duration SPREADING = Duration.ofSeconds(1);
 
   final List<RefusedKey> keys = new ArrayList<>();
-  final List<Row> replies = new ArrayList<>();
   private final List<String> unerased = new ArrayList<>();
   private final Host host;
   private final WritersRefs refs;
   private final byte[] erased;
-  private long expiredMoment = Long.MIN_VALUE;
 
   /** Shuts writers of format 1 out for good, and reads what they have left. */
   OldRefusals(Host host, WritersRefs refs) {
@@ -121,10 +114,8 @@ final class OldRefusals {
   }
 
   private void add(Head head) {
-    expiredMoment = head.moment - TxProtocol.REFUSALS_KEPT.toNanos();
     for (Verdict verdict : head.newest.open(Newest.class).verdicts) {
       addKey(verdict.key, verdict.attempt);
-      addReply(verdict.request, verdict.refusal, verdict.moment);
     }
   }
 
@@ -132,26 +123,12 @@ final class OldRefusals {
    * Nothing tells the two kinds of name apart. Nobody looks one up as the other, so each is both.
    */
   private void add(Page page) {
-    List<List<byte[]>> chunks =
-        page.chunks.stream().map(chunk -> chunk.open(Chunk.class).refusals).toList();
     for (int i = 0; i < page.names.length; i++) {
-      long value = page.values[i];
-      addKey(page.names[i], value);
-      List<byte[]> chunk =
-          value / CHUNK < chunks.size() ? chunks.get((int) (value / CHUNK)) : List.of();
-      if (value % CHUNK < chunk.size()) {
-        addReply(page.names[i], chunk.get((int) (value % CHUNK)), page.moment);
-      }
+      addKey(page.names[i], page.values[i]);
     }
   }
 
   private void addKey(long hash, long attempt) {
-    keys.add(new RefusedKey(RefusedKey.Name.unchecked(hash), RefusedKey.level(attempt, true)));
-  }
-
-  private void addReply(long request, byte[] refusal, long moment) {
-    if (refusal.length > 0 && moment >= expiredMoment) {
-      replies.add(new Row(request, refusal));
-    }
+    keys.add(RefusedKey.at(RefusedKey.Name.unchecked(hash), attempt));
   }
 }

@@ -1,5 +1,7 @@
 package dev.varve.transactor;
 
+import dev.varve.tx.protocol.TxProtocol;
+
 /** What shows whether an attempt was sent anew after a refusal of its key, or was held up. */
 sealed interface Origin {
   /** A request that may be delivered late or twice, as over HTTP. Its sender counts attempts. */
@@ -13,4 +15,18 @@ sealed interface Origin {
    * @param shared whether other calls may have its key, which they cannot if the peer made it up
    */
   record Call(long after, long by, boolean shared) implements Origin {}
+
+  /** Returns the attempt at which it is refused, if it is. */
+  default long attempt() {
+    return 0;
+  }
+
+  default boolean isInquiry() {
+    return attempt() == TxProtocol.Relayed.INQUIRY;
+  }
+
+  /** Tells whether it may be a resend of an earlier one, and not a request that was sent anew. */
+  default boolean mayRepeat(Origin earlier) {
+    return this instanceof Call ? earlier instanceof Call : equals(earlier);
+  }
 }

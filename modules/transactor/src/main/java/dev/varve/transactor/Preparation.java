@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -75,10 +74,8 @@ final class Preparation {
   /**
    * Plans a small attempt, and tells whether all that it reads is in memory, its key included. If
    * not, it is left to {@link #fetch}.
-   *
-   * @param decoded hears of its request
    */
-  boolean planIfKnown(Attempt attempt, Consumer<TxRequest> decoded) {
+  boolean planIfKnown(Attempt attempt) {
     if (attempt.request.body().length > LIGHT_BYTES) {
       return false;
     }
@@ -87,7 +84,6 @@ final class Preparation {
         attempt,
         () -> {
           TxRequest request = attempt.request.decode();
-          decoded.accept(request);
           Plan plan = rules.plan(db, request, attempt.digest(), attempt.author.viewer());
           if (rules.readsOnlyMemory(db, plan) && rules.savedAs(db, plan) == Ids.NONE) {
             attempt.plan = plan;
@@ -97,10 +93,10 @@ final class Preparation {
   }
 
   /** As {@link #planIfKnown} and {@link #rehearseAlone}, but gives up where those would block. */
-  boolean prepareAtOnce(Attempt attempt, Consumer<TxRequest> decoded) {
+  boolean prepareAtOnce(Attempt attempt) {
     Boolean prepared =
         NonBlockingAttempt.attempt(() -> {
-          boolean known = planIfKnown(attempt, decoded);
+          boolean known = planIfKnown(attempt);
           if (known) {
             rehearseAlone(attempt);
           }
@@ -121,10 +117,9 @@ final class Preparation {
   /**
    * Plans some attempts, looks up their keys, and fetches together what they will read.
    *
-   * @param decoded hears of each request
    * @throws VarveException if there is no telling whether their keys are saved
    */
-  void fetch(List<Attempt> attempts, Consumer<TxRequest> decoded) {
+  void fetch(List<Attempt> attempts) {
     Db db = latest.get();
     List<Scan> first = new ArrayList<>();
     List<Attempt> unsaved =
@@ -134,7 +129,6 @@ final class Preparation {
           attempt,
           () -> {
             TxRequest request = attempt.request.decode();
-            decoded.accept(request);
             Plan plan = rules.plan(db, request, attempt.digest(), attempt.author.viewer());
             first.addAll(rules.firstReads(db, plan));
             attempt.plan = plan;
@@ -215,7 +209,7 @@ final class Preparation {
       }
     }
     if (!cold.isEmpty()) {
-      fetch(cold, _ -> {});
+      fetch(cold);
     }
   }
 
@@ -259,16 +253,13 @@ final class Preparation {
     rehearse(attempts, false);
   }
 
-  /** Rehearses one that waits for no other, and so tries its predicates too. */
+  /** Rehearses one that is no part of an import, and so tries its predicates too. */
   void rehearseAlone(Attempt attempt) {
     rehearse(List.of(attempt), true);
   }
 
   /** Rehearses one that the serial stage has sent back. Functions that refused it run again. */
   void rehearseInTurn(Attempt attempt) {
-    if (attempt.oldNodes != null) {
-      host.await(attempt.oldNodes);
-    }
     Plan plan = attempt.plan;
     if (plan != null
         && plan.refusal() != null

@@ -1,10 +1,8 @@
 package dev.varve.transactor;
 
 import dev.varve.index.refusal.HashSegment;
-import dev.varve.index.refusal.HashSegment.Row;
 import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.refusal.RefusalJobs;
-import dev.varve.index.refusal.RefusalRefs.ReplyTable;
 import dev.varve.index.refusal.RefusalRefs.Tables;
 import dev.varve.index.refusal.RefusedKey;
 import dev.varve.model.ErrorCode;
@@ -16,15 +14,12 @@ import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentStore;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 
 /**
  * Writes, merges and deletes the tables of refusals. For one task, and its methods block.
@@ -54,19 +49,12 @@ final class RefusalCompactor {
   private static final int FAN_IN = 4;
   private static final int FILTERS_PER_STEP = 32;
 
-  /** So many of the longest replies still fit in a segment. */
-  private static final int REPLIES_PER_PART = 12_000;
-
   private final Host host;
   private final SegmentStore store;
   private final RefusalTables tables;
   private final RefusalFilters filters;
-  private final ReplyExpiry expiry;
   private final int keysPerPart;
   private final List<Merge> merges = new ArrayList<>();
-
-  /** By date, the tables of replies whose next part nobody has tried to write. */
-  private final Map<Long, ReplyTable> growing = new HashMap<>();
 
   private Set<SegmentId.Job> unusedBefore = Set.of();
 
@@ -80,45 +68,29 @@ final class RefusalCompactor {
       SegmentStore store,
       RefusalTables tables,
       RefusalFilters filters,
-      ReplyExpiry expiry,
       int keysPerPart) {
     this.host = host;
     this.store = store;
     this.tables = tables;
     this.filters = filters;
-    this.expiry = expiry;
     this.keysPerPart = keysPerPart;
   }
 
-  /** Lists tables of these keys, and of these replies by the date at which they expire. */
-  void flush(List<RefusedKey> keys, Map<Long, List<Row>> replies, long nextPage) {
+  /** Lists a table of these keys. */
+  void flush(List<RefusedKey> keys, long nextPage) {
     hasFilters = false;
     Tables before = tables.listed();
-    List<CompletableFuture<Unit>> puts = new ArrayList<>();
-    List<ReplyTable> replyTables = new ArrayList<>(before.replies());
-    List<ReplyTable> grown = new ArrayList<>();
-    replies.forEach((until, rows) -> {
-      ReplyTable last = growing.remove(until);
-      replyTables.remove(last);
-      SegmentId.Job job = last == null ? RefusalJobs.temporary(host.secrets()) : last.job();
-      int parts = last == null ? 0 : last.parts();
-      for (List<Row> part :
-          rows.stream().gather(Gatherers.windowFixed(REPLIES_PER_PART)).toList()) {
-        puts.add(putSmall(RefusalJobs.segment(job, parts++), HashSegment.encode(part)));
-      }
-      grown.add(
-          new ReplyTable(job, parts, rows.size() + (last == null ? 0 : last.replies()), until));
-    });
-    List<KeyTable> keyTables = new ArrayList<>(before.keys());
+    List<KeyTable> listed = new ArrayList<>(before.keys());
     if (!keys.isEmpty()) {
       KeyTable table = KeyTable.plan(host.secrets(), keys.size(), keysPerPart);
-      table.segments().forEach(id -> puts.add(putSmall(id, table.encode(id.part(), keys))));
-      keyTables.add(table);
+      host.await(
+          Unit.all(
+              table.segments().stream()
+                  .map(id -> putSmall(id, table.encode(id.part(), keys)))
+                  .toList()));
+      listed.add(table);
     }
-    host.await(Unit.all(puts));
-    replyTables.addAll(grown);
-    tables.publish(new Tables(nextPage, before.recoveries(), keyTables, replyTables));
-    grown.forEach(one -> growing.put(one.untilMicros(), one));
+    tables.publish(new Tables(nextPage, before.recoveries(), listed));
   }
 
   /** Reads some filters or does some merging, and tells whether there was any to do. */
@@ -127,7 +99,7 @@ final class RefusalCompactor {
       // A merge's output is listed only once its filters are here, or every key would be fetched.
       List<KeyTable> wanted = new ArrayList<>(tables.listed().keys());
       merges.stream().filter(Merge::isWritten).forEach(merge -> wanted.add(merge.output));
-      hasFilters = filters.follow(withKeys(wanted), FILTERS_PER_STEP);
+      hasFilters = filters.follow(wanted, FILTERS_PER_STEP);
       if (!hasFilters) {
         return true;
       }
@@ -165,18 +137,15 @@ final class RefusalCompactor {
   }
 
   /**
-   * Deletes the replies that have expired, and whatever else is not in use. A table of keys gets
-   * until the next sweep, since a lookup or a backup may be reading it.
+   * Deletes whatever is not in use, and so the words of refusals that 0.6.0 stored. A table of keys
+   * gets until the next sweep, since a lookup or a backup may be reading it.
    */
-  void sweep(Supplier<Set<SegmentId.Job>> secretsInUse) {
+  void sweep() {
     List<SegmentId.Job> found = host.await(store.jobs());
     Tables before = tables.listed();
-    List<ReplyTable> replies =
-        before.replies().stream().filter(table -> !expiry.hasPassed(table.untilMicros())).toList();
-    Set<SegmentId.Job> used = new HashSet<>(secretsInUse.get());
+    Set<SegmentId.Job> used = new HashSet<>();
     before.keys().forEach(table -> used.add(table.job()));
     merges.forEach(merge -> used.add(merge.output.job()));
-    replies.forEach(table -> used.add(table.job()));
     List<SegmentId.Job> unused =
         found.stream().filter(job -> job.holdsRefusals() && !used.contains(job)).toList();
     List<SegmentId.Job> due =
@@ -187,10 +156,9 @@ final class RefusalCompactor {
                         && (!tables.isIncomplete() || mergedAway.contains(job))))
             .toList();
     unusedBefore = new HashSet<>(unused);
-    if (!due.isEmpty() || replies.size() < before.replies().size()) {
+    if (!due.isEmpty()) {
       // This settles any change in doubt, and proves that no successor had made what was found.
-      tables.publish(new Tables(before.firstPage(), before.recoveries(), before.keys(), replies));
-      growing.values().retainAll(replies);
+      tables.publish(withKeys(before.keys()));
       hasFilters = false;
       host.await(store.delete(due));
     }
@@ -235,6 +203,6 @@ final class RefusalCompactor {
 
   private Tables withKeys(List<KeyTable> keys) {
     Tables now = tables.listed();
-    return new Tables(now.firstPage(), now.recoveries(), keys, now.replies());
+    return new Tables(now.firstPage(), now.recoveries(), keys);
   }
 }

@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param pageBytes the size at which the journal's head becomes a page
  * @param flushPages how many pages make a table
  * @param keysPerPart the most keys that are planned for one segment
- * @param sweepEvery how often expired replies and unused segments are deleted
+ * @param sweepEvery how often unused segments are deleted
  */
 public record RefusalConfig(
     long filterBytes, int pageBytes, int flushPages, int keysPerPart, Duration sweepEvery) {

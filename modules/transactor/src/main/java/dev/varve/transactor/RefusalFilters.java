@@ -1,7 +1,7 @@
 package dev.varve.transactor;
 
 import dev.varve.index.refusal.HashSegment;
-import dev.varve.index.refusal.RefusalRefs.Tables;
+import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.run.format.ValueFilter;
 import dev.varve.runtime.Host;
 import dev.varve.storage.Block;
@@ -72,7 +72,7 @@ final class RefusalFilters {
    * Drops and narrows filters to suit these tables, and then reads some that are missing, those of
    * small tables first. Tells whether it now has all. Blocks.
    */
-  boolean follow(Tables tables, int mostReads) {
+  boolean follow(List<KeyTable> tables, int mostReads) {
     Map<SegmentId, Integer> widths = widths(tables);
     filters.keySet().retainAll(widths.keySet());
     List<Map.Entry<SegmentId, Integer>> missing = new ArrayList<>();
@@ -108,11 +108,10 @@ final class RefusalFilters {
     }
   }
 
-  private Map<SegmentId, Integer> widths(Tables tables) {
+  private Map<SegmentId, Integer> widths(List<KeyTable> tables) {
     List<Share> shares = new ArrayList<>();
-    tables.keys().forEach(table -> shares.add(new Share(table.segments(), table.keys())));
+    tables.forEach(table -> shares.add(new Share(table.segments(), table.keys())));
     shares.sort(Comparator.comparingLong(share -> share.wordBytes));
-    tables.replies().forEach(table -> shares.add(new Share(table.segments(), table.replies())));
     long bytes = shares.stream().mapToLong(share -> share.wordBytes * share.width).sum();
     host.heap().cache("refusals", Math.min(limitBytes, bytes), room -> roomBytes = room);
     while (bytes > roomBytes) {

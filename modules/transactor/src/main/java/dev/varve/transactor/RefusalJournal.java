@@ -101,6 +101,6 @@ final class RefusalJournal {
   }
 
   private static int bytes(Batch batch) {
-    return batch.replies().length + (batch.keys().size() + 1) * KEY_BYTES;
+    return (batch.keys().size() + 1) * KEY_BYTES;
   }
 }

@@ -1,6 +1,5 @@
 package dev.varve.transactor;
 
-import dev.varve.index.refusal.HashSegment.Row;
 import dev.varve.index.refusal.RefusedKey;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -8,25 +7,16 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Refusals on their way to storage. Those that wait together share a write. Thread-safe. */
 final class RefusalQueue implements AutoCloseable {
-  private record Entry(RefusedKey key, List<Row> replies) {
-    int bytes() {
-      return 32 + replies.stream().mapToInt(row -> row.value().length).sum();
-    }
-  }
-
-  private static final int MOST_BYTES = 16 << 20;
-  private static final int BATCH_BYTES = 256 << 10;
 
   /** Their requests hold room that other writes need. */
   private static final int MOST_WAITING = 1 << 14;
@@ -38,48 +28,34 @@ final class RefusalQueue implements AutoCloseable {
 
   private final Host host;
   private final Runnable awaitTurn;
-  private final BiConsumer<List<RefusedKey>, List<Row>> write;
+  private final Consumer<List<RefusedKey>> write;
 
   // Guarded by this. Refusals are numbered from 1.
-  private final Deque<Entry> entries = new ArrayDeque<>();
+  private final Deque<RefusedKey> entries = new ArrayDeque<>();
   private final NavigableMap<Long, CompletableFuture<Unit>> waiting = new TreeMap<>();
-  private long bytes;
   private long stored;
   private long confirmed;
   private boolean writing;
   private boolean closed;
 
   /** Takes two steps that block, and that it runs in one task at a time. */
-  RefusalQueue(Host host, Runnable awaitTurn, BiConsumer<List<RefusedKey>, List<Row>> write) {
+  RefusalQueue(Host host, Runnable awaitTurn, Consumer<List<RefusedKey>> write) {
     this.host = host;
     this.awaitTurn = awaitTurn;
     this.write = write;
   }
 
   synchronized boolean isFull() {
-    return bytes >= MOST_BYTES || entries.size() >= MOST_WAITING;
+    return entries.size() >= MOST_WAITING;
   }
 
-  synchronized long add(RefusedKey key, List<Row> replies) {
-    Entry entry = new Entry(key, replies);
-    entries.add(entry);
-    bytes += entry.bytes();
+  synchronized long add(RefusedKey key) {
+    entries.add(key);
     return last();
-  }
-
-  synchronized long stored() {
-    return stored;
   }
 
   synchronized long last() {
     return stored + entries.size();
-  }
-
-  synchronized List<Row> replies(RefusedKey.Name name) {
-    return entries.stream()
-        .filter(entry -> entry.key.name().equals(name))
-        .flatMap(entry -> entry.replies.stream())
-        .toList();
   }
 
   /**
@@ -135,30 +111,17 @@ final class RefusalQueue implements AutoCloseable {
 
   private long writeBatch() {
     awaitTurn.run();
-    List<Entry> batch = nextBatch();
-    write.accept(
-        batch.stream().map(Entry::key).toList(),
-        batch.stream().flatMap(entry -> entry.replies.stream()).toList());
+    List<RefusedKey> batch = nextBatch();
+    write.accept(batch);
     synchronized (this) {
-      batch.forEach(_ -> bytes -= entries.remove().bytes());
+      batch.forEach(_ -> entries.remove());
       stored += batch.size();
       return stored;
     }
   }
 
-  private synchronized List<Entry> nextBatch() {
-    List<Entry> batch = new ArrayList<>();
-    int size = 0;
-    for (Entry entry : entries) {
-      if (stored + batch.size() == confirmed
-          || size >= BATCH_BYTES
-          || batch.size() == MOST_IN_BATCH) {
-        break;
-      }
-      batch.add(entry);
-      size += entry.bytes();
-    }
-    return batch;
+  private synchronized List<RefusedKey> nextBatch() {
+    return entries.stream().limit(Math.min(confirmed - stored, MOST_IN_BATCH)).toList();
   }
 
   private synchronized List<CompletableFuture<Unit>> takeWaiting(long upTo) {

@@ -79,25 +79,6 @@ final class RefusalTables {
         .orElse(RefusedKey.NEVER);
   }
 
-  /** Returns what a request was told, oldest first. Blocks. */
-  List<HashSegment.Row> replies(long request, ReplyExpiry expiry) {
-    var reads =
-        listed.replies().stream()
-            .filter(table -> !expiry.hasPassed(table.untilMicros()))
-            .flatMap(table -> table.segments().stream())
-            .filter(segment -> filters.mayHold(segment, request))
-            .map(segment -> readUnlessGone(store, HashSegment.rowsOf(segment, request, request)))
-            .toList();
-    return reads.stream()
-        .flatMap(read -> HashSegment.rows(host.await(read), request, request).stream())
-        .toList();
-  }
-
-  static CompletableFuture<List<BlockRequest.Reply>> readUnlessGone(
-      SegmentReader reader, BlockRequest request) {
-    return readUnlessGone(reader, request, Priority.SHORT);
-  }
-
   /** Returns one reply, or none if the segment has been deleted or lost. */
   static CompletableFuture<List<BlockRequest.Reply>> readUnlessGone(
       SegmentReader reader, BlockRequest request, Priority priority) {
@@ -141,7 +122,7 @@ final class RefusalTables {
       }
     }
     // The complement says that this much is done, and that silent keepers may have more.
-    publish(new Tables(listed.firstPage(), ~refs.recoveries(), keys, listed.replies()));
+    publish(new Tables(listed.firstPage(), ~refs.recoveries(), keys));
   }
 
   /**
@@ -176,10 +157,7 @@ final class RefusalTables {
     if (isComplete || keys.size() > listed.keys().size()) {
       publish(
           new Tables(
-              listed.firstPage(),
-              isComplete ? refs.recoveries() : listed.recoveries(),
-              keys,
-              listed.replies()));
+              listed.firstPage(), isComplete ? refs.recoveries() : listed.recoveries(), keys));
     }
   }
 
@@ -189,6 +167,7 @@ final class RefusalTables {
 
   /** Throws if keepers that may have it do not answer. */
   private boolean isGone(SegmentId segment) {
-    return host.await(readUnlessGone(store, HashSegment.filterOf(segment))).isEmpty();
+    return host.await(readUnlessGone(store, HashSegment.filterOf(segment), Priority.SHORT))
+        .isEmpty();
   }
 }

@@ -110,14 +110,13 @@ final class StandbyWarmer implements LiveDb {
   boolean play(Frame frame, long firstNew) {
     Attempt attempt =
         new Attempt(
-            0,
             EncodedRequest.of(requestFor(frame, firstNew)),
             new Author("understudy", true),
             new Origin.Numbered(0));
     Db db = live.latest();
     RecentChanges recent = new RecentChanges(0);
     Preparation preparation = new Preparation(host, () -> db, rules, prefetcher, () -> 0, recent);
-    preparation.fetch(List.of(attempt), _ -> {});
+    preparation.fetch(List.of(attempt));
     preparation.rehearse(List.of(attempt));
     Plan plan = attempt.plan;
     if (plan != null && attempt.refusal == null) {

@@ -66,17 +66,16 @@ final class Tickets {
     return !refusals.isEmpty();
   }
 
-  void noteRefusal(long hash, boolean bindsAdmins) {
-    refusals.putLast(bindsAdmins ? hash : ~hash, nextMoment());
+  void noteRefusal(long hash) {
+    refusals.putLast(hash, nextMoment());
     if (refusals.size() > MOST_REFUSALS) {
       horizon = refusals.pollFirstEntry().getValue();
     }
   }
 
-  /** Returns a moment after which a key has had no refusal that binds such an author. */
-  long lastRefusal(long hash, boolean admin) {
-    long last = refusals.getOrDefault(hash, horizon);
-    return admin ? last : Math.max(last, refusals.getOrDefault(~hash, 0L));
+  /** Returns a moment after which a key has had no refusal. */
+  long lastRefusal(long hash) {
+    return refusals.getOrDefault(hash, horizon);
   }
 
   private long nextMoment() {

@@ -1,6 +1,5 @@
 package dev.varve.transactor;
 
-import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
 import dev.varve.db.TieredDb;
 import dev.varve.feed.FeedServer;
@@ -84,8 +83,6 @@ public final class Transactor implements AutoCloseable {
   private final Retries retries;
   private final FailureDetector detector;
   private final Handover handover;
-  private final OpenKeys openKeys;
-  private final ClockReadings clocks;
   private final CurrentValueStore files;
   private final SegmentStore segments;
   private final RefusalFilters refusalFilters;
@@ -133,8 +130,6 @@ public final class Transactor implements AutoCloseable {
     this.retries = new Retries(host, stored);
     this.detector = new FailureDetector(host, cluster, log, this::standing);
     this.handover = new Handover(host, cluster);
-    this.openKeys = new OpenKeys(host, cluster);
-    this.clocks = new ClockReadings(host, log::clockMicros);
     this.files = new CurrentValueStore(host, cluster, stored, config);
   }
 
@@ -190,11 +185,8 @@ public final class Transactor implements AutoCloseable {
     network.serve(
         TxProtocol.LOAD, (caller, load) -> writing().load(load, Offers.author(caller, null, null)));
     network.serve(TxProtocol.AWAIT_LOAD, (_, call) -> writing().awaitLoad(call));
-    network.serve(SavedKeys.FIND, (_, keys) -> keys.findIn(newest(), host));
     network.serve(SavedKeys.DIGESTS, (_, keys) -> writing().digests(keys));
     network.serve(SavedKeys.LABELS, (_, t) -> writing().labels(t));
-    network.serve(
-        TxProtocol.RETURNED, (_, _) -> CompletableFuture.completedFuture(writing().returned()));
     network.serve(TxProtocol.HAIL, (_, hail) -> detector.hailed(hail));
     network.serve(TxProtocol.STANDING, (_, _) -> CompletableFuture.completedFuture(standing()));
     network.serve(
@@ -278,12 +270,6 @@ public final class Transactor implements AutoCloseable {
     return writing;
   }
 
-  /** Returns the writer's database, with what has not committed yet. */
-  private Db newest() {
-    writing();
-    return Objects.requireNonNull(current).latest();
-  }
-
   private VarveException standby() {
     return new VarveException(
         ErrorCode.UNAVAILABLE, host.name() + " is not writing: " + whyStandby);
@@ -359,10 +345,6 @@ public final class Transactor implements AutoCloseable {
           if (!closing.isDone()) {
             keepInTouch();
             detector.keepInTouch();
-            clocks.step();
-            if (!holdsEpoch) {
-              openKeys.ask();
-            }
           }
         });
   }
@@ -374,7 +356,7 @@ public final class Transactor implements AutoCloseable {
       try {
         if (!holdsEpoch && !closing.isDone()) {
           refusalFilters.follow(
-              RefusalRefs.TABLES.decode(host.await(refs.peek(RefusalRefs.TABLES.name()))),
+              RefusalRefs.TABLES.decode(host.await(refs.peek(RefusalRefs.TABLES.name()))).keys(),
               Integer.MAX_VALUE);
         }
       } catch (VarveException e) {
@@ -449,7 +431,6 @@ public final class Transactor implements AutoCloseable {
                     new WritersRefs(host, refs, writer.epoch()),
                     segments,
                     refusalFilters,
-                    new LogClock(host, start, log::clockMicros, clocks),
                     config.refusals()));
         // It may have been frozen while a certificate was revoked, and those go by the list it has.
         CompletableFuture<Unit> informed = tokens.isRecent() ? Unit.done() : tokens.refresh();
@@ -461,24 +442,12 @@ public final class Transactor implements AutoCloseable {
         awaitUnlessClosing(AccessVersion.of(host).release(Unit.UNIT));
         progress.set(committer::committed);
         Refusals refusals = awaitUnlessClosing(inherited);
-        RefusalGuard guard =
-            new RefusalGuard(
-                new Tickets(writer.epoch(), host::nowNs), refusals, rules, live::latest);
+        RefusalGuard guard = new RefusalGuard(new Tickets(writer.epoch(), host::nowNs), refusals);
         DatabaseInfo database = opened.root().database();
         try (refusals;
             Applier applier =
                 new Applier(
-                    host,
-                    database,
-                    live,
-                    rules,
-                    committer,
-                    retries,
-                    guard,
-                    tokens,
-                    new Releases(host, cluster),
-                    config,
-                    fail);
+                    host, database, live, rules, committer, retries, guard, tokens, config, fail);
             SlowAnswers slow = new SlowAnswers(host, this::background, LOG::warn)) {
           refusals.startUpkeep();
           return write(
@@ -573,7 +542,6 @@ public final class Transactor implements AutoCloseable {
 
   private VarveException write(
       WriterTerm begun, Applier applier, CompletableFuture<VarveException> ended) {
-    begun.inherit(openKeys.take());
     term = begun;
     LOG.info(
         "{} writes in epoch {}, after t = {}", host.name(), begun.epoch(), committed.get().t());

@@ -3,7 +3,6 @@ package dev.varve.transactor;
 import dev.varve.db.LiveDb;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
-import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
@@ -13,27 +12,22 @@ import dev.varve.tx.Author;
 import dev.varve.tx.Verdicts;
 import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.tx.protocol.EncodedRequest;
-import dev.varve.tx.protocol.NamedKeys;
 import dev.varve.tx.protocol.SavedKeys;
 import dev.varve.tx.protocol.TxProtocol;
 import dev.varve.tx.rules.TxRules;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +39,7 @@ import org.jspecify.annotations.Nullable;
  * attempt is refused while another that may yet commit is in the pipeline, and what an attempt
  * finds out about its key stays true until it is applied.
  *
- * <p>Other attempts may overtake one another, except that one which names an earlier arrival by a
- * lookup ref on its key is applied after it, or is {@link Returns sent back} with it. That lets a
- * loader keep many in flight, in order.
+ * <p>Other attempts may overtake one another.
  */
 @SuppressWarnings("UndefinedEquals") // Replies are told apart by identity.
 final class WriterTerm {
@@ -79,13 +71,11 @@ final class WriterTerm {
   private final RefusalGuard guard;
   private final Tickets tickets;
   private final Admission admission;
-  private final Returns returns;
   private final ImportSessions loads = new ImportSessions();
   private final LongConsumer replyNs;
   private final LongAdder notAdmitted;
   private final PreparationLimiter planning;
   private final PreparationLimiter fetching;
-  private final AtomicLong arrivals = new AtomicLong();
 
   /** One serves all, since stack traces would be much of what a refusal costs. */
   private final VarveException behind = Admission.writerIsBehind();
@@ -126,7 +116,6 @@ final class WriterTerm {
     this.applier = applier;
     this.guard = applier.guard();
     this.tickets = guard.tickets;
-    this.returns = new Returns(host::nowNs);
     this.admission = new Admission(config, host.nowNs());
     Metrics metrics = host.metrics();
     this.replyNs = metrics.timer("transactor_reply", "From a request's arrival to its answer");
@@ -167,10 +156,6 @@ final class WriterTerm {
       Sending sending,
       CompletableFuture<?> cleared) {
     if (!tickets.isOwn(offer.ticket())) {
-      String key = offer.submit().encoded().key();
-      if (!Objects.equals(number, TxProtocol.Relayed.INQUIRY)) {
-        returns.note(key, sentBack(key, true, sending), null);
-      }
       return CompletableFuture.completedFuture(new TxProtocol.Answer(tickets.issue(), null, null));
     }
     boolean isKeyless = offer.waitedNs() == TxProtocol.Offer.ONLY_CALL;
@@ -220,40 +205,29 @@ final class WriterTerm {
             live.noveltyBytes(),
             config.noveltyLimit(committer.committed()),
             arrivedNs);
-    long number = arrivals.incrementAndGet();
     if (!(verdict instanceof Admission.Admit)) {
       notAdmitted.increment();
     }
     Attempt attempt =
         switch (verdict) {
-          case Admission.Admit _ -> new Attempt(number, request, author, origin);
-          case Admission.Shed shed -> new Attempt(number, request, shed.refusal());
+          case Admission.Admit _ -> new Attempt(request, author, origin);
+          case Admission.Shed shed -> new Attempt(request, shed.refusal());
           case Admission.Drop _ ->
               throw Retries.unknown("the transactor is too busy to look for an earlier attempt");
         };
     attempt.sending = sending;
-    attempt.arrivedT = committer.committed().t();
-    long leftNs = sending.call().leftNs();
+    long leftNs = sending.leftNs();
     if (leftNs > 0) {
       attempt.refuseByNs = OptionalLong.of(arrivedNs + leftNs - Math.min(REPLY_NS, leftNs / 5));
     }
     attempt.prepareAgain = () -> prepareAgain(attempt);
-    boolean isInquiry = origin.equals(new Origin.Numbered(TxProtocol.Relayed.INQUIRY));
-    if (attempt.refusal == null && isInquiry) {
+    if (attempt.refusal == null && attempt.origin.isInquiry()) {
       attempt.refusal = VarveException.invalid("an inquiry asks only about its key");
     }
-    enter(attempt);
-    attempt.judged.thenAccept(refusal -> {
-      if (!isInquiry) {
-        returns.note(key, refusal.map(e -> returnOf(attempt, e)).orElse(null), attempt.named);
-      }
-      attempt.noted.complete(Unit.UNIT);
-    });
-    Attempt earlier = attempt.earlier;
+    Attempt earlier = enter(attempt);
     long delayNs = verdict instanceof Admission.Admit admit ? admit.delayNs() : 0;
     if (earlier != null) {
       earlier.reply.whenComplete((saved, _) -> {
-        attempt.earlier = null;
         if (saved != null) {
           // Or each of a queue of resends would wait for the log in turn.
           retries.repeat(attempt, earlier, saved);
@@ -267,7 +241,6 @@ final class WriterTerm {
     }
     attempt.released =
         attempt.reply.whenComplete((_, failure) -> {
-          attempt.judged.complete(Optional.ofNullable(failure).map(VarveException::from));
           leave(attempt, key);
           admission.release(verdict);
           replyNs.accept(host.nowNs() - arrivedNs);
@@ -295,15 +268,11 @@ final class WriterTerm {
     }
   }
 
-  /**
-   * A verdict can take longer than a caller waits, so a resend that came meanwhile gets it too. A
-   * numbered one finds it among the stored replies instead.
-   */
+  /** A verdict can take longer than a caller waits, so a resend that came meanwhile gets it too. */
   private static void shareSlowVerdict(Attempt attempt, Attempt earlier) {
     if (attempt.refusal == null
         && earlier.slowVerdict != null
-        && attempt.origin instanceof Origin.Call
-        && earlier.origin instanceof Origin.Call
+        && attempt.origin.mayRepeat(earlier.origin)
         && attempt.digest() == earlier.digest()
         && (earlier.author.admin()
             || earlier.slowVerdict.code() != ErrorCode.FORBIDDEN
@@ -312,41 +281,6 @@ final class WriterTerm {
         && Objects.equals(attempt.author.viewer(), earlier.author.viewer())) {
       attempt.refusal = earlier.slowVerdict;
       attempt.slowVerdict = earlier.slowVerdict;
-      attempt.arrivedT = earlier.arrivedT;
-    }
-  }
-
-  /** Returns null unless its peer or its caller is to send it again. */
-  private Returns.@Nullable Return returnOf(Attempt attempt, VarveException refusal) {
-    if (attempt.follows != null) {
-      return attempt.follows;
-    }
-    boolean isResent =
-        attempt.fate != Attempt.Fate.OVERTAKEN
-            && (refusal.code() == ErrorCode.UNAVAILABLE
-                || refusal.code() == ErrorCode.UNKNOWN_OUTCOME
-                || refusal.code() == ErrorCode.OVERLOADED);
-    return isResent
-        ? sentBack(attempt.request.key(), attempt.fate == Attempt.Fate.HANDED_BACK, attempt.sending)
-        : null;
-  }
-
-  /** A key that has been refused may come as a late copy, which nobody will send again. */
-  private Returns.Return sentBack(@Nullable String key, boolean handedBack, Sending sending) {
-    boolean isOpen = key != null && guard.wasNeverRefused(key);
-    return returns.now(handedBack, isOpen ? Returns.ENDLESS_NS : sending.call().leftNs());
-  }
-
-  TxProtocol.Returned returned() {
-    return new TxProtocol.Returned(returns.newest());
-  }
-
-  /** Takes keys that an earlier writer sent back. One that was saved since holds nobody up. */
-  void inherit(List<String> returned) {
-    for (String key : returned) {
-      if (guard.wasNeverRefused(key)) {
-        returns.note(key, returns.now(false, Returns.ENDLESS_NS), null);
-      }
     }
   }
 
@@ -470,8 +404,8 @@ final class WriterTerm {
     return reply;
   }
 
-  /** Puts an attempt behind the unanswered one that came last with the same key. */
-  private synchronized void enter(Attempt attempt) {
+  /** Puts an attempt behind the unanswered one that came last with its key, and returns that. */
+  private synchronized @Nullable Attempt enter(Attempt attempt) {
     String key = attempt.request.key();
     if (!open) {
       throw key != null && lastByKey.containsKey(key)
@@ -479,7 +413,7 @@ final class WriterTerm {
           : unavailable(stopped());
     }
     unanswered.put(attempt.reply, Retries::unknown);
-    attempt.earlier = key == null ? null : lastByKey.put(key, attempt);
+    return key == null ? null : lastByKey.put(key, attempt);
   }
 
   /** The key of an abandoned attempt stays, so that it is not called unsaved. */
@@ -493,30 +427,12 @@ final class WriterTerm {
     return unanswered.remove(reply) != null;
   }
 
-  /** Completes once the attempts with these keys are judged. Only earlier ones count: no cycles. */
-  private synchronized CompletableFuture<Unit> judged(List<String> keys, long before) {
-    List<CompletableFuture<Unit>> awaited = new ArrayList<>();
-    for (String key : keys) {
-      Attempt named = lastByKey.get(key);
-      while (named != null && named.number >= before) {
-        named = named.earlier;
-      }
-      if (named != null) {
-        awaited.add(named.noted);
-      }
-    }
-    return Unit.all(awaited);
-  }
-
   private void startOnce(CompletableFuture<?> cleared, Attempt attempt, long delayNs) {
     cleared.whenComplete((_, failure) -> {
       if (failure != null) {
         attempt.reply.completeExceptionally(failure);
-      } else if (attempt.sending.isOnlyOffer() || !attempt.hasUncheckedToken()) {
-        start(attempt, delayNs);
       } else {
-        // It may follow a refusal that only an admin can pass.
-        checkAdmin(attempt).thenRun(() -> start(attempt, delayNs));
+        start(attempt, delayNs);
       }
     });
   }
@@ -537,7 +453,7 @@ final class WriterTerm {
         });
   }
 
-  /** It keeps its place before those with its key, and those that name it. */
+  /** It keeps its place before those with its key. */
   private void prepareAgain(Attempt attempt) {
     preparation
         .spawn(
@@ -545,11 +461,7 @@ final class WriterTerm {
             () -> {
               if (attempt.wantsAdmin && attempt.hasUncheckedToken()) {
                 attempt.refusal = attempt.slowVerdict;
-                attempt.past = null;
                 host.await(checkAdmin(attempt));
-                if (attempt.refusal == null && !guard.isKnown(attempt)) {
-                  lookUpRefusals(attempt);
-                }
               }
               preparation.rehearseInTurn(attempt);
               applier.offer(attempt);
@@ -576,15 +488,14 @@ final class WriterTerm {
 
   /** Waking a thread takes longer than preparing a short request whose facts are in memory. */
   private boolean prepareHere(Attempt attempt) {
-    List<String> named = new ArrayList<>(0);
     boolean prepared =
         attempt.refusal == null
             && !attempt.reply.isDone()
             && admission.queuedBytes() <= QUIET_BYTES
             && guard.isKnown(attempt)
-            && preparation.prepareAtOnce(attempt, request -> named.addAll(NamedKeys.in(request)));
+            && preparation.prepareAtOnce(attempt);
     if (prepared) {
-      offerInOrder(attempt, named);
+      offerPrepared(attempt);
     }
     return prepared;
   }
@@ -592,11 +503,9 @@ final class WriterTerm {
   /** A request that needs nothing from storage does not wait behind those that do. */
   private void plan(Attempt attempt) {
     attempt.startedNs = OptionalLong.of(host.nowNs());
-    List<String> named = new ArrayList<>(0);
-    Consumer<TxRequest> decoded = request -> named.addAll(NamedKeys.in(request));
     boolean isKnown = guard.isKnown(attempt);
-    if (isKnown && preparation.planIfKnown(attempt, decoded)) {
-      rehearse(attempt, named);
+    if (isKnown && preparation.planIfKnown(attempt)) {
+      rehearse(attempt);
     } else {
       pass(
           fetching,
@@ -605,49 +514,32 @@ final class WriterTerm {
             if (!isKnown && attempt.refusal == null) {
               lookUpRefusals(attempt);
             }
-            preparation.fetch(List.of(attempt), decoded);
-            rehearse(attempt, named);
+            preparation.fetch(List.of(attempt));
+            rehearse(attempt);
           });
     }
   }
 
   private void lookUpRefusals(Attempt attempt) {
     try {
-      VarveException told =
-          guard.lookUp(attempt, Objects.requireNonNull(attempt.request.key())).told();
-      if (told != null) {
-        // It would be told the same after its functions or surveys had run, and that may take too
-        // long.
-        attempt.refusal = told;
-      }
+      guard.refuseIfCopy(attempt);
     } catch (VarveException e) {
       Preparation.failed(attempt, e);
     }
   }
 
-  private void rehearse(Attempt attempt, List<String> named) {
+  private void rehearse(Attempt attempt) {
     preparation.rehearseAlone(attempt);
-    offerInOrder(attempt, named);
+    offerPrepared(attempt);
   }
 
-  private void offerInOrder(Attempt attempt, List<String> named) {
+  private void offerPrepared(Attempt attempt) {
     attempt.preparedNs = OptionalLong.of(host.nowNs());
-    attempt.named = List.copyOf(named);
-    if (named.isEmpty()) {
-      VarveException refusal = attempt.plan == null ? null : attempt.plan.refusal();
-      if (refusal != null) {
-        // It waited for no other, so an overrun counts whatever has been written since.
-        Preparation.failed(attempt, refusal);
-      }
-      applier.offer(attempt);
-    } else {
-      judged(named, attempt.number).thenRun(() -> offerAfter(attempt, named));
+    VarveException refusal = attempt.plan == null ? null : attempt.plan.refusal();
+    if (refusal != null) {
+      // An overrun counts, whatever has been written since.
+      Preparation.failed(attempt, refusal);
     }
-  }
-
-  private void offerAfter(Attempt attempt, List<String> named) {
-    attempt.sending.call().after().forEach(pending -> named.removeIf(pending.key()::equals));
-    attempt.returned = returns.among(named, attempt.request.key());
     applier.offer(attempt);
   }
 

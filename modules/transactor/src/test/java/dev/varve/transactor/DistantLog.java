@@ -77,11 +77,6 @@ final class DistantLog implements LogStore {
   }
 
   @Override
-  public CompletableFuture<Long> clockMicros() {
-    return call(() -> CompletableFuture.completedFuture(trueClock.wallMicros()));
-  }
-
-  @Override
   public CompletableFuture<Unit> trim(long t) {
     return log.trim(t);
   }

@@ -111,7 +111,7 @@ public class FunctionTest {
     String request = "[test/endless \"copy\"]";
     assertThat(rig.a.relay("k", request, 0)).isEqualTo("unknown-outcome");
     rig.run(11_000);
-    assertThat(rig.a.relay("k", request, 0)).isEqualTo("too-large");
+    assertThat(rig.a.relay("k", request, 0)).isEqualTo("refused-before");
     assertThat(rig.a.relay("k", "", 1)).isEqualTo("t=2");
   }
 

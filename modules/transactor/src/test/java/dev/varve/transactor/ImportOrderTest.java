@@ -162,10 +162,7 @@ class ImportOrderTest {
   void theSavingPassLooksNoKeyUp() {
     rig.world
         .network()
-        .hold(
-            SimNetwork.requests(SavedKeys.DIGESTS.name())
-                .or(SimNetwork.requests(SavedKeys.FIND.name()))
-                .and(_ -> rig.log.end().t() > 1));
+        .hold(SimNetwork.requests(SavedKeys.DIGESTS.name()).and(_ -> rig.log.end().t() > 1));
     List<ImportItem> keyed =
         Stream.iterate(0, i -> i + 1)
             .limit(6000)

@@ -36,9 +36,9 @@ class OldRefusalsTest {
     next.awaitWriting();
 
     for (int i = 0; i < 600; i++) {
-      assertThat(next.relay("old-" + i, SWAP, i % 3)).isEqualTo("cas");
+      assertThat(next.relay("old-" + i, SWAP, i % 3)).isEqualTo("refused-before");
     }
-    rig.run(660_000);
+    rig.run(10_000);
     for (int i = 0; i < 600; i++) {
       assertThat(next.relay("old-" + i, SWAP, i % 3)).isEqualTo("refused-before");
     }

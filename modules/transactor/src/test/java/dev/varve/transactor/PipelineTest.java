@@ -7,7 +7,6 @@ import dev.varve.model.Position;
 import dev.varve.model.TxResult;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
-import dev.varve.runtime.Unit;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -87,49 +85,19 @@ class PipelineTest {
   }
 
   @Test
-  void aRequestThatNamesTheKeyOfOneInFlightIsAppliedAfterIt() {
-    List<String> keys = IntStream.range(0, 200).mapToObj(i -> "k" + i).toList();
-    List<CompletableFuture<TxResult>> replies = new ArrayList<>();
-    rig.world.network().delay(Duration.ZERO, Duration.ZERO);
-    String previous = "schema";
-    for (String key : keys) {
-      replies.add(
-          rig.a.send(
-              key,
-              "[:db/unchangedSince [:db/txKey \"%s\"] %d]"
-                  .formatted(previous, replies.size() + 1)));
-      previous = key;
-    }
-    rig.world.await(Unit.all(replies));
-    assertThat(rig.logged(BuiltIns.TX_KEY)).endsWith("schema", keys.toArray());
-    CompletableFuture<TxResult> hen =
-        rig.a.send("hen", "[:db/add [:db/txKey \"egg\"] :db/doc \"\"]");
-    CompletableFuture<TxResult> egg =
-        rig.a.send("egg", "[:db/add [:db/txKey \"hen\"] :db/doc \"\"]");
-    assertThat(List.of(rig.outcome(hen), rig.outcome(egg))).containsExactly("lookup", "lookup");
-  }
-
-  @Test
-  void thatOrderHoldsWhenTheEarlierRequestIsSentAgain() {
-    rig.world.network().delay(Duration.ZERO, Duration.ZERO);
-    for (int i = 0; i < 50; i++) {
-      rig.a.send("a" + i, "{:claim/count 1}");
-      CompletableFuture<TxResult> next = rig.a.send("b" + i, "{:db/id [:db/txKey \"a" + i + "\"]}");
-      rig.a.send("a" + i, "{:claim/count 1}");
-      assertThat(rig.outcome(next)).isEqualTo("t=" + (2 * i + 3));
-    }
-    assertThat(rig.outcome(rig.a.send("c", "{:db/id [:db/txKey \"unsent\"]}"))).isEqualTo("lookup");
-  }
-
-  @Test
-  void thatOrderHoldsWhenTheEarlierRequestDefinesWhatTheLaterUses() {
-    rig.world.network().delay(Duration.ZERO, Duration.ZERO);
-    for (int i = 0; i < 50; i++) {
-      rig.a.send(
-          "s" + i, "{:db/ident :new/a%d :db/valueType :long :db/cardinality :one}".formatted(i));
-      rig.a.commit("d" + i, "{:db/id [:db/txKey \"s%d\"] :new/a%d 1}".formatted(i, i));
-    }
-    assertThat(rig.log.end().t()).isEqualTo(101);
+  void aLookupRefOnAKeySeesOnlyWhatWasSavedBefore() {
+    String slow =
+        Scripted.call(_ -> {
+          rig.a.host.await(rig.a.host.delay(Duration.ofSeconds(1)));
+          return List.of();
+        });
+    CompletableFuture<TxResult> first = rig.a.send("first", slow);
+    rig.run(100);
+    String naming = "{:db/id [:db/txKey \"first\"]}";
+    assertThat(rig.outcome(rig.a.send("second", naming))).isEqualTo("lookup");
+    assertThat(first).isNotDone();
+    assertThat(rig.outcome(first)).isEqualTo("t=2");
+    assertThat(rig.outcome(rig.a.send("second", naming))).isEqualTo("t=3");
   }
 
   @Test

@@ -24,14 +24,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Clients of every role send chains, swaps and slow functions until they have an answer, while
+ * Clients of every role send lookups, swaps and slow functions until they have an answer, while
  * offers and answers are held up and lost, and copies arrive after the cause of a refusal has gone.
  */
 class RandomOffersTest {
   private static final Duration LIMIT = Duration.ofSeconds(5);
   private static final Set<String> OPEN = Set.of("unknown-outcome", "unavailable", "overloaded");
 
-  private record Write(String key, String operations, Long attempt, String after) {}
+  private record Write(String key, String operations, Long attempt) {}
 
   @ParameterizedTest
   @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15})
@@ -46,14 +46,18 @@ class RandomOffersTest {
     SimNetwork.Trap losing = rig.world.network().drop(some);
     Map<Write, CompletableFuture<TxResult>> calls = new LinkedHashMap<>();
     Map<Write, CompletableFuture<TxResult>> copies = new LinkedHashMap<>();
+    Set<String> followsSaved = new HashSet<>();
     for (int i = 0; i < 60; i++) {
       SimNetwork.Trap held = rig.world.network().hold(some);
       String after = i > 0 && random.nextBoolean() ? "k" + (i - 1) : null;
       String operations =
-          operations(rig, random) + (after == null ? "" : OneOfferTest.after(after));
-      Write write = new Write("k" + i, operations, random.nextBoolean() ? 0L : null, after);
+          operations(rig, random) + (after == null ? "" : "{:db/id [:db/txKey \"" + after + "\"]}");
+      Write write = new Write("k" + i, operations, random.nextBoolean() ? 0L : null);
+      if (rig.logged(BuiltIns.TX_KEY).contains(after)) {
+        followsSaved.add(write.key);
+      }
       calls.put(write, settle(rig, client, sender(write, random), write));
-      if (write.attempt != null && after == null) {
+      if (write.attempt != null) {
         rig.world.schedule(
             Duration.ofMillis(random.nextInt(30_000)),
             () -> copies.put(write, settle(rig, proxy, sender(write, random), write)));
@@ -85,7 +89,7 @@ class RandomOffersTest {
           assertThat(outcome)
               .as(write.key)
               .isIn("cas", "check", "forbidden", "lookup", "refused-before");
-          assertThat(outcome.equals("lookup") && saved.contains(write.after))
+          assertThat(outcome.equals("lookup") && followsSaved.contains(write.key))
               .as(write.key)
               .isFalse();
           refusals.add(outcome);
@@ -120,7 +124,6 @@ class RandomOffersTest {
     };
   }
 
-  /** Those that fail together are sent again in their order, as a chain needs. */
   private static CompletableFuture<TxResult> settle(
       Rig rig, Rig.Client client, Sender sender, Write write) {
     return client

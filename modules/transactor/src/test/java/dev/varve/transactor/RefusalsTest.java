@@ -2,7 +2,6 @@ package dev.varve.transactor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.varve.index.refusal.HashSegment.Row;
 import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.refusal.RefusalJobs;
 import dev.varve.index.refusal.RefusalRefs;
@@ -11,7 +10,6 @@ import dev.varve.index.refusal.RefusedKey.Name;
 import dev.varve.memstore.MemoryRefs;
 import dev.varve.memstore.MemorySegments;
 import dev.varve.model.ErrorCode;
-import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimHost;
@@ -27,17 +25,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /** The store of refusals alone, with tiny pages, over storage whose calls are slow and fail. */
 class RefusalsTest {
-  private static final Duration SLIP = Duration.ofMinutes(15);
   private static final RefusalConfig TINY =
       new RefusalConfig(4000, 300, 2, 64, Duration.ofSeconds(1));
 
@@ -47,7 +42,6 @@ class RefusalsTest {
   private final MemoryRefs refs = new MemoryRefs();
   private final MemorySegments segments = new MemorySegments();
   private final RefusalFilters filters = new RefusalFilters(host, segments, TINY.filterBytes());
-  private final ClockReadings readings = new ClockReadings(host, this::membersMicros);
 
   /** The highest level of each key whose refusal a caller may have heard. */
   private final Map<Name, Long> given = new HashMap<>();
@@ -55,7 +49,6 @@ class RefusalsTest {
   private double refFailures;
   private double segmentFailures;
   private boolean keepersAreSilent;
-  private Position logEnd = Position.start(false);
   private long recoveries;
   private long epoch;
 
@@ -91,20 +84,6 @@ class RefusalsTest {
   }
 
   @Test
-  void aSuccessorKnowsTheReplyToEachRefusalThatItKnowsOf() {
-    Refusals first = takeOver();
-    refFailures = 0.05;
-    refuseInTurn(first, 0, 1000);
-    refFailures = 0;
-    Refusals next = takeOver();
-    assertKnowsAll(next);
-    for (int i = 0; i < 1000; i++) {
-      Name name = Name.of("k" + i);
-      assertThat(next.reply(name, ~name.hash()).isPresent()).isEqualTo(next.level(name) == 1);
-    }
-  }
-
-  @Test
   void filtersStayWithinTheirMemoryAndRefsWithinTheirs() {
     Refusals writer = takeOver();
     refuseInTurn(writer, 0, 20_000);
@@ -128,95 +107,6 @@ class RefusalsTest {
     world.runFor(Duration.ofSeconds(1));
     assertThat(given).containsKey(Name.of("later"));
     assertKnowsAll(takeOver());
-  }
-
-  @Test
-  void aReplyThatWasGivenWithoutKeepersReachesASuccessorOnceTheyAreBack() {
-    assertThat(replyAfterOutage(Duration.ofSeconds(5))).isPresent();
-  }
-
-  @Test
-  @ExpectedToFail("W257: a reply is lost with its writer if no keeper has taken it")
-  void soDoesOneWhoseWriterIsLostFirst() {
-    assertThat(replyAfterOutage(Duration.ZERO)).isPresent();
-  }
-
-  @Test
-  void aReplyOutlastsClocksThatWentBackAndWereSetRight() {
-    Refusals writer = takeOver();
-    host.jumpClock(SLIP.negated());
-    assertThat(replyAfterClocksAreSet(writer)).isPresent();
-  }
-
-  @Test
-  void andClocksThatWentBackBeforeItsWriterTookOver() {
-    logEnd = new Position(1, host.wallMicros(), true);
-    host.jumpClock(SLIP.negated());
-    assertThat(replyAfterClocksAreSet(takeOver())).isPresent();
-  }
-
-  @Test
-  void andAnyStepThatItsSuccessorRanThrough() {
-    host.jumpClock(SLIP.negated());
-    readings.step();
-    assertThat(replyAfterClocksAreSet(takeOver())).isPresent();
-    world.runFor(Duration.ofSeconds(630));
-    Name name = Name.of("k");
-    assertThat(takeOver().reply(name, ~name.hash())).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail("W279: to a transactor that starts after it, a step forward looks like an outage")
-  void andClocksThatWereAlwaysSlow() {
-    host.jumpClock(SLIP.negated());
-    assertThat(replyAfterClocksAreSet(takeOver())).isPresent();
-  }
-
-  @Test
-  void aReplyIsErasedOnTimeThoughClocksStayBack() {
-    Refusals writer = takeOver();
-    host.jumpClock(Duration.ofDays(-365));
-    world.runFor(Duration.ofSeconds(30));
-    refuse(writer, "k", 1);
-    Name name = Name.of("k");
-    world.runFor(Duration.ofMinutes(10));
-    assertThat(writer.reply(name, ~name.hash())).isPresent();
-    world.runFor(Duration.ofSeconds(30));
-    assertThat(writer.reply(name, ~name.hash())).isEmpty();
-    writer.close();
-    assertThat(takeOver().reply(name, ~name.hash())).isEmpty();
-  }
-
-  @Test
-  void andAtOnceAfterALongOutage() {
-    Refusals writer = takeOver();
-    refuse(writer, "k", 1);
-    writer.close();
-    world.runFor(Duration.ofHours(1));
-    Name name = Name.of("k");
-    assertThat(takeOver().reply(name, ~name.hash())).isEmpty();
-  }
-
-  private Optional<byte[]> replyAfterClocksAreSet(Refusals writer) {
-    world.runFor(Duration.ofSeconds(30));
-    refuse(writer, "k", 1);
-    world.runFor(Duration.ofSeconds(5));
-    host.jumpClock(SLIP);
-    writer.close();
-    Name name = Name.of("k");
-    return takeOver().reply(name, ~name.hash());
-  }
-
-  private Optional<byte[]> replyAfterOutage(Duration untilFailover) {
-    Refusals writer = takeOver();
-    segmentFailures = 1;
-    refuse(writer, "k", 1);
-    world.runFor(Duration.ofSeconds(30));
-    segmentFailures = 0;
-    world.runFor(untilFailover);
-    writer.close();
-    Name name = Name.of("k");
-    return takeOver().reply(name, ~name.hash());
   }
 
   @Test
@@ -299,19 +189,9 @@ class RefusalsTest {
   private Refusals takeOver() {
     WritersRefs own = new WritersRefs(host, unreliable(Refs.class, refs), ++epoch);
     Refusals refusals =
-        new Refusals(
-            host,
-            own,
-            unreliable(SegmentStore.class, segments),
-            filters,
-            new LogClock(host, logEnd, this::membersMicros, readings),
-            TINY);
+        new Refusals(host, own, unreliable(SegmentStore.class, segments), filters, TINY);
     refusals.startUpkeep();
     return refusals;
-  }
-
-  private CompletableFuture<Long> membersMicros() {
-    return CompletableFuture.completedFuture(host.wallMicros());
   }
 
   private void refuseInTurn(Refusals writer, int from, int to) {
@@ -325,9 +205,7 @@ class RefusalsTest {
     Name name = Name.of(key);
     try {
       writer
-          .store(
-              writer.add(
-                  new RefusedKey(name, level), List.of(new Row(~name.hash(), new byte[] {7}))))
+          .store(writer.add(new RefusedKey(name, level)))
           .thenRun(() -> given.merge(name, level, Math::max));
     } catch (VarveException e) {
       assertThat(e.code()).isEqualTo(ErrorCode.OVERLOADED);

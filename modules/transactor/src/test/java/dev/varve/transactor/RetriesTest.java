@@ -56,7 +56,7 @@ class RetriesTest {
     List<Attempt> attempts = new ArrayList<>();
     for (int t = 1; t <= TRANSACTIONS; t++) {
       EncodedRequest request = EncodedRequest.of(TxRequest.of(List.of()).withKey("k" + t));
-      attempts.add(new Attempt(0, request, new Author("ann", false), new Origin.Numbered(0)));
+      attempts.add(new Attempt(request, new Author("ann", false), new Origin.Numbered(0)));
       attempts.getLast().saved = Ids.transaction(t);
     }
 

@@ -121,10 +121,9 @@ final class Rig {
 
     CompletableFuture<TxResult> send(
         Host from, TxProtocol.Submit submit, TxProtocol.Ticket ticket, long attempt) {
-      var relayed = new TxProtocol.Relayed(new TxProtocol.Offer(submit, ticket, 0), attempt, null);
-      var call = new TxProtocol.Forwarded(relayed, 0, null);
+      var call = sent(new TxProtocol.Offer(submit, ticket, 0), attempt, null);
       return from.network()
-          .call(address, TxProtocol.FORWARDED, call, Duration.ofSeconds(20))
+          .call(address, TxProtocol.SEND, call, Duration.ofSeconds(20))
           .thenCompose(answer -> resultOf(answer, next -> send(from, submit, next, attempt)));
     }
 
@@ -152,17 +151,12 @@ final class Rig {
           peer.nowNs() - age.toNanos());
     }
 
-    CompletableFuture<TxResult> offer(String key, String operations, TxProtocol.Ticket first) {
-      TxRequest request = TxRequest.of(Edn.parseAll(operations)).withKey(key);
-      return offer(peer, new TxProtocol.Submit(request, null), first, peer.nowNs());
-    }
-
     private CompletableFuture<TxResult> offer(
         Host sender, TxProtocol.Submit submit, TxProtocol.Ticket ticket, long startNs) {
       TxProtocol.Offer offer = new TxProtocol.Offer(submit, ticket, peer.nowNs() - startNs);
       return sender
           .network()
-          .call(address, TxProtocol.OFFER, offer, Duration.ofSeconds(20))
+          .call(address, TxProtocol.SEND, sent(offer, null, null), Duration.ofSeconds(20))
           .thenCompose(answer -> resultOf(answer, next -> offer(sender, submit, next, startNs)));
     }
 
@@ -182,10 +176,8 @@ final class Rig {
       return peer.network()
           .call(address, TxProtocol.TICKET, Unit.UNIT, limit)
           .thenCompose(ticket -> {
-            TxProtocol.Relayed relayed =
-                new TxProtocol.Relayed(new TxProtocol.Offer(submit, ticket, 0), attempt, null);
-            TxProtocol.Forwarded call = new TxProtocol.Forwarded(relayed, 0, TOKEN);
-            return from.network().call(address, TxProtocol.FORWARDED, call, limit);
+            var call = sent(new TxProtocol.Offer(submit, ticket, 0), attempt, TOKEN);
+            return from.network().call(address, TxProtocol.SEND, call, limit);
           })
           .thenApply(answer -> {
             if (answer.refusal() != null) {
@@ -262,6 +254,10 @@ final class Rig {
   static Sender sender(String adminToken, Long attempt) {
     return new Sender(
         "client", adminToken, null, Duration.ZERO, attempt, attempt == null ? null : TOKEN);
+  }
+
+  static TxProtocol.Sent sent(TxProtocol.Offer offer, Long attempt, String tokenHash) {
+    return new TxProtocol.Sent(offer, null, attempt, null, tokenHash, TxProtocol.Call.UNKNOWN);
   }
 
   Node restart(String name) {

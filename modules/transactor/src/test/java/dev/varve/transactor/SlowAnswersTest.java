@@ -57,10 +57,7 @@ class SlowAnswersTest {
   private static Attempt attempt(long arrivedNs) {
     Attempt attempt =
         new Attempt(
-            1,
-            new EncodedRequest(null, new byte[0]),
-            new Author("p", false),
-            new Origin.Numbered(0));
+            new EncodedRequest(null, new byte[0]), new Author("p", false), new Origin.Numbered(0));
     attempt.startedNs = OptionalLong.of(arrivedNs + MS);
     attempt.preparedNs = OptionalLong.of(arrivedNs + 3 * MS);
     attempt.judgedNs = OptionalLong.of(arrivedNs + 6 * MS);

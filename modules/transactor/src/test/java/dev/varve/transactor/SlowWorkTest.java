@@ -16,8 +16,6 @@ import dev.varve.peer.imports.Importer;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimHost;
-import dev.varve.simhost.SimNetwork;
-import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -96,40 +94,7 @@ class SlowWorkTest {
   }
 
   @Test
-  void aChainIsNotRefusedForAnOverrunAheadOfItsTurn() {
-    client.send("mend", Scripted.call(_ -> work(1)) + MEND);
-    assertThat(rig.outcome(client.send("k", OneOfferTest.after("mend") + endlessUntilMended())))
-        .isEqualTo("t=4");
-  }
-
-  @Test
-  void norForARefusalFromBeforeAFirstThatWasHeldUp() {
-    rig.world.await(client.send("hello", ""));
-    int[] offers = {0};
-    SimNetwork.Trap held =
-        rig.world
-            .network()
-            .hold(SimNetwork.requests(TxProtocol.SEND.name()).and(_ -> ++offers[0] == 1));
-    client.send("mend", MEND);
-    String guarded =
-        Scripted.call(db -> {
-          long t = db.t();
-          work(1);
-          if (Scripted.count(db) == 0) {
-            throw new IllegalStateException("not mended at " + t);
-          }
-          return List.of();
-        });
-    CompletableFuture<TxResult> second = client.send("k", OneOfferTest.after("mend") + guarded);
-    rig.run(500);
-    rig.a.commit("other", "");
-    rig.run(1000);
-    held.close();
-    assertThat(rig.outcome(second)).isEqualTo("t=6");
-  }
-
-  @Test
-  void norIsAnImport() {
+  void anImportIsNotRefusedForAnOverrunAheadOfItsTurn() {
     assertThat(rig.world.await(load(rig.peer, MEND, endlessUntilMended())).t()).isEqualTo(4);
   }
 

@@ -74,7 +74,6 @@ class TransactorBench {
   void pipeline() throws InterruptedException {
     for (int round = 0; round < ROUNDS; round++) {
       pipeline("saturated", standard(round, 180_000), 1000, 0);
-      pipeline("in order", inOrder(standard(round, 90_000)), 1000, 0);
       pipeline("batches", batches(round), 8, 0);
       pipeline("3000/s", standard(round, 18_000), 1000, 3000);
     }
@@ -172,7 +171,7 @@ class TransactorBench {
         long due = perSecond == 0 ? System.nanoTime() : start + i * 1_000_000_000L / perSecond;
         LockSupport.parkNanos(due - System.nanoTime());
         String key = submit.encoded().key();
-        String claim = name.equals("in order") ? key : key.substring(0, (key + "v").indexOf('v'));
+        String claim = key.substring(0, (key + "v").indexOf('v'));
         CompletableFuture<TxResult> reply =
             lastOfClaim
                 .getOrDefault(claim, Unit.done())
@@ -180,8 +179,8 @@ class TransactorBench {
                     peer.network()
                         .call(
                             ADDRESS,
-                            TxProtocol.OFFER,
-                            new TxProtocol.Offer(submit, ticket, 0),
+                            TxProtocol.SEND,
+                            Rig.sent(new TxProtocol.Offer(submit, ticket, 0), null, null),
                             limit))
                 .thenApply(answer -> Objects.requireNonNull(answer.result(), () -> "" + answer))
                 .whenComplete((_, _) -> {
@@ -221,15 +220,6 @@ class TransactorBench {
         .filter(thread -> thread.getThreadName().equals("transactor-apply"))
         .mapToLong(thread -> threads.getThreadCpuTime(thread.getThreadId()))
         .sum();
-  }
-
-  /** Makes each request name the one before it. Retracting what is not there adds no fact. */
-  private static List<TxRequest> inOrder(List<TxRequest> requests) {
-    for (int i = 1; i < requests.size(); i++) {
-      List<String> previous = List.of("db/txKey", requests.get(i - 1).key());
-      requests.get(i).data().add(List.of("db/retract", previous, "db/doc"));
-    }
-    return requests;
   }
 
   private static List<TxRequest> standard(long seed, int writes) {

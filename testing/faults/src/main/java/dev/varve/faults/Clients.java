@@ -71,7 +71,7 @@ final class Clients {
           }
           return true;
         }
-        case Outcome.Conflict _ -> {
+        case Outcome.Conflict _, Outcome.RefusedBefore _ -> {
           return false;
         }
         case Outcome.Failed _ -> Thread.sleep(RETRY.plusMillis(dice.below(RETRY.toMillis())));

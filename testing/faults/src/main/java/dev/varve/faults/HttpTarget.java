@@ -85,6 +85,9 @@ final class HttpTarget implements Target {
     if (reply.at("/error/reason").asString("").equals("cas")) {
       return new Outcome.Conflict(reply.at("/error/actual").asLong(0));
     }
+    if (reply.at("/error/reason").asString("").equals("refused-before")) {
+      return new Outcome.RefusedBefore();
+    }
     return new Outcome.Saved(
         basisOf(reply), Instants.toMicros(Instant.parse(reply.required("instant").asString())));
   }

@@ -71,8 +71,7 @@ final class Ledger {
     }
     SimNetwork network = world.network();
     network.watch("log.append", this::appended);
-    for (String rpc :
-        List.of("feed.poll", "log.read", "tx.sync", "tx.send", "tx.offer", "tx.forwardedOffer")) {
+    for (String rpc : List.of("feed.poll", "log.read", "tx.sync", "tx.send")) {
       network.watch(rpc, this::answered);
     }
   }

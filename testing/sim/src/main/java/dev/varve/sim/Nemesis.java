@@ -155,16 +155,16 @@ final class Nemesis {
             network.hold(
                 switch (random.nextInt(3)) {
                   case 0 -> m -> m.from().equals(target);
-                  case 1 -> m -> isOf(m, rpc) && m.reply() == replies;
+                  case 1 -> m -> m.rpc().equals(rpc) && m.reply() == replies;
                   // The other peers can then settle these writes before they arrive.
-                  default -> m -> m.from().equals(peer) && isOf(m, "tx.send");
+                  default -> m -> m.from().equals(peer) && m.rpc().equals("tx.send");
                 });
         world.schedule(Chance.upTo(random, 50, 1000), trap::disarm);
         later(trap::close);
       }
       case LOST_REPLIES -> {
         String rpc = Chance.among(random, DELICATE);
-        drop(m -> m.reply() && isOf(m, rpc));
+        drop(m -> m.reply() && m.rpc().equals(rpc));
       }
       case POWER_LOSS -> down(target, () -> rig.powerLoss(target));
       case POWER_LOSS_EVERYWHERE ->
@@ -364,12 +364,5 @@ final class Nemesis {
     if (cures.remove(cure)) {
       cure.run();
     }
-  }
-
-  /** What aims at today's offers aims at an earlier peer's too. */
-  private static boolean isOf(SimNetwork.Message message, String rpc) {
-    return rpc.equals("tx.send")
-        ? EarlierPeer.OFFERS.contains(message.rpc())
-        : message.rpc().equals(rpc);
   }
 }

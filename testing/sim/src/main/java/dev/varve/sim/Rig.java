@@ -46,9 +46,6 @@ final class Rig {
   final Setup setup;
   final Referee referee;
 
-  /** Whether p2 makes its offers as release 0.5.0 did. */
-  boolean hasEarlierPeer;
-
   /** Whether the database draws its identity, and a former group's clients outlive that group. */
   boolean isLateSeed;
 
@@ -110,16 +107,11 @@ final class Rig {
     // One peer may change the schema, and the others are refused.
     SimHost host = world.host(name, name.equals("p3") ? Role.ADMIN : Role.PEER);
     hosts.put(name, host);
-    boolean isEarlier = hasEarlierPeer && name.equals("p2");
     spawn(
         host,
         () -> {
           Client client =
-              new Client(
-                  host,
-                  Peer.start(
-                      isEarlier ? EarlierPeer.on(host) : host, setup.cluster(), setup.peer()),
-                  new AtomicLong());
+              new Client(host, Peer.start(host, setup.cluster(), setup.peer()), new AtomicLong());
           clients.put(name, client);
           onConnect.forEach(listener -> listener.accept(client));
         });

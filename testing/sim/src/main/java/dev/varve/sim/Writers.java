@@ -1,5 +1,6 @@
 package dev.varve.sim;
 
+import static dev.varve.sim.Invariant.CONFLICTS_ARE_REAL;
 import static dev.varve.sim.Invariant.NO_INTERNAL_ERROR;
 import static dev.varve.sim.Invariant.ONE_HISTORY;
 import static dev.varve.sim.Invariant.REFUSED_MEANS_NOT_SAVED;
@@ -8,6 +9,7 @@ import dev.varve.api.Basis;
 import dev.varve.api.Sender;
 import dev.varve.index.refusal.RefusedKey;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.TxResult;
@@ -48,9 +50,8 @@ final class Writers {
   Map<RefusedKey.Name, Long> refusedLevels() {
     Map<RefusedKey.Name, Long> levels = new HashMap<>();
     for (Write write : refused) {
-      levels.put(
-          RefusedKey.Name.of(Objects.requireNonNull(write.request.key())),
-          RefusedKey.level(Objects.requireNonNull(write.attempt), true));
+      RefusedKey.Name name = RefusedKey.Name.of(Objects.requireNonNull(write.request.key()));
+      levels.put(name, RefusedKey.at(name, Objects.requireNonNull(write.attempt)).level());
     }
     return levels;
   }
@@ -199,7 +200,11 @@ final class Writers {
           return e.code();
         }
         case CONFLICT -> {
-          rig.model.conflicted(write, write.earliestCause(start), rig.ledger.proposedT());
+          boolean isCopy =
+              ((ConflictException) e).detail().reason() == ConflictException.Reason.REFUSED_BEFORE;
+          referee.require(
+              CONFLICTS_ARE_REAL, !isCopy || attempt != null, "%s gave no attempt: %s", write, e);
+          rig.model.conflicted(write, write.earliestCause(start), rig.ledger.proposedT(), isCopy);
           if (attempt != null && attempt.equals(write.attempt) && !write.isRefused) {
             write.isRefused = true;
             write.maySave.clear();

@@ -29,6 +29,9 @@ import picocli.CommandLine.Parameters;
     name = "transact",
     description = "Commit the transactions in files, in order, and print each reply.")
 public final class Transact implements Callable<Integer> {
+  /** Behind a proxy that delivers every request twice, no attempt would ever hear why. */
+  private static final int MOST_SENT_ANEW = 5;
+
   @Mixin private final CallOptions options = new CallOptions();
 
   @Parameters(
@@ -82,9 +85,9 @@ public final class Transact implements Callable<Integer> {
       Map<String, @Nullable Object> fields = item.fields();
       boolean saved = false;
       try {
-        LongUnaryOperator anew =
-            key == null && item.isKeyless() ? null : refused -> keys.attemptAfter(item, refused);
-        byte[] reply = send(client, fields, options.format(), options.limit(fields), anew);
+        boolean isNew = key == null && item.isKeyless();
+        LongUnaryOperator anew = refused -> keys.attemptAfter(item, refused);
+        byte[] reply = send(client, fields, options.format(), options.limit(fields), isNew, anew);
         saved = true;
         Console.print(options.format(), reply);
       } catch (VarveException e) {
@@ -168,19 +171,23 @@ public final class Transact implements Callable<Integer> {
    * earlier runs has had it too. No run goes more than one above the highest that was refused, so
    * that is such a number.
    *
-   * @param anew gives the attempt after the highest that was refused. It is null if no earlier run
-   *     can have had the key
+   * <p>{@code refused-before} does not say why, and comes even to a new key if its peer lost the
+   * writer's reply and asked again. So that too is answered by sending anew.
+   *
+   * @param isNew whether no earlier run can have had the key
+   * @param anew gives the attempt after the highest that was refused
    */
   public static byte[] send(
       Client client,
       Map<String, @Nullable Object> fields,
       Format format,
       Duration limit,
-      @Nullable LongUnaryOperator anew) {
+      boolean isNew,
+      LongUnaryOperator anew) {
     try {
       return client.call("/v1/transact", fields, format, limit).body();
     } catch (VarveException e) {
-      if (anew == null || !Verdicts.isVerdict(e)) {
+      if (!Verdicts.isVerdict(e) || (isNew && !isRefusedBefore(e))) {
         throw e;
       }
       return sendAnew(client, fields, format, limit, anew, e);
@@ -194,18 +201,25 @@ public final class Transact implements Callable<Integer> {
       Duration limit,
       LongUnaryOperator anew,
       VarveException first) {
-    try {
-      fields.put("attempt", TxProtocol.Relayed.INQUIRY);
-      return client.call("/v1/transact", fields, format, limit).body();
-    } catch (ConflictException e) {
-      if (e.detail().reason() != ConflictException.Reason.REFUSED_BEFORE) {
-        throw e;
+    fields.put("attempt", TxProtocol.Relayed.INQUIRY);
+    for (int sentAnew = 0; ; sentAnew++) {
+      try {
+        return client.call("/v1/transact", fields, format, limit).body();
+      } catch (ConflictException e) {
+        if (!isRefusedBefore(e) || sentAnew == MOST_SENT_ANEW) {
+          throw e;
+        }
+        fields.put(
+            "attempt", anew.applyAsLong(Long.parseLong(String.valueOf(e.detail().actual()))));
+      } catch (VarveException e) {
+        // If the peer has turned the inquiry away, the first reply says why.
+        throw sentAnew == 0 && Verdicts.isVerdict(e) ? first : e;
       }
-      fields.put("attempt", anew.applyAsLong(Long.parseLong(String.valueOf(e.detail().actual()))));
-    } catch (VarveException e) {
-      // The peer has turned it away, and the first reply says why.
-      throw Verdicts.isVerdict(e) ? first : e;
     }
-    return client.call("/v1/transact", fields, format, limit).body();
+  }
+
+  private static boolean isRefusedBefore(VarveException e) {
+    return e instanceof ConflictException conflict
+        && conflict.detail().reason() == ConflictException.Reason.REFUSED_BEFORE;
   }
 }

@@ -7,16 +7,12 @@ import java.util.stream.IntStream;
 
 /**
  * Names the segments of refusals. A job's number is random but for its last byte, which is twice
- * the base-2 logarithm of a {@link KeyTable}'s parts, or 254 for a job that is kept only for some
- * minutes. So a table can be read even if the list that had it is lost.
+ * the base-2 logarithm of a {@link KeyTable}'s parts, or 254 for words of refusals that 0.6.0
+ * stored. So a table can be read even if the list that had it is lost.
  */
 public final class RefusalJobs {
 
   private RefusalJobs() {}
-
-  public static SegmentId.Job temporary(RandomGenerator random) {
-    return draw(random, SegmentId.Job.REPLIES_TAG);
-  }
 
   public static boolean isKeyTable(SegmentId.Job job) {
     return job.holdsRefusals() && !job.holdsReplies();

@@ -54,30 +54,25 @@ public final class RefusalRefs {
   }
 
   /**
-   * Some seconds whose replies are encrypted alike, and erased together.
-   *
-   * @param secret the job whose one segment holds the AES key
+   * Refusals that were stored together. Up to 0.6.0 their words came with them, encrypted. The
+   * format keeps that place, where a writer of 0.6.0 finds that none are left.
    */
-  public record Period(SegmentId.Job secret, long untilMicros) {}
+  public record Batch(List<RefusedKey> keys, Words words) {
+    public Batch(List<RefusedKey> keys) {
+      this(keys, new Words(new SegmentId.Job(0, 0), 0, new byte[0]));
+    }
+  }
 
-  /**
-   * Refusals that were stored together.
-   *
-   * @param replies what they were told, encrypted, since a ref's old values stay on disk
-   */
-  public record Batch(List<RefusedKey> keys, Period period, byte[] replies) {}
+  /** Deleting the segment of the secret erases them. */
+  public record Words(SegmentId.Job secret, long untilMicros, byte[] encrypted) {}
 
   /** The batches that come after all pages, and the number of the page that will take them. */
   public record Head(long nextPage, List<Batch> batches) {}
 
   public record Page(List<Batch> batches) {}
 
-  /** A period's replies that have left the journal, in {@link HashSegment}s. */
-  public record ReplyTable(SegmentId.Job job, int parts, long replies, long untilMicros) {
-    public List<SegmentId> segments() {
-      return RefusalJobs.segments(job, parts);
-    }
-  }
+  /** Words of refusals that 0.6.0 moved to segments. They are deleted, and never read. */
+  public record WordTable(SegmentId.Job job, int parts, long rows, long untilMicros) {}
 
   /**
    * What the segments hold.
@@ -86,9 +81,13 @@ public final class RefusalRefs {
    * @param recoveries how many the database had been through when this was checked against them
    */
   public record Tables(
-      long firstPage, long recoveries, List<KeyTable> keys, List<ReplyTable> replies) {}
+      long firstPage, long recoveries, List<KeyTable> keys, List<WordTable> words) {
+    public Tables(long firstPage, long recoveries, List<KeyTable> keys) {
+      this(firstPage, recoveries, keys, List.of());
+    }
+  }
 
-  /** Every refused key, and none of the replies. */
+  /** Every refused key. */
   public record Snapshot(List<RefusedKey> journal, List<KeyTable> tables) {}
 
   public static final int FORMAT = 2;
@@ -103,7 +102,7 @@ public final class RefusalRefs {
       new Slot<>(PREFIX + "head", Codec.of(Head.class), new Head(0, List.of()));
 
   public static final Slot<Tables> TABLES =
-      new Slot<>(PREFIX + "tables", Codec.of(Tables.class), new Tables(0, 0, List.of(), List.of()));
+      new Slot<>(PREFIX + "tables", Codec.of(Tables.class), new Tables(0, 0, List.of()));
 
   private RefusalRefs() {}
 

@@ -7,7 +7,8 @@ import dev.varve.model.ByteWriter;
 /**
  * All that is kept for good of a refusal.
  *
- * @param level twice the attempt, plus one unless it was refused only for want of the admin role
+ * @param level twice the attempt, plus one. Earlier releases left the one out for want of the admin
+ *     role, and such a key is refused all the same
  */
 public record RefusedKey(Name name, long level) {
   /** The level of a key that has never been refused. */
@@ -33,8 +34,8 @@ public record RefusedKey(Name name, long level) {
     }
   }
 
-  public static long level(long attempt, boolean bindsAdmins) {
-    return 2 * attempt + (bindsAdmins ? 1 : 0);
+  public static RefusedKey at(Name name, long attempt) {
+    return new RefusedKey(name, 2 * attempt + 1);
   }
 
   public static long attempt(long level) {

@@ -1,8 +1,6 @@
 package dev.varve.peer.imports;
 
 import dev.varve.api.Import;
-import dev.varve.index.root.StoredReader;
-import dev.varve.index.run.RunConfig;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
@@ -13,7 +11,6 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
-import dev.varve.storage.tail.TailClient;
 import dev.varve.tx.Verdicts;
 import dev.varve.tx.protocol.SavedKeys;
 import dev.varve.tx.protocol.TxProtocol;
@@ -73,7 +70,6 @@ public final class Importer {
       CompletableFuture<TxProtocol.Loaded> reply) {}
 
   private final Host host;
-  private final Cluster cluster;
   private final List<Address> transactors;
   private final String name;
   private final Consumer<Import.Progress> listener;
@@ -88,9 +84,6 @@ public final class Importer {
   private long bytesInFlight;
   private int callTransactions = CALL_TRANSACTIONS;
 
-  /** A host's readers would share their caches' budget, so one is made only if needed. */
-  private @Nullable StoredReader stored;
-
   /** How many of the next transactions were sent in a session that was given up. */
   private long inDoubt;
 
@@ -99,7 +92,6 @@ public final class Importer {
 
   Importer(Host host, Cluster cluster, String name, Consumer<Import.Progress> listener) {
     this.host = host;
-    this.cluster = cluster;
     this.transactors = cluster.nodes(Role.TRANSACTOR).stream().map(Cluster.Node::address).toList();
     this.listener = listener;
     newSession();
@@ -113,18 +105,7 @@ public final class Importer {
   }
 
   public static Import.Progress run(Host host, Cluster cluster, Import job, Input input) {
-    return run(new Importer(host, cluster, job.name(), job.listener()), job, input);
-  }
-
-  /** For a host that already has a reader. */
-  public static Import.Progress run(Host host, Cluster cluster, Import job, StoredReader stored) {
     Importer importer = new Importer(host, cluster, job.name(), job.listener());
-    importer.stored = stored;
-    return run(importer, job, Input.GENERATED);
-  }
-
-  private static Import.Progress run(Importer importer, Import job, Input input) {
-    Host host = importer.host;
     ImportCheck check = new ImportCheck(host, job, importer);
     Import.Progress passed = check.passSaved();
     if (!job.ordered() || (input != Input.STORED && !check.isMoreSaved())) {
@@ -159,29 +140,9 @@ public final class Importer {
     return saved;
   }
 
-  /** Reads them from the log while the writer is of a release that cannot tell. Blocks. */
+  /** Blocks. */
   SavedKeys.Labels labels(long t) {
-    return patiently(asked -> {
-      try {
-        return call(asked, SavedKeys.LABELS, t);
-      } catch (VarveException e) {
-        if (!SavedKeys.LABELS.isNotServed(e)) {
-          throw e;
-        }
-        // A standby, or a transactor that is starting, fails this too.
-        call(asked, TxProtocol.SYNC, Unit.UNIT);
-        return loggedLabels(t);
-      }
-    });
-  }
-
-  private SavedKeys.Labels loggedLabels(long t) {
-    if (stored == null) {
-      stored = StoredReader.of(host, cluster, new TailClient(host, cluster), RunConfig.defaults());
-    }
-    List<SavedKeys.Labels> found = new ArrayList<>();
-    stored.replay(t - 1, t, frame -> found.add(SavedKeys.Labels.of(frame)));
-    return found.getFirst();
+    return ask(SavedKeys.LABELS, t);
   }
 
   /** Has a key {@link PlaceKeys#isShutOut shut out}, unless it is saved. Blocks. */
@@ -197,14 +158,14 @@ public final class Importer {
     }
   }
 
-  /** Offers an invalid request until it has its verdict, by the call that 0.5.0 knows too. */
+  /** Offers an invalid request until it has its verdict. */
   private TxProtocol.Refusal refuse(TxProtocol.Submit invalid, long attempt) {
     return patiently(asked -> {
       TxProtocol.Offer offer =
           new TxProtocol.Offer(invalid, call(asked, TxProtocol.TICKET, Unit.UNIT), 0);
-      TxProtocol.Relayed relayed = new TxProtocol.Relayed(offer, attempt, null);
-      TxProtocol.Refusal refusal =
-          call(asked, TxProtocol.FORWARDED, new TxProtocol.Forwarded(relayed, 0, null)).refusal();
+      TxProtocol.Sent sent =
+          new TxProtocol.Sent(offer, null, attempt, null, null, TxProtocol.Call.UNKNOWN);
+      TxProtocol.Refusal refusal = call(asked, TxProtocol.SEND, sent).refusal();
       if (refusal == null) {
         throw new VarveException(ErrorCode.UNAVAILABLE, "the writer has changed");
       }

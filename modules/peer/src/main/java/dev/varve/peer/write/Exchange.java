@@ -30,11 +30,6 @@ final class Exchange<R> {
   /** Makes one attempt, for a caller that has waited so long already. */
   interface Sender<R> {
     CompletableFuture<Reply<R>> send(Finding to, long waitedNs, Duration limit);
-
-    /** If an attempt may not be made now, this sender queues the exchange once it may. */
-    default boolean maySend(Route route) {
-      return true;
-    }
   }
 
   /** What the writer says to an attempt. */
@@ -61,7 +56,7 @@ final class Exchange<R> {
   private final Consumer<Exchange<?>> queue;
   private final @Nullable String key;
   private final Sender<R> sender;
-  final long startNs;
+  private final long startNs;
   private final long deadlineNs;
   private final CompletableFuture<R> answer = new CompletableFuture<>();
 
@@ -160,10 +155,6 @@ final class Exchange<R> {
           (route.equals(struggling) && host.nowNs() - restedNs < 0)
               || (finding.number() == refuted && host.nowNs() - refutedNs < LONGEST_REST.toNanos());
       if (decided || answer.isDone() || isOutOfTime() || resting || waitingOn.contains(route)) {
-        return true;
-      }
-      if (!sender.maySend(route)) {
-        lastFailure = "a transaction whose key it names has not been answered";
         return true;
       }
       isRetry = route.equals(failedOn);

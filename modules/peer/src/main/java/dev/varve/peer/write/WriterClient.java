@@ -7,13 +7,11 @@ import dev.varve.model.Position;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
-import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
-import dev.varve.tx.protocol.NamedKeys;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.Base64;
@@ -38,9 +36,7 @@ public final class WriterClient implements AutoCloseable {
 
   private final Host host;
   private final WriterSearch search;
-  private final Chains chains = new Chains();
   private final LongConsumer onSaved;
-  private final BooleanSupplier hasRightsEnabled;
 
   /** Apart from the host's timers, one of which may be kept sending all that is due. */
   private final Loop deadlines;
@@ -59,16 +55,14 @@ public final class WriterClient implements AutoCloseable {
   private boolean closed;
 
   public WriterClient(Host host, Cluster cluster) {
-    this(host, cluster, unused -> {}, () -> true);
+    this(host, cluster, unused -> {});
   }
 
   /**
    * Takes who is to hear the number of a saved transaction, just before the caller of {@link
    * #transactFor} or {@link #transactAndWait} does and on the thread that tells it.
    */
-  public WriterClient(
-      Host host, Cluster cluster, LongConsumer onSaved, BooleanSupplier hasRightsEnabled) {
-    this.hasRightsEnabled = hasRightsEnabled;
+  public WriterClient(Host host, Cluster cluster, LongConsumer onSaved) {
     this.host = host;
     this.onSaved = onSaved;
     this.deadlines = host.newLoop("write-deadlines");
@@ -164,7 +158,6 @@ public final class WriterClient implements AutoCloseable {
     private final boolean isKeyless;
     private final TxProtocol.Submit submit;
     private final Exchange<TxResult> exchange;
-    private final Chains.Link link;
 
     Write(Sender sender, TxRequest request, Duration timeout) {
       String key = request.key() == null ? freshKey() : request.key();
@@ -172,73 +165,33 @@ public final class WriterClient implements AutoCloseable {
       this.isKeyless = request.key() == null;
       this.submit = new TxProtocol.Submit(request.withKey(key), sender.client());
       this.exchange = new Exchange<>(host, search, WriterClient.this::send, key, timeout, this);
-      boolean isLarge = submit.encoded().body().length > LARGE_BYTES;
-      this.link =
-          Long.valueOf(TxProtocol.Relayed.INQUIRY).equals(sender.attempt())
-              ? chains.inquiry(key, isLarge)
-              : chains.add(
-                  key,
-                  exchange.startNs,
-                  NamedKeys.in(request),
-                  isLarge,
-                  () -> WriterClient.this.send(exchange));
     }
 
     CompletableFuture<TxResult> start() {
-      CompletableFuture<TxResult> answer;
-      try {
-        answer = WriterClient.this.start(exchange);
-      } catch (RuntimeException | Error e) {
-        link.end(e);
-        throw e;
-      }
-      answer.whenComplete((unused, failure) -> link.end(failure));
-      return answer;
-    }
-
-    @Override
-    public boolean maySend(WriterSearch.Route route) {
-      return link.mayLeave(route);
-    }
-
-    @Override
-    public CompletableFuture<Exchange.Reply<TxResult>> send(
-        WriterSearch.Finding to, long waitedNs, Duration limit) {
-      if (link.isStranded()) {
-        return CompletableFuture.completedFuture(
-            new Exchange.Refused<>(
-                new VarveException(
-                    ErrorCode.UNAVAILABLE,
-                    "a transaction whose key it names has to be sent again first")));
-      }
-      return link.leave(
-              to.route(), after -> offer(to.writer(), sent(to.ticket(), waitedNs, after), limit))
-          .thenApply(answer -> heard(to, answer));
+      return WriterClient.this.start(exchange);
     }
 
     /** Hails must get past a large request, or the writer would seem to be out of reach. */
-    private CompletableFuture<TxProtocol.Answer> offer(
-        Address writer, TxProtocol.Sent sent, Duration limit) {
-      return link.isApart()
-          ? host.network().callApart(writer, TxProtocol.SEND, sent, limit)
-          : host.network().call(writer, TxProtocol.SEND, sent, limit);
+    @Override
+    public CompletableFuture<Exchange.Reply<TxResult>> send(
+        WriterSearch.Finding to, long waitedNs, Duration limit) {
+      TxProtocol.Sent sent = sent(to.ticket(), waitedNs);
+      CompletableFuture<TxProtocol.Answer> reply =
+          submit.encoded().body().length > LARGE_BYTES
+              ? host.network().callApart(to.writer(), TxProtocol.SEND, sent, limit)
+              : host.network().call(to.writer(), TxProtocol.SEND, sent, limit);
+      return reply.thenApply(answer -> heard(to, answer));
     }
 
-    private TxProtocol.Sent sent(
-        TxProtocol.Ticket ticket, long waitedNs, List<TxProtocol.Pending> after) {
+    private TxProtocol.Sent sent(TxProtocol.Ticket ticket, long waitedNs) {
       long ageNs = sender.age().toNanos() + waitedNs;
-      String tokenHash =
-          sender.attempt() == null && sender.viewer() == null ? null : sender.tokenHash();
-      // Until rights are enabled, all tokens may hear one another's refusals.
-      boolean isDescribed =
-          sender.attempt() == null || tokenHash == null || hasRightsEnabled.getAsBoolean();
       return new TxProtocol.Sent(
           new TxProtocol.Offer(submit, ticket, isKeyless ? TxProtocol.Offer.ONLY_CALL : ageNs),
-          isDescribed ? sender.viewer() : null,
+          sender.viewer(),
           sender.attempt(),
           sender.adminToken(),
-          tokenHash,
-          new TxProtocol.Call(exchange.startNs, ageNs, exchange.remainingNs(), after));
+          sender.attempt() == null && sender.viewer() == null ? null : sender.tokenHash(),
+          new TxProtocol.Call(ageNs, exchange.remainingNs()));
     }
   }
 

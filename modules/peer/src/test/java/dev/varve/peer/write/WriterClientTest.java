@@ -97,42 +97,6 @@ class WriterClientTest {
         .containsEntry(TxProtocol.SEND, "callApart");
   }
 
-  @Test
-  void noLinkOfAChainCanOvertakeAnother() {
-    answer("a", CompletableFuture::new, true);
-    // Each is offered twice, since a new client has no ticket.
-    assertThat(waysOfUnansweredChain(1 << 20, 1, 1, 1 << 20)).hasSize(8).containsOnly("callApart");
-  }
-
-  @Test
-  void aLargeLinkWaitsForASmallOneOnTheOtherConnection() {
-    CompletableFuture<TxResult> first = new CompletableFuture<>();
-    answer("a", () -> first, true);
-    List<String> ways = waysOfUnansweredChain(1, 1 << 20, 1);
-    // The first offer only fetches a ticket.
-    assertThat(ways).containsExactly("call", "call");
-    first.complete(SAVED);
-    world.runFor(Duration.ofMillis(200));
-    assertThat(ways).containsExactly("call", "call", "callApart", "callApart");
-  }
-
-  private List<String> waysOfUnansweredChain(int... sizes) {
-    List<String> ways = new ArrayList<>();
-    WriterClient watched =
-        watchedBy((way, rpc) -> {
-          if (rpc.equals(TxProtocol.SEND)) {
-            ways.add(way);
-          }
-        });
-    for (int i = 0; i < sizes.length; i++) {
-      Object link =
-          Map.of("db/id", List.of("db/txKey", "k" + (i - 1)), "db/doc", "x".repeat(sizes[i]));
-      var _ = watched.transact(TxRequest.of(List.of(link)).withKey("k" + i), null, TIMEOUT);
-    }
-    world.runFor(Duration.ofMillis(200));
-    return ways;
-  }
-
   /** Makes a client whose network tells of each call that it has made, and by which method. */
   private WriterClient watchedBy(BiConsumer<String, Object> called) {
     Host host = world.host("watched", Role.PEER, new Address("watched", 1));
@@ -165,7 +129,7 @@ class WriterClientTest {
     answer("a", () -> CompletableFuture.completedFuture(SAVED), true);
     Host host = world.host("noting", Role.PEER, new Address("noting", 1));
     List<Long> noted = new ArrayList<>();
-    WriterClient noting = new WriterClient(host, cluster, noted::add, () -> true);
+    WriterClient noting = new WriterClient(host, cluster, noted::add);
     TxRequest request = TxRequest.of(List.of());
     world.stalls(1, Duration.ofMillis(20));
     CompletableFuture<TxResult> told = new CompletableFuture<>();

@@ -70,7 +70,7 @@ public record EncodedRequest(@Nullable String key, byte[] body) {
   }
 
   public TxRequest decode() {
-    int start = start();
+    int start = SetMarks.length(body);
     TxRequest request;
     try {
       request = CODEC.decode(start == 0 ? body : Arrays.copyOfRange(body, start, body.length));
@@ -81,19 +81,14 @@ public record EncodedRequest(@Nullable String key, byte[] body) {
           "the request does not parse: " + e.getMessage(),
           e);
     }
-    if (Doubt.length(body) > 0) {
-      Doubt.check(body, request);
-    } else if (start > 0) {
-      request = SetMarks.restore(body, request);
-    }
-    return request.withKey(key);
+    return (start == 0 ? request : SetMarks.restore(body, request)).withKey(key);
   }
 
   /**
    * Returns the digest of the data, user and reason, which the frame keeps to recognise a retry.
    */
   public long digest() {
-    int start = start();
+    int start = SetMarks.length(body);
     return Hashing.xxh3_64().hashBytesToLong(body, start, body.length - start);
   }
 
@@ -101,15 +96,11 @@ public record EncodedRequest(@Nullable String key, byte[] body) {
    * Returns the digest that it would have with these in place of a user or reason that it lacks.
    */
   public long digestWith(@Nullable String user, @Nullable String reason) {
-    TxRequest own = CODEC.decode(Arrays.copyOfRange(body, start(), body.length));
+    TxRequest own = CODEC.decode(Arrays.copyOfRange(body, SetMarks.length(body), body.length));
     TxRequest filled =
         own.withUser(own.user() == null ? user : own.user())
             .withReason(own.reason() == null ? reason : own.reason());
     return new EncodedRequest(key, CODEC.encode(filled)).digest();
-  }
-
-  private int start() {
-    return Math.max(Doubt.length(body), SetMarks.length(body));
   }
 
   private static void checkText(String what, @Nullable String text, int limit) {

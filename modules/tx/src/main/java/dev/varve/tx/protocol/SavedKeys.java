@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An import's question to the writer: which transactions have these keys? */
 public record SavedKeys(List<String> keys) {
-  /** Returns the transaction that has each key, or 0, to a peer of the release before. */
-  public static final Rpc<SavedKeys, long[]> FIND =
-      Rpc.restricted("tx.savedKeys", SavedKeys.class, long[].class, Role.PEER);
 
   /** A committed transaction, and the digest of its request. Both are 0 if no such one exists. */
   public record Saved(long t, long digest) {}
@@ -46,10 +43,11 @@ public record SavedKeys(List<String> keys) {
     }
   }
 
-  /** Takes a {@link Saved#t}. Release 0.5.0 lacks it. */
+  /** Takes a {@link Saved#t}. */
   public static final Rpc<Long, Labels> LABELS =
       Rpc.restricted("tx.savedLabels", Long.class, Labels.class, Role.PEER);
 
+  /** Returns the transaction that has each key, or 0. */
   public CompletableFuture<long[]> findIn(Db db, Host host) {
     return host.spawnHeavy(
         "keys",

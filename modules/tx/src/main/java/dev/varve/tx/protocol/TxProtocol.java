@@ -10,7 +10,6 @@ import dev.varve.model.Viewer;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,36 +54,32 @@ public final class TxProtocol {
   }
 
   /**
-   * Names a write that its peer has not seen saved or refused.
+   * What a peer knows of the call for which it makes an offer.
    *
-   * @param call its {@link Call#id}
-   * @param followsRefusal whether the peer has passed on the refusal of one before it. Only then
-   *     may the writer go by a refusal that the peer has not heard, since a caller who does not
-   *     hear of one may send that write anew
+   * @param id is not read, and nor is {@code after}. They keep their places for nodes of 0.6.0
+   * @param ageNs how long ago its client began it
+   * @param leftNs how much longer the peer may send it again
    */
+  public record Call(long id, long ageNs, long leftNs, List<Pending> after) {
+    public static final Call UNKNOWN = new Call(0, 0);
+
+    public Call(long ageNs, long leftNs) {
+      this(0, ageNs, leftNs, List.of());
+    }
+  }
+
+  /** An earlier write whose key an offer names, as a peer of 0.6.0 lists it. */
   public record Pending(String key, long call, boolean followsRefusal) {}
 
   /**
-   * What a peer knows of the call for which it makes an offer.
-   *
-   * @param id tells it from other calls with its key
-   * @param ageNs how long ago its client began it
-   * @param leftNs how much longer the peer may send it again
-   * @param after the earlier writes whose keys it names. It is handed back rather than refused
-   *     while one of them is neither saved nor refused
-   */
-  public record Call(long id, long ageNs, long leftNs, List<Pending> after) {
-    public static final Call UNKNOWN = new Call(0, 0, 0, List.of());
-  }
-
-  /**
-   * An offer with all of its sender's rights, so that its verdict binds every copy.
+   * An offer, with what the writer must know of its sender to judge it.
    *
    * @param viewer whose rights it has. The writer takes the peer's word for that, since a peer may
    *     write anything for itself. A policy refuses a token that comes without one
    * @param attempt as in {@link Relayed}, or null if the request cannot arrive late or twice
    * @param adminToken a secret, which the writer checks if the request turns out to need the role
-   * @param tokenHash as in {@link Forwarded}
+   * @param tokenHash that of the token which its client showed, in hex. If that has been revoked
+   *     and the key is not saved, the offer is {@code UNAUTHORIZED}
    */
   public record Sent(
       Offer offer,
@@ -103,7 +98,7 @@ public final class TxProtocol {
    * An offer whose request came by a way that may deliver it late or twice, as HTTP may.
    *
    * @param attempt its sender's count. Once its key has been refused, only a higher one commits
-   * @param adminToken as in {@link AdminProtocol.Offer}
+   * @param adminToken as in {@link Sent}
    */
   public record Relayed(Offer offer, long attempt, @Nullable String adminToken) {
     /** The attempt that never commits, and whose conflict gives the highest that was refused. */
@@ -118,30 +113,11 @@ public final class TxProtocol {
     }
   }
 
-  /**
-   * A relayed offer, with what else the writer must know to judge it.
-   *
-   * @param openNs is not read. It keeps its place for peers that have not been upgraded
-   * @param tokenHash that of the token which its client showed, in hex. If that has been revoked
-   *     and the key is not saved, the offer is {@code UNAUTHORIZED}
-   */
-  public record Forwarded(Relayed relayed, long openNs, @Nullable String tokenHash) {}
-
-  /**
-   * An offer that has only the rights of a viewer. The writer takes the peer's word for who that
-   * is, since a peer may write anything for itself.
-   *
-   * @param attempt as in {@link Relayed}, or null if the request cannot arrive late or twice
-   */
-  public record ForViewer(
-      Offer offer,
-      Viewer viewer,
-      @Nullable Long attempt,
-      @Nullable String adminToken,
-      @Nullable String tokenHash) {
-    @Override
-    public String toString() {
-      return offer + " for " + viewer.name();
+  /** The form in which an importer of 0.6.0 offers a request. */
+  public record Forwarded(Relayed relayed, long unread, @Nullable String tokenHash) {
+    public Sent sent() {
+      return new Sent(
+          relayed.offer, null, relayed.attempt, relayed.adminToken, tokenHash, Call.UNKNOWN);
     }
   }
 
@@ -238,16 +214,6 @@ public final class TxProtocol {
   public static final Rpc<Shortfall, Unit> BEHIND =
       Rpc.restricted("tx.behind", Shortfall.class, Unit.class, Role.TRANSACTOR);
 
-  /** The keys that a writer has sent back with no verdict, oldest first. */
-  public record Returned(List<String> keys) {}
-
-  /** A standby asks this, so that it can hold those keys' chains if it takes over. */
-  public static final Rpc<Unit, Returned> RETURNED =
-      Rpc.restricted("tx.returned", Unit.class, Returned.class, Role.TRANSACTOR);
-
-  /** How long writers know what they told a request that they refused. */
-  public static final Duration REFUSALS_KEPT = Duration.ofMinutes(10);
-
   /** Is answered at once, by a writer or a standby. */
   public static final Rpc<Unit, Standing> STANDING =
       Rpc.restricted("tx.standing", Unit.class, Standing.class, Role.TRANSACTOR);
@@ -276,17 +242,9 @@ public final class TxProtocol {
   public static final Rpc<Sent, Answer> SEND =
       Rpc.restricted("tx.send", Sent.class, Answer.class, Role.PEER);
 
-  /** As {@link #SEND}, for peers of release 0.5.0 or earlier. */
-  public static final Rpc<Offer, Answer> OFFER =
-      Rpc.restricted("tx.offer", Offer.class, Answer.class, Role.PEER);
-
-  /** As {@link #OFFER}. */
+  /** As {@link #SEND}, for importers of 0.6.0, which have a key refused by it. */
   public static final Rpc<Forwarded, Answer> FORWARDED =
       Rpc.restricted("tx.forwardedOffer", Forwarded.class, Answer.class, Role.PEER);
-
-  /** As {@link #OFFER}, once rights are enabled. */
-  public static final Rpc<ForViewer, Answer> FOR_VIEWER =
-      Rpc.restricted("tx.offerForViewer", ForViewer.class, Answer.class, Role.PEER);
 
   /** Returns a ticket, once the transactor has made sure that it still writes. */
   public static final Rpc<Unit, Ticket> TICKET =

@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -189,18 +188,6 @@ public final class Plan {
   /** Returns what holds it to its sender's rights, if it is to follow a database. */
   WriteGuard guard(Db db) {
     return guards.apply(db);
-  }
-
-  /** Returns the attributes that it changes, compares or looks entities up by. */
-  Stream<Attribute> attributes() {
-    return Stream.of(
-            asserts.stream().map(Assert::attribute),
-            retracts.stream().map(Retract::attribute),
-            expects.stream().map(Expect::attribute),
-            refs.stream()
-                .filter(Ref.Lookup.class::isInstance)
-                .map(ref -> ((Ref.Lookup) ref).attribute()))
-        .flatMap(Function.identity());
   }
 
   /**

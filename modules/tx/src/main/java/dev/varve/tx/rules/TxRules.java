@@ -242,50 +242,6 @@ public final class TxRules {
     return new WriteGuard(db, rights, policies, false);
   }
 
-  /** Tells whether a viewer sees every fact that there has been. May block. */
-  public boolean hidesNothing(Db newest, Viewer viewer) {
-    Rights rights = policies.rights(newest, viewer);
-    return rights == null
-        || (!viewer.equals(Author.UNDESCRIBED)
-            && rights.readsAll()
-            && (policies.withheld(newest).size() == 0
-                || newest.schema().attributes().stream()
-                    .allMatch(one -> rights.readsAllWithheld(one.id()))));
-  }
-
-  /**
-   * Tells whether a viewer sees every fact that a request's lookup refs and swaps can have met,
-   * whoever sent it and whenever. Names keep their attributes, so that takes no record. May block.
-   */
-  public boolean hidesNothingNamed(Db newest, Viewer viewer, EncodedRequest encoded) {
-    Rights rights = policies.rights(newest, viewer);
-    if (rights == null || !rights.readsAll()) {
-      return rights == null;
-    }
-    TxRequest request = encoded.decode();
-    if (Parser.callsFunctions(request.data())) {
-      return false;
-    }
-    try {
-      Plan plan = plan(newest, request, encoded.digest(), viewer);
-      return !plan.readFacts && plan.attributes().noneMatch(one -> rights.withholdsAny(one.id()));
-    } catch (VarveException e) {
-      if (!Verdicts.isVerdict(e)) {
-        throw e;
-      }
-      return false;
-    }
-  }
-
-  /** Tells whether a viewer's groups and role alone have given the same rights ever since a t. */
-  public boolean hasSameRightsSince(Db newest, Viewer viewer, long t) {
-    Rights rights = policies.rights(newest, viewer);
-    return rights != null
-        && !viewer.equals(Author.UNDESCRIBED)
-        && !rights.followsRecords()
-        && rights.heldAt(t);
-  }
-
   /** Returns the entity of the transaction that has a key at the newest t, or {@link Ids#NONE}. */
   public long savedAs(Db newest, String key) {
     long saved =

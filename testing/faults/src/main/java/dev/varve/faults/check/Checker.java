@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 
 /** Finds the promises that a record breaks. It holds the record and the log in memory. */
@@ -74,6 +75,9 @@ public final class Checker {
   /** For each key, when the first attempt with an unknown outcome was sent. */
   private final Map<String, Long> firstDoubtsSentNs = new HashMap<>();
 
+  /** The same for the first that was told of a conflict. */
+  private final Map<String, Long> firstConflictsSentNs = new HashMap<>();
+
   /** For each saved key, when the last attempt that can have saved it was sent. */
   private final Map<String, Long> lastSaversSentNs = new HashMap<>();
 
@@ -125,6 +129,10 @@ public final class Checker {
         if (swap.outcome().equals(new Outcome.Failed(ErrorCode.UNKNOWN_OUTCOME))) {
           firstDoubtsSentNs.merge(swap.key(), swap.sentNs(), Math::min);
         }
+        if (swap.outcome() instanceof Outcome.Conflict
+            || swap.outcome() instanceof Outcome.RefusedBefore) {
+          firstConflictsSentNs.merge(swap.key(), swap.sentNs(), Math::min);
+        }
         Entry entry = log.withKey(swap.key());
         if (!isRefusal(swap.outcome())
             && entry != null
@@ -163,6 +171,7 @@ public final class Checker {
 
   private void checkSwap(Call.Swap swap) {
     Entry entry = log.withKey(swap.key());
+    long doubtNs = firstDoubtsSentNs.getOrDefault(swap.key(), Long.MAX_VALUE);
     switch (swap.outcome()) {
       case Outcome.Saved(long t, long instantMicros) -> {
         if (entry == null || entry.t() != t || entry.instantMicros() != instantMicros) {
@@ -170,18 +179,13 @@ public final class Checker {
         }
       }
       case Outcome.Conflict(long actual) -> {
-        // Over HTTP a resend is told what an earlier attempt was, whose answer may have been lost.
-        long judgedNs =
-            swap.isOverHttp()
-                ? firstDoubtsSentNs.getOrDefault(swap.key(), swap.sentNs())
-                : swap.sentNs();
-        long fromT = shown.highestBefore(Math.min(swap.sentNs(), judgedNs));
-        long toT = sent.firstAbove(swap.doneNs()) - 1;
-        if (entry != null && firstAttempts.containsKey(swap.key()) && !isSentAnew(swap, entry)) {
-          report(Kind.REFUSED_BUT_SAVED, swap, "is in the log as " + entry);
-        } else if (actual == swap.from() || log.firstHeld(swap.subject(), actual, fromT) > toT) {
-          report(Kind.FALSE_CONFLICT, swap, "between " + fromT + " and " + toT);
-        }
+        // Over HTTP a resend may share the verdict on an earlier attempt that was slow.
+        long judgedNs = swap.isOverHttp() ? Math.min(swap.sentNs(), doubtNs) : swap.sentNs();
+        checkConflict(swap, held -> held == actual && held != swap.from(), judgedNs, swap.sentNs());
+      }
+      case Outcome.RefusedBefore() -> {
+        long judgedNs = Math.min(doubtNs, firstConflictsSentNs.getOrDefault(swap.key(), doubtNs));
+        checkConflict(swap, held -> swap.isOverHttp() && held != swap.from(), judgedNs, judgedNs);
       }
       case Outcome.Failed(ErrorCode code) -> {
         if (!REFUSALS.contains(code) && code != ErrorCode.UNKNOWN_OUTCOME) {
@@ -192,12 +196,31 @@ public final class Checker {
   }
 
   /**
+   * Holds a conflict against the log.
+   *
+   * @param isCause tells the numbers of the subject that would explain it
+   * @param judgedNs the subject must have held one since then
+   * @param bindsNs what saves its key must follow one that was held since then
+   */
+  private void checkConflict(Call.Swap swap, LongPredicate isCause, long judgedNs, long bindsNs) {
+    Entry entry = log.withKey(swap.key());
+    long fromT = shown.highestBefore(judgedNs);
+    long toT = sent.firstAbove(swap.doneNs()) - 1;
+    if (entry != null
+        && firstAttempts.containsKey(swap.key())
+        && !isSentAnew(
+            swap, entry, log.firstHeld(swap.subject(), isCause, shown.highestBefore(bindsNs)))) {
+      report(Kind.REFUSED_BUT_SAVED, swap, "is in the log as " + entry);
+    } else if (log.firstHeld(swap.subject(), isCause, fromT) > toT) {
+      report(Kind.FALSE_CONFLICT, swap, "between " + fromT + " and " + toT);
+    }
+  }
+
+  /**
    * Tells whether a key that was told of a conflict was saved by an attempt that can have begun
    * after the verdict. That came no sooner than the refused call, nor than the number it reported.
    */
-  private boolean isSentAnew(Call.Swap refused, Entry entry) {
-    long actual = ((Outcome.Conflict) refused.outcome()).actual();
-    long causeT = log.firstHeld(refused.subject(), actual, shown.highestBefore(refused.sentNs()));
+  private boolean isSentAnew(Call.Swap refused, Entry entry, long causeT) {
     return causeT < entry.t()
         && lastSaversSentNs.getOrDefault(refused.key(), Long.MIN_VALUE)
             > Math.max(refused.sentNs(), sent.highestBefore(causeT + 1));
@@ -290,7 +313,7 @@ public final class Checker {
   private static boolean isRefusal(Outcome outcome) {
     return switch (outcome) {
       case Outcome.Saved _ -> false;
-      case Outcome.Conflict _ -> true;
+      case Outcome.Conflict _, Outcome.RefusedBefore _ -> true;
       case Outcome.Failed(ErrorCode code) -> REFUSALS.contains(code);
     };
   }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The log, indexed. Building it checks all that can be checked without the clients' record. */
@@ -69,14 +70,17 @@ final class FinalLog {
     return count == 0 ? 0 : changes.get(count - 1).to();
   }
 
-  /** Returns the first basis from one on at which a subject held a number, or the greatest long. */
-  long firstHeld(String subject, long value, long fromT) {
-    if (valueAt(subject, fromT) == value) {
+  /**
+   * Returns the first basis from one on at which a subject held such a number, or the greatest
+   * long.
+   */
+  long firstHeld(String subject, LongPredicate wanted, long fromT) {
+    if (wanted.test(valueAt(subject, fromT))) {
       return fromT;
     }
     List<Entry> changes = bySubject.getOrDefault(subject, List.of());
     return changes.subList(countUpTo(changes, fromT), changes.size()).stream()
-        .filter(change -> change.to() == value)
+        .filter(change -> wanted.test(change.to()))
         .mapToLong(Entry::t)
         .findFirst()
         .orElse(Long.MAX_VALUE);

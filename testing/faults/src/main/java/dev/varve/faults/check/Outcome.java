@@ -9,6 +9,9 @@ public sealed interface Outcome {
   /** The swap failed because the subject held another number. */
   record Conflict(long actual) implements Outcome {}
 
+  /** Over HTTP: its key had been refused, perhaps when its own peer first offered it. */
+  record RefusedBefore() implements Outcome {}
+
   /** Any other error, or silence, which is {@code UNKNOWN_OUTCOME}. */
   record Failed(ErrorCode code) implements Outcome {}
 }

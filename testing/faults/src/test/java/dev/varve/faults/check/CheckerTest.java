@@ -123,6 +123,23 @@ class CheckerTest {
   }
 
   @Test
+  void catchesRefusedBeforeUnlessSomeAttemptCanHaveBeenRefused() {
+    calls.add(new Call.Swap("peer-1", 50, 60, "a9", "a", 2, 9, 7, new Outcome.RefusedBefore()));
+    assertThat(broken()).containsExactly(Kind.FALSE_CONFLICT);
+
+    calls.add(swap(22, 28, 2, 9, failed(ErrorCode.UNKNOWN_OUTCOME)));
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void catchesAWriteThatIsSavedAfterRefusedBefore() {
+    log.add(new Entry(4, 400, "a9", "a", 2, 9, 7));
+    calls.add(swap(22, 28, 2, 9, failed(ErrorCode.UNKNOWN_OUTCOME)));
+    calls.add(new Call.Swap("peer-1", 50, 60, "a9", "a", 2, 9, 7, new Outcome.RefusedBefore()));
+    assertThat(broken()).containsExactly(Kind.REFUSED_BUT_SAVED);
+  }
+
+  @Test
   void catchesAStaleConflictOnAJavaConnectionEvenAfterALostAnswer() {
     calls.add(swap(22, 28, 0, 9, failed(ErrorCode.UNKNOWN_OUTCOME)));
     calls.add(swap(50, 60, 0, 9, new Outcome.Conflict(1)));
