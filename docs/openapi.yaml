@@ -550,6 +550,7 @@ components:
         db: { $ref: "#/components/schemas/Db" }
         origin: { $ref: "#/components/schemas/Origin" }
         policy: { $ref: "#/components/schemas/Policy" }
+        otherHolders: { $ref: "#/components/schemas/OtherHolders" }
         result: { type: array, items: { $ref: "#/components/schemas/Change" } }
         next: { type: string, description: The cursor of the next page. Absent on the last. }
     DiffReply:
@@ -561,7 +562,12 @@ components:
         origin: { $ref: "#/components/schemas/Origin" }
         policy: { $ref: "#/components/schemas/Policy" }
         from: { $ref: "#/components/schemas/T" }
+        otherHolders: { $ref: "#/components/schemas/OtherHolders" }
         result: { type: array, items: { $ref: "#/components/schemas/Change" } }
+    OtherHolders:
+      type: array
+      items: { type: integer, format: int64 }
+      description: The other entities that have had the lookup ref's value up to `t`, in order of id. Absent if there are none.
     LogReply:
       type: object
       required: [t, db, result]

@@ -60,6 +60,18 @@ def test_a_long_history_keeps_its_basis(connection: Connection, sample: int) -> 
     assert sorted(change.v for change in [first, *changes]) == list(range(ROWS))
 
 
+def test_a_history_names_the_other_holders_of_a_number(connection: Connection, claim: Entity) -> None:
+    first = next(connection.history(claim))
+    assert connection.history(claim).other_holders == []
+    assert isinstance(claim, tuple)
+    connection.transact([("db/retractEntity", claim)])
+    saved = connection.transact([{"db/id": "again", "claim/number": claim[1]}])
+    history = connection.history(claim)
+    assert history.other_holders == [first.e]
+    assert [change.e for change in history] == [saved.tempids["again"]]
+    assert history.other_holders == connection.diff(claim, saved.t - 1).other_holders == [first.e]
+
+
 def test_a_long_log_keeps_its_basis(connection: Connection) -> None:
     saved = [connection.transact([{"note/body": "x" * 2**21}]).t for _ in range(5)]
     entries = connection.log(saved[0])

@@ -14,7 +14,7 @@ from varve._errors import (
     VarveError,
 )
 from varve._reads import Reads
-from varve._results import Attribute, Change, Fact, Page, Transaction, TxResult
+from varve._results import Attribute, Change, Diff, Fact, History, Page, Transaction, TxResult
 from varve._values import Bookmark, Entity, Keyword, Moment, Symbol, Uri
 
 __all__ = [
@@ -24,9 +24,11 @@ __all__ = [
     "ConflictError",
     "Connection",
     "Database",
+    "Diff",
     "Entity",
     "Fact",
     "ForbiddenError",
+    "History",
     "InvalidError",
     "Keyword",
     "LostHistoryError",

@@ -6,7 +6,7 @@ from operator import itemgetter
 from typing import Any, Literal
 
 from varve._errors import TooLargeError
-from varve._results import Attribute, Change, Fact, Page, Transaction
+from varve._results import Attribute, Change, Diff, Fact, History, Page, Transaction
 from varve._session import Request, Session, parse_whole
 from varve._streams import Stream
 from varve._values import Bookmark, Entity, Moment
@@ -15,6 +15,10 @@ _HISTORY_PAGE = 5000
 _FACT = itemgetter(*Fact._fields)
 _CHANGE = itemgetter(*Change._fields)
 _ATTRIBUTE = itemgetter(*Attribute._fields)
+
+
+def _changes(reply: Mapping[str, Any]) -> tuple[list[Change], list[int]]:
+    return list(map(Change._make, map(_CHANGE, reply["result"]))), reply.get("otherHolders", [])
 
 
 class Reads:
@@ -105,17 +109,16 @@ class Reads:
         components: bool = False,
         start: Moment | None = None,
         timeout: float | None = None,
-    ) -> Iterator[Change]:
+    ) -> History:
         """Gives the changes to an entity, and with `components` to its parts, oldest first. `start` is included."""
         fields = {"entity": entity, "attribute": attribute, "components": components, "from": start}
         request = self._prepare("/v1/history", {**fields, "limit": _HISTORY_PAGE}, timeout)
-        for reply in self._pages(request, "asOf", "cursor"):
-            yield from map(Change._make, map(_CHANGE, reply["result"]))
+        return History(map(_changes, self._pages(request, "asOf", "cursor")))
 
-    def diff(self, entity: Entity, since: Moment, *, timeout: float | None = None) -> list[Change]:
+    def diff(self, entity: Entity, since: Moment, *, timeout: float | None = None) -> Diff:
         """Returns the net changes to an entity and its components after a moment."""
         reply = self._session.read(self._prepare("/v1/diff", {"entity": entity, "from": since}, timeout, "to"))
-        return list(map(Change._make, map(_CHANGE, reply["result"])))
+        return Diff(*_changes(reply))
 
     def log(self, start: Moment | None = None, *, timeout: float | None = None) -> Iterator[Transaction]:
         """Gives the transactions from `start` to the basis, both included."""

@@ -1,5 +1,6 @@
 """What calls return."""
 
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, NamedTuple
@@ -40,6 +41,42 @@ class Change(NamedTuple):
     author: str
     user: str | None
     reason: str | None
+
+
+class History(Iterator[Change]):
+    """An entity's changes, oldest first. It fetches a page at a time, as they are needed."""
+
+    def __init__(self, pages: Iterator[tuple[list[Change], list[int]]]) -> None:
+        self._pages = pages
+        self._changes: Iterator[Change] = iter(())
+        self._other_holders: list[int] | None = None
+
+    def __next__(self) -> Change:
+        while (change := next(self._changes, None)) is None:
+            self._turn(next(self._pages))
+        return change
+
+    @property
+    def other_holders(self) -> list[int]:
+        """The other entities that have had the lookup ref's value. Their changes are not among these."""
+        if self._other_holders is None:
+            page = next(self._pages, None)
+            if page is None:
+                raise RuntimeError("this history has failed: ask for it again")
+            return self._turn(page)
+        return self._other_holders
+
+    def _turn(self, page: tuple[list[Change], list[int]]) -> list[int]:
+        self._changes, self._other_holders = iter(page[0]), page[1]
+        return page[1]
+
+
+class Diff(list[Change]):
+    """An entity's net changes. `other_holders` is as in a `History`."""
+
+    def __init__(self, changes: Iterable[Change], other_holders: list[int]) -> None:
+        super().__init__(changes)
+        self.other_holders = other_holders
 
 
 @dataclass(frozen=True, slots=True)

@@ -20,8 +20,15 @@ public final class Names {
   private final Db db;
   private final ToLongFunction<Keyword> idents;
   private final boolean laterAttributes;
+  private final boolean lastHolders;
 
   private Names(Db db, ToLongFunction<Keyword> idents, boolean laterAttributes) {
+    this(db, idents, laterAttributes, false);
+  }
+
+  private Names(
+      Db db, ToLongFunction<Keyword> idents, boolean laterAttributes, boolean lastHolders) {
+    this.lastHolders = lastHolders;
     this.db = db;
     this.idents = idents;
     this.laterAttributes = laterAttributes;
@@ -56,6 +63,11 @@ public final class Names {
    */
   public static Names known(Db db) {
     return new Names(db, db::entity, true);
+  }
+
+  /** As {@link #known}, but a unique value that nobody holds stands for its last holder. */
+  public static Names ofHistory(Db db) {
+    return new Names(db, db::entity, true, true);
   }
 
   /**
@@ -143,7 +155,12 @@ public final class Names {
               + db.t());
     }
     Object value = coerce(attribute, given);
-    return value == null ? Ids.NONE : db.lookup(attribute.id(), value);
+    if (value == null) {
+      return Ids.NONE;
+    }
+    return lastHolders
+        ? PastHolders.last(db, attribute.id(), value)
+        : db.lookup(attribute.id(), value);
   }
 
   private @Nullable Object scalar(ValueType type, Object given) {

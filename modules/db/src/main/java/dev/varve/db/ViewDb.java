@@ -4,7 +4,6 @@ import dev.varve.db.memory.Allowance;
 import dev.varve.index.run.TextRead;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
-import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import java.util.Iterator;
 import java.util.List;
@@ -19,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * whole database, so an old claim can be asked what is new about it.
  *
  * @param afterT only what was added after this transaction is shown
- * @param isHistory whether a unique value that nobody holds stands for its last holder, so that the
- *     past of a retracted record can be asked for by name
+ * @param isHistory whether a unique value stands for the one entity that has ever had it, so that
+ *     the past of a retracted record can be asked for by name
  */
 public record ViewDb(Db whole, long afterT, boolean isHistory) implements DbSubset {
   @Override
@@ -35,16 +34,7 @@ public record ViewDb(Db whole, long afterT, boolean isHistory) implements DbSubs
 
   @Override
   public long lookup(int a, Object v) {
-    long holder = whole.lookup(a, v);
-    if (holder != Ids.NONE || !isHistory) {
-      return holder;
-    }
-    Datom last = null;
-    for (Iterator<Datom> past = whole.history(Scan.value(a, v), 0); past.hasNext(); ) {
-      Datom datom = past.next();
-      last = last == null || datom.t() > last.t() ? datom : last;
-    }
-    return last == null ? Ids.NONE : last.e();
+    return isHistory ? PastHolders.only(whole, a, v) : whole.lookup(a, v);
   }
 
   @Override

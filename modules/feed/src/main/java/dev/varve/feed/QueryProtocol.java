@@ -31,7 +31,7 @@ public final class QueryProtocol {
    * Rises with each release that changes what some query or history answers, even by a fix. A relay
    * declines the calls of a peer that has another.
    */
-  public static final int ENGINE = 12;
+  public static final int ENGINE = 13;
 
   /** What the functions of texts and dates rest on: Java's Unicode, and the time-zone rules. */
   public static final int LIBRARIES =
@@ -203,6 +203,8 @@ public final class QueryProtocol {
     if (next != null) {
       writeStart(out, next);
     }
+    out.writeVarLong(result.otherHolders().size());
+    result.otherHolders().forEach(out::writeVarLong);
   }
 
   private static HistoryQuery.Result<List<Datom>> readHistory(ByteReader in) {
@@ -224,8 +226,10 @@ public final class QueryProtocol {
         stamps.put(t, Arrays.asList(stamp));
       }
     }
-    return new HistoryQuery.Result<>(
-        basis, new Changes.Page(Arrays.asList(rows), readFlag(in) ? readStart(in) : null), stamps);
+    Changes.Page page = new Changes.Page(Arrays.asList(rows), readFlag(in) ? readStart(in) : null);
+    Long[] otherHolders = new Long[in.readLength()];
+    Arrays.setAll(otherHolders, unused -> in.readVarLong());
+    return new HistoryQuery.Result<>(basis, page, stamps, List.of(otherHolders));
   }
 
   private static void writeFact(ByteWriter out, Datom datom) {

@@ -91,7 +91,7 @@ class EmptyAnswersTest {
     assertThat(
             past.query(
                 "[:find [?v ...] :in $ [?e ...] :where [?c :claim/after ?e] [?c :claim/note ?v]]",
-                List.of(GONE, REFILED)))
+                List.of(GONE, List.of("claim/number", "never"))))
         .isEqualTo(List.of("first"));
     assertThat(past.datoms(Index.EAVT, GONE, "claim/note")).hasSize(2);
     assertThat(past.datoms(Index.VAET, GONE)).hasSize(2);

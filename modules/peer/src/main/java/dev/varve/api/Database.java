@@ -62,7 +62,10 @@ public interface Database {
   /** Tells whether a policy applies to this view, whether or not it hides anything. */
   boolean isFiltered();
 
-  /** Returns a view whose {@link #datoms} are every assertion and retraction. It cannot pull. */
+  /**
+   * Returns a view whose {@link #datoms} are every assertion and retraction. It cannot pull, and a
+   * lookup ref whose value has had several holders is invalid in it.
+   */
   Database history();
 
   /**
@@ -110,7 +113,7 @@ public interface Database {
    * Returns the net change in an entity and its components between an earlier value and this one. A
    * value that is no part of this one's past, such as another speculation, is invalid.
    */
-  List<Change> diff(Object entity, Database earlier);
+  Diff diff(Object entity, Database earlier);
 
   /** Runs a Datalog query in which {@code $} is this value. */
   QueryResult query(Query query);

@@ -27,8 +27,11 @@ public record HistoryRequest(
    *
    * @param t the basis, which a cursor keeps
    * @param next the cursor of the next page, or null on the last
+   * @param otherHolders if the entity was given as a lookup ref, the ids of all others that have
+   *     had its value up to t. Their changes are not among these
    */
-  public record Page(long t, List<Change> changes, @Nullable String next) {}
+  public record Page(
+      long t, List<Change> changes, @Nullable String next, List<Long> otherHolders) {}
 
   public HistoryRequest {
     fromT = Ids.number(fromT);

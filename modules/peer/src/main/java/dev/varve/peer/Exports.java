@@ -3,7 +3,7 @@ package dev.varve.peer;
 import dev.varve.api.Export;
 import dev.varve.api.ExportRequest;
 import dev.varve.db.Db;
-import dev.varve.db.changes.HistoryQuery;
+import dev.varve.db.PastHolders;
 import dev.varve.index.root.StoredReader;
 import dev.varve.index.root.TreeReader;
 import dev.varve.model.Coercion;
@@ -127,7 +127,7 @@ final class Exports {
   }
 
   private static long subject(Db db, Object entity) {
-    long e = HistoryQuery.subject(db, entity);
+    long e = PastHolders.only(db, entity);
     if (e == Ids.NONE || !db.history(Scan.entity(e, Scan.ANY), 0).hasNext()) {
       throw VarveException.invalid(
           Coercion.describe(entity) + " has no history as of t = " + db.t());

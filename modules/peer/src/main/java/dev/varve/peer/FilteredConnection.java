@@ -13,7 +13,7 @@ import dev.varve.api.Sender;
 import dev.varve.api.Subscription;
 import dev.varve.api.Transaction;
 import dev.varve.db.Db;
-import dev.varve.db.changes.HistoryQuery;
+import dev.varve.db.PastHolders;
 import dev.varve.db.memory.Allowance;
 import dev.varve.db.rights.Rights;
 import dev.varve.model.DatabaseInfo;
@@ -28,7 +28,9 @@ import dev.varve.model.Viewer;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.runtime.Host;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -157,10 +159,18 @@ public final class FilteredConnection implements Connection {
   private Export wholeExport(Basis basis, ExportRequest request) {
     Rights before = rights();
     Object entity = request.entity();
-    if (before != null && entity != null && !isKnown(basis, entity)) {
-      throw mayNotExport();
+    // The whole database would name the hidden holders of a lookup ref's value.
+    Long seen = before == null || entity == null ? null : subject(basis, entity);
+    Export export =
+        whole.export(
+            basis,
+            seen == null
+                ? request
+                : new ExportRequest(seen, List.of(), request.since(), request.sinceRoot()));
+    if (seen != null) {
+      // The export's basis may be later, and the value may have passed on by then.
+      subject(basis, Objects.requireNonNull(entity));
     }
-    Export export = whole.export(basis, request);
     Rights rights = rights();
     if (rights != null && !export.frames().allMatch(frame -> isShown(frame, rights))) {
       throw mayNotExport();
@@ -210,10 +220,13 @@ public final class FilteredConnection implements Connection {
     return anyView().rights();
   }
 
-  private boolean isKnown(Basis basis, Object entity) {
+  private long subject(Basis basis, Object entity) {
     Db seen = ((PeerDatabase) db(basis)).db();
-    long e = HistoryQuery.subject(seen, entity);
-    return e != Ids.NONE && seen.history(Scan.entity(e, Scan.ANY), 0).hasNext();
+    long e = PastHolders.only(seen, entity);
+    if (e == Ids.NONE || !seen.history(Scan.entity(e, Scan.ANY), 0).hasNext()) {
+      throw mayNotExport();
+    }
+    return e;
   }
 
   private static boolean isShown(Frame frame, Rights rights) {

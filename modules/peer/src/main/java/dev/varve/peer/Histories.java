@@ -1,11 +1,12 @@
 package dev.varve.peer;
 
 import dev.varve.api.Change;
+import dev.varve.api.Diff;
 import dev.varve.api.HistoryRequest;
 import dev.varve.api.Provenance;
 import dev.varve.db.Db;
 import dev.varve.db.Names;
-import dev.varve.db.ViewDb;
+import dev.varve.db.PastHolders;
 import dev.varve.db.changes.Changes;
 import dev.varve.db.changes.EarlierRows;
 import dev.varve.db.changes.HistoryQuery;
@@ -86,7 +87,8 @@ final class Histories {
         changes(db.schema(), rows, result.stamps()),
         next == null
             ? null
-            : basis.numbering().cursor(Cursor.bare(db, next.t() + "-" + next.skipped() + sum)));
+            : basis.numbering().cursor(Cursor.bare(db, next.t() + "-" + next.skipped() + sum)),
+        result.otherHolders());
   }
 
   private static HistoryQuery.@Nullable Result<Provenance> fromRelay(
@@ -103,14 +105,13 @@ final class Histories {
     basis.foundAt(found.t());
     Map<Long, Provenance> provenances = HashMap.newHashMap(found.stamps().size());
     found.stamps().forEach((t, facts) -> provenances.put(t, Provenance.of(t, facts)));
-    return new HistoryQuery.Result<>(found.t(), found.page(), provenances);
+    return new HistoryQuery.Result<>(found.t(), found.page(), provenances, found.otherHolders());
   }
 
   /** A lookup ref whose value has passed to another entity leads from the one to the other. */
-  static List<Change> diff(Db earlier, Db later, Object entity) {
+  static Diff diff(Db earlier, Db later, Object entity) {
     long e = HistoryQuery.subject(later, entity);
-    List<Datom> holders =
-        entity instanceof List<?> ref ? holders(new ViewDb(later, -1, true), ref) : List.of();
+    List<Datom> holders = entity instanceof List<?> ref ? holders(later, ref) : List.of();
     Set<Long> before = new HashSet<>();
     for (Datom datom : holders) {
       if (datom.t() <= earlier.t() && !before.remove(datom.e())) {
@@ -121,7 +122,9 @@ final class Histories {
         before.isEmpty() || before.contains(e)
             ? Changes.diff(earlier, later, e)
             : Changes.diffOfHolders(earlier, later, keptByLast(holders, e));
-    return changes(later.schema(), datoms, Changes.stamps(later, datoms, Provenance::of));
+    return new Diff(
+        changes(later.schema(), datoms, Changes.stamps(later, datoms, Provenance::of)),
+        PastHolders.others(later, entity));
   }
 
   /** The last holder of a value goes on standing for it, though it has lost the value. */
@@ -137,7 +140,7 @@ final class Histories {
     Object value =
         attribute == null
             ? null
-            : Names.known(db).coerce(attribute, Objects.requireNonNull(ref.getLast()));
+            : Names.ofHistory(db).coerce(attribute, Objects.requireNonNull(ref.getLast()));
     List<Datom> holders = new ArrayList<>();
     if (attribute != null && value != null) {
       db.history(Scan.value(attribute.id(), value), 0).forEachRemaining(holders::add);

@@ -2,8 +2,8 @@ package dev.varve.peer;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Bookmark;
-import dev.varve.api.Change;
 import dev.varve.api.Database;
+import dev.varve.api.Diff;
 import dev.varve.api.Entity;
 import dev.varve.api.Fact;
 import dev.varve.api.HistoryRequest;
@@ -409,7 +409,7 @@ final class PeerDatabase implements Database {
   }
 
   @Override
-  public List<Change> diff(Object entity, Database earlier) {
+  public Diff diff(Object entity, Database earlier) {
     return time.request(() -> {
       long fromT = numbering().checked(((PeerDatabase) earlier).number());
       if (fromT > t()) {

@@ -1,6 +1,7 @@
 package dev.varve.relay;
 
 import dev.varve.db.Db;
+import dev.varve.db.PastHolders;
 import dev.varve.db.Snapshot;
 import dev.varve.db.changes.Changes;
 import dev.varve.db.changes.HistoryQuery;
@@ -87,7 +88,8 @@ final class QueryServer {
     if (page.datoms().size() > MOST_HISTORY_ROWS) {
       throw QueryBackend.tooLarge();
     }
-    return new HistoryQuery.Result<>(value.t(), page, stamps(page.datoms(), value));
+    return new HistoryQuery.Result<>(
+        value.t(), page, stamps(page.datoms(), value), PastHolders.others(value, query.entity()));
   }
 
   /** Takes rows that are in the order of time. */

@@ -67,7 +67,7 @@ final class FloorTarget implements Target {
   @Override
   public HistoryRequest.Page history(Claim claim, Basis basis) {
     return new HistoryRequest.Page(
-        Facts.build(fetch(claim.hashCode(), basis)).size(), List.of(), null);
+        Facts.build(fetch(claim.hashCode(), basis)).size(), List.of(), null, List.of());
   }
 
   /** It takes no news, so only the read of an own write names a t. */

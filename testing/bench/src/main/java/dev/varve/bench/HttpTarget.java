@@ -75,7 +75,7 @@ final class HttpTarget implements Target {
       ((List<?>) field(reply, "result")).forEach(row -> changes.add(change((Map<?, ?>) row)));
       Object next = reply.get("next");
       if (next == null) {
-        return new HistoryRequest.Page(number(reply, "t"), changes, null);
+        return new HistoryRequest.Page(number(reply, "t"), changes, null, List.of());
       }
       body.put("cursor", next);
     }

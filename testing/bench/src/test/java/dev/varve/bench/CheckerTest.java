@@ -97,7 +97,8 @@ class CheckerTest {
               new Fact(id.apply(row.owner()), new Keyword(row.attribute()), v, tOf(1), true),
               provenance));
     }
-    checker.checkHistory(CLAIM, Basis.NEWEST, new HistoryRequest.Page(tOf(1), rows, null));
+    checker.checkHistory(
+        CLAIM, Basis.NEWEST, new HistoryRequest.Page(tOf(1), rows, null, List.of()));
     Provenance forged = new Provenance(provenance.instant(), "peer", "someone", null);
     for (List<Change> planted :
         List.of(
@@ -105,7 +106,7 @@ class CheckerTest {
             rows.stream().map(row -> new Change(row.fact(), forged)).toList())) {
       assertThatThrownBy(() ->
               checker.checkHistory(
-                  CLAIM, Basis.NEWEST, new HistoryRequest.Page(tOf(1), planted, null)))
+                  CLAIM, Basis.NEWEST, new HistoryRequest.Page(tOf(1), planted, null, List.of())))
           .isInstanceOf(WrongAnswer.class);
     }
   }

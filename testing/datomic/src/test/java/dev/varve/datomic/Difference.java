@@ -41,6 +41,7 @@ enum Difference {
   NESTED_MAP_WITH_A_UNIQUE_VALUE("invalid-nested-entity"),
   RENAMED_SOURCE_OF_A_COMPOSITE("r cannot become many-valued: it is part of"),
   UNIQUE_COMPOSITE_OF_OLDER_ENTITIES("cannot be unique while older entities lack it"),
+  SEVERAL_HOLDERS_IN_A_HISTORY("has had several holders"),
   XFORM_OF_NOTHING("clojure.lang.Named.*is null|no conversion to symbol");
 
   private final UnaryOperator<Object> hide;

@@ -56,6 +56,7 @@ class EitherPlaceTest {
           725086546L,
           725086546L,
           725086546L,
+          725086546L,
           725086546L);
 
   private static final int CLAIMS = 40;
@@ -219,6 +220,18 @@ class EitherPlaceTest {
       same(request, db -> db.history(request).toString());
     }
     assertThat(count(Role.RELAY, "relay_queries")).isGreaterThan(400);
+  }
+
+  @Test
+  void aRelayNamesTheOtherHoldersOfANumber() {
+    transact("[{:c/number 39}]");
+    HistoryRequest request = HistoryRequest.of(List.of("c/number", 39));
+    long before = count(Role.RELAY, "relay_queries");
+    Basis newest = Basis.NEWEST.atLeast(instants.size());
+    assertThat(relayed.db(newest).history(request).otherHolders())
+        .hasSize(1)
+        .isEqualTo(alone.db(newest).history(request).otherHolders());
+    assertThat(count(Role.RELAY, "relay_queries")).isGreaterThan(before);
   }
 
   @Test

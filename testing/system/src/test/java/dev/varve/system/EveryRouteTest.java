@@ -27,28 +27,21 @@ import org.junit.jupiter.api.Test;
  * in a peer.
  */
 class EveryRouteTest {
-  /** The checksum of all outcomes, for each {@link QueryProtocol#ENGINE}. Never change an entry. */
-  private static final Map<Integer, Long> OUTCOMES =
-      Map.of(
-          3,
+  /**
+   * The checksum of all outcomes, for each {@link QueryProtocol#ENGINE} from 3. Never change one.
+   */
+  private static final List<Long> OUTCOMES =
+      List.of(
           3367440460L,
-          4,
           3367440460L,
-          5,
           3367440460L,
-          6,
           3367440460L,
-          7,
           3367440460L,
-          8,
           187579958L,
-          9,
           187579958L,
-          10,
           187579958L,
-          11,
           187579958L,
-          12,
+          187579958L,
           187579958L);
 
   private static final String INVALID = "invalid";
@@ -215,7 +208,7 @@ class EveryRouteTest {
     assertThat(places.count(Role.RELAY, "relay_queries")).isGreaterThan(5000);
     assertThat(outcomes.getValue())
         .as("outcomes have changed, so raise QueryProtocol.ENGINE and add their checksum")
-        .isEqualTo(OUTCOMES.get(QueryProtocol.ENGINE));
+        .isEqualTo(OUTCOMES.get(QueryProtocol.ENGINE - 3));
   }
 
   /** Has a computed ?v meet every given value, and every attribute that can hold it. */

@@ -2,7 +2,7 @@ package dev.varve.db.changes;
 
 import dev.varve.db.Db;
 import dev.varve.db.Names;
-import dev.varve.db.ViewDb;
+import dev.varve.db.PastHolders;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
@@ -19,12 +19,17 @@ import org.jspecify.annotations.Nullable;
  */
 public record HistoryQuery(
     Object entity, @Nullable Object attribute, boolean components, Changes.Start start, int limit) {
-  /** The page as of t, with what {@link Changes#stamps} made for each of its transactions. */
-  public record Result<S>(long t, Changes.Page page, Map<Long, S> stamps) {}
+  /**
+   * The page as of t, with what {@link Changes#stamps} made for each of its transactions.
+   *
+   * @param otherHolders see {@link PastHolders#others}
+   */
+  public record Result<S>(
+      long t, Changes.Page page, Map<Long, S> stamps, List<Long> otherHolders) {}
 
   /** Resolves an entity. A lookup ref that finds nothing now stands for its value's last holder. */
   public static long subject(Db db, Object entity) {
-    return Names.known(new ViewDb(db, -1, true)).resolve(entity);
+    return Names.ofHistory(db).resolve(entity);
   }
 
   public HistoryQuery upTo(int rows) {
@@ -32,7 +37,9 @@ public record HistoryQuery(
   }
 
   public <S> Result<S> run(Db db, BiFunction<Long, List<Datom>, S> stamp) {
-    return stamped(db, page(db), stamp);
+    Changes.Page page = page(db);
+    return new Result<>(
+        db.t(), page, Changes.stamps(db, page.datoms(), stamp), PastHolders.others(db, entity));
   }
 
   public Changes.Page page(Db db) {
@@ -54,10 +61,5 @@ public record HistoryQuery(
     return e == Ids.NONE || (attribute != null && only == null)
         ? null
         : Scan.entity(e, only == null ? Scan.ANY : only.id());
-  }
-
-  public static <S> Result<S> stamped(
-      Db db, Changes.Page page, BiFunction<Long, List<Datom>, S> stamp) {
-    return new Result<>(db.t(), page, Changes.stamps(db, page.datoms(), stamp));
   }
 }

@@ -4,6 +4,7 @@ import dev.varve.api.Basis;
 import dev.varve.api.Change;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
+import dev.varve.api.Diff;
 import dev.varve.api.ExportRequest;
 import dev.varve.api.Fact;
 import dev.varve.api.HistoryRequest;
@@ -232,6 +233,7 @@ final class Api {
                 limit,
                 cursor));
     return reply(request, page.t())
+        .withOptional("otherHolders", otherHolders(request, page.otherHolders()))
         .with("result", changes(request, db, page.changes()))
         .withOptional("next", page.next())
         .build();
@@ -250,11 +252,17 @@ final class Api {
       throw VarveException.invalid(
           "from (t = " + fromT + ") is later than to (t = " + later.t() + ")");
     }
-    List<Change> changes = later.diff(entity, earlier);
+    Diff changes = later.diff(entity, earlier);
     return reply(request, later.t())
         .with("from", fromT)
+        .withOptional("otherHolders", otherHolders(request, changes.otherHolders()))
         .with("result", changes(request, later, changes))
         .build();
+  }
+
+  private static @Nullable List<Long> otherHolders(Request request, List<Long> ids) {
+    request.found().add(ids);
+    return ids.isEmpty() ? null : ids;
   }
 
   Object schema(Request request) {
