@@ -1,6 +1,5 @@
 package dev.varve.api;
 
-import dev.varve.db.Unfilled;
 import dev.varve.model.Attribute;
 import dev.varve.model.ConflictException;
 import dev.varve.model.Datom;
@@ -8,6 +7,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Index;
 import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
+import dev.varve.model.Unfilled;
 import dev.varve.model.VarveException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,9 +53,7 @@ public final class Fill {
           composite + " is not a composite: first define it with db/tupleAttrs");
     }
     Fill fill = new Fill(connection, attribute.ident());
-    List<Iterator<Datom>> sources =
-        attribute.tupleAttributes().stream().map(a -> facts(db, a)).toList();
-    Iterator<Datom> lacking = Unfilled.of(sources, facts(db, attribute.id())).iterator();
+    Iterator<Datom> lacking = Unfilled.of(attribute, a -> facts(db, a)).iterator();
     while (fill.mayGoOn() && lacking.hasNext()) {
       List<Datom> batch = new ArrayList<>();
       while (batch.size() < ENTITIES_AT_ONCE && lacking.hasNext()) {

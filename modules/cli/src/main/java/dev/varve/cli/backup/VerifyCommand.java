@@ -8,10 +8,11 @@ import dev.varve.cli.directory.AccessSeal;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.output.Console;
 import dev.varve.db.Db;
-import dev.varve.db.Unfilled;
 import dev.varve.model.Attribute;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
+import dev.varve.model.Scan;
+import dev.varve.model.Unfilled;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.PublicKey;
@@ -112,7 +113,7 @@ public final class VerifyCommand implements Callable<Integer> {
     List<String> problems = new ArrayList<>();
     for (Attribute attribute : db.schema().attributes()) {
       if (attribute.isUnique() && !attribute.tupleAttributes().isEmpty()) {
-        long lacking = Unfilled.of(db, attribute.id()).count();
+        long lacking = Unfilled.of(attribute, a -> db.scan(Scan.attribute(a))).count();
         if (lacking > 0) {
           problems.add(
               "%s is unique, but that does not hold for the entities that lack it, %,d in all: run \"varve fill %s\""

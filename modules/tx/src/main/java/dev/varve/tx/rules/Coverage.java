@@ -1,16 +1,15 @@
 package dev.varve.tx.rules;
 
 import dev.varve.db.Db;
-import dev.varve.db.Unfilled;
 import dev.varve.model.ConflictException;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
+import dev.varve.model.Unfilled;
 import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.tx.Place;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,12 +80,11 @@ record Coverage(Keyword ident, Subject subject, Place place) {
   }
 
   private Stream<Datom> unfilled(Db db) {
-    if (subject.composite() != null) {
-      return Unfilled.of(db, subject.composite());
-    }
-    List<Iterator<Datom>> sources =
-        subject.sources().stream().map(a -> db.scan(Scan.attribute(a))).toList();
-    return Unfilled.of(sources, Collections.emptyIterator());
+    return Unfilled.of(
+        subject.sources().stream().map(a -> db.scan(Scan.attribute(a))).toList(),
+        subject.composite() == null
+            ? Collections.emptyIterator()
+            : db.scan(Scan.attribute(subject.composite())));
   }
 
   private boolean lacks(Db db, long e) {

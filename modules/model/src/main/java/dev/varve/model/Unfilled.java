@@ -1,9 +1,8 @@
-package dev.varve.db;
+package dev.varve.model;
 
-import dev.varve.model.Datom;
-import dev.varve.model.Scan;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,16 +40,18 @@ public final class Unfilled {
     this.composite = new Column(composite);
   }
 
-  /** Streams one fact of a source for each such entity, in order of entity. */
-  public static Stream<Datom> of(Db db, int composite) {
+  /**
+   * Streams one fact of a source for each such entity, in order of entity.
+   *
+   * @param facts gives all of an attribute's facts, in order of entity
+   */
+  public static Stream<Datom> of(Attribute composite, IntFunction<Iterator<Datom>> facts) {
     return of(
-        db.schema().attributeOf(composite).tupleAttributes().stream()
-            .map(a -> db.scan(Scan.attribute(a)))
-            .toList(),
-        db.scan(Scan.attribute(composite)));
+        composite.tupleAttributes().stream().map(facts::apply).toList(),
+        facts.apply(composite.id()));
   }
 
-  /** As {@link #of(Db, int)}, given each attribute's facts in order of entity. */
+  /** As {@link #of(Attribute, IntFunction)}, for a composite that need not exist yet. */
   public static Stream<Datom> of(List<Iterator<Datom>> sources, Iterator<Datom> composite) {
     Unfilled search = new Unfilled(sources, composite);
     return Stream.iterate(search.from(0), fact -> fact != null, fact -> search.from(fact.e() + 1));
