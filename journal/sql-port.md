@@ -36,3 +36,9 @@ Virtual threads are not preempted, so a few long queries would hold every carrie
 
 PostgreSQL takes any name with a dot in it, so `SET varve.asof` would silently leave a report on the newest basis. Here every unknown setting is refused, and so is `SET LOCAL` outside a transaction, of which PostgreSQL only warns.
 For the same reason an idle connection is never closed: psql would reconnect, and forget its `varve.as_of`.
+
+## The catalog
+
+psql 15's `\d claim` sends eight queries, and they and JDBC's use arrays, `regclass`, regular expressions and a dozen functions that the engine lacks. Adding those would take more code than the whole port.
+So the catalog is two files of SQL. One defines its tables as queries over a list of Varve's columns. The other gives, for each form that a tested tool sends and the engine lacks, its meaning here.
+Forms are matched token by token, and a tool's own filters and order still run as written. A form that is not known is refused, so a new version of a tool may need a line.

@@ -40,10 +40,38 @@ class SqlClientsTest {
   }
 
   @Test
+  void psqlListsAndDescribesTables() throws Exception {
+    assertThat(
+            bash(
+                """
+                PGPASSWORD=$(cat db/token) psql -XAt -v ON_ERROR_STOP=1 postgresql://%s/varve <<'END'
+                \\l
+                \\dn
+                \\dt claim?*s
+                \\dt+ public.note
+                \\d claim_notes
+                \\d+ claim_notes
+                \\d
+                END
+                """
+                    .formatted(addresses(varve).getFirst())))
+        .startsWith(
+            """
+            varve|varve|UTF8|C.UTF-8|C.UTF-8||libc|
+            public|varve
+            public|claim_notes|table|varve
+            public|claim_payments|table|varve
+            public|note|table|varve|permanent|||
+            _id|bigint||not null|
+            value|bigint|||
+            _id|bigint||not null||plain|||
+            value|bigint||||plain|||
+            public|claim|table|varve
+            """);
+  }
+
+  @Test
   void psqlRunsTheDemosCommandAndChecksThePeersCertificate() throws Exception {
-    assumeTrue(
-        Files.exists(Path.of("/usr/bin/psql")) || System.getenv("VARVE_TEST_ALL") != null,
-        "psql is not installed");
     String command = printed.lines().filter(line -> line.contains(" psql ")).findFirst().get();
     assertThat(bash(command)).containsPattern("C-1001 +\\| \\S*open +\\| +4000.00");
     assertThat(
@@ -149,6 +177,9 @@ class SqlClientsTest {
   }
 
   private static String bash(String command) throws Exception {
+    assumeTrue(
+        Files.exists(Path.of("/usr/bin/psql")) || System.getenv("VARVE_TEST_ALL") != null,
+        "psql is not installed");
     ProcessBuilder builder =
         new ProcessBuilder("bash", "-c", command)
             .directory(home.toFile())

@@ -32,13 +32,17 @@ final class QueryParser {
   private final Tokens in;
   private final ExpressionParser expressions;
 
-  private QueryParser(String sql) {
-    in = new Tokens(sql);
+  private QueryParser(List<Lexer.Token> tokens) {
+    in = new Tokens(tokens);
     expressions = new ExpressionParser(in, () -> in.inParentheses(this::query));
   }
 
   static Query parse(String sql) {
-    QueryParser parser = new QueryParser(sql);
+    return parse(Catalog.rewritten(Lexer.tokens(sql)));
+  }
+
+  static Query parse(List<Lexer.Token> tokens) {
+    QueryParser parser = new QueryParser(tokens);
     Query query = parser.query();
     parser.in.takes(";");
     if (!parser.in.isDone()) {
@@ -192,11 +196,11 @@ final class QueryParser {
       return in.inParentheses(this::joins);
     }
     Name name = in.name();
-    boolean hasSchema = in.takes(".");
-    if (hasSchema && !name.text().equals("public")) {
+    String schema = in.takes(".") ? name.text() : null;
+    if (schema != null && !schema.equals("public") && !Catalog.SCHEMAS.contains(schema)) {
       throw new SqlException("3F000", "schema \"%s\" does not exist".formatted(name.text()));
     }
-    name = hasSchema ? in.label() : name;
+    name = schema != null ? in.label() : name;
     if (in.sees("(")) {
       if (!name.text().equals("generate_series")) {
         throw SqlException.unsupported("the table function " + name.text());
@@ -206,7 +210,7 @@ final class QueryParser {
     boolean isHistory = in.takes("for", "system_time", "all");
     Expr asOf =
         !isHistory && in.takes("for", "system_time", "as", "of") ? expressions.expression() : null;
-    return new Named(name, hasSchema, isHistory, asOf, alias(name));
+    return new Named(name, schema, isHistory, asOf, alias(name));
   }
 
   private Alias alias(@Nullable Name otherwise) {

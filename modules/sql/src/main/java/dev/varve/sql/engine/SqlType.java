@@ -59,6 +59,18 @@ public enum SqlType {
     return name().toLowerCase(Locale.ROOT);
   }
 
+  /** Returns the bytes that a value takes in PostgreSQL, or -1 if that varies. */
+  public int width() {
+    return switch (this) {
+      case BOOL -> 1;
+      case INT2 -> 2;
+      case INT4, FLOAT4, DATE -> 4;
+      case INT8, FLOAT8, TIMESTAMP, TIMESTAMPTZ -> 8;
+      case UUID, INTERVAL -> 16;
+      case BYTEA, TEXT, NUMERIC -> -1;
+    };
+  }
+
   /** Returns the name in messages. */
   String sqlName() {
     return sqlName;

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.h2.value.Value;
 import org.h2.value.ValueBigint;
 import org.h2.value.ValueNull;
@@ -48,10 +49,11 @@ final class StoredTable implements Source {
   private static final LoadingCache<Schema, Map<String, Layout>> LAYOUTS =
       Caffeine.newBuilder().weakKeys().maximumSize(16).build(StoredTable::layouts);
 
+  final String name;
   final List<Column> columns;
+  final List<Attribute> attributes;
   private final Run run;
   private final Database db;
-  private final List<Attribute> attributes;
   private final boolean isHistory;
   private final boolean isList;
   private final int numberColumn;
@@ -62,6 +64,7 @@ final class StoredTable implements Source {
       throw new SqlException(
           "42P01", "relation \"%s\" does not exist at t = %d".formatted(name.text(), db.t()));
     }
+    this.name = layout.name;
     this.run = run;
     this.db = isHistory ? db.history() : db;
     this.isHistory = isHistory;
@@ -76,6 +79,13 @@ final class StoredTable implements Source {
       columns.add(new Column(SqlNames.FROM_T, SqlType.INT8));
       columns.add(new Column(SqlNames.TO_T, SqlType.INT8));
     }
+  }
+
+  /** Returns every table at the statement's basis. */
+  static Stream<StoredTable> all(Run run) {
+    Database db = run.context.db();
+    return LAYOUTS.get(db.schema()).keySet().stream()
+        .map(name -> new StoredTable(run, db, new Syntax.Name(name, true), false));
   }
 
   private static Map<String, Layout> layouts(Schema schema) {

@@ -95,7 +95,8 @@ interface Syntax {
   record Alias(Name table, List<Name> columns) {}
 
   /** One of Varve's tables, or one that WITH has named. */
-  record Named(Name name, boolean hasSchema, boolean isHistory, @Nullable Expr asOf, Alias alias)
+  record Named(
+      Name name, @Nullable String schema, boolean isHistory, @Nullable Expr asOf, Alias alias)
       implements From {}
 
   /** A query that serves as a table. */

@@ -29,8 +29,8 @@ final class Tokens {
   private int at;
   private int depth;
 
-  Tokens(String sql) {
-    all = Lexer.tokens(sql);
+  Tokens(List<Token> all) {
+    this.all = all;
   }
 
   static Set<String> words(String list) {

@@ -228,7 +228,7 @@ final class Translator {
   }
 
   private Table named(Named named, Scope scope) {
-    for (Scope each = scope; each != null && !named.hasSchema(); each = each.outer) {
+    for (Scope each = scope; each != null && named.schema() == null; each = each.outer) {
       Table table = each.with.get(named.name().text());
       if (table != null) {
         if (named.isHistory() || named.asOf() != null) {
@@ -236,6 +236,10 @@ final class Translator {
         }
         return table;
       }
+    }
+    Table listing = Catalog.table(this, named);
+    if (listing != null) {
+      return listing;
     }
     Database db = named.asOf() == null ? run.context.db() : asOf(named.asOf());
     StoredTable stored = new StoredTable(run, db, named.name(), named.isHistory());
@@ -367,7 +371,7 @@ final class Translator {
     return new Table(columns, table.isStored, table.source);
   }
 
-  private static List<Column> columns(List<String> names, List<SqlType> types) {
+  static List<Column> columns(List<String> names, List<SqlType> types) {
     return IntStream.range(0, names.size())
         .mapToObj(i -> new Column(names.get(i), types.get(i)))
         .toList();

@@ -132,7 +132,9 @@ final class Replies {
             string(out, column.name());
             // It comes from no table's column, and its type has no modifier.
             out.writeInt(0).writeShort(0).writeInt(column.type().oid());
-            out.writeShort(width(column)).writeInt(-1).writeShort(formats.isBinary(i) ? 1 : 0);
+            out.writeShort(column.type().width())
+                .writeInt(-1)
+                .writeShort(formats.isBinary(i) ? 1 : 0);
           }
         });
   }
@@ -158,16 +160,5 @@ final class Replies {
           }
         });
     return bytes.slice(start, size() - start);
-  }
-
-  private static int width(Session.Column column) {
-    return switch (column.type()) {
-      case BOOL -> 1;
-      case INT2 -> 2;
-      case INT4, FLOAT4, DATE -> 4;
-      case INT8, FLOAT8, TIMESTAMP, TIMESTAMPTZ -> 8;
-      case UUID, INTERVAL -> 16;
-      default -> -1;
-    };
   }
 }
