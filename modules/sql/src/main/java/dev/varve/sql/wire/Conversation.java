@@ -176,8 +176,8 @@ final class Conversation implements Portal.Outlet {
       } else if (watcher.renewal().isDone()) {
         watcher.admit(authorization, Access.READ);
       }
-    } catch (VarveException e) {
-      switch (e.code()) {
+    } catch (RuntimeException e) {
+      switch (VarveException.from(e).code()) {
         case UNAUTHORIZED, FORBIDDEN -> end(Replies.refusal(e));
         default -> cancel(Replies.refusal(e));
       }

@@ -165,7 +165,9 @@ final class Link extends ByteToMessageDecoder {
         case START -> start(message, in.isReadable());
         case PASSWORD -> takePassword(message);
         default -> {
-          waitingBytes.addAndGet(weight(message));
+          if (waitingBytes.addAndGet(weight(message)) >= PART_BYTES) {
+            channel.config().setAutoRead(false);
+          }
           waiting.add(message);
         }
       }

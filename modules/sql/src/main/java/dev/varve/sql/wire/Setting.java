@@ -69,6 +69,8 @@ enum Setting {
 
   final String label;
   final String initial;
+
+  @SuppressWarnings("ImmutableEnumChecker") // Each is a pure function.
   private final UnaryOperator<String> check;
 
   Setting(String label, String initial, UnaryOperator<String> check) {

@@ -17,6 +17,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -45,6 +46,10 @@ public final class SqlServer implements AutoCloseable {
   private static final int MAX_KEPT_BYTES = 16 << 20;
   private static final int MAX_WORKING_BYTES = 48 << 20;
   private static final int LOBBY_BYTES = 8 << 20;
+
+  /** One read may hold thousands of messages, each of which takes more heap than it has bytes. */
+  private static final int READ_BYTES = 4 << 10;
+
   private static final long WATCH_MS = 200;
   private static final Duration LAST_WORD = Duration.ofSeconds(2);
 
@@ -96,6 +101,7 @@ public final class SqlServer implements AutoCloseable {
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(READ_BYTES))
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override
