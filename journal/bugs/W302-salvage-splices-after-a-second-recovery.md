@@ -10,6 +10,6 @@ Found by a model that tested backups. It is a case that the fix of W300 missed.
 
 **Cost.** It also refuses if that segment was in truth from before the recovery, since it cannot tell. The error says which folders to add or leave out. It is not on the path of a read or a commit.
 
-**Left, by reading.** If no folder has even the new group, nothing shows the recovery, and the histories can still be joined.
+**Left.** If no folder had even the new group, the histories could still be joined. [W309](W309-salvage-splices-with-no-sign-of-the-recovery.md) mends that.
 
 **Test.** `RecoveryTest.itAlsoRefusesIfInheritedEpochsHideTheRecovery`. Without the fix its salvage had the recovered transaction 13 and the given-up 14 to 18. A first form of the test showed nothing: the old journal had every given-up transaction, so no recovered segment was followed. It now damages the first of them. The folders of 0.5.0 that first showed it are now refused.

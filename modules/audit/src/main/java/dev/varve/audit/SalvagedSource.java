@@ -101,14 +101,14 @@ public final class SalvagedSource extends DatabaseSource {
         }
       }
     }
-    // Inherited epochs can hide a recovery that only the group shows.
+    // Inherited epochs can hide a recovery. Only the catalog then shows a job to be its history's.
     long knownEra = Math.max(database.era(), log.era());
     boolean mayBeSpliced =
-        log.group().era() > knownEra
-            && chain
-                .jobBeforeJournal()
-                .filter(job -> Descent.latestEraOf(job) > knownEra)
-                .isPresent();
+        chain
+            .jobBeforeJournal()
+            .filter(job -> Descent.latestEraOf(job) > knownEra)
+            .filter(job -> whole.log().stretches().stream().noneMatch(s -> s.job().equals(job)))
+            .isPresent();
     if (mayBeSpliced
         || (forkIsUnknown
             && chain
@@ -116,7 +116,7 @@ public final class SalvagedSource extends DatabaseSource {
                 .map(job -> descent.eraOf(job) < newestEra)
                 .orElse(!mayUseJournals && sealedT > 0))) {
       throw VarveException.corrupt(
-          "these folders have log from before and after a recovery, which may have given up some of the earlier, and none says where. Add a folder whose memo or log has the recovery, or leave out those from before it");
+          "these folders may have log from before and after a recovery, which may have given up some of the earlier, and none says where. Add a folder with a later memo or log, or leave out the oldest");
     }
     risks.addAll(recoveryRisks(log, database, descent, mayUseJournals));
     chain.settle(certain);

@@ -202,8 +202,10 @@ class RecoveryTest {
     assertSalvages(rig, new DatabaseInfo(parent), log, "storage-3");
   }
 
-  @Test
-  void itAlsoRefusesIfInheritedEpochsHideTheRecovery() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itAlsoRefusesIfInheritedEpochsHideTheRecovery(boolean aFolderHasTheGroup)
+      throws IOException {
     Rig at = restoredAfterARecovery();
     Map<String, SimDisk.Image> old = copyDisks(at);
     at.stop(Role.INDEXER);
@@ -215,6 +217,9 @@ class RecoveryTest {
     writeOnceAndStop(at);
     // Under the name of a node that is no member, a current folder counts as a keeper's does.
     at.world.disk("child-storage-1").restore(at.world.disk("child-storage-3").copy());
+    if (!aFolderHasTheGroup) {
+      SalvageTest.loseJournal(at, "child-storage-1");
+    }
     at.world.disk("child-storage-2").restore(before);
     SalvageTest.spoil(at, "child-storage-2", "note " + firstGivenUp, SimDisk::flipByte);
 
