@@ -10,6 +10,8 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | Entry | Subject |
 | --- | --- |
 | [Log replication](log-replication.md) | Why the writer appends straight to a quorum, not through Raft, and how that survives an old disk |
+| [Limiting growth](growth-limit.md) | Why a log group of one or two does not grow, and each sequence that could let a former group run |
+| [One release back](one-release-back.md) | How 0.5.0 is refused while 0.6.0 is not, and what had to stay for it |
 | [Former groups](former-groups.md) | Why members that start together ask the other storage nodes, and what no rule can detect |
 | [Fitness](fitness.md) | What trimming, health and `can-lose` take as proof that a node works |
 | [The transactor's pipeline](transactor-pipeline.md) | Rehearsing a transaction in parallel, so that the one serial thread does little |

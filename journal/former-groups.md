@@ -24,7 +24,7 @@ The exception is a group of three or more that was replaced entirely by one node
 
 ## What no rule can do
 
-Suppose that every disk and cluster file in reach is from before the growth. Take a second history, in which the cluster was switched off at the moment of those copies. The nodes in reach have the same bytes and get the same messages in both. In the second they must start unattended, so they start in the first. This is an assumption in docs/promises.md.
+Suppose that every disk and cluster file in reach is from before the growth. Take a second history, in which the cluster was switched off at the moment of those copies. The nodes in reach have the same bytes and get the same messages in both. In the second they must start unattended, so they start in the first. So [growth is now limited](growth-limit.md), and these guards serve the clusters that grew earlier.
 
 ## When a former group has run
 

@@ -1,6 +1,6 @@
 # C322: a member that goes back to 0.5.0 on an empty disk is ignored
 
-Found by a model that read the fix of [L53](L53-an-old-image-with-its-own-programs.md), which caused it. **It is open.**
+Found by a model that read the fix of [L53](L53-an-old-image-with-its-own-programs.md), which caused it.
 
 **How it shows.** In a group that has changed, upgraded members refuse its polls, so it counts as down. To go on with a rollback, start it with this release until it votes, and then with 0.5.0.
 
@@ -8,5 +8,4 @@ Found by a model that read the fix of [L53](L53-an-old-image-with-its-own-progra
 
 **Rejected, by reasoning.** The others could give it the note while it reports that it began empty. But it may have copied a former group's log by then, and a late poll could give the note to an image. Either would turn a stall into a loss.
 
-**Tests.** `EarlyReleaseTest.aMemberMayGoBackOnAnEmptyDisk` is expected to fail, and the test after it shows the way out.
-With the real 0.5.0, in one run, writes went on and `can-lose --wait` gave no yes for another member in 40 s. It did on the true disk, and after that way out.
+**Fix.** No member can go back to 0.5.0 beside this release, which [refuses it](../one-release-back.md) and says so. A member of this release on an empty disk still writes the note that 0.6.0 looks for, as `PreviousReleaseTest` checks.

@@ -44,3 +44,8 @@ A rolling upgrade of a changed group, on three cores at a load average of 140, a
 
 **An independent try** agreed that the image's own programs can have no fix. It found a further cost: in a changed group, this release's `backup` and `extract` fail until the writer is upgraded.
 That stays, with an upgrade step, since a backup takes its settled date from the writer. By reading, upgraded callers still accept a refusal that names no group.
+
+## The end of it
+
+A group [no longer grows](../growth-limit.md) so far that a former one could run within the promised counts. A database of one or two members moves by backup and restore, and its old image is then another database.
+A cluster that grew earlier stays exposed until it is moved, which `varve status` asks for. `testing/checks/moved_database.py` follows the manual, and then starts the image at the new cluster's addresses.

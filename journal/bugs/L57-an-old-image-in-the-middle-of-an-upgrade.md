@@ -1,6 +1,6 @@
 # L57: an old image outranks the majority while another member still runs 0.5.0
 
-Admitted as a limit of [L56](L56-an-old-image-after-a-rolling-upgrade.md), and reproduced by a model that fixed storage. **It is open.**
+Admitted as a limit of [L56](L56-an-old-image-after-a-rolling-upgrade.md), and reproduced by a model that fixed storage.
 
 **How it shows.** A grown group is partly upgraded, and the founder's host runs from an image with 0.5.0. An upgraded member then answers the image as a sound member. That is the step by which L56 lost an acknowledged write.
 
@@ -42,4 +42,4 @@ By reading, it would also turn off the guards that rest on `Group.hasChanged`, a
 
 **Rejected, by reasoning.** Copying nothing from a member of 0.5.0: the first to be upgraded could never catch up.
 
-**Test.** `EarlyReleaseTest.anOldImageIsNotAnsweredBesideAMemberThatIsYetToBeUpgraded` is expected to fail. L56's test is its control. It shows only the first step, so a fix must also keep the log in the cases above.
+**Fix.** Nodes [no longer speak to 0.5.0](../one-release-back.md), so no member of it shares a group with one of this release. An older cluster upgrades with every node stopped. `GreetingTest` has the refusal.

@@ -15,11 +15,12 @@ It is in `Search`, so it covers reads of the log, peeks and glances alike. It al
 - Having `peek` check as `glance` does. That comes after the answer has been believed, so the node would still start afresh. It would also make peeks fail where they work today.
 - Having a read that learns a newer list ask its keepers. It fails with `unavailable`, which is true and can be retried, and a command now begins with the right list.
 
-**Cost.** The look never fails, and a process makes it once. It sends nothing if every storage node of the cluster file is a founder or a member, and otherwise one call to the member that answered.
+**Cost.** A process makes the look once. It sends nothing if every storage node of the cluster file is a founder or a member, and otherwise one call to the member that answered.
 If that member is not in touch with a quorum, runs 0.5.0 or does not know the other nodes, they are asked. Silent ones can then delay the first answer by 2 s, or by 4 s if the member falls silent too.
 A read of the log that finds nothing new counts as such an answer. Later reads pay one test of a flag, and commits nothing. No format changes.
 
-**Limit, by reading.** A process that reaches none of the later members within 2 s peeks at the image as before. Its votes and glances still refuse, and it gives up the image's keeper list once it hears of the group.
+**The rest, fixed later.** A process that reached none of the later members within 2 s still read the image's refs, log and status. The look now fails, and is made again, if the member that answered has never heard of the silent nodes.
+Votes and glances already refused then, so no node that could serve loses anything. `FirstAnswerTest.aCommandThatReachesOnlyTheImageFailsUntilItReachesMore` failed first.
 
 **Tests.** `FirstAnswerTest.aCommandTakesNoRefFromTheImage` and `theStatusIsThatOfThePresentGroup`, and `FormerKeeperTest.aCommandThatStartsCallsNothingLostThatTheImageLacks`, failed first. The last two of `FirstAnswerTest` are controls for the cost.
 With the fix, the case on real processes called no segment lost, in one run. `member list` was not run there.

@@ -1,15 +1,16 @@
 #!/usr/bin/env python3
-"""A host that runs from an image of the time before the log group grew costs the sound majority nothing.
+"""A host that runs from an image of the time before 0.6.0 grew the log group costs the sound majority nothing.
 
 The image has the lone founder, its cluster file, a transactor, an indexer and a peer. After a power cut it runs by
 itself and takes transactions, or with `--idle` none. Then the other two members start.
 """
 
 import shutil
+import subprocess
 import sys
 import time
 
-from host_support import Deployment, scratch
+from host_support import Deployment, jar, java, jdk, scratch, with_varve
 from http_support import Findings, post, run, seconds_until, write
 from storage_support import Nodes, said
 from varve import Peer, attribute, cluster
@@ -28,6 +29,17 @@ def saves(peer: Peer, number: str, within_s: float) -> bool:
     return seconds_until(send, within_s, 0.5) is not None
 
 
+def grow_as_before(nodes: Nodes) -> None:
+    """Makes one member three, which only earlier releases do."""
+    for _ in MEMBERS[1:]:
+        nodes.varve("member", "add")
+    sources = ("testing/checks/java/GrowAsBefore.java", "testing/sim/src/main/java/dev/varve/quorum/EarlierGrowth.java")
+    with scratch() as classes:
+        subprocess.run([jdk() / "bin/javac", "-proc:none", "-cp", jar(), "-d", classes, *sources], check=True)
+        grew, printed = java(with_varve(classes), "GrowAsBefore", nodes.folder, *MEMBERS[1:], timeout_s=120)
+    assert grew, printed
+
+
 def main() -> None:
     found = Findings()
     flags = ("--storage", 1, "--transactors", 1, "--peers", 1)
@@ -42,8 +54,9 @@ def main() -> None:
         shutil.copy(running.folder / "cluster.json", image)
         for name in IMAGED:
             nodes.resume(name)
-        for _ in range(2):
-            nodes.varve("member", "add", "--log")
+        grow_as_before(nodes)
+        advice = nodes.varve("status").stdout
+        found.expect("varve restore" in advice, "status tells the operator to move the database", advice)
         found.control(saves(peer, "saved", 20), "a group of three saves a transaction")
         found.control(within(nodes, 60, "can-lose", "storage-1", "--wait").returncode == 0, "storage-1 may be lost")
         nodes.refresh()

@@ -2,12 +2,12 @@
 """A peer that knows the present log group takes nothing from the transactor of a former one.
 
 The peer stays up while all else is killed, and the founder's host is started from an image of the time before the
-group grew. Then the other two members start.
+group grew under 0.6.0. Then the other two members start.
 """
 
 import shutil
 
-from host_on_an_old_image import IMAGED, MEMBERS, NUMBERS, SCHEMA, saves
+from host_on_an_old_image import IMAGED, MEMBERS, NUMBERS, SCHEMA, grow_as_before, saves
 from host_support import Deployment, scratch
 from http_support import Findings, post, run, seconds_until, write
 from storage_support import Nodes
@@ -26,8 +26,7 @@ def main() -> None:
         shutil.copytree(running.folder / "storage-1", image / "storage-1")
         nodes.resume("storage-1")
         shutil.copy(running.folder / "cluster.json", image)
-        for _ in range(2):
-            nodes.varve("member", "add", "--log")
+        grow_as_before(nodes)
         found.control(saves(peer, "saved", 60), "a group of three saves a transaction")
         found.control(within(nodes, 90, "can-lose", "storage-1", "--wait").returncode == 0, "storage-1 may be lost")
         nodes.varve("token", "add", "app", "--role", "read")

@@ -21,7 +21,7 @@ from http_support import Findings, components, get, health, post, run, seconds_u
 from upgrade_load import CLAIMS, QUERY, AppClient, HttpClient, Load, audit, change
 from varve import Peer, attribute
 
-LAST_RELEASE = "e433ccbf"
+LAST_RELEASE = "2f0ff918"
 COUNTS = {"storage": 3, "transactors": 2, "indexers": 2, "relays": 2, "peers": 2}
 # Both releases write runs, and relays hold too little to answer without them.
 OPTIONS = {"indexer": ["--index-after", "2000"], "relay": ["--cache", "1m"]}

@@ -14,7 +14,7 @@ from varve import cluster
 
 def main() -> None:
     found = Findings()
-    for command in (("add", "--log"), ("replace", "storage-1")):
+    for command in (("add",), ("replace", "storage-1")):
         with cluster("--storage", 1, "--transactors", 1, "--peers", 1) as running, Nodes(running) as nodes:
             log = running.folder / "logs" / "storage-2.log"
             with ThreadPoolExecutor() as pool:
@@ -28,7 +28,8 @@ def main() -> None:
                 done = changing.result()
             found.expect(done.returncode == 0, f"member {command[0]} succeeds", said(done))
             members, keepers = nodes.members()
-            found.expect("storage-2" in members and "storage-2" in keepers, "storage-2 has both duties", members)
+            has_duties = "storage-2" in keepers and ("storage-2" in members) == (command[0] == "replace")
+            found.expect(has_duties, "storage-2 has its duties", members)
     found.finish()
 
 

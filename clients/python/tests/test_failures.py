@@ -130,13 +130,6 @@ def test_a_child_can_call_wherever_a_thread_stood_at_the_fork(connection: varve.
     assert set(exits.values()) == {0}, exits
 
 
-def test_a_peer_of_an_older_release_is_passed_over(cluster: Cluster, proxy: Proxy) -> None:
-    refusal = b'{"error": {"code": "invalid", "message": "{#keyword=db/ident} is not an entity"}}'
-    proxy.faults.append(lambda _: b"HTTP/1.0 400 No\r\nContent-Type: application/json\r\n\r\n" + refusal)
-    cluster.connect(proxy.url).db()
-    assert proxy.requests == 2
-
-
 def test_a_write_that_reached_nobody_saved_nothing(cluster: Cluster) -> None:
     with Proxy("") as gone:
         gone.shutdown()

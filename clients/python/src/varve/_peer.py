@@ -10,7 +10,7 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnec
 from urllib.parse import urlsplit
 
 from varve import _codec
-from varve._errors import InvalidError, UnauthorizedError, UnavailableError, VarveError, from_reply
+from varve._errors import UnauthorizedError, UnavailableError, VarveError, from_reply
 from varve._trust import Trust
 
 _CONNECT_SECONDS = 2.0
@@ -127,8 +127,6 @@ class Peer:
             error = None
         if error is None:
             return NoReplyError(f"no peer answered the call at {self._url}: {response.status} {response.reason}")
-        if isinstance(error, InvalidError) and response.getheader("Content-Type") == "application/json":
-            return UnavailableError(f"{self._url} does not know typed JSON, so it needs a newer release of Varve")
         return error
 
 

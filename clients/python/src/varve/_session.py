@@ -115,7 +115,7 @@ class Session:
         """Reads a reply, or the first line of a stream, and notes its basis."""
         reply = parse_whole(body)
         if not (isinstance(reply, dict) and isinstance(reply.get("db"), UUID)):
-            raise NoReplyError("the reply is not typed JSON, so its peer needs a newer release of Varve")
+            raise NoReplyError("the reply is not typed JSON")
         self.policy_applies = reply.get("policy", False)
         # A restored database answers for its parent's past too, under its own identity. But it refuses to
         # write or to show its newest basis unless it is named, so this never adopts one.

@@ -2,7 +2,6 @@ package dev.varve.audit;
 
 import dev.varve.model.VarveException;
 import dev.varve.quorum.LogConfig;
-import dev.varve.quorum.LogStatus;
 import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
@@ -38,12 +37,11 @@ public final class CommitCheck {
   private final SegmentClient segments;
 
   /**
-   * What a node said. One of 0.5.0 cannot try its links, and is taken to reach everyone and to keep
-   * time.
+   * What a node said.
    *
    * @param leadMicros how far its clock is ahead of this one
    */
-  private record Said(Fitness fitness, boolean isUpgraded, long leadMicros) {}
+  private record Said(Fitness fitness, long leadMicros) {}
 
   /** Takes a host with an operator's credentials. */
   public CommitCheck(Host admin, Cluster cluster) {
@@ -57,7 +55,7 @@ public final class CommitCheck {
   public List<String> objections(Set<String> going) {
     try {
       Keepers keepers = Keepers.of(cluster, host.await(quorum.refs().read(Keepers.REF)));
-      return new Survey(going, host.await(quorum.status()), keepers).objections();
+      return new Survey(going, host.await(quorum.status()).group(), keepers).objections();
     } catch (VarveException e) {
       return List.of("the nodes that stay cannot be asked: " + e.getMessage());
     }
@@ -65,16 +63,14 @@ public final class CommitCheck {
 
   private final class Survey {
     private final Set<String> going;
-    private final LogStatus log;
     private final Group group;
     private final Keepers keepers;
     private final Fitness.Targets storage;
     private final Map<String, CompletableFuture<Optional<Said>>> answers = new TreeMap<>();
 
-    Survey(Set<String> going, LogStatus log, Keepers keepers) {
+    Survey(Set<String> going, Group group, Keepers keepers) {
       this.going = going;
-      this.log = log;
-      this.group = log.group();
+      this.group = group;
       this.keepers = keepers;
       this.storage =
           new Fitness.Targets(
@@ -107,7 +103,6 @@ public final class CommitCheck {
     }
 
     private void ask(String name, Address address) {
-      List<String> everyone = storage.nodes().stream().map(Group.Member::name).toList();
       boolean onlyKeeps = keepers.named(name).isPresent() && !group.includes(name);
       answers.put(
           name,
@@ -118,11 +113,8 @@ public final class CommitCheck {
                   onlyKeeps ? new Fitness.Targets(List.of()) : storage,
                   Fitness.TIMEOUT)
               .thenApply(fitness ->
-                  Optional.of(new Said(fitness, true, fitness.wallMicros() - host.wallMicros())))
-              .exceptionally(failure ->
-                  Fitness.TRY.isNotServed(failure)
-                      ? Optional.of(new Said(new Fitness(null, everyone, 0), false, 0))
-                      : Optional.empty()));
+                  Optional.of(new Said(fitness, fitness.wallMicros() - host.wallMicros())))
+              .exceptionally(_ -> Optional.empty()));
     }
 
     private Optional<Said> said(String name) {
@@ -190,11 +182,6 @@ public final class CommitCheck {
             || !keepers.canDoWith(to -> reaches(name, to), 1)) {
           causes.add(name + " reaches too few keepers");
         } else if (role == Role.TRANSACTOR
-            && !isUpgraded(name)
-            && log.writer() != null
-            && isUpgraded(log.writer())) {
-          causes.add(name + " runs an earlier release than the writer");
-        } else if (role == Role.TRANSACTOR
             && !group.isQuorum(member -> members.contains(member) && takesDatesOf(name, member))) {
           causes.add(
               "the clock of " + name + " is too far ahead of those of the members that stay");
@@ -208,14 +195,8 @@ public final class CommitCheck {
     }
 
     private boolean takesDatesOf(String writer, String member) {
-      return !isUpgraded(writer)
-          || !isUpgraded(member)
-          || said(writer).orElseThrow().leadMicros - said(member).orElseThrow().leadMicros
-              <= LogConfig.defaults().maxClockLead().toNanos() / 1000;
-    }
-
-    private boolean isUpgraded(String name) {
-      return said(name).filter(Said::isUpgraded).isPresent();
+      return said(writer).orElseThrow().leadMicros - said(member).orElseThrow().leadMicros
+          <= LogConfig.defaults().maxClockLead().toNanos() / 1000;
     }
   }
 }

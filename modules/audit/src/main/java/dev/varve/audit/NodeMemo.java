@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * <p>Version 1 ends before the names.
  */
 public final class NodeMemo {
-  /** Has a running node {@link #inspect} its file, and mend it. Release 0.5.0 lacks this call. */
+  /** Has a running node {@link #inspect} its file, and mend it. */
   static final Rpc<Unit, LogFiles.Damaged> INSPECT =
       Rpc.restricted("memo.inspect", Unit.class, LogFiles.Damaged.class);
 

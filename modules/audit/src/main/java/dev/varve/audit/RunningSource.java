@@ -199,13 +199,7 @@ public final class RunningSource extends DatabaseSource {
       List<String> damage =
           new ArrayList<>(call(LogFiles.INSPECT, Unit.UNIT, INSPECT_TIMEOUT).files());
       damage.addAll(call(SegmentFolder.INSPECT_DELETED, Unit.UNIT, ANSWER_TIMEOUT).files());
-      try {
-        damage.addAll(call(NodeMemo.INSPECT, Unit.UNIT, ANSWER_TIMEOUT).files());
-      } catch (VarveException e) {
-        if (!NodeMemo.INSPECT.isNotServed(e)) {
-          throw e;
-        }
-      }
+      damage.addAll(call(NodeMemo.INSPECT, Unit.UNIT, ANSWER_TIMEOUT).files());
       for (LogStatus.Node node : status.nodes()) {
         if (node.name().equals(name)
             && (node.state() == LogStatus.State.DAMAGED

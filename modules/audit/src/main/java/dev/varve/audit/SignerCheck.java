@@ -37,7 +37,7 @@ public record SignerCheck(Host admin) {
       admin.await(admin.network().call(indexer.address(), READY, Unit.UNIT, TIMEOUT));
       return Optional.empty();
     } catch (VarveException e) {
-      // Waiting would change nothing for one of release 0.5.0, or one that is meant not to sign.
+      // Waiting would change nothing for one that is meant not to sign.
       return Optional.of(e.getMessage()).filter(_ -> !READY.isNotServed(e));
     }
   }

@@ -1,5 +1,6 @@
 package dev.varve.audit;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Connection;
@@ -26,12 +27,15 @@ import dev.varve.model.merkle.SigningKey;
 import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
 import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.LogFiles;
 import dev.varve.quorum.LogNode;
 import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
 import dev.varve.segments.SegmentConfig;
 import dev.varve.segments.SegmentNode;
 import dev.varve.simhost.SimHost;
@@ -39,6 +43,7 @@ import dev.varve.simhost.SimWorld;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentStore;
+import dev.varve.storage.access.AccessList;
 import dev.varve.storage.fitness.Fitness;
 import dev.varve.storage.segment.SegmentClient;
 import dev.varve.transactor.Transactor;
@@ -149,6 +154,7 @@ final class Rig {
         if (node.role() == Role.STORAGE) {
           LogNode.start(host, cluster, LogConfig.defaults());
           SegmentNode.start(host, cluster, client.refs(), SegmentConfig.defaults());
+          rememberNothing(host);
         } else if (node.role() == Role.INDEXER) {
           Indexer.start(host, client.log(), client.refs(), segments, IndexerConfig.tiny());
           Notary.start(host, cluster, () -> key, host.disk(), LEDGER_PIECE);
@@ -167,6 +173,16 @@ final class Rig {
         }
       }
     }
+  }
+
+  record Revoked(AccessList list, long accessVersion) {}
+
+  /** A storage node has no memo until a test has it keep one. */
+  private static void rememberNothing(SimHost host) {
+    Rpc<Unit, Revoked> revoked = Rpc.open("access.revoked", Unit.class, Revoked.class);
+    host.network().serve(revoked, (_, _) -> completedFuture(new Revoked(AccessList.EMPTY, 0)));
+    host.network()
+        .serve(NodeMemo.INSPECT, (_, _) -> completedFuture(new LogFiles.Damaged(List.of())));
   }
 
   void stop(Role... roles) {

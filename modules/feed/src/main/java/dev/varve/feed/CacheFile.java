@@ -53,7 +53,7 @@ public record CacheFile(long bytes) {
   public record Offer(SharedMemory.@Nullable Handle handle, long bytes) {}
 
   public static final Rpc<Unit, Offer> OFFER =
-      Rpc.open("relay.file" + FORMAT, Unit.class, Offer.class).needingFooting(true);
+      Rpc.open("relay.file" + FORMAT, Unit.class, Offer.class);
 
   /** A smaller cache is not worth sharing. */
   public static final long LEAST_BYTES = 64 << 10;

@@ -20,8 +20,7 @@ final class FeedProtocol {
    */
   record News(Batch batch, @Nullable FeedWriter writer) {}
 
-  static final Rpc<Position, News> POLL =
-      Rpc.open("feed.poll", Position.class, News.class).needingFooting(true);
+  static final Rpc<Position, News> POLL = Rpc.open("feed.poll", Position.class, News.class);
 
   private FeedProtocol() {}
 }

@@ -14,7 +14,7 @@ import java.util.BitSet;
  * @param newsEnd how many bytes of news have ever been written. They end at the status's t
  * @param topics those whose changes the news lists. Never changed
  * @param topicsAfterT it has listed all of them since this transaction
- * @param accessVersion see {@link dev.varve.runtime.AccessVersion}. It is 0 if the relay wrote none
+ * @param accessVersion see {@link dev.varve.runtime.AccessVersion}
  */
 public record FileHeader(
     Status status,
@@ -42,6 +42,6 @@ public record FileHeader(
         in.readVarLong(),
         BitSet.valueOf(in.readBytes()),
         in.readVarLong(),
-        in.remaining() == 0 ? 0 : in.readVarLong());
+        in.readVarLong());
   }
 }

@@ -20,11 +20,10 @@ public record RelayLoad(long clockNs, boolean upToDate, boolean warm, long queue
   /** A relay that lacks the position waits a moment for it. The call is never shed. */
   public static final Rpc<Position, RelayLoad> ASK =
       new Rpc<>(
-              "relay.load",
-              EnumSet.allOf(Role.class),
-              Codec.of(RelayProtocol::writePosition, RelayProtocol::readPosition),
-              Codec.of(RelayLoad::write, RelayLoad::read))
-          .needingFooting(true);
+          "relay.load",
+          EnumSet.allOf(Role.class),
+          Codec.of(RelayProtocol::writePosition, RelayProtocol::readPosition),
+          Codec.of(RelayLoad::write, RelayLoad::read));
 
   private static void write(ByteWriter out, RelayLoad load) {
     out.writeLong(load.clockNs).writeByte(load.upToDate ? 1 : 0).writeByte(load.warm ? 1 : 0);

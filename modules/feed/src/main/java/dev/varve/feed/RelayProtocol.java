@@ -157,7 +157,7 @@ public final class RelayProtocol {
   }
 
   private static <Q, R> Rpc<Q, R> open(String name, Codec<Q> request, Codec<R> reply) {
-    return new Rpc<>(name, EnumSet.allOf(Role.class), request, reply).needingFooting(true);
+    return new Rpc<>(name, EnumSet.allOf(Role.class), request, reply);
   }
 
   private static void writeRead(ByteWriter out, Read read) {

@@ -73,20 +73,17 @@ public record Timed<Q>(long sentNs, long patienceNs, Priority priority, Q reques
   public static <Q, R> Rpc<Timed<Q>, R> of(Rpc<Q, R> rpc) {
     Codec<Q> request = rpc.request();
     return new Rpc<>(
-            rpc.name() + "At",
-            rpc.callers(),
-            Codec.of(
-                (out, timed) ->
-                    request.write(
-                        out.writeLong(timed.sentNs)
-                            .writeSigned(timed.patienceNs)
-                            .writeByte(Priority.ALL.indexOf(timed.priority)),
-                        timed.request),
-                in ->
-                    new Timed<>(
-                        in.readLong(), in.readSigned(), Priority.read(in), request.read(in))),
-            rpc.reply())
-        .needingFooting(true);
+        rpc.name() + "At",
+        rpc.callers(),
+        Codec.of(
+            (out, timed) ->
+                request.write(
+                    out.writeLong(timed.sentNs)
+                        .writeSigned(timed.patienceNs)
+                        .writeByte(Priority.ALL.indexOf(timed.priority)),
+                    timed.request),
+            in -> new Timed<>(in.readLong(), in.readSigned(), Priority.read(in), request.read(in))),
+        rpc.reply());
   }
 
   /** Returns how long ago it was sent, or zero if that is not known. */

@@ -114,8 +114,8 @@ public final class ClockWatch {
       calls.add(
           host.network()
               .call(view.address(member), BEGAN, jump.lasted().toMillis(), PACE)
-              .whenComplete((began, failure) -> {
-                if (failure == null ? !began : BEGAN.isNotServed(failure)) {
+              .thenAccept(began -> {
+                if (!began) {
                   names.add(member.name());
                 }
               }));

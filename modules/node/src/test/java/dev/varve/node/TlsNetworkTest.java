@@ -503,7 +503,7 @@ class TlsNetworkTest {
 
     server.close();
     Acquaintances.of(serve(Role.STORAGE)).belongTo(new UUID(2, 2));
-    while (known.kindOf("server") != Acquaintances.Kind.OTHER_DATABASE) {
+    while (!known.isStranger("server")) {
       assertThat(isAnswered(peer)).isFalse();
     }
   }

@@ -7,8 +7,11 @@ import dev.varve.model.Position;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Network;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimWorld;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.access.AccessList;
@@ -109,17 +112,19 @@ class FreshnessTest {
   }
 
   private void watchBeside(Predicate<TailProtocol.Glance> suffices) {
-    world
-        .host(member)
-        .network()
-        .serve(
-            TailProtocol.GLANCE,
-            (unused, glance) -> {
-              questions++;
-              return CompletableFuture.completedFuture(
-                  new Glanced(
-                      Group.founding(cluster), reachedT, accessList, suffices.test(glance)));
-            });
+    Network network = world.host(member).network();
+    network.serve(
+        Rpc.open("access.revoked", Unit.class, Revoked.class),
+        (unused, unused2) -> CompletableFuture.completedFuture(new Revoked(AccessList.EMPTY, 0)));
+    network.serve(
+        TailProtocol.GLANCE,
+        (unused, glance) -> {
+          questions++;
+          return CompletableFuture.completedFuture(
+              new Glanced(Group.founding(cluster), reachedT, accessList, suffices.test(glance)));
+        });
     AccessWatch.start(host, cluster, Revocations.NONE).passAnswersTo(freshness::overhear);
   }
+
+  record Revoked(AccessList list, long accessVersion) {}
 }

@@ -338,10 +338,6 @@ final class Acceptor {
 
   CompletableFuture<Report> poll(Stamp asker) {
     standing.absorb(asker);
-    if (standing.isImpostor(asker)) {
-      throw new VarveException(
-          ErrorCode.UNAVAILABLE, asker.node() + " runs an earlier release on an old disk");
-    }
     if (store.hangs()) {
       return CompletableFuture.failedFuture(waitingForDisk());
     }

@@ -38,6 +38,10 @@ final class Gossip {
   private final Function<Stamp, CompletableFuture<Report>> self;
   private final Map<String, Heard> heard = new TreeMap<>();
   private final Map<String, Long> askedNs = new HashMap<>();
+
+  /** The generation that each member last showed from its disk, though it may be silent now. */
+  private final Map<String, Long> generations = new HashMap<>();
+
   private long ticks;
   private volatile long lonelyTicks;
   private long trimmedElsewhereT;
@@ -196,9 +200,6 @@ final class Gossip {
               || !report.stamp().node().equals(member.name())
               || isOutdated(report)) {
             heard.remove(member.name());
-          } else if (standing.isImpostor(report.stamp())) {
-            heard.remove(member.name());
-            standing.absorb(report.stamp());
           } else if (store.hasFailed()) {
             trimmedElsewhereT = Math.max(trimmedElsewhereT, report.trimmedT());
           } else {
@@ -215,6 +216,7 @@ final class Gossip {
     if (!store.group().includes(host.name())) {
       return;
     }
+    generations.put(report.stamp().node(), report.stamp().group().generation());
     standing.hear(report);
     store.chain().commit(report.committed());
     store.trim(report.trimmedT());
@@ -224,12 +226,24 @@ final class Gossip {
         Stamp.votes(group, heard.values().stream().map(Heard::report).toList());
     proveCommits(group, votes);
     if (group.isChanging()
-        && Group.isMajority(group.next(), n -> votes.containsKey(n) && votes.get(n).tookOver())) {
+        && Group.isMajority(group.next(), n -> votes.containsKey(n) && votes.get(n).tookOver())
+        && enoughKnowOf(group)) {
       store.adopt(new Group(group.generation() + 1, group.next(), List.of()));
     }
     if (!standing.isVoting()) {
       catchUp();
     }
+  }
+
+  /** A list that loses no member must not be able to run again: see {@link GroupHistory}. */
+  private boolean enoughKnowOf(Group joint) {
+    long knowing =
+        joint.members().stream()
+            .filter(member -> generations.getOrDefault(member.name(), 0L) == joint.generation())
+            .count();
+    return !joint.next().containsAll(joint.members())
+        || knowing == joint.members().size()
+        || knowing > GroupHistory.oldDisksAllowed(joint.next().size());
   }
 
   /** A mark is committed if a quorum held it before promising any later epoch. */

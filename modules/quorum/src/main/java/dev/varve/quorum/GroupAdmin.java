@@ -15,6 +15,7 @@ import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.Group.Member;
 import dev.varve.storage.tail.GroupView;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -56,7 +57,12 @@ final class GroupAdmin {
     if (probed.stream().allMatch(node -> node.report == null)) {
       probe(view.outsiders());
     } else if (view.group().generation() == group.generation()) {
-      host.await(view.lookBeyond(group, Stamp.votes(group, reports(probed))::containsKey));
+      List<Report> reports = reports(probed);
+      host.await(
+          view.lookBeyond(
+              group,
+              Stamp.current(group, reports)::containsKey,
+              Stamp.votes(group, reports)::containsKey));
     }
     if (view.group().generation() > group.generation()) {
       return status();
@@ -365,6 +371,53 @@ final class GroupAdmin {
   Group change(UnaryOperator<List<Member>> edit) {
     Group from = steadyGroup();
     List<Member> members = edit.apply(from.members());
+    RefReader.Ref saved = host.await(refs.read(GroupHistory.REF));
+    byte[] history = checkGrowth(from, GroupHistory.names(members), saved).encode();
+    if (!members.equals(from.members())
+        && !Arrays.equals(history, saved.bytes())
+        && !host.await(refs.compareAndSet(GroupHistory.REF, saved.version(), history))) {
+      throw cameSecond();
+    }
+    return handOver(from, members);
+  }
+
+  void checkGrowth(@Nullable String leaving, String joining) {
+    Group from = steadyGroup();
+    List<String> next =
+        Stream.concat(GroupHistory.names(from.members()).stream(), Stream.of(joining))
+            .filter(name -> !name.equals(leaving))
+            .distinct()
+            .toList();
+    checkGrowth(from, next, host.await(refs.read(GroupHistory.REF)));
+  }
+
+  private GroupHistory checkGrowth(Group from, List<String> next, RefReader.Ref saved) {
+    GroupHistory history = history(from, saved);
+    history.checkMayBecome(
+        next,
+        name ->
+            from.members().stream()
+                .anyMatch(member -> member.name().equals(name) && hasSaved(member, from)));
+    return history;
+  }
+
+  private boolean hasSaved(Member member, Group group) {
+    Stamp news = new Stamp(host.name(), false, group, Map.of());
+    return host.await(
+        electorate.call(member, Protocol.POLL, news).handle((report, _) -> report != null));
+  }
+
+  Optional<String> overgrowth() {
+    return history(steadyGroup(), host.await(refs.read(GroupHistory.REF))).overgrowth();
+  }
+
+  private GroupHistory history(Group present, RefReader.Ref saved) {
+    RefReader.Ref lastChange = host.await(refs.read(Protocol.GROUP_REF));
+    return GroupHistory.of(Group.founding(view.cluster()), saved, lastChange, present);
+  }
+
+  /** Makes these the members, unless another change has replaced that group. */
+  Group handOver(Group from, List<Member> members) {
     if (members.isEmpty()
         || members.stream().map(Member::name).distinct().count() < members.size()) {
       throw VarveException.invalid("a log group needs at least one member, each named once");
@@ -390,7 +443,7 @@ final class GroupAdmin {
         last.version() == 0
             || Protocol.GROUP.decode(last.bytes()).generation() <= from.generation();
     if (first) {
-      // One that misses this, as 0.5.0 does, only waits for more members.
+      // One that misses this only waits for more members.
       newcomers.forEach((node, seen) ->
           host.await(electorate.call(node, Protocol.WELCOME, seen).exceptionally(_ -> Unit.UNIT)));
     }
@@ -403,7 +456,11 @@ final class GroupAdmin {
         return reached;
       }
     }
-    throw new VarveException(ErrorCode.UNAVAILABLE, "another change of the log group came first");
+    throw cameSecond();
+  }
+
+  private static VarveException cameSecond() {
+    return new VarveException(ErrorCode.UNAVAILABLE, "another change of the log group came first");
   }
 
   private void noteTimeOfChange() {

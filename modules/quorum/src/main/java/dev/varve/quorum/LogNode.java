@@ -197,6 +197,14 @@ public final class LogNode implements AutoCloseable {
                     ErrorCode.FORBIDDEN,
                     "only an operator may change the log group or the access list");
               }
+              // Refusing a later step could leave a value that no proposer may finish.
+              if (request instanceof Protocol.Prepare call
+                  && call.name().equals(Protocol.GROUP_REF)
+                  && caller.isPreviousRelease()) {
+                throw new VarveException(
+                    ErrorCode.FORBIDDEN,
+                    "0.6.0 does not limit the log group's growth: use the upgraded varve");
+              }
               if (request instanceof Protocol.RefCall call
                   && caller.role() == Role.TRANSACTOR
                   && !call.name().startsWith(Refs.WRITERS)) {
@@ -217,7 +225,6 @@ public final class LogNode implements AutoCloseable {
 
   private Acceptor admit(Network.Caller caller, boolean writes) {
     Acceptor current = current();
-    Upgrades.check(caller, current.store(), writes);
     UUID theirs = caller.origin();
     if (!Objects.equals(findOrigin(current), theirs) && theirs != null && writes) {
       throw new VarveException(

@@ -66,6 +66,7 @@ final class Protocol {
   static boolean isOperators(String ref) {
     return ref.equals(GROUP_REF)
         || ref.equals(CHANGED_REF)
+        || ref.equals(GroupHistory.REF)
         || ref.equals(Outsiders.REF)
         || ref.equals(AccessList.REF)
         || ref.equals(AccessList.CRL_REF);

@@ -14,6 +14,7 @@ import dev.varve.storage.tail.TailClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -25,7 +26,7 @@ public final class QuorumClient {
   private final Host host;
   private final QuorumLog log;
   private final Refs refs;
-  private final GroupAdmin admin;
+  final GroupAdmin admin;
 
   public QuorumClient(Host host, Cluster cluster, LogConfig config) {
     GroupView view = GroupView.of(host, cluster);
@@ -163,7 +164,8 @@ public final class QuorumClient {
 
   /**
    * Makes these nodes the group, while writes go on. Those that join must be running a {@link
-   * LogNode}. Once this completes, the others may be shut down.
+   * LogNode}. Once this completes, the others must be shut down. {@link GroupHistory} limits
+   * growth.
    */
   public CompletableFuture<Group> changeGroup(List<Group.Member> members) {
     return host.spawn(() -> admin.change(_ -> members));
@@ -196,6 +198,19 @@ public final class QuorumClient {
           }
           return next;
         }));
+  }
+
+  /** Fails if {@link #exchangeMembers} would make the group larger than it may be. */
+  public CompletableFuture<Unit> checkGrowth(@Nullable String leaving, String joining) {
+    return host.spawn(() -> {
+      admin.checkGrowth(leaving, joining);
+      return Unit.UNIT;
+    });
+  }
+
+  /** Says what to do if an earlier release let the group grow further than this one would. */
+  public CompletableFuture<Optional<String>> overgrowth() {
+    return host.spawn(admin::overgrowth);
   }
 
   /** Returns the group as a quorum has it, once no change is under way. */

@@ -70,7 +70,6 @@ final class Standing {
   private final Set<String> waived = new TreeSet<>();
 
   private final Set<String> cleared = new HashSet<>();
-  private final Set<String> impostors = new TreeSet<>();
   private RestartRule rule = new RestartRule();
   private long incarnation;
 
@@ -98,11 +97,8 @@ final class Standing {
     this.host = host;
     this.view = view;
     this.store = store;
-    store.forgetIncarnations(key -> Upgrades.isAnothersOwn(host.name(), key));
     this.lastVoter = store.incarnations().getOrDefault(host.name(), LEFT);
-    if (holdsAnything()
-        && !isAlone()
-        && Upgrades.wasPutBack(host.name(), store.incarnations(), Map.of())) {
+    if (holdsAnything() && !isAlone() && OwnNote.showsOldDisk(host.name(), store.incarnations())) {
       store.hideAsLost();
     } else if (holdsAnything()) {
       view.noteServed(store.group());
@@ -136,16 +132,10 @@ final class Standing {
     return ruleMet && generation == store.group().generation();
   }
 
-  /** Tells whether a member shows an old disk under a generation that the disk has not earned. */
-  boolean isImpostor(Stamp stamp) {
-    return Upgrades.lacksNotes(stamp)
-        && Upgrades.wasPutBack(stamp.node(), stamp.incarnations(), store.incarnations());
-  }
-
   Stamp stamp() {
     if (notedIn != store.group().generation()) {
       notedIn = store.group().generation();
-      store.learnIncarnations(Upgrades.notesOf(host.name(), store.group()));
+      store.learnIncarnations(OwnNote.of(host.name(), store.group()));
     }
     return new Stamp(host.name(), isVoting(), store.group(), store.incarnations());
   }
@@ -160,19 +150,6 @@ final class Standing {
     if (store.group().hasLeftBehind(stamp.group())) {
       return;
     }
-    if (isImpostor(stamp)) {
-      if (impostors.add(stamp.node())) {
-        LOG.warn(
-            "{} runs an earlier release on an old disk, and is ignored until it is upgraded",
-            stamp.node());
-      }
-      if (stamp.voting()) {
-        // Its votes then count for nothing beside this member's.
-        store.learnIncarnations(Map.of(stamp.node(), stamp.incarnationOf(stamp.node()) + 1));
-      }
-      return;
-    }
-    impostors.remove(stamp.node());
     boolean hides = mayHaveForked(stamp);
     if (hides) {
       store.hide();
@@ -191,7 +168,7 @@ final class Standing {
     boolean reduced = stamp.group().recoveries() > store.group().recoveries();
     unseatStrangers(stamp);
     store.adopt(stamp.group());
-    store.learnIncarnations(Upgrades.hearsay(host.name(), stamp.incarnations()));
+    store.learnIncarnations(OwnNote.leftOutOf(stamp.incarnations()));
     if (stamp.incarnationOf(host.name()) == NEWCOMER
         && !store.group().includes(host.name())
         && store.damage().beganEmpty()
@@ -370,9 +347,6 @@ final class Standing {
   }
 
   private String whyWaiting() {
-    if (!impostors.isEmpty()) {
-      return impostors + " went back to an old disk and an earlier release: upgrade them again";
-    }
     List<String> silent = rule.unheard(mayHaveGrown() ? mayHaveJoined() : store.group().members());
     if (!silent.isEmpty()) {
       return "it has not heard from " + silent + " since it started";

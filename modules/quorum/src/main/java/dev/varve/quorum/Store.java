@@ -142,13 +142,6 @@ final class Store {
     }
   }
 
-  /** The next state that is saved lacks them too. */
-  void forgetIncarnations(Predicate<String> names) {
-    Map<String, Long> kept = new TreeMap<>(incarnations);
-    kept.keySet().removeIf(names);
-    incarnations = kept;
-  }
-
   void link(LogRecord record) {
     promise(record.mark().epoch());
     quietTicks = 0;

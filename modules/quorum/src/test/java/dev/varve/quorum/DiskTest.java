@@ -412,7 +412,7 @@ class DiskTest {
   private static Rig changed(int founders, String... members) {
     Rig rig = new Rig(1, founders, 3 - founders);
     rig.run(500);
-    rig.await(rig.admin().changeGroup(rig.members(members)));
+    rig.await(rig.changeAsBefore(rig.members(members)));
     rig.run(1000);
     try (LogWriter writer = rig.writer("a")) {
       rig.write(writer, 1, 20);

@@ -2,6 +2,7 @@ package dev.varve.quorum;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.model.ErrorCode;
 import dev.varve.quorum.FormerGroupTest.Grown;
 import dev.varve.runtime.Era;
 import dev.varve.runtime.Role;
@@ -65,6 +66,19 @@ class FirstAnswerTest {
     Rig rig = besideAnImage(true);
     var command = new QuorumClient(rig.world.host("command", Role.ADMIN), rig.cluster, Rig.SMALL);
     assertThat(rig.await(command.status()).group().members()).hasSize(3);
+  }
+
+  @Test
+  void aCommandThatReachesOnlyTheImageFailsUntilItReachesMore() {
+    Rig rig = besideAnImage(true);
+    rig.world.network().partition(List.of("s1", "command"), List.of("s2", "s3"));
+    var command = new QuorumClient(rig.world.host("command", Role.ADMIN), rig.cluster, Rig.SMALL);
+    assertThat(rig.failure(command.refs().peek("r"))).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(rig.failure(command.log().read(0, 1000))).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(rig.failure(command.status())).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    rig.world.network().heal();
+    assertThat(Rig.text(rig.await(command.refs().peek("r")))).isEqualTo("1:true");
   }
 
   @Test

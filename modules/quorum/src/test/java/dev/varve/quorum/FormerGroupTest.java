@@ -53,7 +53,7 @@ class FormerGroupTest {
       rig.run(500);
       Map<String, SimDisk.Image> old = new TreeMap<>();
       all.subList(0, founders).forEach(name -> old.put(name, rig.world.disk(name).copy()));
-      rig.await(rig.admin().changeGroup(rig.members(all.toArray(String[]::new))));
+      rig.await(rig.changeAsBefore(rig.members(all.toArray(String[]::new))));
       rig.run(1000);
       return new Grown(rig, writer, old, all.subList(founders, all.size()));
     }
@@ -322,7 +322,7 @@ class FormerGroupTest {
     rig.write(writer, 1, 2);
     rig.run(500);
     rig.host("s3").kill();
-    rig.await(rig.admin().changeGroup(rig.members("s1", "s2", "s3")));
+    rig.await(rig.changeAsBefore(rig.members("s1", "s2", "s3")));
     rig.write(writer, 3, 5);
     rig.host("a").kill();
     return rig;
@@ -413,7 +413,7 @@ class FormerGroupTest {
     SimDisk.Image old = rig.world.disk("s1").copy();
     Era era = Era.first();
     TailClient peer = peerIn(era, rig);
-    rig.await(rig.admin().changeGroup(rig.members("s1", "s2", "s3")));
+    rig.await(rig.changeAsBefore(rig.members("s1", "s2", "s3")));
     rig.run(500);
     if (!then.equals("nothing")) {
       rig.startFrom("s1", then.equals("restart") ? rig.world.disk("s1").copy() : old);
@@ -444,31 +444,6 @@ class FormerGroupTest {
       rig.run(5000);
       assertThat(era.hasPassed()).isTrue();
     }
-  }
-
-  @Test
-  void oneThatHidesNothingOutranksNothing() {
-    Grown grown = Grown.from(1, 1);
-    Rig rig = grown.rig;
-    Group present = rig.await(rig.admin().steadyGroup());
-    fork(grown);
-    SimHost old = rig.world.host(rig.cluster.node("s1"));
-    Replay.Result disk = rig.await(old.spawn(() -> Replay.of(old.disk(), rig.cluster, Rig.SMALL)));
-    Stamp adopted = new Stamp("s1", false, present, disk.state().incarnations());
-    Mark end = disk.chain().mark();
-    // These are its answers once it has sealed its own transactions, and heard of the group.
-    var report =
-        new Protocol.Report(
-            adopted, end.epoch(), end, end, end.t(), Map.of(), Damage.NONE, false, null, 0, null);
-    old.network().serve(Protocol.POLL, (_, _) -> CompletableFuture.completedFuture(report));
-    old.network()
-        .serve(
-            Protocol.COPY,
-            (_, _) ->
-                CompletableFuture.completedFuture(new Protocol.Copy(end, end, end, List.of())));
-    grown.later.forEach(rig::start);
-    rig.run(1000);
-    assertThat(rig.figure("s2", "log_committed_t")).isLessThanOrEqualTo(5);
   }
 
   @Test

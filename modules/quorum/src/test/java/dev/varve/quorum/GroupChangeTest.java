@@ -71,11 +71,11 @@ class GroupChangeTest {
   }
 
   @Test
-  void aLoneNodeGrowsToThreeAndShrinksToAnother() {
+  void aLoneNodeThatGrewToThreeShrinksToAnother() {
     Rig rig = filled(1);
     LogWriter writer = rig.writer("a");
     rig.write(writer, 1, 50);
-    rig.await(rig.admin().changeGroup(rig.members("s1", "s2", "s3")));
+    rig.await(rig.changeAsBefore(rig.members("s1", "s2", "s3")));
     rig.write(writer, 51, 60);
     assertThat(rig.await(rig.admin().changeGroup(rig.members("s3"))).generation()).isEqualTo(4);
     rig.host("s1").kill();
@@ -259,9 +259,9 @@ class GroupChangeTest {
     Rig lone = new Rig(1, 1, 1);
     lone.run(500);
     lone.host("s2").jumpClock(Duration.ofDays(1));
-    assertThat(lone.failure(lone.admin().changeGroup(lone.members("s1", "s2"))))
+    assertThat(lone.failure(lone.admin().changeGroup(lone.members("s2"))))
         .isEqualTo(ErrorCode.UNAVAILABLE);
     lone.host("s2").jumpClock(Duration.ofDays(-1));
-    assertThat(lone.failure(lone.admin().changeGroup(lone.members("s1", "s2")))).isNull();
+    assertThat(lone.failure(lone.admin().changeGroup(lone.members("s2")))).isNull();
   }
 }

@@ -7,15 +7,21 @@ import dev.varve.model.Position;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimDisk;
+import dev.varve.simhost.SimHost;
+import dev.varve.storage.LogStore;
 import dev.varve.storage.LogWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,7 +41,7 @@ class MembershipSimulationTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void aGroupThatGrowsAndShrinksLosesNothingToOneOldDisk(long seed) {
+  void aGroupThatGrewAndShrankWithNoLimitLosesNothingToOneOldDisk(long seed) {
     Rig rig = new Rig(seed, 1, 6);
     RandomGenerator random = rig.world.random();
     History history = new History();
@@ -57,7 +63,7 @@ class MembershipSimulationTest {
       } else {
         members.add(spares.removeFirst());
       }
-      rig.await(rig.admin().changeGroup(rig.members(members.toArray(String[]::new))));
+      rig.await(rig.changeAsBefore(rig.members(members.toArray(String[]::new))));
       awaitWork(rig, history, members);
       if (members.size() >= 3) {
         String forgetful = members.get(random.nextBoolean() ? 0 : random.nextInt(members.size()));
@@ -84,6 +90,77 @@ class MembershipSimulationTest {
       }
     }
     awaitWork(rig, history, members);
+  }
+
+  /** What a storage host held before a change: its disk, and a cluster file of so many nodes. */
+  private record Image(List<String> members, Map<String, SimDisk.Image> disks, int listed) {}
+
+  /**
+   * An operator tries any change, now and then while a member is down. Then each former group is
+   * started by itself, with as many old disks as the promises allow and any member that stayed
+   * down.
+   */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noFormerGroupOfThoseThatAreAllowedAcknowledgesAWrite(long seed) {
+    int listed = List.of(3, 3, 3, 5, 2, 1).get((int) (seed % 6));
+    Rig rig = new Rig(seed, listed, 14 - listed);
+    RandomGenerator random = rig.world.random();
+    rig.run(500);
+    rig.write(rig.writer("t"), 1, 2);
+    rig.host("t").kill();
+    List<String> members = IntStream.rangeClosed(1, listed).mapToObj(n -> "s" + n).toList();
+    List<Image> images = new ArrayList<>();
+    Set<String> down = new TreeSet<>();
+    while (listed < rig.cluster.nodes().size()) {
+      rig.run(1000);
+      Map<String, SimDisk.Image> disks = new HashMap<>();
+      members.forEach(name -> disks.put(name, rig.world.disk(name).copy()));
+      images.add(new Image(members, disks, listed));
+      if (members.size() > 3 && down.isEmpty() && random.nextInt(4) == 0) {
+        down.add(members.get(random.nextInt(members.size())));
+        down.forEach(name -> rig.host(name).kill());
+      }
+      List<String> next = shuffled(members, random);
+      int step = random.nextInt(listed < 8 ? 4 : 8);
+      if (step < 2 && next.size() > 1) {
+        next.removeLast();
+      }
+      if (step > 0 || listed > 5) {
+        next.add("s" + ++listed);
+      }
+      if (rig.failure(rig.admin().changeGroup(rig.members(next.toArray(String[]::new)))) == null) {
+        members.stream().filter(name -> !next.contains(name)).forEach(n -> rig.host(n).kill());
+        down.retainAll(next);
+        members = next;
+      }
+    }
+    rig.run(1000);
+    List<String> present = members;
+    Map<String, SimDisk.Image> sound = new HashMap<>();
+    rig.cluster.nodes().forEach(node -> rig.host(node.name()).kill());
+    present.forEach(name -> sound.put(name, rig.world.disk(name).copy()));
+    for (Image image : images) {
+      List<String> stayed = shuffled(image.members, random);
+      stayed.retainAll(present);
+      stayed.sort(Comparator.comparing(down::contains));
+      int oldDisks = Math.min(stayed.size(), (present.size() - 1) / 2);
+      for (String name : stayed) {
+        boolean isOld = stayed.indexOf(name) < oldDisks;
+        if (isOld || down.contains(name)) {
+          rig.world.disk(name).restore((isOld ? image.disks : sound).get(name));
+          rig.start(name, rig.fileOf(image.listed));
+        }
+      }
+      rig.run(1000);
+      SimHost own = rig.world.host("old", Role.TRANSACTOR);
+      LogStore log = new QuorumClient(own, rig.fileOf(image.listed), Rig.SMALL).log();
+      assertThat(
+              rig.failure(log.acquire("old", true).thenCompose(w -> w.append(Rig.batch(3, "x")))))
+          .as("%s among %s", image.members, present)
+          .isNotNull();
+      stayed.forEach(name -> rig.host(name).kill());
+    }
   }
 
   @ParameterizedTest

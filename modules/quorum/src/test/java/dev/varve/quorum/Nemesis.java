@@ -249,7 +249,7 @@ final class Nemesis {
       return;
     }
     int size = random.nextInt(maxForgetful == 0 ? 1 : 3, nodes.size());
-    rig.admin().changeGroup(rig.members(shuffled(nodes).subList(0, size).toArray(String[]::new)));
+    rig.changeAsBefore(rig.members(shuffled(nodes).subList(0, size).toArray(String[]::new)));
   }
 
   private String pick(List<String> names) {

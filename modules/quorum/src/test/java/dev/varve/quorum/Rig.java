@@ -10,11 +10,14 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
 import dev.varve.storage.LogWriter;
 import dev.varve.storage.RefReader;
+import dev.varve.storage.access.AccessList;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.TailClient;
 import java.nio.charset.StandardCharsets;
@@ -33,6 +36,12 @@ import org.jspecify.annotations.Nullable;
 /** A log group and its clients in a simulated world. Nodes are s1, s2 and so on. */
 final class Rig {
   static final LogConfig SMALL = LogConfig.defaults().withSizes(8 << 10, 1 << 10, 2 << 10);
+
+  record Revoked(AccessList list, long accessVersion) {}
+
+  /** Until a test starts an {@code AccessWatch} on it, a member remembers no revocation. */
+  private static final Rpc<Unit, Revoked> REVOKED =
+      Rpc.open("access.revoked", Unit.class, Revoked.class);
 
   final SimWorld world;
   final Cluster cluster;
@@ -75,6 +84,9 @@ final class Rig {
     SimHost host = world.host(cluster.node(name));
     hosts.put(name, host);
     LogNode.start(wrapper.apply(host), file, SMALL);
+    host.network()
+        .serve(
+            REVOKED, (_, _) -> CompletableFuture.completedFuture(new Revoked(AccessList.EMPTY, 0)));
     return host;
   }
 
@@ -112,6 +124,12 @@ final class Rig {
 
   QuorumClient admin() {
     return client("admin", Role.ADMIN);
+  }
+
+  /** Changes the group as 0.6.0 did, with no limit on its growth. */
+  CompletableFuture<Group> changeAsBefore(List<Group.Member> members) {
+    GroupAdmin admin = admin().admin;
+    return host("admin").spawn(() -> admin.handOver(admin.steadyGroup(), members));
   }
 
   LogWriter writer(String name) {

@@ -14,16 +14,8 @@ import org.jspecify.annotations.Nullable;
  * one in its journal, and a host with an {@link Era} to that of the first member that it meets.
  */
 public final class Acquaintances {
-  /** What a node's last greeting showed. */
-  public enum Kind {
-    ALIKE,
-    /** It runs 0.5.0 or earlier, which knows nothing of former log groups. */
-    EARLY_RELEASE,
-    OTHER_DATABASE
-  }
-
   private final AtomicReference<@Nullable UUID> origin = new AtomicReference<>();
-  private final Map<String, Kind> called = new ConcurrentHashMap<>();
+  private final Map<String, Boolean> strangers = new ConcurrentHashMap<>();
 
   private Acquaintances() {}
 
@@ -41,11 +33,12 @@ public final class Acquaintances {
     origin.compareAndSet(null, database);
   }
 
-  public Kind kindOf(String node) {
-    return called.getOrDefault(node, Kind.ALIKE);
+  /** Tells whether a node's last greeting was of another database. */
+  public boolean isStranger(String node) {
+    return strangers.getOrDefault(node, false);
   }
 
-  public void note(String node, Kind kind) {
-    called.put(node, kind);
+  public void note(String node, boolean isStranger) {
+    strangers.put(node, isStranger);
   }
 }

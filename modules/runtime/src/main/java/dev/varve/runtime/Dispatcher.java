@@ -61,11 +61,6 @@ public final class Dispatcher {
           ErrorCode.UNKNOWN_OUTCOME,
           "the node that answered has missed a change of the log group",
           null);
-  private static final Failure OF_UNSTATED_GROUP =
-      new Failure(
-          ErrorCode.UNKNOWN_OUTCOME,
-          "the node that answered does not say which log group it follows: upgrade it",
-          null);
 
   private final String node;
   private final AccessVersion access;
@@ -131,7 +126,7 @@ public final class Dispatcher {
     try {
       if (in.readByte() == OK) {
         R reply = rpc.reply().read(in);
-        failure = takeTrailer(rpc, in);
+        failure = takeTrailer(in);
         if (failure == null) {
           return reply;
         }
@@ -158,11 +153,8 @@ public final class Dispatcher {
   }
 
   /** Returns why the reply before it may not be used, or null if it may. */
-  private @Nullable Failure takeTrailer(Rpc<?, ?> rpc, ByteReader in) {
+  private @Nullable Failure takeTrailer(ByteReader in) {
     long version = in.remaining() > 0 ? in.readVarLong() : 0;
-    if (in.remaining() == 0 && rpc.needsFooting() && footing.requiresAny()) {
-      return OF_UNSTATED_GROUP;
-    }
     if (in.remaining() > 0 && !footing.admits(in.readVarLong())) {
       return OF_FORMER_GROUP;
     }

@@ -6,7 +6,7 @@ package dev.varve.runtime;
  * refusal or news from a client of a former one. Thread-safe.
  */
 public final class Footing {
-  /** That of a node which does not say, or has yet to hear from the group. */
+  /** That of a storage node, and of any other that has yet to hear from the group. */
   static final long UNSTATED = -1;
 
   private volatile long own = UNSTATED;
@@ -40,11 +40,6 @@ public final class Footing {
 
   long own() {
     return own;
-  }
-
-  /** Tells whether this node knows that there may be a former group. */
-  boolean requiresAny() {
-    return least > 0;
   }
 
   /** Generations of another recovery are left to the {@link Era}. */

@@ -25,7 +25,7 @@ public interface Network {
    *
    * @param era the number of its {@link Era}, or a negative one if it is held to none
    * @param origin that of its database, as in {@link Acquaintances}, if it knew it as it connected
-   * @param isEarlyRelease whether it runs 0.5.0 or earlier
+   * @param isPreviousRelease whether it runs 0.6.0
    * @param isRevoked tells whether this node has by now heard that its certificate is revoked
    */
   record Caller(
@@ -33,7 +33,7 @@ public interface Network {
       Role role,
       long era,
       @Nullable UUID origin,
-      boolean isEarlyRelease,
+      boolean isPreviousRelease,
       BooleanSupplier isRevoked) {
     public Caller(String name, Role role, long era, BooleanSupplier isRevoked) {
       this(name, role, era, null, false, isRevoked);

@@ -42,7 +42,7 @@ final class DeletedJobs {
 
   private record Content(UUID database, List<SegmentId.Job> jobs) {}
 
-  /** Earlier releases neither write nor read this. */
+  /** Files of 0.4.0 and earlier lack this. */
   private record Setting(
       long era, List<SegmentId.Job> doubted, long keepersVersion, byte[] keepers) {}
 

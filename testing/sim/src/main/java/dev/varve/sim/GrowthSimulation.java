@@ -4,6 +4,7 @@ import dev.varve.audit.CommitCheck;
 import dev.varve.audit.RedundancyCheck;
 import dev.varve.model.TxRequest;
 import dev.varve.peer.Peer;
+import dev.varve.quorum.EarlierGrowth;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Era;
@@ -33,9 +34,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One seed of a cluster that grows under load. A minority then comes back on disks from an earlier
- * membership, and an operator stops whatever {@code can-lose} allows beside a sick disk or a cut
- * link.
+ * One seed of a cluster that grows under load, past the limit as 0.6.0 let it. A minority then
+ * comes back on disks from an earlier membership, and an operator stops whatever {@code can-lose}
+ * allows beside a sick disk or a cut link.
  */
 public final class GrowthSimulation implements LongFunction<Outcome> {
   private static final Logger LOG = LoggerFactory.getLogger(GrowthSimulation.class);
@@ -88,7 +89,11 @@ public final class GrowthSimulation implements LongFunction<Outcome> {
         keepers.add(node.name(), node.address());
       }
       if (joinsLog) {
-        CompletableFuture<Group> change = rig.quorum.exchangeMembers(null, member);
+        int members = GroupView.of(rig.admin, cluster).group().members().size();
+        CompletableFuture<Group> change =
+            Group.founding(cluster).members().size() < 3 || members >= 5
+                ? EarlierGrowth.add(rig.admin, rig.quorum, member)
+                : rig.quorum.exchangeMembers(null, member);
         rig.world.runUntil(() -> change.isDone() || rig.figure(node.name(), "log_member") == 1);
         steps.add(copyAllBut(rig, unlisted));
         rig.world.await(change);

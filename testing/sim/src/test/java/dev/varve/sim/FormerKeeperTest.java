@@ -6,6 +6,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.node.NodeConfig;
 import dev.varve.node.Nodes;
+import dev.varve.quorum.EarlierGrowth;
 import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Address;
@@ -83,7 +84,7 @@ class FormerKeeperTest {
 
   private void grow() {
     for (Cluster.Node node : cluster.nodes().subList(1, 3)) {
-      world.await(quorum.exchangeMembers(null, new Group.Member(node.name(), node.address())));
+      world.await(EarlierGrowth.add(admin, quorum, new Group.Member(node.name(), node.address())));
       new KeeperAdmin(admin, cluster, quorum.refs()).add(node.name(), node.address());
     }
     settle();

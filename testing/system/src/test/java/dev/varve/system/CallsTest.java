@@ -32,27 +32,6 @@ class CallsTest {
               .sorted(Comparator.comparing(Rpc::name))
               .toList();
 
-  /** These are the calls in which a transactor or relay of 0.5.0 says what is saved. */
-  @Test
-  void whoeverTellsOfTheLogMustStateItsGroup() {
-    assertThat(CALLS.stream().filter(Rpc::needsFooting).map(Rpc::name))
-        .containsExactlyInAnyOrder(
-            "feed.poll",
-            "relay.estimateAt",
-            "relay.fetch",
-            "relay.fetchAt",
-            "relay.file3",
-            "relay.historyAt",
-            "relay.load",
-            "relay.openAt",
-            "relay.queryAt",
-            "relay.valuesAt",
-            "tx.goLive",
-            "tx.load",
-            "tx.savedDigests",
-            "tx.sync");
-  }
-
   @Test
   void aPeerMayOnlyReadAndSubmitTransactions() {
     assertThat(CALLS.stream().map(Rpc::name))

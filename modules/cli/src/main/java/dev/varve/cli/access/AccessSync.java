@@ -237,15 +237,12 @@ public final class AccessSync {
     }
   }
 
-  /**
-   * A transactor answers this call only once the log group has confirmed its epoch. One that is yet
-   * to be upgraded counts too, or it would be deposed.
-   */
+  /** A transactor answers this call only once the log group has confirmed its epoch. */
   private static boolean isWriter(Host admin, Cluster.Node node) {
     return admin.await(
         admin
             .network()
-            .call(node.address(), TxProtocol.SYNC.needingFooting(false), Unit.UNIT, PATIENCE)
+            .call(node.address(), TxProtocol.SYNC, Unit.UNIT, PATIENCE)
             .handle((_, failure) -> failure == null));
   }
 
@@ -271,7 +268,7 @@ public final class AccessSync {
       if (System.nanoTime() - deadlineNs > 0) {
         return "the cluster has the change, but these running nodes have not confirmed it: "
             + names(running)
-            + ". Stop them, or let them reach storage. A node of release 0.2.0 needs copies of the files";
+            + ". Stop them, or let them reach storage";
       }
       LockSupport.parkNanos(POLL.toNanos());
     }

@@ -79,6 +79,10 @@ public final class Members {
         description = "Its zone. Needed if the cluster has zones, unless its host has one already.")
     private @Nullable String zone;
 
+    String nameIn(ClusterDir dir) {
+      return name != null ? name : Layout.nextName(dir.cluster().nodes(), Role.STORAGE);
+    }
+
     boolean mayBe(Cluster.Node node) {
       return name != null
           ? name.equals(node.name())
@@ -162,13 +166,20 @@ public final class Members {
   void add(
       @Mixin DirOption option,
       @Mixin Newcomer newcomer,
-      @Option(names = "--log", description = "Make it a member of the log group too.") boolean log)
+      @Option(
+              names = "--log",
+              description =
+                  "Make it a member of the log group too. Three can become five, and one or two cannot grow.")
+          boolean log)
       throws IOException, InterruptedException {
     ClusterDir dir = option.get();
     dir.nodes(Role.STORAGE).stream()
         .filter(earlier -> dir.setting(ADDING + earlier.name()) != null && newcomer.mayBe(earlier))
         .findFirst()
         .ifPresent(earlier -> newcomer.name = earlier.name());
+    if (log) {
+      checkGrowth(dir, null, newcomer);
+    }
     checkZones(dir, null, newcomer, log);
     Cluster.Node node = ready(dir, newcomer, null);
     try (Admin admin = Admin.of(dir)) {
@@ -209,6 +220,7 @@ public final class Members {
     }
     checkMayLeave(option.get(), old);
     chooseHeir(option.get(), old, newcomer);
+    checkGrowth(option.get(), old, newcomer);
     checkZones(option.get(), old, newcomer, false);
     leave(option.get(), old, ready(option.get(), newcomer, old));
   }
@@ -246,6 +258,17 @@ public final class Members {
     }
   }
 
+  /** Refuses, before a node is listed or started, what the change of the log group would. */
+  private static void checkGrowth(ClusterDir dir, Cluster.@Nullable Node old, Newcomer newcomer) {
+    try (Admin admin = Admin.of(dir)) {
+      admin.log();
+      if (old == null || admin.host().await(admin.quorum().hasBeenMember(old.name()))) {
+        String leaving = old == null ? null : old.name();
+        admin.host().await(admin.quorum().checkGrowth(leaving, newcomer.nameIn(dir)));
+      }
+    }
+  }
+
   /**
    * Refuses a change after which the loss of one zone could lose data, or that leaves too few
    * zones.
@@ -257,10 +280,6 @@ public final class Members {
     if (!dir.cluster().hasZones()) {
       return;
     }
-    String name =
-        newcomer != null && newcomer.name != null
-            ? newcomer.name
-            : Layout.nextName(dir.cluster().nodes(), Role.STORAGE);
     checkIsCurrent(dir);
     try (Admin admin = Admin.of(dir)) {
       Map<String, String> members = new TreeMap<>();
@@ -275,8 +294,8 @@ public final class Members {
               && newcomer != null
               && admin.host().await(admin.quorum().hasBeenMember(old.name()));
       if ((old != null && members.remove(old.name()) != null) || inherits || joinsLog) {
-        if (zone != null) {
-          members.put(name, zone);
+        if (newcomer != null && zone != null) {
+          members.put(newcomer.nameIn(dir), zone);
         }
         Zones.checkLog(members);
       }
@@ -439,7 +458,7 @@ public final class Members {
   private static Cluster.Node listed(
       ClusterDir dir, Newcomer newcomer, Cluster.@Nullable Node old) {
     List<Cluster.Node> nodes = new ArrayList<>(dir.cluster().nodes());
-    String name = newcomer.name != null ? newcomer.name : Layout.nextName(nodes, Role.STORAGE);
+    String name = newcomer.nameIn(dir);
     if (nodes.stream().anyMatch(node -> node.name().equals(name))) {
       return storageNode(dir, name);
     }

@@ -10,6 +10,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
 import dev.varve.server.Server;
 import dev.varve.server.format.Format;
 import java.time.Duration;
@@ -18,7 +19,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -62,10 +65,18 @@ public final class Status implements Callable<Integer> {
     boolean recoveryUnfinished =
         writer == null
             && nodes.stream().anyMatch(node -> node.is("voting"))
-            && isRecoveryUnfinished(dir);
+            && askStorage(dir, false, admin -> new Recovery(admin, dir.cluster()).isUnfinished());
+    Optional<String> overgrowth =
+        writer == null || dir.cluster().nodes(Role.STORAGE).stream().allMatch(Cluster.Node::log)
+            ? Optional.empty()
+            : askStorage(
+                dir,
+                Optional.empty(),
+                admin -> admin.await(Members.Admin.of(dir, admin).quorum().overgrowth()));
     if (json) {
       status.put("db", database(dir, nodes));
       status.put("recoveryUnfinished", recoveryUnfinished);
+      status.put("needsMoving", overgrowth.isPresent());
       status.put("nodes", rows);
       Console.print(Format.JSON, Console.encode(Format.JSON, status));
       return 0;
@@ -104,6 +115,7 @@ public final class Status implements Callable<Integer> {
       Console.print(
           "A recovery is not finished, and nothing is served until it is: if \"varve recover\" has ended, run it again.");
     }
+    overgrowth.ifPresent(Console::print);
     return 0;
   }
 
@@ -115,15 +127,15 @@ public final class Status implements Callable<Integer> {
         .orElse(dir.cluster().database());
   }
 
-  private static boolean isRecoveryUnfinished(ClusterDir dir) {
+  private static <T> T askStorage(ClusterDir dir, T otherwise, Function<Host, T> question) {
     try (Host admin = dir.admin()) {
       return admin.limited(
           PATIENCE,
           () -> new VarveException(ErrorCode.TIMEOUT, "storage did not answer"),
-          new Recovery(admin, dir.cluster())::isUnfinished);
+          () -> question.apply(admin));
     } catch (VarveException _) {
       // The table shows which storage does not answer, and it needs no credentials.
-      return false;
+      return otherwise;
     }
   }
 

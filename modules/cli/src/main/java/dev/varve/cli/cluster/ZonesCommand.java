@@ -1,11 +1,9 @@
 package dev.varve.cli.cluster;
 
-import dev.varve.cli.client.Client;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.DirOption;
 import dev.varve.cli.node.LocalNodes;
 import dev.varve.cli.output.Console;
-import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.segments.KeeperAdmin;
@@ -24,12 +22,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(
-    name = "zones",
-    description = {
-      "Give the nodes of a running cluster their zones.",
-      "First upgrade every node, and every application with a peer inside: older ones cannot read a cluster that has zones."
-    })
+@Command(name = "zones", description = "Give the nodes of a running cluster their zones.")
 public final class ZonesCommand implements Callable<Integer> {
   @Mixin private final DirOption dirOption = new DirOption();
 
@@ -62,9 +55,6 @@ public final class ZonesCommand implements Callable<Integer> {
           dir.unretired(zoned),
           node -> group.includes(node.name()),
           node -> before.named(node.name()).filter(keeper -> !keeper.draining()).isPresent());
-      if (zoned.hasZones() && !before.hasZones()) {
-        checkAllAreUpgraded(dir);
-      }
       // The list comes first, so that the file never names zones that the keepers do not act on.
       new KeeperAdmin(admin.host(), zoned, admin.quorum().refs()).applyZones();
       dir.update(zoned.nodes());
@@ -128,20 +118,5 @@ public final class ZonesCommand implements Callable<Integer> {
             .map(node ->
                 node.in(oneZone ? Cluster.ONE_ZONE : zones.getOrDefault(node.name(), node.zone())))
             .toList());
-  }
-
-  private static void checkAllAreUpgraded(ClusterDir dir) {
-    List<String> doubts = new ArrayList<>();
-    for (Client.Health health : new Client(dir).health(dir.nodes())) {
-      if (health.number("keeperListFormat") == null) {
-        doubts.add(
-            health.isUp() ? health.node().name() + " runs an older release" : health.problem());
-      }
-    }
-    if (!doubts.isEmpty()) {
-      throw new VarveException(
-          ErrorCode.NOT_READY,
-          "every node must be up, on a release that knows zones: " + String.join("; ", doubts));
-    }
   }
 }

@@ -63,7 +63,7 @@ public record AccessFiles(ClusterDir dir) {
     extend(list -> revoking(named(list, name)));
   }
 
-  /** A node of an older release refuses every token if its file of revoked ones has an option. */
+  /** A revoked token keeps no options, so every copy of the directory writes the same line. */
   private static String asRevoked(String line) {
     Token token = Token.parse(line);
     return token.hasSecret()

@@ -5,7 +5,6 @@ import dev.varve.model.ByteWriter;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Acquaintances;
-import dev.varve.runtime.Acquaintances.Kind;
 import dev.varve.runtime.Era;
 import dev.varve.runtime.Network;
 import dev.varve.runtime.Role;
@@ -19,6 +18,11 @@ public record Greeting(UUID database, Era era, Acquaintances known) {
 
   private static final int MAGIC = 0x56525645;
   private static final int VERSION = 1;
+
+  /** The 7 of 0.7.0. It comes last, where 0.6.0 passes over it. */
+  private static final int RELEASE = 7;
+
+  private static final int ERA_AND_ORIGIN_BYTES = 3 * Long.BYTES;
   private static final UUID UNKNOWN = new UUID(0, 0);
 
   ByteWriter write(ByteWriter out) {
@@ -29,12 +33,13 @@ public record Greeting(UUID database, Era era, Acquaintances known) {
         .writeLong(database.getLeastSignificantBits())
         .writeLong(era.number())
         .writeLong(origin.getMostSignificantBits())
-        .writeLong(origin.getLeastSignificantBits());
+        .writeLong(origin.getLeastSignificantBits())
+        .writeByte(RELEASE);
   }
 
   /**
    * Returns the other end with its era. Throws unless it accepts this one, and is of the same
-   * database and era.
+   * database and era, and of this release or the one before.
    */
   Network.Caller check(ByteReader in, Network.Caller sender) {
     int magic = in.readInt();
@@ -49,16 +54,20 @@ public record Greeting(UUID database, Era era, Acquaintances known) {
     if (!theirs.equals(database)) {
       throw VarveException.invalid("it belongs to database " + theirs + ", not " + database);
     }
-    long theirEra = in.remaining() == 0 ? Era.ANY.number() : in.readLong();
-    boolean isEarly = in.remaining() == 0;
-    UUID said = isEarly ? UNKNOWN : new UUID(in.readLong(), in.readLong());
+    if (in.remaining() < ERA_AND_ORIGIN_BYTES) {
+      throw VarveException.invalid(
+          "it runs Varve 0.5.0 or earlier, and this release speaks only to 0.6.0 and itself: upgrade "
+              + sender.name());
+    }
+    long theirEra = in.readLong();
+    UUID said = new UUID(in.readLong(), in.readLong());
+    boolean isPrevious = in.remaining() == 0;
     UUID origin = said.equals(UNKNOWN) ? null : said;
     if (sender.role() == Role.STORAGE) {
       if (origin != null && era.number() >= 0) {
         known.belongTo(origin);
       }
-      Kind release = isEarly ? Kind.EARLY_RELEASE : Kind.ALIKE;
-      known.note(sender.name(), admits(origin) ? release : Kind.OTHER_DATABASE);
+      known.note(sender.name(), !admits(origin));
     }
     require(origin);
     if (sender.role() != Role.PEER) {
@@ -66,7 +75,7 @@ public record Greeting(UUID database, Era era, Acquaintances known) {
     }
     era.require(theirEra, "it");
     return new Network.Caller(
-        sender.name(), sender.role(), theirEra, origin, isEarly, sender.isRevoked());
+        sender.name(), sender.role(), theirEra, origin, isPrevious, sender.isRevoked());
   }
 
   /** Throws if the other end is of another database, which this one may have learnt only since. */

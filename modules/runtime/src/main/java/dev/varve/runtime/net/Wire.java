@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * One end of a connection between nodes. Inside TLS, each message is a 32-bit length and a body:
  *
  * <pre>
- * greeting = "VRVE" version:u8 database:uuid [era:i64 [origin:uuid]]
+ * greeting = "VRVE" version:u8 database:uuid era:i64 origin:uuid [release:u8]
  *                                                        first, from both ends
  * refusal  = "RVKD"                                      in its place, to a revoked certificate
  * request  = id:varint name:string arguments
@@ -42,8 +42,9 @@ import org.jspecify.annotations.Nullable;
  *                                                        in any order
  * </pre>
  *
- * <p>Only a successful reply has its sender's {@code AccessVersion}, which is left out if it is 0
- * and no {@code Footing} follows.
+ * <p>Release 0.6.0 leaves out its number, and earlier ones, which are refused, the origin too. Only
+ * a successful reply has its sender's {@code AccessVersion}, which is left out if it is 0 and no
+ * {@code Footing} follows.
  */
 abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int MAX_HEADER = 256;
@@ -167,7 +168,7 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
             holder.role(),
             holder.era(),
             holder.origin(),
-            holder.isEarlyRelease(),
+            holder.isPreviousRelease(),
             new IsRevoked(revoked, serial));
     greeted(context.channel(), who);
     other = who;
@@ -179,8 +180,7 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
         && greeting.known().origin() != null
         && greeting.era().number() < 0
         && caller.era() >= 0
-        && caller.origin() == null
-        && !caller.isEarlyRelease();
+        && caller.origin() == null;
   }
 
   private static X509Certificate certificate(ChannelHandlerContext context)

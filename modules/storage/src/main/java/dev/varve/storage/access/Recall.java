@@ -70,23 +70,20 @@ public final class Recall {
                 : !names.isEmpty();
     Set<String> silent = ConcurrentHashMap.newKeySet();
     Set<String> answered = ConcurrentHashMap.newKeySet();
-    // With those of release 0.5.0, which remember nothing.
-    Set<String> reached = ConcurrentHashMap.newKeySet();
     CompletableFuture<Boolean> outcome = new CompletableFuture<>();
     CompletableFuture<?>[] calls =
         group.everyone().stream()
             .filter(member -> !member.name().equals(self))
             .map(member ->
                 ask(member, silent)
-                    .thenAccept(remembers -> {
-                      reached.add(member.name());
-                      if (remembers && answered.add(member.name()) && enough.test(answered)) {
+                    .thenRun(() -> {
+                      if (answered.add(member.name()) && enough.test(answered)) {
                         outcome.complete(true);
                       }
                     }))
             .toArray(CompletableFuture<?>[]::new);
     CompletableFuture.allOf(calls)
-        .whenComplete((unused, unused2) -> outcome.complete(enough.test(reached)));
+        .whenComplete((unused, unused2) -> outcome.complete(enough.test(answered)));
     return outcome.thenApply(sufficed -> {
       if (sufficed) {
         recalled = new Recalled(version, silent);
@@ -95,16 +92,13 @@ public final class Recall {
     });
   }
 
-  /** Tells whether a member has the call. If it gives no answer, this notes that and fails. */
-  private CompletableFuture<Boolean> ask(Group.Member member, Set<String> silent) {
+  /** If the member gives no answer, this notes that and fails. */
+  private CompletableFuture<?> ask(Group.Member member, Set<String> silent) {
     return ask(view.address(member))
-        .thenApply(unused -> true)
-        .exceptionallyCompose(failure -> {
-          if (REVOKED.isNotServed(failure)) {
-            return CompletableFuture.completedFuture(false);
+        .whenComplete((unused, failure) -> {
+          if (failure != null) {
+            silent.add(member.name());
           }
-          silent.add(member.name());
-          return CompletableFuture.failedFuture(failure);
         });
   }
 

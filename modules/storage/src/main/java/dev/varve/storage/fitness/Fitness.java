@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param wallMicros its clock as it answered
  */
 public record Fitness(@Nullable String diskTrouble, List<String> reached, long wallMicros) {
-  /** Has a node try its disk, and its links to these storage nodes. 0.5.0 lacks this call. */
+  /** Has a node try its disk, and its links to these storage nodes. */
   public static final Rpc<Targets, Fitness> TRY =
       Rpc.restricted("node.fitness", Targets.class, Fitness.class);
 

@@ -26,7 +26,6 @@ final class BeliefCheck {
   private final long believedNs;
   private final CompletableFuture<Unit> over = new CompletableFuture<>();
   private final Set<String> unsure = ConcurrentHashMap.newKeySet();
-  private final Set<String> ofEarlyRelease = ConcurrentHashMap.newKeySet();
 
   BeliefCheck(Host host, GroupView view, Group earlier, long believedNs) {
     this.host = host;
@@ -67,19 +66,13 @@ final class BeliefCheck {
   private CompletableFuture<Unit> ask(Group.Member member, TailProtocol.Belief belief) {
     return host.network()
         .call(view.address(member), TailProtocol.PAST, belief, TIMEOUT)
-        .handle((past, failure) -> {
+        .handle((past, unused) -> {
           if (past == Past.RAN_APART) {
             startAfresh();
           } else if (past == Past.SERVED) {
             over.complete(Unit.UNIT);
           } else if (past == Past.UNKNOWN) {
             unsure.add(member.name());
-          } else if (TailProtocol.PAST.isNotServed(failure)) {
-            // A group of 0.5.0 cannot say, and is believed as that release's clients believe it.
-            ofEarlyRelease.add(member.name());
-            if (view.group().isQuorum(ofEarlyRelease::contains)) {
-              over.complete(Unit.UNIT);
-            }
           }
           return Unit.UNIT;
         });

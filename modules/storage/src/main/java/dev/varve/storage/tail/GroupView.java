@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -36,8 +35,6 @@ public final class GroupView {
 
   private final AtomicLong nextInquiryNs;
   private final AtomicLong nextLookBackNs;
-  private final AtomicBoolean hasBegunToLookBeyond = new AtomicBoolean();
-  private final CompletableFuture<Unit> lookedBeyond = new CompletableFuture<>();
 
   /** The last group whose word this node has taken. */
   private volatile @Nullable Group believed;
@@ -45,6 +42,7 @@ public final class GroupView {
   private volatile CompletableFuture<Unit> beliefChecked = Unit.done();
   private volatile long believedNs;
   private volatile boolean hasHeard;
+  private volatile boolean hasLookedBeyond;
   private volatile long ranApartIn = -1;
   private final AtomicLong firstServed = new AtomicLong(Long.MAX_VALUE);
 
@@ -131,17 +129,24 @@ public final class GroupView {
 
   /**
    * Looks for a later group than the first that answers this node, which may be the founders on old
-   * disks. It looks once, and never fails: a node that finds out nothing goes on with that group.
+   * disks. It fails if nodes of which that group has never heard are silent. Once it has succeeded,
+   * it looks no more.
    *
    * @param inTouch the members that need no other node's word. One that lags or waits may know of
-   *     later nodes from its cluster file alone, so those are then asked themselves
+   *     later nodes from its cluster file alone, so its word counts only if those are silent
    */
-  public CompletableFuture<Unit> lookBeyond(Group first, Predicate<String> inTouch) {
-    if (!hasBegunToLookBeyond.getAndSet(true)) {
-      Growth.isPresent(host, this, first, inTouch, Growth.TIMEOUT)
-          .whenComplete((unused, unused2) -> lookedBeyond.complete(Unit.UNIT));
+  public CompletableFuture<Unit> lookBeyond(
+      Group first, Predicate<String> answering, Predicate<String> inTouch) {
+    if (hasLookedBeyond) {
+      return Unit.done();
     }
-    return lookedBeyond;
+    return Growth.isPresent(host, this, first, inTouch, Growth.TIMEOUT)
+        .exceptionallyCompose(
+            unused -> Growth.isPresent(host, this, first, answering, Growth.TIMEOUT))
+        .thenApply(unused -> {
+          hasLookedBeyond = true;
+          return Unit.UNIT;
+        });
   }
 
   /** Notes that this node has taken a group's word for some of the log or a ref. */

@@ -25,7 +25,7 @@ import java.util.function.Predicate;
  * that this client's file lists storage nodes of which no member knows.
  */
 public final class Growth {
-  /** Asks a member which other storage nodes it knows of. 0.5.0 lacks this call. */
+  /** Asks a member which other storage nodes it knows of. */
   public static final Rpc<Unit, Known> KNOWN = Rpc.open("log.outsiders", Unit.class, Known.class);
 
   static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -107,7 +107,6 @@ public final class Growth {
     return over;
   }
 
-  /** A member of 0.5.0 cannot say, so the nodes themselves must answer. */
   private CompletableFuture<?> askMember(Member member) {
     return host.network()
         .call(view.address(member), KNOWN, Unit.UNIT, timeout)

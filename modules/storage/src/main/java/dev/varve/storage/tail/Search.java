@@ -3,7 +3,6 @@ package dev.varve.storage.tail;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Acquaintances;
-import dev.varve.runtime.Acquaintances.Kind;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Timer;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,32 +77,9 @@ final class Search<Q, R extends Answer> {
     for (Member member : fresh) {
       host.network()
           .call(view.address(member), rpc, request, TIMEOUT)
-          .thenCompose(answer -> vouchedFor(member, answer))
           .thenCompose(answer -> afterLookingBeyond(member, answer))
           .whenComplete((answer, failure) -> heard(member, answer, failure));
     }
-  }
-
-  /**
-   * A member of 0.5.0 may show a former group's log under the present generation. The other members
-   * then refuse its polls, so it is believed only while it hears from a quorum.
-   */
-  private CompletableFuture<R> vouchedFor(Member member, R answer) {
-    if (!answer.group().hasChanged()
-        || !answer.group().includes(member.name())
-        || Acquaintances.of(host).kindOf(member.name()) != Kind.EARLY_RELEASE) {
-      return CompletableFuture.completedFuture(answer);
-    }
-    view.learn(answer.group());
-    return host.network()
-        .call(view.address(member), TailProtocol.GLANCE, new TailProtocol.Glance("", 0), TIMEOUT)
-        .thenApply(glanced -> {
-          if (!glanced.suffices()) {
-            throw new VarveException(
-                ErrorCode.UNAVAILABLE, "it runs an earlier release, and no quorum vouches for it");
-          }
-          return answer;
-        });
   }
 
   /** A node that starts knows only the founders, so it could not tell a former group's answer. */
@@ -110,7 +87,8 @@ final class Search<Q, R extends Answer> {
     if (!answer.group().includes(member.name())) {
       return CompletableFuture.completedFuture(answer);
     }
-    return view.lookBeyond(answer.group(), name -> answer.suffices() && name.equals(member.name()))
+    Predicate<String> answering = member.name()::equals;
+    return view.lookBeyond(answer.group(), answering, answering.and(unused -> answer.suffices()))
         .thenApply(unused -> answer);
   }
 
@@ -185,9 +163,7 @@ final class Search<Q, R extends Answer> {
       strangers =
           failures.isEmpty()
               ? 0
-              : asked.stream()
-                  .filter(name -> Acquaintances.of(host).kindOf(name) == Kind.OTHER_DATABASE)
-                  .count();
+              : asked.stream().filter(Acquaintances.of(host)::isStranger).count();
     }
     if (strangers > found.size()) {
       host.network().era().startAfresh();

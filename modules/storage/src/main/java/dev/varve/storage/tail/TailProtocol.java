@@ -17,7 +17,7 @@ public final class TailProtocol {
   /** Asks any node which group it knows. */
   public static final Rpc<Unit, Group> GROUP = Rpc.open("log.group", Unit.class, Group.class);
 
-  /** Asks a member what its process knows of an earlier generation. 0.5.0 lacks this call. */
+  /** Asks a member what its process knows of an earlier generation. */
   public static final Rpc<Belief, Past> PAST = Rpc.open("log.past", Belief.class, Past.class);
 
   /** The generation whose word a client last took, and how long ago that was. */

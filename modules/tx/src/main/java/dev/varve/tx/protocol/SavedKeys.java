@@ -23,8 +23,7 @@ public record SavedKeys(List<String> keys) {
   public record Digests(List<Saved> saved) {}
 
   public static final Rpc<SavedKeys, Digests> DIGESTS =
-      Rpc.restricted("tx.savedDigests", SavedKeys.class, Digests.class, Role.PEER)
-          .needingFooting(true);
+      Rpc.restricted("tx.savedDigests", SavedKeys.class, Digests.class, Role.PEER);
 
   /** The user and the reason of a committed transaction, which its digest covers. */
   public record Labels(@Nullable String user, @Nullable String reason) {

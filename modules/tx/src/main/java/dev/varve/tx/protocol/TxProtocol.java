@@ -232,7 +232,7 @@ public final class TxProtocol {
 
   /** Commits many transactions in order. */
   public static final Rpc<Load, Loaded> LOAD =
-      Rpc.restricted("tx.load", Load.class, Loaded.class, Role.PEER).needingFooting(true);
+      Rpc.restricted("tx.load", Load.class, Loaded.class, Role.PEER);
 
   /** Waits some seconds more for the reply to a call of {@link #LOAD}. */
   public static final Rpc<LoadName, Awaited> AWAIT_LOAD =
@@ -251,12 +251,11 @@ public final class TxProtocol {
       Rpc.restricted("tx.ticket", Unit.class, Ticket.class, Role.PEER);
 
   /** Returns a committed position that covers everything acknowledged before the call. */
-  public static final Rpc<Unit, Position> SYNC =
-      Rpc.open("tx.sync", Unit.class, Position.class).needingFooting(true);
+  public static final Rpc<Unit, Position> SYNC = Rpc.open("tx.sync", Unit.class, Position.class);
 
   /** Ends importing for good, and returns the first live position. */
   public static final Rpc<Unit, Position> GO_LIVE =
-      Rpc.restricted("tx.goLive", Unit.class, Position.class).needingFooting(true);
+      Rpc.restricted("tx.goLive", Unit.class, Position.class);
 
   /** Asks a standby to take over now, and returns its epoch once it writes. */
   public static final Rpc<Unit, Long> TAKE_OVER =

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A lone member that loses power during its first `member add --log` keeps the database.
+"""A lone member that loses power during `member replace` keeps the database.
 
 Its disk is slow: it stalls for 300 ms at a time. Once the newcomer has heard of the change, the member is killed,
 and started again on all that it had written. With `--control`, that happens once the change is over.
@@ -44,7 +44,7 @@ def main() -> None:
                 os.kill(pid, signal.SIGKILL)
                 return True
 
-        pool.submit(within, nodes, 80, "member", "add", "--log")
+        pool.submit(within, nodes, 80, "member", "replace", "storage-1")
         pool.submit(seconds_until, lambda: nodes.refresh() or "storage-2" in nodes.known, 60)
         found.control(seconds_until(stall, 80, 0.001) is not None, "the change begins")
         seconds_until(lambda: not alive(pid), 20)
