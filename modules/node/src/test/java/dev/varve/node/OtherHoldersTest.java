@@ -92,7 +92,7 @@ class OtherHoldersTest {
     for (Runnable read :
         List.<Runnable>of(
             () -> db.history().query(REGIONS, NUMBER),
-            () -> db.history().datoms(Index.EAVT, NUMBER).iterator().hasNext(),
+            () -> db.history().datoms(Index.EAVT, NUMBER).forEach(_ -> {}),
             () -> office.varve.export(Basis.NEWEST, ExportRequest.history(NUMBER)),
             () -> admin.export(Basis.NEWEST, ExportRequest.history(NUMBER)))) {
       assertThat(refusal(ErrorCode.INVALID, read::run)).contains(both);
