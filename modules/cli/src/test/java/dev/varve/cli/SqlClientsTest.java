@@ -17,6 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs psql and PostgreSQL's JDBC driver against the demo's cluster. */
@@ -108,6 +109,25 @@ class SqlClientsTest {
     try (Connection ann = connect(addresses(varve).getFirst(), token, "")) {
       varve.ok("token revoke", "ann");
       assertThat(refusal(ann, RESERVE)).isEqualTo("28P01");
+    }
+  }
+
+  @Test
+  @Timeout(300)
+  void aProvidersTokenIsAPasswordToo() throws Exception {
+    try (SignInServer provider = new SignInServer()) {
+      varve.ok("provider set corp", provider.options());
+      String address = addresses(varve).getFirst();
+      while (true) {
+        try (Connection bo = connect(address, provider.signIn("bo"), "")) {
+          assertThat(one(bo, "SELECT current_user")).isEqualTo("corp:bo");
+          return;
+        } catch (SQLException e) {
+          // A peer is unavailable to a person until it has fetched the provider's keys.
+          assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo("58000");
+          Thread.sleep(100);
+        }
+      }
     }
   }
 

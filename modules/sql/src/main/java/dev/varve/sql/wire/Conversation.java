@@ -23,6 +23,9 @@ final class Conversation implements Portal.Outlet {
   final String user;
   final Replies out = new Replies();
 
+  /** What the message that is being answered takes, with a row that waits to be sent. */
+  final Share working;
+
   private final SqlServer server;
   private final Link link;
   private final Authenticator.Visitor watcher;
@@ -46,6 +49,7 @@ final class Conversation implements Portal.Outlet {
       Map<String, String> parameters) {
     this.server = server;
     this.link = link;
+    this.working = new Share(server.workingBytes, SqlServer.OWN_WORKING_BYTES);
     this.watcher = gate;
     this.authorization = "Bearer " + token;
     this.user = gate.admit(authorization, Access.READ).name();
@@ -132,9 +136,16 @@ final class Conversation implements Portal.Outlet {
 
   @Override
   public void accept(Replies rows) {
-    out.add(rows);
-    if (out.size() >= Link.PART_BYTES) {
+    int size = rows.size();
+    if (out.size() + size < Link.PART_BYTES) {
+      out.add(rows);
+    } else {
+      // A part is only larger than two if it has a very wide row.
+      int wide = Math.max(0, size - 2 * Link.PART_BYTES);
+      working.add(wide);
       flush();
+      link.send(rows);
+      working.add(-wide);
     }
   }
 

@@ -71,7 +71,7 @@ final class Link extends ByteToMessageDecoder {
   Link(SqlServer server, Channel channel) {
     this.server = server;
     this.channel = channel;
-    this.seat = server.lobby.enter(this::drop);
+    this.seat = server.lobby.enter(this::evict);
     this.signInLimit =
         channel.eventLoop().schedule(this::drop, SqlServer.STALL.toMillis(), TimeUnit.MILLISECONDS);
   }
@@ -105,6 +105,15 @@ final class Link extends ByteToMessageDecoder {
       channel.writeAndFlush(new Replies().problem("FATAL", why).take());
     }
     channel.close();
+  }
+
+  private void evict() {
+    waiting.clear();
+    if (conversation == null) {
+      drop();
+    } else {
+      refuse(new SqlException("53200", "too many long messages wait at this peer: try again"));
+    }
   }
 
   /** Passes over TLS, which would wait to announce the end. */

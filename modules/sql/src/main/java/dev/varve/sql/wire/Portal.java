@@ -26,6 +26,9 @@ final class Portal implements AutoCloseable {
   final Statement statement;
   final Message.Formats formats;
 
+  /** A command runs only once. */
+  boolean isObeyed;
+
   private final List<@Nullable Object> arguments;
   private final List<@Nullable String> spelled;
   private Session.@Nullable Context context;

@@ -48,7 +48,7 @@ final class Protocol implements AutoCloseable {
     this.reads = reads;
     this.statements = new Kept<>(STATEMENTS, server.keptBytes, _ -> {});
     this.portals = new Kept<>(PORTALS, server.keptBytes, Portal::close);
-    this.working = new Share(server.workingBytes, SqlServer.OWN_WORKING_BYTES);
+    this.working = conversation.working;
     this.transaction = new Transaction(settings, reads, portals::clear);
   }
 
@@ -239,6 +239,10 @@ final class Protocol implements AutoCloseable {
     transaction.admit(command);
     if (command != null) {
       reads.admit();
+      if (portal.isObeyed && !(command instanceof Command.Empty)) {
+        throw new SqlException("55000", "this portal has been run");
+      }
+      portal.isObeyed = true;
       obey(command, portal);
       return;
     }

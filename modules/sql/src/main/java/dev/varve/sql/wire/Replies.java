@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class Replies {
   private static final Logger LOG = LoggerFactory.getLogger(Replies.class);
   private static final int MAX_ERROR_LENGTH = 4000;
+  private static final int MAX_ROW_BYTES = 16 << 20;
 
   /** JDBC prepares such a statement anew, if the error names the routine that PostgreSQL's does. */
   private static final String STALE_STATEMENT = "cached plan must not change result type";
@@ -156,6 +157,9 @@ final class Replies {
                   Message.withoutNul(Texts.format(columns.get(i).type(), value, zone))
                       .getBytes(StandardCharsets.UTF_8);
               out.writeInt(text.length).writeBytes(text);
+            }
+            if (out.writerIndex() - start > MAX_ROW_BYTES) {
+              throw new SqlException("54000", "a row may have at most " + MAX_ROW_BYTES + " bytes");
             }
           }
         });

@@ -64,7 +64,7 @@ public final class SqlServer implements AutoCloseable {
   /** What all prepared statements and portals may hold of their clients' messages. */
   final Semaphore keptBytes = new Semaphore(MAX_KEPT_BYTES);
 
-  /** What all messages that are being answered may take to parse. */
+  /** What all messages that are being answered may take, to parse and to send wide rows. */
   final Semaphore workingBytes = new Semaphore(MAX_WORKING_BYTES);
 
   /** By the key that cancels. They join on the one network thread. */

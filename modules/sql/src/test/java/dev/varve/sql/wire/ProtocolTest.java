@@ -165,6 +165,8 @@ class ProtocolTest {
                   .send('S')
                   .replies())
           .isEqualTo("t T 3 E26000 ZI");
+      assertThat(client.bind("", "RESET ALL").send('E', "", 0).send('E', "", 0).send('S').replies())
+          .isEqualTo("1 2 RESET E55000 ZI");
     }
   }
 
@@ -295,6 +297,8 @@ class ProtocolTest {
         client.send('P', "s" + i, "BEGIN --" + "x".repeat(1_000_000), NONE);
       }
       assertThat(client.send('S').replies()).isEqualTo("1 1 E54000 ZI");
+      assertThat(client.query("SELECT x, x, x FROM (SELECT repeat('x', 6000000) x) wide"))
+          .isEqualTo("T E54000 ZI");
     }
   }
 
