@@ -42,3 +42,16 @@ For the same reason an idle connection is never closed: psql would reconnect, an
 psql 15's `\d claim` sends eight queries, and they and JDBC's use arrays, `regclass`, regular expressions and a dozen functions that the engine lacks. Adding those would take more code than the whole port.
 So the catalog is two files of SQL. One defines its tables as queries over a list of Varve's columns. The other gives, for each form that a tested tool sends and the engine lacks, its meaning here.
 Forms are matched token by token, and a tool's own filters and order still run as written. A form that is not known is refused, so a new version of a tool may need a line.
+
+## What was tried
+
+**Beside PostgreSQL 15.** 400 random connections sent up to 14 batches each of `BEGIN`, `COMMIT`, `ROLLBACK`, `SET`, `RESET`, `SHOW`, `DEALLOCATE` and queries, simple and extended, with row limits, to both.
+That found that a portal's command could run twice, which is now refused. Of 5,291 batches, 63 still differed: in which error came first, mostly in a failed transaction, in running a `SHOW` portal twice,
+and in that `DEALLOCATE ALL` here drops the unnamed statement too. None showed another value of a setting.
+
+**200 connections at once, on a peer with the usual heap.** They sent statements of 45,000 values or of 1 MB, or asked for rows of 8 to 12 MB and did not read them. Most got 53200, and the peer answered after each round.
+The first design counted only the bytes of messages. But a one-byte word takes about 200 once it is parsed, and a row's encoded copy is not in the engine's account, so both are now charged too.
+
+**A look-up by pgbench,** on a busy machine and the demo's two claims, took 1.6 ms prepared and 2.9 ms as a simple query, with the sync of its row in the log of reads. It has not been profiled.
+
+**A peer without the port** loads no class of this module or of H2.
