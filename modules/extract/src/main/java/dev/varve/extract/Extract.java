@@ -52,6 +52,7 @@ public final class Extract {
    * @param database the identity that the caller names
    * @param decimals for an attribute's name, its column's decimal places, or "text"
    * @param groups those whose rights to use, or null for an admin's
+   * @param history whether to write every version of each row
    */
   public record Request(
       Path folder,
@@ -59,7 +60,8 @@ public final class Extract {
       @Nullable Object since,
       @Nullable UUID database,
       Map<String, String> decimals,
-      @Nullable List<String> groups) {
+      @Nullable List<String> groups,
+      boolean history) {
     public Request {
       groups = groups == null ? null : List.copyOf(new TreeSet<>(groups));
     }
@@ -71,7 +73,7 @@ public final class Extract {
         @Nullable Object since,
         @Nullable UUID database,
         Map<String, String> decimals) {
-      this(folder, asOf, since, database, decimals, null);
+      this(folder, asOf, since, database, decimals, null, false);
     }
   }
 
@@ -88,7 +90,7 @@ public final class Extract {
       if (last != null) {
         checkSameHistory(last, source.info(), request.folder());
       }
-      checkGroups(request, last);
+      checkAlone(request, last);
       long t = end(source, request);
       long since = since(source, request, last);
       if (since > t) {
@@ -105,7 +107,8 @@ public final class Extract {
             "%s has extracts up to t = %d, and the next must start there: give --since last, or a new folder"
                 .formatted(request.folder(), last.t()));
       }
-      Typing typing = new Typing(last == null ? Manifest.FORMAT : last.format(), decimals);
+      int format = request.history() ? Manifest.HISTORY_FORMAT : Manifest.FORMAT;
+      Typing typing = new Typing(last == null ? format : last.format(), decimals);
       // The lost extract may have applied a later withholding, which nothing that is left names.
       boolean restatesAll = last == null && mayBeAnAncestors(request.since(), since, source.info());
       Manifest manifest =
@@ -128,15 +131,17 @@ public final class Extract {
 
   /**
    * A record can leave a group's rights with no change of its own, which no later extract would
-   * say.
+   * say. A history has other columns.
    */
-  private static void checkGroups(Request request, @Nullable Manifest last) {
-    if (request.groups() != null && request.since() != null) {
-      throw VarveException.invalid("an extract for groups is always whole: leave out --since");
-    }
-    if (last != null && (last.groups() != null || request.groups() != null)) {
+  private static void checkAlone(Request request, @Nullable Manifest last) {
+    boolean isAlone = request.groups() != null || request.history();
+    if (isAlone && request.since() != null) {
       throw VarveException.invalid(
-          "an extract for groups needs a folder of its own, and %s is in use"
+          "an extract for groups or with history is always whole: leave out --since");
+    }
+    if (last != null && (isAlone || last.groups() != null || last.hasHistory())) {
+      throw VarveException.invalid(
+          "an extract for groups or with history needs a folder of its own, and %s is in use"
               .formatted(request.folder()));
     }
   }
@@ -266,7 +271,9 @@ public final class Extract {
     for (Scan range : ranges) {
       tasks.add(() -> {
         RowWriter rows = new RowWriter(tables, files, progress);
-        if (since == BEGINNING || range.firstE() > Ids.transaction(since)) {
+        if (typing.hasHistory()) {
+          rows.writeHistory(db, range);
+        } else if (since == BEGINNING || range.firstE() > Ids.transaction(since)) {
           db.scan(range).forEachRemaining(rows::write);
         } else {
           new ChangedRows(db, afterT, tables, rows)

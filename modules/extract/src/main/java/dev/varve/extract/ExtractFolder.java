@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * them.
  */
 final class ExtractFolder implements AutoCloseable {
-  private static final Pattern EXTRACT = Pattern.compile("\\d{12}-(whole|since-\\d+)");
+  private static final Pattern EXTRACT = Pattern.compile("\\d{12}-(whole|history|since-\\d+)");
   private static final String MANIFEST = "manifest.json";
   private static final String UNFINISHED = ".unfinished";
   private static final String STAGING = UNFINISHED + "/extract";
@@ -52,7 +52,8 @@ final class ExtractFolder implements AutoCloseable {
   }
 
   Path pathOf(Manifest manifest) {
-    String kind = manifest.since() == null ? "whole" : "since-" + manifest.since();
+    String all = manifest.hasHistory() ? "history" : "whole";
+    String kind = manifest.since() == null ? all : "since-" + manifest.since();
     return root.resolve(String.format(Locale.ROOT, "%012d-%s", manifest.t(), kind));
   }
 

@@ -37,6 +37,9 @@ public record Manifest(
   static final int FIRST_FORMAT = 1;
   static final int FORMAT = 2;
 
+  /** Its tables are histories. No other extract shares its folder. */
+  static final int HISTORY_FORMAT = 3;
+
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
@@ -57,7 +60,7 @@ public record Manifest(
         fields.putIfAbsent("withheldT", fields.get("t"));
       }
       Manifest manifest = JSON.treeToValue(tree, Manifest.class);
-      if (manifest == null || manifest.format < FIRST_FORMAT || manifest.format > FORMAT) {
+      if (manifest == null || manifest.format < FIRST_FORMAT || manifest.format > HISTORY_FORMAT) {
         throw VarveException.invalid(file + " is not in a format that this version writes");
       }
       return manifest;
@@ -65,6 +68,10 @@ public record Manifest(
       throw new VarveException(
           ErrorCode.INVALID, file + " is not an extract's manifest: " + e.getOriginalMessage(), e);
     }
+  }
+
+  boolean hasHistory() {
+    return format == HISTORY_FORMAT;
   }
 
   long start() {

@@ -1,9 +1,14 @@
 package dev.varve.extract;
 
+import dev.varve.db.Db;
+import dev.varve.db.tables.TableRows;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
+import dev.varve.model.Scan;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Deals facts, which come in EAVT order, to their tables in bounded memory. For one thread. */
@@ -47,6 +52,35 @@ final class RowWriter {
       flush(slot.table());
     }
     if (++unreported == FACTS_PER_REPORT) {
+      report();
+    }
+  }
+
+  /** Writes every version of each row in a range of entities, one table after another. */
+  void writeHistory(Db db, Scan range) {
+    for (Table table : tables.all()) {
+      List<Iterator<Datom>> scans =
+          table.columns().stream()
+              .map(column ->
+                  Scan.attribute(column.attribute.id()).entities(range.firstE(), range.lastE()))
+              .map(scan -> db.history(scan, Extract.BEGINNING))
+              .toList();
+      boolean isList = table.columns().getFirst().attribute.many();
+      new TableRows(scans, true, isList).forEachRemaining(row -> write(table, row));
+      flush(table);
+    }
+  }
+
+  private void write(Table table, TableRows.Row row) {
+    TableBuffer buffer = buffer(table);
+    buffer.add(row);
+    bufferedBytes = buffer.bytes();
+    for (Datom fact : row.facts()) {
+      unreported += fact != null && fact.t() == row.fromT() ? 1 : 0;
+    }
+    if (bufferedBytes > MAX_BUFFERED_BYTES) {
+      flush(table);
+    } else if (unreported >= FACTS_PER_REPORT) {
       report();
     }
   }

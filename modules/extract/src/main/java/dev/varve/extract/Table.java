@@ -15,13 +15,25 @@ import org.apache.parquet.schema.Types;
  * @param number its place among an extract's tables
  * @param columns in the order of their attributes' ids, as an entity's facts are
  */
-record Table(int number, String name, List<Column> columns) {
+record Table(int number, String name, List<Column> columns, boolean isHistory) {
+  boolean hasNumbers() {
+    return isHistory && SqlNames.startsTransactions(columns.getFirst().attribute);
+  }
+
   MessageType schema() {
     List<Type> fields = new ArrayList<>();
     fields.add(Types.required(PrimitiveTypeName.INT64).named(SqlNames.ID));
     columns.forEach(column -> fields.add(column.type()));
-    fields.add(Types.required(PrimitiveTypeName.INT64).named(SqlNames.T));
-    fields.add(Types.required(PrimitiveTypeName.BOOLEAN).named(SqlNames.DELETED));
+    if (hasNumbers()) {
+      fields.add(Types.optional(PrimitiveTypeName.INT64).named(SqlNames.NUMBER));
+    }
+    if (isHistory) {
+      fields.add(Types.required(PrimitiveTypeName.INT64).named(SqlNames.FROM_T));
+      fields.add(Types.optional(PrimitiveTypeName.INT64).named(SqlNames.TO_T));
+    } else {
+      fields.add(Types.required(PrimitiveTypeName.INT64).named(SqlNames.T));
+      fields.add(Types.required(PrimitiveTypeName.BOOLEAN).named(SqlNames.DELETED));
+    }
     return new MessageType(name, fields);
   }
 }

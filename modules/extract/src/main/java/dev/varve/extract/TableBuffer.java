@@ -2,6 +2,7 @@ package dev.varve.extract;
 
 import com.github.luben.zstd.Zstd;
 import dev.varve.db.tables.SqlNames;
+import dev.varve.db.tables.TableRows;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import java.io.ByteArrayOutputStream;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -41,8 +43,11 @@ final class TableBuffer {
   private final ColumnWriteStore store;
   private final ColumnWriter idWriter;
   private final ColumnWriter[][] writers;
-  private final ColumnWriter tWriter;
-  private final ColumnWriter deletedWriter;
+
+  /** The columns that follow the attributes', as {@link Table#schema} lists them. */
+  private final List<ColumnWriter> last = new ArrayList<>();
+
+  private final boolean hasNumbers;
 
   /** The entity whose row may get more values. */
   private long openRow = Ids.NONE;
@@ -75,8 +80,8 @@ final class TableBuffer {
       writers[i] = new ColumnWriter[columns.get(i).leafCount()];
       Arrays.setAll(writers[i], _ -> leaves.next());
     }
-    tWriter = leaves.next();
-    deletedWriter = leaves.next();
+    leaves.forEachRemaining(last::add);
+    hasNumbers = table.hasNumbers();
   }
 
   /** Takes facts in EAVT order. A second value for a column starts another row. */
@@ -87,6 +92,31 @@ final class TableBuffer {
     skipTo(column);
     bytes += columns.get(column).write(writers[column], fact);
     nextColumn++;
+  }
+
+  /** Takes a row of a history. */
+  void add(TableRows.Row row) {
+    startRow(row.e());
+    if (hasNumbers) {
+      writeIf(Ids.isTransaction(row.e()), Ids.t(row.e()), last.getFirst());
+    }
+    last.get(last.size() - 2).write(row.fromT(), 0, 0);
+    writeIf(row.toT() != TableRows.OPEN, row.toT(), last.getLast());
+    bytes += 2 * Long.BYTES;
+    for (int column = 0; column < writers.length; column++) {
+      Datom fact = row.facts()[column];
+      if (fact != null) {
+        add(column, fact);
+      }
+    }
+  }
+
+  private static void writeIf(boolean isThere, long number, ColumnWriter out) {
+    if (isThere) {
+      out.write(number, 0, 1);
+    } else {
+      out.writeNull(0, 0);
+    }
   }
 
   void addDeletion(long e) {
@@ -131,12 +161,16 @@ final class TableBuffer {
   }
 
   private void startRow(long e, boolean deleted) {
+    startRow(e);
+    last.getFirst().write(t, 0, 0);
+    last.getLast().write(deleted, 0, 0);
+  }
+
+  private void startRow(long e) {
     endRow();
     openRow = e;
     nextColumn = 0;
     idWriter.write(e, 0, 0);
-    tWriter.write(t, 0, 0);
-    deletedWriter.write(deleted, 0, 0);
     rows++;
     bytes += Long.BYTES;
   }

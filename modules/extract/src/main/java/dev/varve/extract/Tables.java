@@ -4,9 +4,11 @@ import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.varve.db.tables.SqlNames;
 import dev.varve.model.Attribute;
 import dev.varve.model.Schema;
+import dev.varve.model.VarveException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +35,17 @@ final class Tables {
     Function<SqlNames.Place, Table> tableAt =
         place ->
             byName.computeIfAbsent(
-                place.table(), name -> new Table(byName.size(), name, new ArrayList<>()));
+                place.table(),
+                name -> new Table(byName.size(), name, new ArrayList<>(), typing.hasHistory()));
     now.forEach((id, place) -> {
       Attribute attribute = schema.attributeOf(id);
+      if (typing.hasHistory()
+          && List.of(SqlNames.FROM_T, SqlNames.TO_T)
+              .contains(place.column().toLowerCase(Locale.ROOT))) {
+        throw VarveException.invalid(
+            "--history: rename %s, since a history has a column %s of its own"
+                .formatted(attribute.ident().text(), place.column()));
+      }
       Table table = tableAt.apply(place);
       SqlNames.Place was = before.getOrDefault(id, place);
       Table movedFrom = was.equals(place) ? null : tableAt.apply(was);

@@ -73,7 +73,7 @@ class FilteredExtractTest {
   @Test
   void aGroupGetsItsOwnRecordsInAFolderOfItsOwn() throws Exception {
     Extract.Request south =
-        new Extract.Request(warehouse.books, null, null, null, Map.of(), List.of("s"));
+        new Extract.Request(warehouse.books, null, null, null, Map.of(), List.of("s"), false);
     assertThatThrownBy(() -> warehouse.extract(south)).hasMessageContaining("no policy");
     warehouse.transact("[[:db/setPolicy [{:group \"south\" :read [\"*\"]}]]]");
     assertThatThrownBy(() -> warehouse.extract(south)).hasMessageContaining("no rule for [s]");
@@ -81,6 +81,47 @@ class FilteredExtractTest {
         "[[:db/setPolicy [{:group \"*\" :read [\"claim/*\"] :whereGroup [:claim/region]}]]]");
     warehouse.extract(south);
     assertThat(claims()).containsExactly("s|hail");
+    assertThatThrownBy(this::refreshed).hasMessageContaining("a folder of its own");
+  }
+
+  @Test
+  void aHistoryHasEachVersionThatItsGroupSeesUpToItsMoment() throws Exception {
+    long t =
+        warehouse.transact(
+            "["
+                + Warehouse.attribute("claim/tags", "long", ":db/cardinality :db.cardinality/many")
+                + "]",
+            "[{:db/id %d :claim/text \"paid\" :claim/tags [1 2]} ]".formatted(FIRST),
+            "[[:db/retract %d :claim/tags 1] [:db/withhold %<d :claim/text 2]]".formatted(FIRST));
+    warehouse.transact(
+        "[[:db/add %d :claim/text \"later\"]]".formatted(FIRST),
+        "[[:db/setPolicy [{:group \"*\" :read [\"claim/*\"] :whereGroup [:claim/region]} ]]]");
+    Path folder =
+        warehouse
+            .extract(
+                new Extract.Request(warehouse.books, t, null, null, Map.of(), List.of("n"), true))
+            .path();
+
+    assertThat(folder.toString()).endsWith("6-history");
+    assertThat(
+            warehouse.sql(
+"""
+SELECT c.* EXCLUDE (_id), tx._id - 4503599627370496 FROM '%s/claim/*.parquet' c
+JOIN '%<s/db_tx/*.parquet' tx ON tx.t = c._from_t ORDER BY c._from_t\
+"""
+                    .formatted(folder)))
+        .containsExactly("n|null|2|5|2", "n|paid|5|null|5");
+    assertThat(
+            warehouse.sql(
+                "SELECT * EXCLUDE (_id) FROM '%s/claim_tags/*.parquet'".formatted(folder)))
+        .containsExactlyInAnyOrder("1|5|6", "2|5|null");
+  }
+
+  @Test
+  void aHistoryHasAFolderOfItsOwn() throws Exception {
+    Extract.Request history =
+        new Extract.Request(warehouse.books, null, null, null, Map.of(), null, true);
+    warehouse.extract(history);
     assertThatThrownBy(this::refreshed).hasMessageContaining("a folder of its own");
   }
 

@@ -56,6 +56,11 @@ public final class ExtractCommand implements Callable<Integer> {
       description = "Only what the policy shows this group. May be repeated.")
   private @Nullable List<String> groups;
 
+  @Option(
+      names = "--history",
+      description = "Every version of each row, with the transactions that began and ended it.")
+  private boolean history;
+
   @Mixin private final DatabaseOption database = new DatabaseOption();
 
   @Mixin private final RateOption rate = new RateOption();
@@ -63,7 +68,8 @@ public final class ExtractCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Extract.Request request =
-        new Extract.Request(to, moment("--as-of", asOf), start(), database.get(), decimals, groups);
+        new Extract.Request(
+            to, moment("--as-of", asOf), start(), database.get(), decimals, groups, history);
     try (Sources sources = new Sources()) {
       StoredSnapshot snapshot = StoredSnapshot.of(sources.oneHistory(dir.get(), rate));
       Extract.Result result = Extract.run(snapshot, request, Console::note);

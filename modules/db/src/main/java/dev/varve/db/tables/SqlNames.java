@@ -1,6 +1,7 @@
 package dev.varve.db.tables;
 
 import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
 import java.util.HashMap;
@@ -56,6 +57,11 @@ public final class SqlNames {
       }
     }
     return places;
+  }
+
+  /** Tells whether a table that has this attribute first is that of the transactions. */
+  public static boolean startsTransactions(Attribute first) {
+    return first.id() == BuiltIns.TX_INSTANT;
   }
 
   /** Transactions are kept apart from idents, which are few and often joined. */

@@ -7,7 +7,6 @@ import dev.varve.api.Fact;
 import dev.varve.db.tables.SqlNames;
 import dev.varve.db.tables.TableRows;
 import dev.varve.model.Attribute;
-import dev.varve.model.BuiltIns;
 import dev.varve.model.Bytes;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
@@ -71,7 +70,7 @@ final class StoredTable implements Source {
     attributes = layout.attributes;
     isList = attributes.getFirst().many();
     columns = new ArrayList<>(layout.columns);
-    numberColumn = attributes.getFirst().id() == BuiltIns.TX_INSTANT ? columns.size() : -1;
+    numberColumn = SqlNames.startsTransactions(attributes.getFirst()) ? columns.size() : -1;
     if (numberColumn > 0) {
       columns.add(new Column(SqlNames.NUMBER, SqlType.INT8));
     }
