@@ -158,6 +158,7 @@ final class Aggregates {
     partition.replaceAll(casts::ordered);
     inputs.addAll(partition);
     String order = order(window.order());
+    scope.hasWindows = true;
     Term anchor = anchor();
     partition.add(scope.holdings.all(inputs, anchor, false, true));
     boolean hasFrame = AGGREGATES.contains(name) || name.endsWith("_value");
@@ -222,13 +223,8 @@ final class Aggregates {
       return h2(INT8, name, distinct.isEmpty() ? value : Casts.distinguishable(value));
     }
     Casts.distinguishable(value);
-    // H2 keeps one value of this for each group, which may be long.
-    boolean isKept =
-        scope.groups == null && call.options().over() == null && (type == TEXT || type == NUMERIC);
-    Term input =
-        isKept || value.constant() != null
-            ? scope.holdings.value(value, anchor(), 2 * Holdings.SLOT_BYTES)
-            : value;
+    // H2 keeps one such value for each group. The call also keeps the type of a constant NULL.
+    Term input = scope.holdings.value(value, anchor(), 2 * Holdings.SLOT_BYTES);
     if (name.matches("min|max") && type != BOOL && type != SqlType.BYTEA) {
       return h2(type, name, input);
     } else if (name.startsWith("bool_") && type == BOOL) {

@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.h2.value.Value;
 
 /** Gives the expressions of one SELECT their types, by PostgreSQL's rules, and translates them. */
 final class Expressions {
@@ -131,12 +132,22 @@ final class Expressions {
       List<Term> alike = casts.unify("IN", listed).stream().map(casts::ordered).toList();
       tests.add(
           run.term(
-              BOOL, "%s IN (%s)", alike.getFirst(), join(alike.subList(1, alike.size()), ", ")));
+              BOOL,
+              "%s IN (%s)",
+              sought(alike.getFirst()),
+              join(alike.subList(1, alike.size()), ", ")));
     }
     items.stream()
         .filter(item -> !isList || item.constant() == null)
         .forEach(item -> tests.add(compare(value, "=", item)));
     return call("OR", tests);
+  }
+
+  /** Lets H2 look each value of an IN up, if there is an index. Otherwise one scan does better. */
+  private Term sought(Term value) {
+    return scope.relations.stream().anyMatch(each -> each.hasIndexOn(value))
+        ? value
+        : run.opaque(value);
   }
 
   private Term choice(List<Term> parts) {
@@ -205,27 +216,46 @@ final class Expressions {
     return text.toString();
   }
 
+  /**
+   * H2 may repeat a subquery's last result although an outer column has changed, as when only an
+   * outer join's condition has it. So such a subquery is a statement of its own, with parameters.
+   */
   private Term subquery(Subquery subquery) {
     Term operand = subquery.operand() == null ? null : term(subquery.operand());
     Scope inner = new Scope(run, scope, false);
     Selection selection = translator.select(subquery.query(), inner);
-    Term outcome;
-    if (subquery.use().equals("EXISTS")) {
-      outcome = run.term(BOOL, "EXISTS (%s)", selection.sql(selection.values()));
-    } else if (selection.values().size() != 1) {
+    List<Term> results = selection.values();
+    String test = subquery.use();
+    if (!test.equals("EXISTS") && results.size() != 1) {
       throw new SqlException("42601", "subquery must return only one column");
-    } else {
-      Term value = selection.values().getFirst();
-      value = casts.cast(value, value.type());
-      if (operand == null) {
-        outcome = run.term(value.type(), "%s", selection.sql(List.of(value)));
-      } else {
-        List<Term> both = casts.comparable(operand, subquery.use(), value);
-        outcome =
-            run.term(
-                BOOL, "%s %s (%s)", both.get(0), subquery.use(), selection.sql(both.subList(1, 2)));
-      }
     }
-    return inner.outerUses > 0 ? inner.holdings.releasedAfter(outcome) : outcome;
+    boolean isCorrelated = !inner.imports.isEmpty();
+    if (operand != null) {
+      Term value = casts.cast(results.getFirst(), results.getFirst().type());
+      List<Term> both = casts.comparable(operand, test, value);
+      Term left = both.getFirst();
+      // H2 would look a bare column up for = ALL too, and lose the rows that an empty set admits.
+      Term local = test.equals("= ANY") ? sought(left) : run.opaque(left);
+      test = (isCorrelated ? inner.imported(left) : local) + " " + test;
+      results = both.subList(1, 2);
+    }
+    String sql = selection.sql(results);
+    if (inner.hasWindows && !isCorrelated) {
+      // H2 would run it again for each row.
+      sql = translator.runOnce(sql, results.stream().map(Term::type).toList());
+    }
+    Term outcome =
+        run.term(test.isEmpty() ? results.getFirst().type() : BOOL, "%s (%s)", test, sql);
+    if (!isCorrelated) {
+      return outcome;
+    }
+    String statement = "SELECT " + outcome;
+    Function<Value[], Value> forRow =
+        arguments -> {
+          Value value = run.h2.value(statement, arguments);
+          inner.holdings.release();
+          return value;
+        };
+    return run.call(outcome.type(), run.counted(forRow), inner.imports);
   }
 }

@@ -7,14 +7,17 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.function.Supplier;
 import org.h2.api.ErrorCode;
+import org.h2.command.Prepared;
 import org.h2.engine.SessionLocal;
 import org.h2.jdbc.JdbcConnection;
 import org.h2.message.DbException;
@@ -37,6 +40,7 @@ public final class H2 {
   private static final ScopedValue<Run> RUN = ScopedValue.newInstance();
 
   private final Run run;
+  private final Map<String, Prepared> plans = new HashMap<>();
   private @Nullable SessionLocal session;
 
   H2(Run run) {
@@ -74,6 +78,20 @@ public final class H2 {
       }
     }
     return rows;
+  }
+
+  /** Runs a query of one value, and keeps its plan until the run ends. */
+  Value value(String sql, Value[] arguments) {
+    Prepared query = plans.get(sql);
+    if (query == null) {
+      query = Objects.requireNonNull(session).prepare(sql);
+      plans.put(sql, query);
+    }
+    query.getParameters().forEach(each -> each.setValue(arguments[each.getIndex()]));
+    try (ResultInterface result = query.query(0)) {
+      result.next();
+      return result.currentRow()[0];
+    }
   }
 
   private static JdbcConnection connect() {

@@ -82,15 +82,10 @@ final class Holdings {
     return new Term(relations.isEmpty() ? "0" : relations.getFirst().name + ".C0", SqlType.INT8);
   }
 
-  /** Returns the outcome of a subquery that runs for each row, and forgets what that held. */
-  Term releasedAfter(Term outcome) {
-    Function<Value[], Value> release =
-        values -> {
-          add(-bytes);
-          seen.forEach(Set::clear);
-          return values[0];
-        };
-    return run.call(outcome.type(), release, List.of(outcome));
+  /** Forgets what one run of a subquery held. */
+  void release() {
+    add(-bytes);
+    seen.forEach(Set::clear);
   }
 
   private void add(long more) {

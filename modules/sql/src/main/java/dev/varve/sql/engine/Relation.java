@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>No table's size is known. So once look-ups are many, each also reads a few rows of a scan into
  * a hash table, which serves the rest when it is whole. That costs at most about twice what the
- * better of the two ways would. A table that outgrows the memory to spare is dropped.
+ * better of the two ways would. A table that outgrows the memory to spare is dropped. Repeated
+ * scans are served likewise, as look-ups of no column.
  */
 final class Relation {
   private static final int FREE_LOOK_UPS = 100;
@@ -50,6 +51,11 @@ final class Relation {
     return new Term(name + ".C" + index, types.get(index));
   }
 
+  boolean hasIndexOn(Term term) {
+    return used.stream()
+        .anyMatch(i -> cost(i) < Source.UNINDEXED && column(i).sql().equals(term.sql()));
+  }
+
   int cost(int column) {
     return source.cost(column);
   }
@@ -77,14 +83,15 @@ final class Relation {
         best = !Run.isNull(value) && (best < 0 || cost(column) < cost(best)) ? column : best;
       }
     }
-    if (keys.isEmpty()) {
-      return source.scan(used);
-    }
+
     Value indexed = best >= 0 && cost(best) < Source.UNINDEXED ? wanted[best] : null;
     List<@Nullable Object> key = key(keys, wanted);
     Hashed table = hashed.computeIfAbsent(keys, Hashed::new);
     if (table.grow(indexed != null)) {
       return table.rows.getOrDefault(key, List.of()).iterator();
+    }
+    if (keys.isEmpty()) {
+      return source.scan(used);
     }
     return stream(indexed == null ? source.scan(used) : source.find(best, indexed, used))
         .filter(row -> key(keys, row).equals(key))
@@ -131,7 +138,7 @@ final class Relation {
       for (int read = 0; rest.hasNext(); read++) {
         if (hasIndex && read == ROWS_PER_LOOK_UP) {
           return false;
-        } else if (hasIndex && !run.memory.hasRoom()) {
+        } else if ((hasIndex || keys.isEmpty()) && !run.memory.hasRoom()) {
           isDropped = true;
           rows = Map.of();
           scan = null;

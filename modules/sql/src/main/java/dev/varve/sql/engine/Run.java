@@ -123,7 +123,7 @@ final class Run {
   }
 
   /** One result of each call may be in use at a time, and making it may take as much again. */
-  private Function<Value[], Value> counted(Function<Value[], Value> function) {
+  Function<Value[], Value> counted(Function<Value[], Value> function) {
     long[] largest = {0};
     return values -> {
       Value result = function.apply(values);
@@ -143,6 +143,11 @@ final class Run {
     Supplier<Value> constant =
         () -> callback.apply(arguments.stream().map(each -> each.value("")).toArray(Value[]::new));
     return new Term(charged(sql + ")"), type, isConstant ? constant : null, null);
+  }
+
+  /** Returns the same value, of which H2 knows only the type. */
+  Term opaque(Term value) {
+    return call(value.type(), values -> values[0], List.of(value));
   }
 
   /** Makes a term of H2's own operators. */

@@ -37,6 +37,7 @@ final class Scope {
   final @Nullable Scope outer;
   final Map<String, Translator.Table> with = new HashMap<>();
   final List<Relation> relations = new ArrayList<>();
+  final List<Term> imports = new ArrayList<>();
   final Holdings holdings;
   Visible visible = Visible.NOTHING;
 
@@ -44,6 +45,7 @@ final class Scope {
   @Nullable List<Expr> groups;
 
   boolean allowsWindows;
+  boolean hasWindows;
 
   /** How often its own columns have been named, and how often those of a query around it. */
   int ownUses;
@@ -53,7 +55,10 @@ final class Scope {
   /** A table's rows are made once, so its query cannot depend on a row of the query around it. */
   private final boolean isSealed;
 
+  private final Run run;
+
   Scope(Run run, @Nullable Scope outer, boolean isSealed) {
+    this.run = run;
     this.outer = outer;
     this.isSealed = isSealed;
     holdings = new Holdings(run, relations);
@@ -93,16 +98,16 @@ final class Scope {
 
   /** Returns a column's value, if it may be read here. */
   Term use(Field field) {
-    Scope scope = this;
-    for (; scope != null && scope != field.owner; scope = scope.outer) {
-      scope.outerUses++;
-      if (scope.isSealed) {
+    if (field.owner != this) {
+      if (isSealed || outer == null) {
         throw SqlException.unsupported(
             "an outer query's column inside WITH, UNION, INTERSECT, EXCEPT or a subquery of FROM");
       }
+      outerUses++;
+      return imported(outer.use(field));
     }
-    field.owner.ownUses++;
-    List<Expr> keys = field.owner.groups;
+    ownUses++;
+    List<Expr> keys = groups;
     if (keys != null && !keys.contains(new Resolved(field))) {
       throw new SqlException(
           "42803",
@@ -110,6 +115,14 @@ final class Scope {
               .formatted(field.name));
     }
     return field.term();
+  }
+
+  /** Returns the parameter of H2's that brings in a value of the query around this one. */
+  Term imported(Term value) {
+    if (!imports.contains(value)) {
+      imports.add(value);
+    }
+    return run.opaque(new Term("?" + (imports.indexOf(value) + 1), value.type()));
   }
 
   private Field field(Reference reference) {

@@ -105,7 +105,9 @@ final class Selection {
     } else {
       counted = scope.holdings.row(results, anchor);
     }
-    return "SELECT " + (isDistinct ? "DISTINCT " : "") + Expressions.join(counted, ", ") + clauses;
+    // H2 gives all long expressions one name, and would take any such result for any such key.
+    String named = Expressions.join(counted, " AS R, ") + " AS R";
+    return "SELECT " + (isDistinct ? "DISTINCT " : "") + named + clauses;
   }
 
   private void add(Output output) {

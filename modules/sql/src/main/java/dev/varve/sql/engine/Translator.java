@@ -346,6 +346,11 @@ final class Translator {
     return relations.getLast();
   }
 
+  /** Returns a query that reads another's rows, which are made once. */
+  String runOnce(String sql, List<SqlType> types) {
+    return copy(relation(types, once(() -> run.h2.query(sql, types.size()))), types);
+  }
+
   private String copy(Relation relation, List<SqlType> types) {
     Holdings holdings = new Holdings(run, List.of(relation));
     List<Term> columns = IntStream.range(0, types.size()).mapToObj(relation::column).toList();

@@ -1,0 +1,171 @@
+package dev.varve.sql.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.varve.api.Connection;
+import dev.varve.node.Embedded;
+import dev.varve.sql.engine.Session.Context;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What is refused, and that a refusal leaves the engine as it was. */
+class RefusalsTest {
+  private static final String MANY = " FROM generate_series(1, 2000000000) g";
+
+  @AutoClose private final Connection varve;
+  private final Session session = new Engine(new Memory(16 << 20));
+  private Duration limit = Duration.ofMinutes(1);
+
+  RefusalsTest(@TempDir Path dir) {
+    varve = Embedded.open(dir);
+  }
+
+  @Test
+  void aWriteIsRefused() {
+    refuses(
+        "25006",
+        "DELETE FROM db",
+        "CREATE ALIAS f FOR 'java.lang.Math.abs(int)'",
+        "WITH gone AS (DELETE FROM db) SELECT 1",
+        "WITH one AS (SELECT 1) UPDATE db SET doc = ''",
+        "SELECT * INTO other FROM db",
+        "SELECT * FROM db FOR UPDATE");
+  }
+
+  @Test
+  void whatOnlyH2OrOnlyPostgresHasIsRefused() {
+    refuses(
+        "42883",
+        "SELECT file_read('pom.xml')",
+        "SELECT get_bigint(0)",
+        "SELECT pg_sleep(1)",
+        "SELECT 'a' ~ 'a'",
+        "SELECT substring('a1' FROM '1')",
+        "SELECT sqrt(2.0)",
+        "SELECT 2.5 ^ 2",
+        "SELECT interval '1 day' * 0.5");
+    refuses(
+        "0A000",
+        "SELECT * FROM csvread('pom.xml')",
+        "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n FROM r) SELECT * FROM r",
+        "SELECT 1 FROM db GROUP BY ROLLUP (doc)",
+        "SELECT (SELECT x FROM (SELECT db._id x) d) FROM db",
+        "SELECT (SELECT max(a._id)) FROM db a",
+        "SELECT 'abc'::varchar(2)",
+        "SELECT to_char(now(), 'Month')",
+        "SELECT DISTINCT now() - now()");
+    refuses("22023", "SELECT now() AT TIME ZONE 'EST'", "SELECT now() AT TIME ZONE '+05'");
+  }
+
+  @Test
+  void deepOrLongStatementsAreRefused() {
+    refuses(
+        "54001",
+        "SELECT " + "(".repeat(5000) + 1 + ")".repeat(5000),
+        "SELECT 1" + " + 1".repeat(5000),
+        "SELECT " + "NOT ".repeat(5000) + "true",
+        "SELECT 1" + " UNION SELECT 1".repeat(5000),
+        "SELECT 1 IN (1" + ", 1".repeat(60_000) + ")");
+    refuses("53200", "SELECT " + "nullif(".repeat(40) + 1 + ", 2)".repeat(40));
+    refuses("54000", "SELECT repeat('ab', 2000000000)", "SELECT lpad('', 2000000000, 'x')");
+    refuses("22003", "SELECT 1e9999 * 1e9999");
+    assertThat(ask("SELECT 1" + " + 1".repeat(150))).containsExactly("151");
+    assertThat(ask("SELECT 7 IN (1" + ", 2".repeat(5000) + ")")).containsExactly("f");
+  }
+
+  @Test
+  void whateverHoldsRowsIsCounted() {
+    refuses(
+        "53200",
+        "SELECT 1" + MANY,
+        "SELECT 1" + MANY + " ORDER BY g LIMIT 1",
+        "SELECT DISTINCT g" + MANY,
+        "SELECT count(*)" + MANY + " GROUP BY g HAVING false OR count(*) > 1",
+        "SELECT count(DISTINCT g)" + MANY,
+        "SELECT string_agg('x', '')" + MANY,
+        "SELECT count(*) OVER ()" + MANY + " LIMIT 1",
+        "SELECT 1 FROM db WHERE -_id - 1 IN (SELECT g" + MANY + ")",
+        "SELECT count(*) FROM (SELECT 1" + MANY + ") d",
+        "SELECT max(repeat('x', g * 1000)) FROM generate_series(1, 1000) g GROUP BY g % 500 HAVING min(g) < 0",
+        "SELECT concat(" + "repeat('x', 1000000), ".repeat(50) + "'')");
+  }
+
+  @Test
+  void whatHoldsFewRowsRunsOverMany() {
+    String rows = " FROM generate_series(1, 200000) g";
+    assertThat(ask("SELECT DISTINCT g % 2" + rows)).hasSize(2);
+    assertThat(ask("SELECT count(DISTINCT g % 3), sum(g)" + rows + " GROUP BY g % 2")).hasSize(2);
+    assertThat(ask("SELECT sum((SELECT g))" + rows)).containsExactly("20000100000");
+    String few = " FROM generate_series(1, 2000) s";
+    assertThat(
+            ask(
+                "SELECT count(*)"
+                    + rows
+                    + " WHERE g IN (SELECT rank() OVER (ORDER BY s)"
+                    + few
+                    + ")"))
+        .containsExactly("2000");
+    assertThat(ask("SELECT count(*)" + rows + " WHERE (SELECT g IN (SELECT s" + few + "))"))
+        .containsExactly("2000");
+    assertThat(ask("SELECT g" + MANY + " LIMIT 2")).containsExactly("1", "2");
+  }
+
+  @Test
+  void answersThatAreLeftOpenShareTheMemory() {
+    var large = session.prepare(context(), "SELECT g FROM generate_series(1, 70000) g", List.of());
+    try (var _ = large.run(context(), List.of());
+        var _ = large.run(context(), List.of())) {
+      assertThat(catchThrowableOfType(SqlException.class, () -> large.run(context(), List.of())))
+          .hasMessageContaining("other statements");
+    }
+    assertThat(Books.rows(large, context())).hasSize(70_000);
+  }
+
+  @Test
+  void aLongStatementEndsAtItsLimit() {
+    limit = Duration.ofMillis(300);
+    for (String sql :
+        List.of(
+            "SELECT count(*)" + MANY + ", db a, db b",
+            "SELECT repeat('a', 500000) LIKE '%' || repeat('a', 200000) || 'b'",
+            "SELECT strpos(repeat('a', 900000), repeat('a', 400000) || 'b')")) {
+      assertThat(refusal(sql)).hasMessageContaining("statement timeout");
+    }
+  }
+
+  @Test
+  void anotherThreadCanCancelIt() {
+    var outcome = CompletableFuture.supplyAsync(() -> refusal("SELECT count(*)" + MANY + ", db"));
+    while (!outcome.isDone()) {
+      session.cancel();
+      Thread.onSpinWait();
+    }
+    assertThat(outcome.join()).hasMessageContaining("user request");
+    assertThat(ask("SELECT 1")).containsExactly("1");
+  }
+
+  private Context context() {
+    return new Context(varve.db(), "abe", Books.ZONE, limit, name -> name);
+  }
+
+  private List<String> ask(String sql) {
+    return Books.rows(session.prepare(context(), sql, List.of()), context());
+  }
+
+  private SqlException refusal(String sql) {
+    return catchThrowableOfType(SqlException.class, () -> ask(sql));
+  }
+
+  private void refuses(String state, String... statements) {
+    for (String sql : statements) {
+      assertThat(refusal(sql)).as("%.200s", sql).extracting(SqlException::state).isEqualTo(state);
+      assertThat(ask("SELECT 1")).containsExactly("1");
+    }
+  }
+}
