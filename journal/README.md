@@ -36,6 +36,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Replacing a slow writer](slow-writer.md) | A standby tries once, and both remember the result |
 | [The feed](feed.md) | Why peers pull new transactions |
 | [The serial stage](serial-stage.md) | Appending on three cores, a commit without hand-overs, and why the journal is not written over filler |
+| [Turns from memory](turns-from-memory.md) | Why the serial stage loads and scans nothing, and how a request still gets through |
 | [A function's reads](function-reads.md) | Checking what a function read in place of running it again |
 
 ## Storing

@@ -1,5 +1,7 @@
 # A function's reads
 
+The read set has since been replaced by [noted answers](turns-from-memory.md).
+
 ## The problem
 
 Functions run in [a second JVM](bugs/C93-greedy-function.md), and nearly every read was a round trip. Each call also ran again in the serial stage, unless no transaction had come between.

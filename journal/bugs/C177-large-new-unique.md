@@ -53,4 +53,10 @@ The cost is that such a change is `overloaded` if other writes spoil five survey
 Up to 10,000 tuples are still read in a turn, and any number after two spoiled searches. A function that picks another entity to retract each time that it runs would otherwise be `overloaded`, which was [C313](C313-function-that-deletes-is-overloaded.md).
 A function that has to run again may read whatever it likes, within its 30 s, as the manual says.
 
-No further fix of the tuples' read has been tried. It delays other writes, and gives no wrong answer. An index of the refs in tuples would end it, and needs a new stored format or memory for every such tuple.
+## The end of it
+
+The serial stage now [cannot load or scan](../turns-from-memory.md), so a retraction whose search has not covered its entities is sent back each time. From its second miss the stage waits for it, for up to 40 ms.
+Where the search takes longer than that and its entities never stop changing, it is `overloaded`.
+
+The test that was expected to fail asked for a save in the very turn after the second spoiled search, which only an index of the refs in tuples could give.
+`EffortTest.oneWhoseSearchIsSpoiledAgainAndAgainReadsLittleInAnyTurn` has the same history and the same bound, and allows one more preparation. `MissedTurnsTest.callersWhoEachDeleteTheOldestTaskAllGetOne` guards C313.

@@ -552,6 +552,15 @@ public final class Snapshot implements Db {
     return !history.isGiant() && history.datoms() <= mostDatoms;
   }
 
+  /** Returns about how many bytes a scan decodes, or the highest long if it fetches or streams. */
+  public long bytesInMemory(Scan scan) {
+    History history = historyOf(scan, false);
+    if (history == null || history.isGiant()) {
+      return Long.MAX_VALUE;
+    }
+    return isOneEntity(scan) ? history.bytesOf(scan.firstE()) : history.heapBytes();
+  }
+
   /** Tells whether an entity's part of a history has to be read through {@link #decode}. */
   public static boolean isLarge(History history, long e) {
     return history.heapBytes() >= BuildLimiter.LEAST_BYTES

@@ -1,6 +1,5 @@
 package dev.varve.transactor;
 
-import dev.varve.db.Db;
 import dev.varve.db.rights.RightsSchema;
 import dev.varve.index.run.Runs;
 import dev.varve.model.DatabaseInfo;
@@ -16,17 +15,16 @@ import dev.varve.runtime.Unit;
 import dev.varve.storage.access.RevokedTokens;
 import dev.varve.tx.Verdicts;
 import dev.varve.tx.cache.CurrentValueCache;
-import dev.varve.tx.functions.StillRunning;
 import dev.varve.tx.rules.Draft;
 import dev.varve.tx.rules.KeyIsSaved;
-import dev.varve.tx.rules.NotPrepared;
-import dev.varve.tx.rules.Plan;
 import dev.varve.tx.rules.RecentChanges;
 import dev.varve.tx.rules.Stamp;
+import dev.varve.tx.rules.Turns;
 import dev.varve.tx.rules.TxRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +40,9 @@ import org.slf4j.LoggerFactory;
  * The serial stage. It alone changes the private database and the position, so transactions and
  * watermarks take their instants in one order. A refusal leaves both as they were.
  *
+ * <p>It loads nothing and scans nothing: an attempt that would need that goes to {@link
+ * MissedTurns}.
+ *
  * <p>While it is idle, a short draft is applied by the thread that offers it. All else has a thread
  * of its own.
  */
@@ -49,10 +50,14 @@ final class Applier implements AutoCloseable {
   /** What the serial stage takes in one piece. */
   sealed interface Work permits Attempt, ImportSession.Slice {}
 
-  private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
+  /** What came of an attempt's turn, unless that was a refusal. */
+  private sealed interface Turn {}
 
-  /** Others' writes may spoil each survey before its turn. */
-  private static final int MOST_TURNS_MISSED = 5;
+  private record Passed(TxRules.Outcome outcome) implements Turn {}
+
+  private record SentBack(CompletableFuture<Unit> ready) implements Turn {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
 
   /** How many attempts share one hand-over to the committer, at most. */
   private static final int BURST = 32;
@@ -73,7 +78,7 @@ final class Applier implements AutoCloseable {
   private final DatabaseInfo database;
   private final CurrentValueCache live;
   private final AppendBuffer buffer;
-  private final TxRules rules;
+  private final Turns turns;
   private final Committer committer;
   private final Retries retries;
   private final RefusalGuard guard;
@@ -81,6 +86,7 @@ final class Applier implements AutoCloseable {
   private final TransactorConfig config;
   private final Consumer<Throwable> fail;
   private final Loop loop;
+  private final MissedTurns missed;
   private final LongAdder busyNs;
   private final LongAdder rejudged;
   private final Queue<Work> ready = new ConcurrentLinkedQueue<>();
@@ -110,7 +116,7 @@ final class Applier implements AutoCloseable {
     this.database = database;
     this.live = live;
     this.buffer = new AppendBuffer(live);
-    this.rules = rules;
+    this.turns = new Turns(rules);
     this.committer = committer;
     this.retries = retries;
     this.guard = guard;
@@ -125,6 +131,7 @@ final class Applier implements AutoCloseable {
     this.rejudged =
         host.metrics()
             .counter("transactor_rejudged", "Transactions whose rules ran in the serial stage");
+    this.missed = new MissedTurns(host);
     this.loop = host.newStrand("apply");
     run(this::settle);
     loop.every(config.watermarkEvery(), () -> guarded(this::settle));
@@ -327,7 +334,7 @@ final class Applier implements AutoCloseable {
   }
 
   /**
-   * This stage is slow while it has to read storage. A backlog whose senders have given up would
+   * This stage may be slow, as under long transactions. A backlog whose senders have given up would
    * then keep every new request waiting until its sender had given up too. Once that has happened,
    * the queue is kept short until it empties.
    */
@@ -341,49 +348,48 @@ final class Applier implements AutoCloseable {
 
   private void take(Attempt attempt, Group group) {
     refuseIfAbandoned(attempt);
-    try {
-      apply(attempt, group);
-      attempt.plan = null;
-      attempt.judgedNs = OptionalLong.of(host.nowNs());
-    } catch (NotPrepared _) {
-      missTurn(attempt);
-      attempt.prepareAgain.run();
-    }
-  }
-
-  /** Lets its next preparation see all that came before it. */
-  private void missTurn(Attempt attempt) {
-    buffer.flush();
-    if (++attempt.turnsMissed > MOST_TURNS_MISSED) {
-      attempt.refusal =
-          new VarveException(
-              ErrorCode.OVERLOADED, "other writes keep changing what it has to check");
-    }
-  }
-
-  private void apply(Attempt attempt, Group group) {
     CompletableFuture<TxResult> reply = attempt.reply;
-    if (attempt.saved != Ids.NONE) {
-      group.onConfirm.add(_ -> retries.repeat(attempt, Ids.t(attempt.saved)));
-      return;
-    }
-    TxRules.Outcome outcome;
+    Turn turn = null;
     try {
-      outcome = judge(attempt, group.end);
+      if (attempt.saved != Ids.NONE) {
+        throw new KeyIsSaved(Ids.t(attempt.saved));
+      }
+      turn = turn(attempt, group.end);
     } catch (KeyIsSaved e) {
-      // An import has saved it meanwhile.
       group.onConfirm.add(_ -> retries.repeat(attempt, e.t()));
-      return;
-    } catch (NotPrepared e) {
-      throw e;
     } catch (RuntimeException | StackOverflowError e) {
       VarveException refusal = refusal(attempt, e);
       group.onConfirm.add(
           _ -> once(binding(attempt, refusal), () -> reply.completeExceptionally(refusal), reply));
+    }
+    if (turn instanceof SentBack(CompletableFuture<Unit> ready)) {
+      ready.thenRun(() -> {
+        attempt.preparedNs = OptionalLong.of(host.nowNs());
+        offer(attempt);
+      });
       return;
     }
-    append(outcome, group);
-    group.onCommit.add(() -> reply.complete(outcome.result()));
+    if (turn instanceof Passed(TxRules.Outcome outcome)) {
+      append(outcome, group);
+      group.onCommit.add(() -> reply.complete(outcome.result()));
+    }
+    missed.end(attempt);
+    attempt.judgedNs = OptionalLong.of(host.nowNs());
+  }
+
+  private Turn turn(Attempt attempt, Position after) {
+    while (true) {
+      Optional<TxRules.Outcome> outcome = judge(attempt, after);
+      if (outcome.isPresent()) {
+        return new Passed(outcome.get());
+      }
+      // Its preparation must see all that came before it.
+      buffer.flush();
+      CompletableFuture<Unit> ready = missed.sendBack(attempt, after);
+      if (!missed.waitBriefly(attempt, ready)) {
+        return new SentBack(ready);
+      }
+    }
   }
 
   private boolean isFull(Group group) {
@@ -401,43 +407,21 @@ final class Applier implements AutoCloseable {
       if (isOver(turnNs)) {
         return group;
       }
-      Attempt attempt = slice.attempts.removeFirst();
+      Attempt attempt = slice.attempts.getFirst();
       if (isFull(group)) {
         Group full = group;
         group = new Group(full.end);
         commit(full);
       }
-      if (slice.isStopped()) {
-        slice.refuse(ImportSession.startAgain());
+      CompletableFuture<Unit> awaited = take(attempt, slice, group);
+      if (awaited != null) {
+        hold(slice, awaited);
+        return group;
+      }
+      missed.end(slice.attempts.removeFirst());
+      if (slice.call.isRefused()) {
         break;
       }
-      if (attempt.saved != Ids.NONE && attempt.refusal == null) {
-        slice.call.foundSaved(Ids.t(attempt.saved));
-        continue;
-      }
-      TxRules.Outcome outcome;
-      try {
-        outcome = judge(attempt, group.end);
-      } catch (StillRunning slow) {
-        // An import's predicates cannot be tried ahead of its turn, so this counts as that try.
-        attempt.plan = null;
-        attempt.isWaitedFor = true;
-        hold(slice, attempt, slow.end());
-        return group;
-      } catch (NotPrepared _) {
-        missTurn(attempt);
-        hold(slice, attempt, slice.prepareAgain(attempt));
-        return group;
-      } catch (RuntimeException | StackOverflowError e) {
-        // A key that was saved just now is compared in the next session.
-        VarveException refusal =
-            e instanceof KeyIsSaved ? ImportSession.startAgain() : refusal(attempt, e);
-        slice.call.binding = () -> binding(attempt, refusal);
-        slice.refuse(refusal);
-        break;
-      }
-      append(outcome, group);
-      slice.call.applied(outcome.frame());
     }
     slice.attempts.clear();
     if (slice.endsCall) {
@@ -445,6 +429,38 @@ final class Applier implements AutoCloseable {
       group.onConfirm.add(_ -> once(call.binding.get(), call::answer, call.reply));
     }
     return group;
+  }
+
+  /** Returns the long work that an import's attempt must wait for, or null once it is judged. */
+  private @Nullable CompletableFuture<Unit> take(
+      Attempt attempt, ImportSession.Slice slice, Group group) {
+    if (slice.isStopped()) {
+      slice.refuse(ImportSession.startAgain());
+      return null;
+    }
+    if (attempt.saved != Ids.NONE && attempt.refusal == null) {
+      slice.call.foundSaved(Ids.t(attempt.saved));
+      return null;
+    }
+    Turn turn;
+    try {
+      turn = turn(attempt, group.end);
+    } catch (RuntimeException | StackOverflowError e) {
+      // A key that was saved just now is compared in the next session.
+      VarveException refusal =
+          e instanceof KeyIsSaved ? ImportSession.startAgain() : refusal(attempt, e);
+      slice.call.binding = () -> binding(attempt, refusal);
+      slice.refuse(refusal);
+      return null;
+    }
+    return switch (turn) {
+      case SentBack(CompletableFuture<Unit> ready) -> ready;
+      case Passed(TxRules.Outcome outcome) -> {
+        append(outcome, group);
+        slice.call.applied(outcome.frame());
+        yield null;
+      }
+    };
   }
 
   private void prefetch(List<Attempt> attempts) {
@@ -458,15 +474,11 @@ final class Applier implements AutoCloseable {
     Draft.prefetch(drafts, recent);
   }
 
-  /** Has an import wait for long work on its next attempt, while others write. */
-  private void hold(ImportSession.Slice slice, Attempt attempt, CompletableFuture<?> work) {
-    slice.attempts.addFirst(attempt);
+  /** Has an import wait until its next attempt is ready, while others write. */
+  private void hold(ImportSession.Slice slice, CompletableFuture<Unit> ready) {
     slice.hold(true);
-    work.whenComplete((_, failure) ->
+    ready.thenRun(() ->
         run(() -> {
-          if (failure != null) {
-            Preparation.failed(attempt, VarveException.from(failure));
-          }
           slice.hold(false);
           scheduleDrain();
         }));
@@ -503,11 +515,17 @@ final class Applier implements AutoCloseable {
     group.add(outcome.frame());
   }
 
-  /** The rules go first, so that a call which is late and at fault hears of its fault. */
-  private TxRules.Outcome judge(Attempt attempt, Position after) {
+  /**
+   * Returns nothing if an attempt has to be prepared again. The rules go first, so that a call
+   * which is late and at fault hears of its fault.
+   */
+  private Optional<TxRules.Outcome> judge(Attempt attempt, Position after) {
     TxRules.Outcome outcome;
     try {
-      outcome = applyRules(attempt, after);
+      outcome = guard.needsLook(attempt) ? null : applyRules(attempt, after).orElse(null);
+      if (outcome == null) {
+        return Optional.empty();
+      }
       if (outcome.changedRules()) {
         requireRightsRequired(outcome.frame());
       }
@@ -518,7 +536,7 @@ final class Applier implements AutoCloseable {
       requireAccess(attempt);
       if (e.code() == ErrorCode.FORBIDDEN && attempt.hasUncheckedToken()) {
         attempt.wantsAdmin = true;
-        throw new NotPrepared();
+        return Optional.empty();
       }
       if (TxRules.isOverrun(e) || (attempt.plan != null && attempt.plan.wasSlow())) {
         attempt.slowVerdict = e;
@@ -528,15 +546,7 @@ final class Applier implements AutoCloseable {
     requireAccess(attempt);
     guard.requireSentAnew(attempt);
     requireRoom(outcome.frame(), after);
-    return outcome;
-  }
-
-  private void requireUnsaved(Attempt attempt) {
-    String key = attempt.request.key();
-    long saved = key == null ? Ids.NONE : rules.savedAs(buffer.latest(), key);
-    if (saved != Ids.NONE) {
-      throw new KeyIsSaved(Ids.t(saved));
-    }
+    return Optional.of(outcome);
   }
 
   /**
@@ -581,11 +591,13 @@ final class Applier implements AutoCloseable {
     }
   }
 
-  private TxRules.Outcome applyRules(Attempt attempt, Position after) {
+  private Optional<TxRules.Outcome> applyRules(Attempt attempt, Position after) {
     VarveException refusal = attempt.refusal;
     if (refusal != null) {
-      if (Verdicts.isVerdict(refusal) && attempt.saved == Ids.NONE) {
-        requireUnsaved(attempt);
+      if (Verdicts.isVerdict(refusal)
+          && attempt.saved == Ids.NONE
+          && !turns.isUnsaved(buffer.latest(), attempt.request.key())) {
+        return Optional.empty();
       }
       throw refusal;
     }
@@ -595,22 +607,9 @@ final class Applier implements AutoCloseable {
     Stamp stamp = new Stamp(attempt.author, after, host.wallMicros());
     Draft draft = attempt.lastDraft();
     if (draft != null && draft.stands(rulesT, recent)) {
-      return buffer.complete(draft, stamp, recent);
+      return Optional.of(buffer.complete(draft, stamp, recent));
     }
-    Db db = buffer.latest();
-    Plan plan = attempt.plan;
-    if (plan != null && plan.refusal() != null) {
-      // After a missed turn its functions have seen a database that it could have followed.
-      if (attempt.turnsMissed == 0 && !plan.holdsAt(db, rulesT)) {
-        throw new NotPrepared();
-      }
-    } else if (plan == null || !plan.holdsAt(db, rulesT)) {
-      requireUnsaved(attempt);
-      plan = rules.plan(db, attempt.request, plan, attempt.author.viewer());
-    }
-    attempt.plan = plan;
-    plan.surveys.mustBeAhead = true;
-    return rules.apply(db, plan, stamp, recent, attempt.isWaitedFor);
+    return turns.take(buffer.latest(), attempt.request, attempt.plan, rulesT, stamp, recent);
   }
 
   private VarveException refusal(Attempt attempt, Throwable thrown) {

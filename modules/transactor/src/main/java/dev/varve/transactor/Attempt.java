@@ -52,11 +52,8 @@ final class Attempt implements Applier.Work {
   /** Whether the serial stage has found that it needs its admin's token checked. */
   boolean wantsAdmin;
 
-  /** How often the serial stage has sent it back to be prepared on the database of its turn. */
-  int turnsMissed;
-
-  /** Does that, and offers it again. An import's attempts stay in their slice instead. */
-  Runnable prepareAgain = () -> {};
+  /** Takes it when the serial stage has sent it back. */
+  MissedTurns.Preparer preparer = (_, _) -> {};
 
   /** The rules' verdict, if that took so long that a resend must not start the work again. */
   @Nullable VarveException slowVerdict;
@@ -65,9 +62,6 @@ final class Attempt implements Applier.Work {
 
   /** Tells whether its import's session has ended, so that preparing it would be wasted. */
   BooleanSupplier isDropped = () -> false;
-
-  /** Whether the serial stage waits for its predicates, however slow. They have then been tried. */
-  boolean isWaitedFor = true;
 
   /** Whether its key has been refused, if that was looked up. */
   RefusalGuard.@Nullable Past past;

@@ -61,6 +61,10 @@ final class ImportSession {
       t = Math.max(t, earlierT);
     }
 
+    boolean isRefused() {
+      return refusal != null;
+    }
+
     void answer() {
       reply.complete(
           new TxProtocol.Loaded(
@@ -91,10 +95,6 @@ final class ImportSession {
 
     void hold(boolean isHeld) {
       held = isHeld;
-    }
-
-    CompletableFuture<Unit> prepareAgain(Attempt attempt) {
-      return step(this, _ -> preparation.rehearseInTurn(attempt));
     }
 
     void refuse(VarveException why) {
@@ -174,6 +174,7 @@ final class ImportSession {
     replies.remove(calls - REPLIES_KEPT);
     replies.put(calls++, reply);
     BooleanSupplier isStopped = () -> stopped;
+    MissedTurns.Preparer preparer = preparation::prepareAgain;
     Call call = new Call(reply);
     unanswered.put(call, load.requests());
     reply.whenComplete((_, _) -> unanswered.remove(call));
@@ -184,7 +185,7 @@ final class ImportSession {
         slice = new Slice(call);
       }
       Attempt attempt = new Attempt(request, author, origin);
-      attempt.isWaitedFor = false;
+      attempt.preparer = preparer;
       attempt.isDropped = isStopped;
       slice.attempts.add(attempt);
       slice.bytes += request.body().length;

@@ -14,6 +14,8 @@ import dev.varve.tx.Verdicts;
 import dev.varve.tx.rules.Draft;
 import dev.varve.tx.rules.Plan;
 import dev.varve.tx.rules.RecentChanges;
+import dev.varve.tx.rules.Stamp;
+import dev.varve.tx.rules.Turns;
 import dev.varve.tx.rules.TxRules;
 import java.util.ArrayList;
 import java.util.List;
@@ -258,15 +260,25 @@ final class Preparation {
     rehearse(List.of(attempt), true);
   }
 
-  /** Rehearses one that the serial stage has sent back. Functions that refused it run again. */
-  void rehearseInTurn(Attempt attempt) {
-    Plan plan = attempt.plan;
-    if (plan != null
-        && plan.refusal() != null
-        && !plan.holdsAt(latest.get(), lastRulesT.getAsLong())) {
-      attempt.plan = null;
+  /**
+   * Does all the work that the serial stage would not do for an attempt. What this throws refuses
+   * it.
+   */
+  void prepareAgain(Attempt attempt, MissedTurns.Missed turn) {
+    Db db = latest.get();
+    long rulesT = lastRulesT.getAsLong();
+    String key = attempt.request.key();
+    if (key != null) {
+      // Its turn looks for this even if it is refused.
+      var _ = rules.savedAs(db, key);
     }
-    rehearse(List.of(attempt), attempt.isWaitedFor);
+    if (attempt.refusal == null && !attempt.isDropped.getAsBoolean()) {
+      Stamp stamp = new Stamp(attempt.author, turn.after(), host.wallMicros());
+      attempt.draft = null;
+      attempt.plan =
+          new Turns(rules)
+              .prepare(db, attempt.request, attempt.plan, rulesT, stamp, recent, turn.isAlone());
+    }
   }
 
   private void rehearse(List<Attempt> attempts, boolean mayBeNext) {

@@ -6,6 +6,7 @@ import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Unit;
+import dev.varve.tx.Verdicts;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -61,13 +62,22 @@ final class RefusalGuard {
         || (attempt.past != null && attempt.past.moment >= refused);
   }
 
+  /** Tells whether judging an attempt would take a look in storage, which must come first. */
+  boolean needsLook(Attempt attempt) {
+    return (attempt.refusal == null || Verdicts.isVerdict(attempt.refusal))
+        && !isStillKnown(attempt)
+        && !isKnown(attempt);
+  }
+
   /**
    * Finds out whether an attempt's key has been refused. A numbered one that cannot commit gets its
    * refusal now, so that no function or survey runs for it. Blocks.
    */
   void refuseIfCopy(Attempt attempt) {
     long highest = lookUp(attempt, Objects.requireNonNull(attempt.request.key())).highest;
-    if (attempt.origin instanceof Origin.Numbered(long number) && number <= highest) {
+    if (attempt.refusal == null
+        && attempt.origin instanceof Origin.Numbered(long number)
+        && number <= highest) {
       attempt.refusal = refusedBefore(attempt.origin, highest);
     }
   }

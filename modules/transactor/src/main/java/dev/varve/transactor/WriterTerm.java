@@ -220,7 +220,7 @@ final class WriterTerm {
     if (leftNs > 0) {
       attempt.refuseByNs = OptionalLong.of(arrivedNs + leftNs - Math.min(REPLY_NS, leftNs / 5));
     }
-    attempt.prepareAgain = () -> prepareAgain(attempt);
+    attempt.preparer = this::prepareAgain;
     if (attempt.refusal == null && attempt.origin.isInquiry()) {
       attempt.refusal = VarveException.invalid("an inquiry asks only about its key");
     }
@@ -454,22 +454,15 @@ final class WriterTerm {
   }
 
   /** It keeps its place before those with its key. */
-  private void prepareAgain(Attempt attempt) {
-    preparation
-        .spawn(
-            attempt.request.body().length,
-            () -> {
-              if (attempt.wantsAdmin && attempt.hasUncheckedToken()) {
-                attempt.refusal = attempt.slowVerdict;
-                host.await(checkAdmin(attempt));
-              }
-              preparation.rehearseInTurn(attempt);
-              applier.offer(attempt);
-            })
-        .exceptionally(failure -> {
-          failToPrepare(attempt, failure);
-          return Unit.UNIT;
-        });
+  private void prepareAgain(Attempt attempt, MissedTurns.Missed turn) {
+    if (attempt.wantsAdmin && attempt.hasUncheckedToken()) {
+      attempt.refusal = attempt.slowVerdict;
+      host.await(checkAdmin(attempt));
+    }
+    if (guard.needsLook(attempt)) {
+      lookUpRefusals(attempt);
+    }
+    preparation.prepareAgain(attempt, turn);
   }
 
   private void start(Attempt attempt, long delayNs) {

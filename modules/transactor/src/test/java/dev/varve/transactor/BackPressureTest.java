@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackPressureTest {
   private static final String LARGE = "{:claim/text \"" + "x".repeat(20_000) + "\"}";
@@ -29,14 +31,17 @@ class BackPressureTest {
     assertThat(rig.outcome(rig.a.send("second", LARGE))).isEqualTo("t=4");
   }
 
-  @Test
-  void aSlowSerialStageRefusesItsOldBacklogAndTakesNewWrites() {
+  /** The quicker function runs again in its turn, and the slower beside the serial stage. */
+  @ParameterizedTest
+  @ValueSource(ints = {40, 100})
+  void aSlowSerialStageRefusesItsOldBacklogAndTakesNewWrites(int millis) {
+    String increment = "[:test/slowIncrement \"slow\" " + millis + "]";
     Rig rig = new Rig();
     rig.a.commit("claim", "{:claim/number \"slow\" :claim/count 0}");
     SlowIncrement.HOSTS.put("slow", rig.a.host);
     List<CompletableFuture<TxResult>> backlog = new ArrayList<>();
     for (int i = 0; i < 150; i++) {
-      backlog.add(rig.a.send("k" + i, "[:test/slowIncrement \"slow\"]"));
+      backlog.add(rig.a.send("k" + i, increment));
     }
     rig.run(5000);
     Duration sent = rig.world.elapsed();
@@ -45,26 +50,27 @@ class BackPressureTest {
     assertThat(rig.world.elapsed().minus(sent)).isLessThan(Duration.ofSeconds(1));
     List<String> outcomes = backlog.stream().map(rig::outcome).toList();
     long saved = outcomes.stream().filter(outcome -> outcome.startsWith("t=")).count();
-    assertThat(saved).isBetween(30L, 50L).isEqualTo(lastT - 3);
+    assertThat(saved).isBetween(3000L / millis, 5000L / millis).isEqualTo(lastT - 3);
     assertThat(outcomes).filteredOn("overloaded"::equals).hasSize((int) (150 - saved));
     String again = "k" + outcomes.indexOf("overloaded");
-    assertThat(rig.outcome(rig.a.send(again, "[:test/slowIncrement \"slow\"]")))
-        .isEqualTo("t=" + (lastT + 1));
+    assertThat(rig.outcome(rig.a.send(again, increment))).isEqualTo("t=" + (lastT + 1));
   }
 
-  @Test
-  void aSerialStageThatStaysOverloadedStillSavesSomeWritesPromptly() {
+  @ParameterizedTest
+  @ValueSource(ints = {40, 100})
+  void aSerialStageThatStaysOverloadedStillSavesSomeWritesPromptly(int millis) {
+    String increment = "[:test/slowIncrement \"busy\" " + millis + "]";
     Rig rig = new Rig();
     rig.a.commit("claim", "{:claim/number \"busy\" :claim/count 0}");
     SlowIncrement.HOSTS.put("busy", rig.a.host);
     List<Duration> lateWaits = new ArrayList<>();
-    for (int i = 0; i < 400; i++) {
+    for (int i = 0; i < 40_000 / millis; i++) {
       Duration sent = rig.world.elapsed();
-      CompletableFuture<TxResult> reply = rig.a.send("k" + i, "[:test/slowIncrement \"busy\"]");
-      if (i >= 200) {
+      CompletableFuture<TxResult> reply = rig.a.send("k" + i, increment);
+      if (i >= 20_000 / millis) {
         reply.thenRun(() -> lateWaits.add(rig.world.elapsed().minus(sent)));
       }
-      rig.run(50);
+      rig.run(millis / 2);
     }
 
     assertThat(lateWaits).filteredOn(wait -> wait.toMillis() < 3000).hasSizeGreaterThan(10);

@@ -8,18 +8,16 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.TxRequest;
-import dev.varve.model.VarveException;
-import dev.varve.tx.protocol.EncodedRequest;
-import dev.varve.tx.rules.NotPrepared;
+import dev.varve.tx.Ledger.Sent;
 import dev.varve.tx.rules.Plan;
 import dev.varve.tx.rules.Stamp;
+import dev.varve.tx.rules.TxRules;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How much a transaction reads and holds, above all while others wait for it. */
 class EffortTest {
@@ -36,9 +34,12 @@ class EffortTest {
         List.of(
             "[:db/retractEntity %d]",
             "[:db/retract %d :note/body]", "[:db/add %d :note/body \"\"]")) {
-      Plan plan = plan(many(documents, i -> operation.formatted(Ids.of(i + 1, 0))));
+      Plan plan = ledger.send(many(documents, i -> operation.formatted(Ids.of(i + 1, 0)))).plan;
+      Stamp stamp = new Stamp(ledger.author, ledger.position, Ledger.NOW_MICROS);
       serial.facts = 0;
-      assertThatThrownBy(() -> apply(plan)).hasMessageContaining("size of the transaction");
+      assertThatThrownBy(
+              () -> new TxRules().apply(serial.of(ledger.db()), plan, stamp, ledger.recent))
+          .hasMessageContaining("size of the transaction");
       assertThat(serial.facts).as(operation).isLessThan(40);
     }
   }
@@ -46,10 +47,12 @@ class EffortTest {
   @Test
   void aShortRequestDoesNotWaitForItsTurnWithLongValuesInHand() {
     ledger.commit(TxRequest.of(List.of(Map.of("note/body", "x".repeat(1 << 20)))));
-    Plan plan = rehearsed("[:db/add 1048576 :note/body \"\"]");
-    assertThat(plan.draft()).isNull();
-    assertThat(apply(plan).bytes().length).isGreaterThan(1 << 20);
-    assertThat(serial.facts).isEqualTo(1);
+    Sent sent = rehearsed("[:db/add 1048576 :note/body \"\"]");
+    assertThat(sent.plan.draft()).isNull();
+    assertThat(sent.plan.isHeavy()).isTrue();
+    assertIsSentBack(ledger, sent);
+    assertThat(apply(sent.prepare()).bytes().length).isGreaterThan(1 << 20);
+    assertThat(serial.facts).isZero();
   }
 
   @Test
@@ -57,14 +60,12 @@ class EffortTest {
     ledger.tx("[:db/add :note/body :db/index true]");
     ledger.tx(many(1000, i -> "{:note/body \"" + i + "\"}") + "{:note/body \"999\"}");
     String change = "[:db/add :note/body :db/unique :value]";
-    Plan early = rehearsed(change);
+    Sent sent = rehearsed(change);
     ledger.tx("{:db/ident :made/meanwhile}");
-    Plan plan =
-        ledger.rules.plan(ledger.db(), EncodedRequest.of(Ledger.request(change)), early, null);
-    assertThatThrownBy(() -> apply(plan)).hasMessageContaining("cannot become unique");
+    assertThatThrownBy(() -> apply(sent)).hasMessageContaining("cannot become unique");
     assertThat(serial.facts).isLessThan(20);
     ledger.tx("[:db/retractEntity " + Ids.of(1001, 0) + "]");
-    assertThat(apply(plan).datomCount()).isPositive();
+    assertThat(apply(sent.prepare()).datomCount()).isPositive();
   }
 
   @Test
@@ -97,19 +98,11 @@ class EffortTest {
     writer.tx("[:db/add :note/body :db/index true]");
     writer.tx("[:db/add :note/body :db/unique :value]");
     writer.lackIndex("note/body");
-    Plan plan =
-        writer.rules.plan(writer.db(), EncodedRequest.of(Ledger.request("{:note/body \"7\"}")));
-    Stamp stamp = new Stamp(writer.author, writer.position, Ledger.NOW_MICROS);
-    Runnable turn =
-        () -> {
-          plan.surveys.mustBeAhead = true;
-          writer.rules.apply(serial.of(writer.db()), plan, stamp, writer.recent);
-        };
-    assertThatThrownBy(turn::run).isInstanceOf(NotPrepared.class);
-    assertThatThrownBy(() -> writer.rules.rehearse(writer.db(), plan, writer.recent))
-        .isInstanceOf(ConflictException.class);
+    Sent sent = writer.send("{:note/body \"7\"}");
+    assertIsSentBack(writer, sent);
+    sent.rehearse();
     writer.tx("{:claim/status :open}");
-    assertThatThrownBy(turn::run).isInstanceOf(ConflictException.class);
+    assertThatThrownBy(() -> turn(writer, sent)).isInstanceOf(ConflictException.class);
     assertThat(serial.facts).isLessThan(20);
   }
 
@@ -152,19 +145,19 @@ class EffortTest {
     String repair =
         "[:db/add :note/body :db/unique :value]"
             + many(12_999, i -> "[:db/retract %d :note/body]".formatted(Ids.of(i + 2, 0)));
-    Plan clashing = rehearsed(writer, repair + "[:db/add 1048576 :note/body \"7\"]");
+    Sent clashing = rehearsed(writer, repair + "[:db/add 1048576 :note/body \"7\"]").prepare();
     assertThatThrownBy(() -> turn(writer, clashing)).hasMessageContaining("cannot become unique");
     assertThat(serial.facts).isLessThan(14_000);
 
     serial.facts = 0;
-    Plan plan = rehearsed(writer, repair + "[:db/add 1048576 :note/body \"new\"]");
-    assertThat(turn(writer, plan).datomCount()).isPositive();
+    Sent sent = rehearsed(writer, repair + "[:db/add 1048576 :note/body \"new\"]").prepare();
+    assertThat(turn(writer, sent).datomCount()).isPositive();
     assertThat(serial.facts).isLessThan(14_000);
 
     writer.tx("{:note/body \"new\"}");
-    assertThatThrownBy(() -> turn(writer, plan)).hasMessageContaining("cannot become unique");
+    assertThatThrownBy(() -> turn(writer, sent)).hasMessageContaining("cannot become unique");
     writer.tx("{:note/body \"8\"}");
-    assertThatThrownBy(() -> turn(writer, plan)).isInstanceOf(NotPrepared.class);
+    assertIsSentBack(writer, sent);
   }
 
   @Test
@@ -172,13 +165,11 @@ class EffortTest {
     Ledger writer = writerWith(1000, 4 << 20);
     writer.tx("[:db/add :note/body :db/index true]");
     String change = "[:db/add :note/body :db/unique :value]";
-    Plan early = rehearsed(writer, change);
+    Sent sent = rehearsed(writer, change);
     writer.tx("[:db/add :note/body :db/index false]");
-    Plan plan =
-        writer.rules.plan(writer.db(), EncodedRequest.of(Ledger.request(change)), early, null);
-    assertThatThrownBy(() -> turn(writer, plan)).isInstanceOf(NotPrepared.class);
-    writer.rules.rehearse(writer.db(), plan, writer.recent);
-    assertThat(turn(writer, plan).datomCount()).isPositive();
+    assertIsSentBack(writer, sent);
+    sent.prepare();
+    assertThat(turn(writer, sent).datomCount()).isPositive();
     assertThat(serial.facts).isLessThan(40);
   }
 
@@ -188,15 +179,13 @@ class EffortTest {
     ledger.tx("{:note/body \"0\"}" + many(1000, i -> "{:note/body \"" + i + "\"}"));
     String change = "[:db/add :note/body :db/unique :value]";
     String repair = "[:db/retract 1048576 :note/body]";
-    Plan together = rehearsed(change + repair);
-    together.surveys.mustBeAhead = true;
+    Sent together = rehearsed(change + repair);
     assertThat(apply(together).datomCount()).isPositive();
 
-    Plan later = rehearsed(change);
-    later.surveys.mustBeAhead = true;
+    Sent later = rehearsed(change);
     ledger.tx(repair);
-    assertThatThrownBy(() -> apply(later)).isInstanceOf(NotPrepared.class);
-    ledger.rules.rehearse(ledger.db(), later, ledger.recent);
+    assertIsSentBack(ledger, later);
+    later.prepare();
     assertThat(apply(later).datomCount()).isPositive();
     assertThat(serial.facts).isLessThan(60);
   }
@@ -207,16 +196,14 @@ class EffortTest {
         "{:db/ident :claim/pair :db/valueType :tuple :db/tupleTypes [:db.type/ref :db.type/long] :db/cardinality :one}");
     ledger.tx("{:claim/code 1}");
     ledger.tx(many(11_000, i -> "{:claim/pair [1048576 " + i + "]}"));
-    Plan plan = plan("[:db/retractEntity 2097152]");
-    plan.surveys.mustBeAhead = true;
-    assertThatThrownBy(() -> apply(plan)).isInstanceOf(NotPrepared.class);
-    ledger.rules.rehearse(ledger.db(), plan, ledger.recent);
-    plan.surveys.mustBeAhead = true;
-    assertThat(apply(plan).datomCount()).isPositive();
+    Sent sent = ledger.send("[:db/retractEntity 2097152]");
+    assertIsSentBack(ledger, sent);
+    sent.prepare();
+    assertThat(apply(sent).datomCount()).isPositive();
     assertThat(serial.facts).isLessThan(60);
 
     ledger.tx("{:db/id 2097152 :claim/notes [{:note/body \"since\"}]}");
-    assertThat(apply(plan).datomCount()).as("it is not sent back again").isPositive();
+    assertThat(apply(sent).datomCount()).as("it is not sent back again").isPositive();
   }
 
   @Test
@@ -225,55 +212,46 @@ class EffortTest {
         "{:db/ident :claim/pair :db/valueType :tuple :db/tupleTypes [:db.type/ref :db.type/long] :db/cardinality :one}");
     ledger.tx("{:claim/code 1} {:claim/code 2} {:note/body \"old\"}");
     ledger.tx(many(11_000, i -> "{:claim/pair [1048576 " + i + "]}") + "{:claim/pair [3145728 0]}");
-    Plan plan = rehearsed("[:db/retractEntity 2097152]");
+    Sent sent = rehearsed("[:db/retractEntity 2097152]");
     ledger.tx("[:db/add 2097152 :claim/notes 3145728]");
-    assertThatThrownBy(() -> turn(ledger, plan)).isInstanceOf(NotPrepared.class);
-    ledger.rules.rehearse(ledger.db(), plan, ledger.recent);
+    assertIsSentBack(ledger, sent);
+    sent.prepare();
 
     ledger.tx(
         "{:db/id 2097152 :claim/notes {:db/id \"n\" :note/body \"new\"}} {:claim/pair [\"n\" 0]}");
     int pair = ledger.db().attribute("claim/pair").id();
-    assertThat(turn(ledger, plan).datoms()).filteredOn(fact -> fact.a() == pair).hasSize(2);
+    assertThat(turn(ledger, sent).datoms()).filteredOn(fact -> fact.a() == pair).hasSize(2);
     assertThat(serial.facts).isLessThan(60);
   }
 
   @Test
-  void oneWhoseEverySearchIsSpoiledIsSavedAllTheSame() {
-    Frame saved = retractAfterTwoSpoiledSearches();
-    int pair = ledger.db().attribute("claim/pair").id();
-    assertThat(saved.datoms()).filteredOn(fact -> fact.a() == pair).hasSize(1);
-  }
-
-  @Test
-  @ExpectedToFail("C177: after two spoiled searches, the tuples are read while others wait")
-  void andReadsLittleInItsTurn() {
-    retractAfterTwoSpoiledSearches();
-    assertThat(serial.facts).isLessThan(100);
-  }
-
-  private Frame retractAfterTwoSpoiledSearches() {
+  void oneWhoseSearchIsSpoiledAgainAndAgainReadsLittleInAnyTurn() {
     ledger.tx(
         "{:db/ident :claim/pair :db/valueType :tuple :db/tupleTypes [:db.type/ref :db.type/long] :db/cardinality :one}");
     ledger.tx("{:claim/code 1} {:claim/code 2} {:note/body \"old\"} {:note/body \"older\"}");
     ledger.tx(many(11_000, i -> "{:claim/pair [1048576 " + i + "]}") + "{:claim/pair [4194304 0]}");
-    Plan plan = rehearsed("[:db/retractEntity 2097152]");
+    Sent sent = rehearsed("[:db/retractEntity 2097152]");
     ledger.tx("[:db/add 2097152 :claim/notes 3145728]");
-    assertThatThrownBy(() -> turn(ledger, plan)).isInstanceOf(NotPrepared.class);
-    ledger.rules.rehearse(ledger.db(), plan, ledger.recent);
+    assertIsSentBack(ledger, sent);
+    sent.prepare();
     ledger.tx("[:db/add 2097152 :claim/notes 4194304]");
-    return turn(ledger, plan);
+    assertIsSentBack(ledger, sent);
+    sent.prepare();
+    int pair = ledger.db().attribute("claim/pair").id();
+    assertThat(turn(ledger, sent).datoms()).filteredOn(fact -> fact.a() == pair).hasSize(1);
+    assertThat(serial.facts).isLessThan(100);
   }
 
-  private static Plan rehearsed(Ledger writer, String operations) {
-    Plan plan = writer.rules.plan(writer.db(), EncodedRequest.of(Ledger.request(operations)));
-    writer.rules.rehearse(writer.db(), plan, writer.recent);
-    return plan;
+  private static Sent rehearsed(Ledger writer, String operations) {
+    return writer.send(operations).rehearse();
   }
 
-  private Frame turn(Ledger writer, Plan plan) {
-    plan.surveys.mustBeAhead = true;
-    Stamp stamp = new Stamp(writer.author, writer.position, Ledger.NOW_MICROS);
-    return writer.rules.apply(serial.of(writer.db()), plan, stamp, writer.recent).frame();
+  private Frame turn(Ledger writer, Sent sent) {
+    return sent.turn(serial.of(writer.db())).orElseThrow().frame();
+  }
+
+  private void assertIsSentBack(Ledger writer, Sent sent) {
+    assertThat(sent.turn(serial.of(writer.db()))).isEmpty();
   }
 
   private static Ledger writerWith(int values, long presentBytes) {
@@ -291,24 +269,17 @@ class EffortTest {
   }
 
   private void send(Ledger writer, String operations) {
-    Plan plan = writer.rules.plan(writer.db(), EncodedRequest.of(Ledger.request(operations)));
-    try {
-      writer.rules.rehearse(writer.db(), plan, writer.recent);
-    } catch (VarveException ignored) {
-      // As in a transactor, only the serial stage's refusal counts.
-    }
+    Sent sent = rehearsed(writer, operations);
     writer.tx("{:note/body \"after " + writer.db().t() + "\"}");
-    Stamp stamp = new Stamp(writer.author, writer.position, Ledger.NOW_MICROS);
-    plan.surveys.mustBeAhead = true;
-    writer.rules.apply(serial.of(writer.db()), plan, stamp, writer.recent);
+    turn(writer, sent);
   }
 
   @Test
   void norAreTheListsOfTheTwoEntitiesThatClash() {
     ledger.tx("{:db/ident :claim/codes :db/valueType :long :db/cardinality :many :db/index true}");
     ledger.tx("{:claim/codes [" + many(1000, i -> i + " ") + "]} {:claim/codes [999]}");
-    Plan plan = rehearsed("[:db/add :claim/codes :db/unique :value]");
-    assertThatThrownBy(() -> apply(plan)).hasMessageContaining("cannot become unique");
+    Sent sent = rehearsed("[:db/add :claim/codes :db/unique :value]");
+    assertThatThrownBy(() -> apply(sent)).hasMessageContaining("cannot become unique");
     assertThat(serial.facts).isLessThan(20);
   }
 
@@ -316,7 +287,7 @@ class EffortTest {
   void aSpecIsReadOnceForAllItsEntities() {
     ledger.tx("{:db/ident :note/valid :db.entity/attrs [:note/body :claim/status]}");
     String note = "{:note/body \"a\" :claim/status :open :db/ensure :note/valid}";
-    apply(plan("{:claim/notes [" + note.repeat(1000) + "]}"));
+    apply(ledger.send("{:claim/notes [" + note.repeat(1000) + "]}"));
     assertThat(serial.facts).isLessThan(2020);
   }
 
@@ -324,18 +295,11 @@ class EffortTest {
     return IntStream.range(0, count).mapToObj(operation).collect(Collectors.joining());
   }
 
-  private Plan plan(String operations) {
-    return ledger.rules.plan(ledger.db(), EncodedRequest.of(Ledger.request(operations)));
+  private Sent rehearsed(String operations) {
+    return rehearsed(ledger, operations);
   }
 
-  private Plan rehearsed(String operations) {
-    Plan plan = plan(operations);
-    ledger.rules.rehearse(ledger.db(), plan, ledger.recent);
-    return plan;
-  }
-
-  private Frame apply(Plan plan) {
-    Stamp stamp = new Stamp(ledger.author, ledger.position, Ledger.NOW_MICROS);
-    return ledger.rules.apply(serial.of(ledger.db()), plan, stamp, ledger.recent).frame();
+  private Frame apply(Sent sent) {
+    return turn(ledger, sent);
   }
 }

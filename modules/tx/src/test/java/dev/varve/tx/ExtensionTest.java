@@ -237,10 +237,10 @@ public class ExtensionTest {
     long rulesT = ledger.db().t();
     EncodedRequest call = EncodedRequest.of(Ledger.request("[:claim/raise 1048576 1]"));
     Plan called = ledger.rules.plan(ledger.db(), call, null, Viewer.of("ann"));
-    ledger.tx("[:db/add 1048576 :claim/tags \"unread\"]");
-    assertThat(called.holdsAt(ledger.db(), rulesT)).isTrue();
+    ledger.tx("[:db/add 1048576 :claim/alias \"unread\"]");
+    assertThat(ledger.holds(called, rulesT)).isTrue();
     ledger.tx(change);
-    assertThat(called.holdsAt(ledger.db(), rulesT)).isFalse();
+    assertThat(ledger.holds(called, rulesT)).isFalse();
   }
 
   @Test
@@ -249,13 +249,13 @@ public class ExtensionTest {
     Plan called = ledger.rules.plan(ledger.db(), call);
     Plan plain = ledger.rules.plan(ledger.db(), EncodedRequest.of(Ledger.request("{}")));
     ledger.tx("[:db/add 1048576 :claim/tags \"unread\"]");
-    assertThat(called.holdsAt(ledger.db(), 1)).isTrue();
-    assertThat(called.holdsAt(ledger.db(), 3)).isFalse();
+    assertThat(ledger.holds(called, 1)).isTrue();
+    assertThat(ledger.holds(called, 3)).isFalse();
 
     ledger.tx("[:db/add 1048576 :claim/amount 77]");
-    assertThat(called.holdsAt(ledger.db(), 1)).isFalse();
-    assertThat(plain.holdsAt(ledger.db(), 1)).isTrue();
-    assertThat(plain.holdsAt(ledger.db(), 3)).isFalse();
+    assertThat(ledger.holds(called, 1)).isFalse();
+    assertThat(ledger.holds(plain, 1)).isTrue();
+    assertThat(ledger.holds(plain, 3)).isFalse();
   }
 
   @Test

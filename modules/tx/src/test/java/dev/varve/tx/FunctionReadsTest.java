@@ -160,7 +160,7 @@ public class FunctionReadsTest {
   void aWatchedSchemaPassesEveryLookUpOn() {
     Schema watched =
         new FunctionRunner(new Extensions(unused -> {}), null)
-            .run(calls -> calls.watched(ledger.db()).schema());
+            .run(null, calls -> calls.watched(ledger.db()).schema());
     assertThat(watched.getClass().getMethods())
         .filteredOn(method -> method.getDeclaringClass() == Schema.class)
         .filteredOn(method -> !Modifier.isStatic(method.getModifiers()))

@@ -26,14 +26,19 @@ import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
 import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.reads.Answers;
+import dev.varve.tx.reads.Reading;
 import dev.varve.tx.rules.Plan;
 import dev.varve.tx.rules.RecentChanges;
 import dev.varve.tx.rules.Stamp;
+import dev.varve.tx.rules.Turns;
 import dev.varve.tx.rules.TxRules;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A database in memory that takes transactions in EDN and shows the facts of each. An id is shown
@@ -55,7 +60,8 @@ final class Ledger {
       """;
   static final long NOW_MICROS = Instants.toMicros(Instant.parse("2025-01-01T00:00:00Z"));
 
-  final Host host = new SimWorld(1).host("ledger", Role.TRANSACTOR);
+  final SimWorld world = new SimWorld(1);
+  final Host host = world.host("ledger", Role.TRANSACTOR);
   final TxRules rules;
   final RecentChanges recent = new RecentChanges(8);
   final LiveDb live;
@@ -64,6 +70,7 @@ final class Ledger {
   Position position;
   TxResult last;
   boolean asRehearsed;
+  private long rulesT;
 
   Ledger(boolean isLive) {
     this(isLive, 1 << 20);
@@ -71,8 +78,15 @@ final class Ledger {
 
   /** Takes the memory for its summary of the present, or 0 to read only the database. */
   Ledger(boolean isLive, long presentBytes) {
-    TieredDb tiered = TieredDb.empty(host, DbConfig.defaults());
-    present = new CurrentValueCache(tiered, new NoRuns(), presentBytes, host);
+    this(isLive, presentBytes, new NoRuns());
+  }
+
+  /** Starts at the end of some runs. */
+  Ledger(boolean isLive, long presentBytes, Runs runs) {
+    TieredDb tiered =
+        new TieredDb(
+            host, runs, () -> CompletableFuture.completedFuture(runs), DbConfig.defaults());
+    present = new CurrentValueCache(tiered, runs, presentBytes, host);
     live = presentBytes == 0 ? tiered : present;
     rules = new TxRules(presentBytes == 0 ? null : present);
     position = Position.start(isLive);
@@ -113,8 +127,58 @@ final class Ledger {
   }
 
   Frame commit(Plan plan) {
-    TxRules.Outcome outcome =
-        rules.apply(db(), plan, new Stamp(author, position, NOW_MICROS), recent);
+    return commit(rules.apply(db(), plan, stamp(), recent));
+  }
+
+  private Stamp stamp() {
+    return new Stamp(author, position, NOW_MICROS);
+  }
+
+  /** Tells whether a plan still says what its request means. */
+  boolean holds(Plan plan, long rulesT) {
+    return plan.holdsAt(Reading.beside(db(), present.tiered(), new Answers()), rulesT);
+  }
+
+  /** Plans a request, which then goes through a writer's stages as a test says. */
+  Sent send(String operations) {
+    return new Sent(EncodedRequest.of(request(operations)));
+  }
+
+  /** A request on its way. */
+  final class Sent {
+    private final EncodedRequest request;
+    Plan plan;
+
+    private Sent(EncodedRequest request) {
+      this.request = request;
+      this.plan = rules.plan(db(), request, null, author.viewer());
+    }
+
+    /** As in a transactor, a refusal here counts for nothing. */
+    Sent rehearse() {
+      try {
+        rules.rehearse(db(), plan, recent, author, true);
+      } catch (VarveException e) {
+        if (!Verdicts.isVerdict(e)) {
+          throw e;
+        }
+      }
+      return this;
+    }
+
+    Sent prepare() {
+      plan = new Turns(rules).prepare(db(), request, plan, rulesT, stamp(), recent, plan.isHeavy());
+      return this;
+    }
+
+    /** Gives it a turn on this ledger's database, or on one that stands for it. Saves nothing. */
+    Optional<TxRules.Outcome> turn(Db db) {
+      return new Turns(rules).take(db, request, plan, rulesT, stamp(), recent);
+    }
+  }
+
+  Frame commit(TxRules.Outcome outcome) {
+    rulesT = outcome.changedRules() ? outcome.frame().t() : rulesT;
     Frame frame = outcome.frame();
     live.append(frame);
     position = new Position(frame.t(), frame.instantMicros(), position.live());

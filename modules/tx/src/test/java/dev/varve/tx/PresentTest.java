@@ -11,6 +11,7 @@ import dev.varve.model.Scan;
 import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.rules.Plan;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -62,6 +63,24 @@ class PresentTest {
 
     assertThat(ledger.tx("{:claim/number \"A\" :claim/amount 7M :claim/tags \"" + tag(1) + "\"}"))
         .containsExactly("-1.0 claim/amount 60", "+1.0 claim/amount 7");
+  }
+
+  @Test
+  void aListThatHasShrunkIsKeptAgain() {
+    ledger.tx("{:claim/number \"A\"} {:claim/number \"B\" :claim/tags \"b\"}");
+    ledger.tx("{:claim/number \"B\" :claim/tags \"c\"}");
+    ledger.tx("{:claim/number \"A\" :claim/tags \"a\"}");
+    ledger.tx("{:claim/number \"A\" :claim/tags \"" + "x".repeat(5000) + "\"}");
+    ledger.tx("[:db/retract 1048576 :claim/tags]");
+    assertThat(present.facts(Ids.of(1, 0), id("claim/tags"))).isNull();
+    double loads = ledger.host.metrics().values().get("present_loads");
+
+    ledger.tx("{:claim/number \"A\" :claim/tags \"too soon\"}");
+    assertThat(ledger.host.metrics().values()).containsEntry("present_loads", loads);
+    ledger.world.runFor(Duration.ofSeconds(1));
+    ledger.tx("{:claim/number \"A\" :claim/tags \"short\"}");
+    assertThat(ledger.show(present.facts(Ids.of(1, 0), id("claim/tags"))))
+        .containsExactly("+1.0 claim/tags short", "+1.0 claim/tags too soon");
   }
 
   @Test

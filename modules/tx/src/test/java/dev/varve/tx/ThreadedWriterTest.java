@@ -28,6 +28,7 @@ import dev.varve.tx.rules.KeyIsSaved;
 import dev.varve.tx.rules.Plan;
 import dev.varve.tx.rules.RecentChanges;
 import dev.varve.tx.rules.Stamp;
+import dev.varve.tx.rules.Turns;
 import dev.varve.tx.rules.TxRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ class ThreadedWriterTest {
       """
       {:db/ident :claim/pair :db/valueType :db.type/tuple :db/cardinality :db.cardinality/one
        :db/tupleAttrs [:claim/alias :claim/amount] :db/unique :db.unique/value}
+      {:db/ident :claim/tidy :db.entity/preds claim/few-tags}
       """;
   private static final List<String> RULE_CHANGES =
       List.of(
@@ -78,6 +80,7 @@ class ThreadedWriterTest {
   private final List<Frame> unindexed = new ArrayList<>();
   private final Ledger plain = new Ledger(true, 0);
   private int drafted;
+  private int sentBack;
 
   @AfterEach
   void stop() {
@@ -109,6 +112,7 @@ class ThreadedWriterTest {
     }
     assertThat(plain.db().t()).isGreaterThan(TERMS * STEPS / 3);
     assertThat(drafted).isGreaterThan(TERMS * STEPS / 10);
+    assertThat(sentBack).isPositive();
   }
 
   @Test
@@ -177,7 +181,11 @@ class ThreadedWriterTest {
 
     void check(Prepared next) {
       Stamp stamp = new Stamp("ann", plain.position, Ledger.NOW_MICROS);
-      Object expected = outcome(() -> plain.commit(plain.rules.plan(plain.db(), next.request())));
+      long saved = plain.rules.savedAs(plain.db(), next.request().key());
+      Object expected =
+          saved != Ids.NONE
+              ? Ids.t(saved)
+              : outcome(() -> plain.commit(plain.rules.plan(plain.db(), next.request())));
       assertThat(outcome(() -> commit(next, stamp)))
           .as("%s after t = %d", next.request().decode(), stamp.after().t())
           .isEqualTo(expected);
@@ -189,11 +197,7 @@ class ThreadedWriterTest {
       TxRules.Outcome outcome =
           next.draft() != null && next.draft().stands(rulesT, recent)
               ? next.draft().apply(db.t() + 1, db.nextFamily(), db.schema(), stamp, recent)
-              : rules.apply(
-                  db,
-                  plan != null && plan.holdsAt(db, rulesT) ? plan : rules.plan(db, next.request()),
-                  stamp,
-                  recent);
+              : turn(next.request(), plan, stamp);
       if (outcome.changedRules()) {
         rulesT = outcome.frame().t();
       }
@@ -201,6 +205,20 @@ class ThreadedWriterTest {
       live.append(outcome.frame());
       unindexed.add(outcome.frame());
       return outcome.frame();
+    }
+
+    private TxRules.Outcome turn(EncodedRequest request, @Nullable Plan first, Stamp stamp) {
+      Db db = live.latest();
+      Plan plan = first;
+      for (int missed = 0; missed < 3; missed++) {
+        var outcome = new Turns(rules).take(db, request, plan, rulesT, stamp, recent);
+        if (outcome.isPresent()) {
+          return outcome.get();
+        }
+        sentBack++;
+        plan = new Turns(rules).prepare(db, request, plan, rulesT, stamp, recent, missed > 0);
+      }
+      throw new AssertionError("it is sent back though nothing changes");
     }
 
     void index() {
@@ -236,7 +254,7 @@ class ThreadedWriterTest {
       String e = entity(random);
       String fact = fact(random);
       data.append(
-          switch (random.nextInt(16)) {
+          switch (random.nextInt(19)) {
             case 0 -> "[:db/retractEntity " + e + "]";
             case 1 -> "[:db/retract " + e + " " + fact + "]";
             case 2 -> "[:db/retract " + e + " " + fact.substring(0, fact.indexOf(' ')) + "]";
@@ -244,6 +262,9 @@ class ThreadedWriterTest {
             case 4, 5 ->
                 "{:db/id %s :claim/notes [{:note/body \"%d\"}]}"
                     .formatted(e, random.nextInt(100_000));
+            case 16 -> "[:db/unchangedSince %s %s]".formatted(e, random.nextInt(2000));
+            case 17 -> "[:claim/raise " + e + " 1]";
+            case 18 -> "{:db/id " + e + " " + fact + " :db/ensure :claim/tidy}";
             case 11 -> ownerAndComponent(random, fact);
             case 6, 7, 8, 9, 10 ->
                 "{:db/id \"it\" :claim/number \"%d\"} [:db/add \"it\" %s]"

@@ -3,9 +3,7 @@ package dev.varve.tx;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.varve.tx.protocol.EncodedRequest;
-import dev.varve.tx.rules.NotPrepared;
-import dev.varve.tx.rules.Plan;
+import dev.varve.model.Frame;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,15 +21,12 @@ class UniqueCompositeTest {
 
   private final Ledger ledger = new Ledger(Ledger.CLAIMS, "{:claim/number \"C-1\"}");
 
-  /** Plans and rehearses it, and then holds it to the serial stage's rule. */
-  private Plan prepared(String operations) {
-    return rehearsed(ledger.rules.plan(ledger.db(), EncodedRequest.of(Ledger.request(operations))));
+  private Ledger.Sent prepared(String operations) {
+    return ledger.send(operations).rehearse();
   }
 
-  private Plan rehearsed(Plan plan) {
-    ledger.rules.rehearse(ledger.db(), plan, ledger.recent);
-    plan.surveys.mustBeAhead = true;
-    return plan;
+  private Frame commit(Ledger.Sent sent) {
+    return ledger.commit(sent.turn(ledger.db()).orElseThrow());
   }
 
   @ParameterizedTest
@@ -71,32 +66,32 @@ class UniqueCompositeTest {
 
   @Test
   void anEntityThatComesAfterTheSurveyIsNotMissed() {
-    Plan plan = prepared(UNIQUE);
+    Ledger.Sent sent = prepared(UNIQUE);
     ledger.tx("{:claim/amount 5}");
-    assertThatThrownBy(() -> ledger.commit(plan)).isInstanceOf(NotPrepared.class);
-    rehearsed(plan);
+    assertThat(sent.turn(ledger.db())).isEmpty();
+    sent.prepare();
     ledger.tx("{:claim/amount 6}");
-    assertThatThrownBy(() -> ledger.commit(plan)).hasMessageContaining(LACKING);
+    assertThatThrownBy(() -> commit(sent)).hasMessageContaining(LACKING);
   }
 
   @Test
   void aFillThatComesAfterTheSurveyCounts() {
     ledger.tx("{:db/id 1048576 :claim/amount 5}");
     ledger.tx(PLAIN);
-    Plan plan = prepared(UNIQUE);
+    Ledger.Sent sent = prepared(UNIQUE);
     ledger.tx("{:db/id 1048576 :claim/amount 5}");
-    assertThatThrownBy(() -> ledger.commit(plan)).isInstanceOf(NotPrepared.class);
-    rehearsed(plan);
+    assertThat(sent.turn(ledger.db())).isEmpty();
+    sent.prepare();
     ledger.tx("{:claim/amount 6}");
-    assertThat(ledger.show(ledger.commit(plan).datoms()))
+    assertThat(ledger.show(commit(sent).datoms()))
         .contains("+:claim/pair db/unique :db.unique/value");
   }
 
   @Test
   void writesOfOtherAttributesDoNotSpoilTheSurvey() {
-    Plan plan = prepared(UNIQUE);
+    Ledger.Sent sent = prepared(UNIQUE);
     ledger.tx("{:db/id 1048576 :claim/code 5}");
-    assertThat(ledger.show(ledger.commit(plan).datoms()))
+    assertThat(ledger.show(commit(sent).datoms()))
         .contains("+:claim/pair db/unique :db.unique/value");
   }
 }

@@ -88,7 +88,8 @@ public final class Datoms {
     return switch (index) {
       case EAVT -> BY_ENTITY.thenComparing(BY_ATTRIBUTE).thenComparing(BY_VALUE);
       case AEVT -> BY_ATTRIBUTE.thenComparing(BY_ENTITY).thenComparing(BY_VALUE);
-      case AVET, VAET -> index.historyOrder();
+      case AVET -> BY_ATTRIBUTE.thenComparing(BY_VALUE).thenComparing(BY_ENTITY);
+      case VAET -> BY_VALUE.thenComparing(BY_ATTRIBUTE).thenComparing(BY_ENTITY);
     };
   }
 

@@ -1,10 +1,12 @@
 package dev.varve.db.novelty;
 
+import dev.varve.db.history.Datoms;
 import dev.varve.db.history.HeapSize;
 import dev.varve.db.history.Key;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
+import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.Search;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -28,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 public record Novelty(Chunk[] chunks, BitSet linked, long fullBytes) {
   private static final int MAX_GROWTH = 16;
   private static final long MOST_LINGERING_BYTES = 1 << 20;
+
+  /** What {@link #changes} counts as a step: bytes of a value, or datoms that it passes over. */
+  private static final int BYTES_PER_STEP = 256;
+
+  private static final int SKIPPED_PER_STEP = 16;
 
   Novelty(Chunk[] chunks, BitSet linked) {
     this(
@@ -128,6 +136,55 @@ public record Novelty(Chunk[] chunks, BitSet linked, long fullBytes) {
           return out.size() <= maxDatoms && bytes[0] <= maxBytes;
         });
     return out.size() <= maxDatoms && bytes[0] <= maxBytes ? out : null;
+  }
+
+  /**
+   * Returns a scan's datoms in ({@code afterT}, {@code upToT}], in history order. It follows links
+   * where there are any, and otherwise walks the frames.
+   *
+   * @param affords is asked before each part of the work, with its steps. If it refuses one, this
+   *     returns null
+   */
+  public @Nullable List<Datom> changes(
+      Scan scan, Schema schema, long afterT, long upToT, LongPredicate affords) {
+    List<Datom> found = new ArrayList<>(0);
+    boolean[] isRefused = {false};
+    Predicate<Datom> taker =
+        datom -> {
+          isRefused[0] |= !affords.test(1 + HeapSize.ofValue(datom.v()) / BYTES_PER_STEP);
+          return !isRefused[0] && (!scan.contains(datom) || found.add(datom));
+        };
+    Key key = keyOf(scan);
+    if (key != null) {
+      if (!affords.test(links(key.link(), afterT, Integer.MAX_VALUE))) {
+        return null;
+      }
+      visit(key.link(), () -> scan, afterT, upToT, taker);
+    }
+    for (int i = 0; key == null && i < chunks.length && !isRefused[0]; i++) {
+      Chunk chunk = chunks[i];
+      if (scan.a() == Scan.ANY || chunk.datomsOf(scan.a()) > 0) {
+        isRefused[0] =
+            !affords.test(chunk.datoms(afterT, upToT) / SKIPPED_PER_STEP)
+                || !chunk.frames(afterT, upToT).stream()
+                    .allMatch(frame -> Views.decode(frame, scan, schema, taker));
+      }
+    }
+    return isRefused[0] ? null : found.isEmpty() ? found : Datoms.select(found, scan, schema);
+  }
+
+  /** Returns the key whose links lead to all of a scan's datoms, if there is one. */
+  private @Nullable Key keyOf(Scan scan) {
+    if (scan.index() == Index.EAVT || scan.index() == Index.AEVT) {
+      return scan.firstE() == scan.lastE()
+          ? Key.entity(scan.firstE())
+          : Views.isWithinFamily(scan) ? Key.holding(scan.firstE()) : null;
+    }
+    Object value = scan.soleValue();
+    if (scan.a() == Scan.ANY) {
+      return scan.index() == Index.VAET && value instanceof Long target ? Key.refs(target) : null;
+    }
+    return value != null && linked.get(scan.a()) ? Key.value(scan.a(), value) : null;
   }
 
   /**

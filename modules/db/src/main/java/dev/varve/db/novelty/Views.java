@@ -188,7 +188,7 @@ public final class Views {
   }
 
   /** Shows a visitor what a scan's view has of a frame. Returns false if the visitor did. */
-  private static boolean decode(Frame frame, Scan scan, Schema schema, Predicate<Datom> visitor) {
+  static boolean decode(Frame frame, Scan scan, Schema schema, Predicate<Datom> visitor) {
     for (Frame.Cursor at = frame.cursor(); at.next(); ) {
       if ((scan.a() == Scan.ANY || at.a() == scan.a())
           && (scan.index() != Index.VAET || Datoms.isRef(at.a(), schema))

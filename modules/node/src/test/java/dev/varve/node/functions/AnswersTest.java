@@ -83,13 +83,15 @@ class AnswersTest {
     last.end();
 
     new FunctionRunner(new Extensions(_ -> {}), null)
-        .run(calls -> {
-          Habits.Run next = habits.new Run(call, new Answers(calls.watched(live.latest())));
-          assertThat(next.foresee()).isEmpty();
-          assertThat(calls.foundNothing()).isFalse();
-          next.answer(read);
-          return assertThat(calls.foundNothing()).isTrue();
-        });
+        .run(
+            null,
+            calls -> {
+              Habits.Run next = habits.new Run(call, new Answers(calls.watched(live.latest())));
+              assertThat(next.foresee()).isEmpty();
+              assertThat(calls.foundNothing()).isFalse();
+              next.answer(read);
+              return assertThat(calls.foundNothing()).isTrue();
+            });
   }
 
   @Test
@@ -100,19 +102,21 @@ class AnswersTest {
     Wire.Question coerce = new Wire.Coerce(live.latest().attribute("db/unique"), unknown);
     for (int runs = 0; runs < 2; runs++) {
       new FunctionRunner(new Extensions(_ -> {}), null)
-          .run(calls -> {
-            Habits.Run run = habits.new Run(call, new Answers(calls.watched(live.latest())));
-            run.foresee();
-            RemoteSchema schema =
-                new RemoteSchema(asked -> run.answer(new Wire.Read(List.of(), asked)), 3);
-            assertThat(schema.attribute(unknown)).isNull();
-            assertThat(schema.attribute(Keyword.of("note/body")).id()).isEqualTo(body);
-            assertThat(calls.foundNothing() || calls.coercedNothing()).isFalse();
-            assertThat(schema.entity(unknown)).isEqualTo(Ids.NONE);
-            run.answer(new Wire.Read(List.of(), coerce));
-            run.end();
-            return assertThat(calls.foundNothing() && calls.coercedNothing()).isTrue();
-          });
+          .run(
+              null,
+              calls -> {
+                Habits.Run run = habits.new Run(call, new Answers(calls.watched(live.latest())));
+                run.foresee();
+                RemoteSchema schema =
+                    new RemoteSchema(asked -> run.answer(new Wire.Read(List.of(), asked)), 3);
+                assertThat(schema.attribute(unknown)).isNull();
+                assertThat(schema.attribute(Keyword.of("note/body")).id()).isEqualTo(body);
+                assertThat(calls.foundNothing() || calls.coercedNothing()).isFalse();
+                assertThat(schema.entity(unknown)).isEqualTo(Ids.NONE);
+                run.answer(new Wire.Read(List.of(), coerce));
+                run.end();
+                return assertThat(calls.foundNothing() && calls.coercedNothing()).isTrue();
+              });
     }
   }
 
@@ -128,8 +132,11 @@ class AnswersTest {
     Db whole = live.latest();
     Db strict = new PolicyCache().rights(whole, Viewer.of("abe")).strict(whole);
     return new FunctionRunner(new Extensions(_ -> {}), null)
-        .run(calls ->
-            calls.guarded("test", Place.DATA, () -> call.apply(new Answers(calls.watched(strict)))))
+        .run(
+            null,
+            calls ->
+                calls.guarded(
+                    "test", Place.DATA, () -> call.apply(new Answers(calls.watched(strict)))))
         .toString();
   }
 

@@ -30,9 +30,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +57,7 @@ public final class CurrentValueCache implements LiveDb {
   private static final int LEAST_FORKED = 32;
 
   private final Host host;
+  private final long startNs;
   private final TieredDb live;
   private final long limitBytes;
   private final HeapBudget.Account heap;
@@ -157,6 +161,7 @@ public final class CurrentValueCache implements LiveDb {
   /** Takes a database that stands at the end of these runs, and alone appends to it from now on. */
   public CurrentValueCache(TieredDb live, Runs runs, long limitBytes, Host host) {
     this.host = host;
+    this.startNs = host.nowNs();
     this.live = live;
     this.limitBytes = limitBytes;
     this.runs = runs;
@@ -186,6 +191,11 @@ public final class CurrentValueCache implements LiveDb {
   public @Nullable List<Datom> facts(long e, int a) {
     Family family = summary.families.get(Ids.family(e));
     return family == null ? null : family.facts(e, a);
+  }
+
+  /** Returns the database without this summary. */
+  public TieredDb tiered() {
+    return live;
   }
 
   /** Returns the facts that name an attribute's predicates, in a value of this database. */
@@ -400,12 +410,36 @@ public final class CurrentValueCache implements LiveDb {
     return componentKeys.contains(a);
   }
 
-  /** Reads an entity's family from the database, unless that adds nothing about an attribute. */
+  /**
+   * Reads an entity's family from the database, unless that adds nothing about an attribute. A list
+   * that was too long to keep may have shrunk, so it is tried again now and then.
+   */
   public void load(long e, int a) {
+    Family known = summary.families.get(Ids.family(e));
+    Attribute attribute = live.schema().attribute(a);
+    int startSecond = second();
     if (lacks(e, a)) {
-      FamilyReader reader = new FamilyReader(host, live, wanted, unused -> {});
-      keep(List.of(reader.read(Ids.family(e))), reader);
+      load(e, unused -> true);
+    } else if (known != null
+        && attribute != null
+        && attribute.many()
+        && known.startsRetry(a, startSecond)) {
+      try {
+        load(e, family -> family.keeps(a));
+      } finally {
+        // A list that stays long then takes about a tenth of one thread's time at most.
+        known.retryFrom(startSecond + 1 + 10 * (second() - startSecond));
+      }
     }
+  }
+
+  private void load(long e, Predicate<Family> isWorthKeeping) {
+    FamilyReader reader = new FamilyReader(host, live, wanted, unused -> {});
+    keep(Stream.of(reader.read(Ids.family(e))).filter(isWorthKeeping).toList(), reader);
+  }
+
+  private int second() {
+    return (int) TimeUnit.NANOSECONDS.toSeconds(host.nowNs() - startNs);
   }
 
   /**

@@ -86,6 +86,11 @@ final class Family {
 
   private boolean lost;
 
+  /**
+   * From when it may be read again for an attribute that it has left out, in its cache's seconds.
+   */
+  private int retrySecond;
+
   /** For the choice of what to evict, which a stale value hardly harms. */
   long usedT;
 
@@ -119,6 +124,20 @@ final class Family {
   /** Tells whether making this family again would add nothing about an attribute. */
   synchronized boolean wasOffered(int a) {
     return members == UNKNOWN || offered.get(a);
+  }
+
+  /**
+   * Tells whether an attribute that was too large is worth another try. If so, no other is made
+   * until {@link #retryFrom} says when.
+   */
+  synchronized boolean startsRetry(int a, int nowSecond) {
+    boolean isDue = !keeps(a) && nowSecond >= retrySecond;
+    retrySecond = isDue ? Integer.MAX_VALUE : retrySecond;
+    return isDue;
+  }
+
+  synchronized void retryFrom(int second) {
+    retrySecond = second;
   }
 
   synchronized boolean keeps(int a) {

@@ -16,6 +16,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.Iterator;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +30,15 @@ public final class Calls {
 
   private static final ThreadScoped<Unit> GUESSING = new ThreadScoped<>();
 
+  /** The reads whose answers change with transactions that touch none of the facts read. */
+  private static final Set<String> OF_THE_MOMENT =
+      Set.of("t", "tAt", "with", "nextFamily", "estimate");
+
   private final Extensions extensions;
   private final FunctionRunner minder;
-  private final ReadSet reads = new ReadSet();
   private volatile @Nullable Current current;
   private volatile boolean stopped;
+  private volatile boolean isRepeatable = true;
   private volatile boolean foundNothing;
   private volatile boolean coercedNothing;
   private long returnedBytes;
@@ -53,9 +58,13 @@ public final class Calls {
     return extensions;
   }
 
-  /** Returns what has been read so far, if all that was {@link #watched} is one database. */
-  public ReadSet reads() {
-    return reads;
+  /**
+   * Tells whether the calls would do the same on any later database with the schema and the facts
+   * that they read. They are pure, so they would unless a read failed or told them where in time
+   * they stood.
+   */
+  public boolean isRepeatable() {
+    return isRepeatable;
   }
 
   /** Tells whether a read gave the last call {@link Ids#NONE}, which is also a tempid. */
@@ -134,10 +143,10 @@ public final class Calls {
   }
 
   public Db watched(Db db) {
-    return watched(Db.class, db, ReadSet.ROOT);
+    return watched(Db.class, db);
   }
 
-  private <T> T watched(Class<T> type, Object target, int source) {
+  private <T> T watched(Class<T> type, Object target) {
     return type.cast(
         Proxy.newProxyInstance(
             Db.class.getClassLoader(),
@@ -160,10 +169,12 @@ public final class Calls {
                     && !GUESSING.isBound()) {
                   coercedNothing = true;
                 }
-                int next = reads.add(source, method, arguments, result);
+                if (OF_THE_MOMENT.contains(method.getName())) {
+                  isRepeatable = false;
+                }
                 return switch (result) {
-                  case Db other -> watched(Db.class, other, next);
-                  case Iterator<?> facts -> watched(Iterator.class, facts, next);
+                  case Db other -> watched(Db.class, other);
+                  case Iterator<?> facts -> watched(Iterator.class, facts);
                   case Schema schema -> new WatchedSchema(schema, this::noteNothingFound);
                   case Object plain -> plain;
                   case null -> null;
@@ -173,7 +184,7 @@ public final class Calls {
                 if (GUESSING.isBound()) {
                   throw thrown;
                 }
-                reads.giveUp();
+                isRepeatable = false;
                 trouble = trouble == null && isTrouble(thrown) ? thrown : trouble;
                 hidden = HiddenFact.wasMet(hidden) ? hidden : thrown;
                 throw thrown;

@@ -6,6 +6,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.Limits;
+import dev.varve.tx.reads.Reading;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * each name may have only a few calls that are slow, and is refused meanwhile.
  */
 public final class FunctionRunner {
+  /** Work that takes longer is not done while others wait, or again for a resend. */
+  public static final Duration QUICK = Duration.ofMillis(50);
+
   private static final Duration SLOW = Duration.ofSeconds(1);
 
   private final Extensions extensions;
@@ -36,14 +40,12 @@ public final class FunctionRunner {
     this.mostSlow = host == null ? 1 : Math.max(2, host.cores());
   }
 
-  public <T> T run(Function<Calls, T> work) {
-    return run(work, true);
-  }
-
   /**
-   * Unless it is patient, work that is slow goes on alone, and this throws {@link StillRunning}.
+   * Runs some work within the time limit.
+   *
+   * @param reading that of its database, if any. One that is hurried gives up once the work is slow
    */
-  public <T> T run(Function<Calls, T> work, boolean patient) {
+  public <T> T run(@Nullable Reading reading, Function<Calls, T> work) {
     Calls calls = new Calls(extensions, this);
     if (host == null) {
       return work.apply(calls);
@@ -51,7 +53,11 @@ public final class FunctionRunner {
     NonBlockingAttempt.beforeSlowWork();
     CompletableFuture<T> done = host.spawnHeavy("function", () -> work.apply(calls));
     try {
-      host.awaitAtMost(SLOW, done);
+      boolean isHurried = reading != null && reading.isHurried();
+      host.awaitAtMost(isHurried ? QUICK : SLOW, done);
+      if (reading != null && isHurried && !done.isDone()) {
+        throw reading.giveUp();
+      }
     } catch (RuntimeException | Error e) {
       calls.stop();
       // Or callers that leave early could start any number of loops.
@@ -61,19 +67,11 @@ public final class FunctionRunner {
       }
       throw e;
     }
-    if (!patient && !done.isDone()) {
-      Host waiter = host;
-      throw new StillRunning(host.spawn(() -> finish(waiter, calls, done)));
-    }
-    return finish(host, calls, done);
-  }
-
-  private <T> T finish(Host waiter, Calls calls, CompletableFuture<T> done) {
     try {
       if (!done.isDone()) {
-        awaitSlow(waiter, calls, done);
+        awaitSlow(host, calls, done);
       }
-      return waiter.await(done);
+      return host.await(done);
     } finally {
       calls.stop();
     }

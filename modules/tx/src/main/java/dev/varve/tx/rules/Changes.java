@@ -6,11 +6,9 @@ import dev.varve.model.BuiltIns;
 import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
 import dev.varve.model.Datom;
-import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.Values;
-import dev.varve.model.VarveException;
 import dev.varve.tx.Limits;
 import dev.varve.tx.UniqueValue;
 import dev.varve.tx.functions.FunctionRunner;
@@ -38,6 +36,7 @@ final class Changes {
   private final Allocator allocator;
   private final List<Change> asked;
   private final List<Change> net;
+  private final Retractions retractions;
   private final Limits.Tally tally = new Limits.Tally();
   private int counted;
 
@@ -54,6 +53,7 @@ final class Changes {
     this.allocator = new Allocator(reads, plan, resolver);
     this.asked = new ArrayList<>(plan.size());
     this.net = new ArrayList<>(plan.size() + 8);
+    this.retractions = new Retractions(reads, asked);
   }
 
   /** Allocates the new entities, and returns the changes by entity. */
@@ -222,7 +222,6 @@ final class Changes {
       asked.add(
           new Change(e, add.attribute(), v, true, isNew, newValue, add.upserts(), add.place()));
     }
-    Retractions retractions = new Retractions(reads, asked);
     for (Plan.Retract retract : plan.retracts) {
       long e = resolver.id(retract.entity());
       Attribute attribute = retract.attribute();
@@ -344,17 +343,24 @@ final class Changes {
     }
   }
 
-  /** Returns what a field holds, or if no read can take that, which of the asked values it does. */
+  /** Returns, by value, what a field holds. Of a list, that may be only the values asked about. */
   private List<Datom> held(List<Change> field) {
     Change first = field.getFirst();
-    try {
-      return reads.facts(first.e(), first.a());
-    } catch (VarveException e) {
-      if (e.code() != ErrorCode.TOO_LARGE || !first.attribute().many()) {
-        throw e;
-      }
-      return reads.among(first.e(), first.a(), field.stream().map(Change::v).toList());
+    boolean allReached = true;
+    for (Change change : field) {
+      allReached &= change.cause() != Change.Cause.NAMED;
     }
+    if (allReached) {
+      // The retraction of an entity has just read them.
+      return field.stream().map(one -> new Datom(one.e(), one.a(), one.v(), 0, true)).toList();
+    }
+    List<Datom> whole = retractions.ofField(first.e(), first.a());
+    if (whole != null) {
+      return whole;
+    }
+    return first.attribute().many()
+        ? reads.among(first.e(), first.a(), field)
+        : reads.facts(first.e(), first.a());
   }
 
   /** An upsert's identity only names its entity. */

@@ -28,13 +28,13 @@ final class Checks {
   private Checks() {}
 
   /** Returns the predicates of each attribute that has any, and that some changes assert. */
-  static Map<Integer, List<Symbol>> predicates(Db db, List<Change> changes) {
+  static Map<Integer, List<Symbol>> predicates(Reads reads, List<Change> changes) {
     Map<Integer, List<Symbol>> predicates = new HashMap<>();
     BitSet seen = new BitSet();
     for (Change change : changes) {
       if (change.added() && !seen.get(change.a())) {
         seen.set(change.a());
-        for (Datom named : db.facts(change.a(), BuiltIns.ATTR_PREDS)) {
+        for (Datom named : reads.predicates(change.a())) {
           predicates
               .computeIfAbsent(change.a(), unused -> new ArrayList<>())
               .add((Symbol) named.v());
@@ -45,10 +45,11 @@ final class Checks {
   }
 
   /** Checks each newly asserted value, derived or not, against its attribute's predicates. */
-  static void values(FunctionRunner minder, Db db, List<Change> changes, boolean patient) {
-    Map<Integer, List<Symbol>> predicates = predicates(db, changes);
+  static void values(FunctionRunner minder, Reads reads, List<Change> changes) {
+    Map<Integer, List<Symbol>> predicates = predicates(reads, changes);
     if (!predicates.isEmpty()) {
       minder.run(
+          reads.reading,
           calls -> {
             Map<Symbol, Integer> passed = new HashMap<>();
             for (Change change : changes) {
@@ -61,8 +62,7 @@ final class Checks {
               }
             }
             return Unit.UNIT;
-          },
-          patient);
+          });
     }
   }
 

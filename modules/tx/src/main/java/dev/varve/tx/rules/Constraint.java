@@ -12,8 +12,10 @@ import dev.varve.model.Values;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.tx.Place;
+import dev.varve.tx.Slices;
 import dev.varve.tx.UniqueValue;
 import dev.varve.tx.cache.InterimIndex;
+import dev.varve.tx.reads.NotedDb;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -223,20 +225,25 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
   }
 
   private static boolean holds(Db db, Datom fact) {
-    return db.facts(fact.e(), fact.a()).stream()
-        .anyMatch(held -> Values.compare(held.v(), fact.v()) == 0);
+    return !NotedDb.among(db, fact.e(), fact.a(), List.of(fact.v())).isEmpty();
   }
 
   /** Checks a database in which the constraint is known to have held at t. */
   private void checkSince(Db after, long t) {
     int a = attribute.id();
+    List<Scan> changed = new ArrayList<>();
     after
         .history(Scan.attribute(a), t)
         .forEachRemaining(fact -> {
           if (fact.added()) {
-            check(after, kind == Kind.SINGLE ? Scan.entity(fact.e(), a) : Scan.value(a, fact.v()));
+            changed.add(kind == Kind.SINGLE ? Scan.entity(fact.e(), a) : Scan.value(a, fact.v()));
           }
         });
+    for (List<Scan> slice : Slices.of(changed)) {
+      // One fetch at a time would never catch up with a busy attribute.
+      after.prefetch(slice);
+      slice.forEach(scan -> check(after, scan));
+    }
   }
 
   /** As {@link #suspects}, from a survey that found no clash. */

@@ -9,6 +9,7 @@ import dev.varve.model.Ids;
 import dev.varve.model.Schema;
 import dev.varve.model.ValueType;
 import dev.varve.tx.Limits;
+import dev.varve.tx.reads.Reading;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,10 @@ public final class Draft {
   private final long rulesBasisT;
 
   /** The {@link RecentChanges} hashes of what it depends on. */
-  private final int[] read;
+  private final int[] noted;
+
+  /** What it read besides, if its operations read the database itself. */
+  final @Nullable Reading read;
 
   private final int[] written;
 
@@ -40,12 +44,14 @@ public final class Draft {
   /** How many families it starts, whose ids depend on every transaction before it. */
   private final long newFamilies;
 
-  Draft(Db db, Plan plan, List<Change> changes, FrameTemplate frame) {
+  Draft(Reads reads, Plan plan, List<Change> changes, FrameTemplate frame) {
+    Db db = reads.db;
     this.basisT = db.t();
     long lastFamily = changes.isEmpty() ? 0 : Ids.family(changes.getLast().e());
     this.newFamilies = Math.max(0, lastFamily + 1 - db.nextFamily());
     this.rulesBasisT = plan.basisT;
-    this.read = plan.notes.hashes();
+    this.noted = plan.notes.hashes();
+    this.read = plan.readsWholeEntities() ? reads.reading : null;
     this.written = RecentChanges.hashes(changes, plan.key, db.nextFamily());
 
     this.frame = frame;
@@ -62,7 +68,7 @@ public final class Draft {
           (draft.frame.touch() + (draft.instant == null ? 0 : (int) draft.instant.micros())) & 1);
     }
     for (Draft draft : drafts) {
-      cells.add(draft.read, 0, Math.min(MOST_PREFETCHED, draft.read.length));
+      cells.add(draft.noted, 0, Math.min(MOST_PREFETCHED, draft.noted.length));
     }
     recent.prefetch(cells);
   }
@@ -76,9 +82,9 @@ public final class Draft {
     return frame.size() <= SHORT_BYTES;
   }
 
-  /** Takes the last transaction that changed the rules. */
+  /** Takes the last transaction that changed the rules. It says nothing of {@link #read}. */
   public boolean stands(long rulesT, RecentChanges recent) {
-    return rulesBasisT >= rulesT && recent.lastT(read) <= basisT;
+    return rulesBasisT >= rulesT && recent.lastT(noted) <= basisT;
   }
 
   /** Makes it the next transaction, which it can be only while it {@link #stands}. */
@@ -96,19 +102,24 @@ public final class Draft {
   }
 
   /**
-   * Tells whether some changes depend only on a plan's notes. New ids can be moved later, but not
-   * inside tuples or unique values.
+   * Tells whether some changes depend only on what was noted as it was read. New ids can be moved
+   * later, but not inside tuples or unique values, or once a predicate has tested them.
+   *
+   * @param passed whether its predicates have run, and passed
    */
-  static boolean isPossible(Reads reads, Plan plan, List<Change> changes) {
-    if (plan.readsWholeEntities()) {
+  static boolean isPossible(Reads reads, Plan plan, List<Change> changes, boolean passed) {
+    // An entity's predicate sees the new numbers, so one that is quick runs again in its turn.
+    if ((plan.readsWholeEntities() && reads.reading == null)
+        || !(plan.ensures.isEmpty() || (passed && plan.checksSlowly))) {
       return false;
     }
     long firstNew = Ids.of(reads.db.nextFamily(), 0);
     for (Change change : changes) {
       Attribute attribute = change.attribute();
+      boolean isNewId = attribute.isRef() && (Long) change.v() >= firstNew;
       if (Ids.isTransaction(change.e())
-          || (change.added() && reads.hasPredicates(attribute.id()))
-          || (attribute.isRef() && attribute.isUnique() && (Long) change.v() >= firstNew)
+          || (change.added() && (!passed || isNewId) && !reads.predicates(attribute.id()).isEmpty())
+          || (isNewId && attribute.isUnique())
           || (attribute.type() == ValueType.TUPLE && mayHoldNewId(change.v(), firstNew))) {
         return false;
       }

@@ -24,7 +24,7 @@ final class Needs {
 
   Needs(Db db, Plan plan, @Nullable CurrentValueCache present) {
     this.plan = plan;
-    this.reads = new Reads(db, plan, present, IdRanges.ALL);
+    this.reads = new Reads(db, null, plan, present, IdRanges.ALL);
     this.present = present;
   }
 

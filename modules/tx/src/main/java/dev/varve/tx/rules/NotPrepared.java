@@ -1,8 +1,8 @@
 package dev.varve.tx.rules;
 
-/** Says that a request needs long work before it can be judged, for which others must not wait. */
-public final class NotPrepared extends RuntimeException {
-  public NotPrepared() {
+/** Unwinds the rules when a change of the schema needs a survey that it has not had. */
+final class NotPrepared extends RuntimeException {
+  NotPrepared() {
     super(null, null, false, false);
   }
 }

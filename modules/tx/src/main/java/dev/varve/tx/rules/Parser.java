@@ -201,7 +201,6 @@ final class Parser {
     Limits.check(place + ": the depth of function calls", ++callDepth, Limits.CALL_DEPTH);
     Calls caller = Objects.requireNonNull(minded);
     Db seen = plan.guard(db).seen;
-    plan.functionsRead = caller.reads();
     List<Object> result = caller.extensions().call(caller, seen, op, place);
     boolean outer = reader.mayMeanNothing;
     boolean outerNull = reader.nullMayBeUnfound;

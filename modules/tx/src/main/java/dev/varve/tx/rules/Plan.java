@@ -8,7 +8,8 @@ import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
 import dev.varve.tx.Place;
-import dev.varve.tx.functions.ReadSet;
+import dev.varve.tx.reads.Answers;
+import dev.varve.tx.reads.Reading;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -109,7 +110,11 @@ public final class Plan {
   final Reads.Notes notes;
 
   @Nullable Draft draft;
-  public Surveys surveys = new Surveys();
+
+  /** These two rest on facts alone, and pass from one plan of a request to the next. */
+  public final Surveys surveys;
+
+  final Answers answers;
 
   @Nullable ExplicitInstant instant;
 
@@ -117,10 +122,21 @@ public final class Plan {
   boolean readFacts;
 
   /** Is set if it called functions. */
-  @Nullable ReadSet functionsRead;
+  @Nullable Reading functionsRead;
 
-  /** The verdict of functions that were slow to refuse it. It then has no operations. */
+  /** The verdict that planning met, if that was slow or final. It then has no operations. */
   @Nullable VarveException refusal;
+
+  /** A verdict that it met beside the serial stage, on a database that it could have followed. */
+  @Nullable VarveException verdict;
+
+  /** Whether its functions, or its predicates, were slow when they last ran. */
+  boolean callsSlowly;
+
+  boolean checksSlowly;
+
+  /** Whether it has been {@link Turns#prepare prepared} since its turn sent it back. */
+  boolean isPrepared;
 
   boolean wasSlow;
   boolean changesPolicy;
@@ -139,7 +155,11 @@ public final class Plan {
       TxRequest request,
       long digest,
       @Nullable Viewer viewer,
-      Function<Db, WriteGuard> guards) {
+      Function<Db, WriteGuard> guards,
+      @Nullable Plan earlier) {
+    this.surveys = earlier == null ? new Surveys() : earlier.surveys;
+    this.answers = earlier == null ? new Answers() : earlier.answers;
+    this.wasSlow = earlier != null && earlier.wasSlow;
     this.viewer = viewer;
     this.guards = guards;
     this.basisT = basisT;
@@ -150,24 +170,42 @@ public final class Plan {
     this.reason = request.reason();
   }
 
+  /** Returns one with no operations, since functions that have overrun may still add to this. */
+  Plan refused(TxRequest request, VarveException why) {
+    Plan refused = new Plan(basisT, request, digest, viewer, guards, this);
+    refused.refusal = why;
+    refused.readFacts = readFacts;
+    refused.functionsRead = functionsRead;
+    refused.callsSlowly = callsSlowly;
+    return refused;
+  }
+
   /**
-   * Tells whether this plan still says what its request means. Blocks.
+   * Tells whether this plan still says what its request means.
    *
-   * @param db the database that it would follow
+   * @param now of the database that it would follow
    * @param rulesT the last transaction that {@link TxRules.Outcome#changedRules changed the rules}
    */
-  public boolean holdsAt(Db db, long rulesT) {
-    if (basisT >= db.t()) {
-      return true;
-    }
-    return hasRulesOf(rulesT)
-        && !readFacts
-        && (functionsRead == null || functionsRead.holdsAt(guard(db).seen));
+  public boolean holdsAt(Reading now, long rulesT) {
+    return basisT >= now.t()
+        || (hasRulesOf(rulesT)
+            && !readFacts
+            && (functionsRead == null || now.repeats(functionsRead)));
   }
 
   /** Returns what applying it will throw, for any database at which it {@link #holdsAt holds}. */
   public @Nullable VarveException refusal() {
     return refusal;
+  }
+
+  /** Tells whether it needs the room that only one request at a time may have. */
+  public boolean isHeavy() {
+    return answers.isHeavy();
+  }
+
+  /** Tells whether its functions or predicates are too slow to run again in its turn. */
+  public boolean isSlow() {
+    return callsSlowly || checksSlowly;
   }
 
   /** Tells whether its functions, its predicates or a survey took long. */
@@ -177,7 +215,7 @@ public final class Plan {
 
   /** Returns what its last rehearsal left, if that can go on without this plan. */
   public @Nullable Draft draft() {
-    return readFacts || functionsRead != null ? null : draft;
+    return readFacts || functionsRead != null || draft == null || draft.read != null ? null : draft;
   }
 
   /** Tells whether the schema that this plan was read against still holds. */

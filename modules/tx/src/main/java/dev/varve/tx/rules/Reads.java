@@ -7,18 +7,19 @@ import dev.varve.model.Datom;
 import dev.varve.model.IdRanges;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
-import dev.varve.model.Values;
 import dev.varve.tx.UniqueValue;
 import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.tx.cache.InterimIndex;
+import dev.varve.tx.reads.Answers;
+import dev.varve.tx.reads.NotedDb;
+import dev.varve.tx.reads.Reading;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,44 +79,52 @@ final class Reads {
     }
   }
 
-  /** Ends a rehearsal that would hold too much. The serial stage takes those one at a time. */
-  static final class TooHeavy extends RuntimeException {
-    TooHeavy() {
-      super(null, null, false, false);
-    }
-  }
-
-  /** What a plan may hold of stored values is in proportion to its request, which is admitted. */
-  private static final int LEAST_ROOM_BYTES = 128 << 10;
-
-  private static final int ROOM_BYTES_PER_OPERATION = 192;
   private static final int CHANGE_BYTES = 48;
 
   final Db db;
+
+  /** What {@link #db} belongs to, unless that is a plain value. */
+  final @Nullable Reading reading;
+
   final WriteGuard guard;
   final IdRanges ranges;
   private final Notes notes;
   private final @Nullable CurrentValueCache present;
   private final Map<Integer, Map<UniqueValue, Long>> unindexed = new HashMap<>();
-  private final long roomBytes;
-  private final Surveys surveys;
-  private long retractableBytes = Long.MAX_VALUE;
+  private final Answers answers;
+  private long retractedBytes;
 
   /**
    * Takes the database at which the plan's notes stand. The summary may be ahead of it, but then
    * differs only in what has changed since, and no such note is trusted.
+   *
+   * @param reading of that database, through which all of this then reads
    */
-  Reads(Db db, Plan plan, @Nullable CurrentValueCache present, IdRanges ranges) {
+  Reads(
+      Db db,
+      @Nullable Reading reading,
+      Plan plan,
+      @Nullable CurrentValueCache present,
+      IdRanges ranges) {
     this.ranges = ranges;
     if (db.t() != plan.notes.basisT) {
       throw new IllegalArgumentException("notes of t = " + plan.notes.basisT + " at " + db.t());
     }
-    this.db = db;
-    this.guard = plan.guard(db);
+    this.db = reading == null ? db : reading.db();
+    this.reading = reading;
+    this.guard = plan.guard(this.db);
     this.notes = plan.notes;
-    this.surveys = plan.surveys;
+    this.answers = plan.answers;
     this.present = present;
-    this.roomBytes = LEAST_ROOM_BYTES + (long) ROOM_BYTES_PER_OPERATION * plan.size();
+  }
+
+  /** As {@link Reading#unnoted}. */
+  Db unnoted() {
+    return reading == null ? db : reading.unnoted();
+  }
+
+  private boolean isInTurn() {
+    return reading != null && reading.isInTurn();
   }
 
   /**
@@ -153,9 +162,9 @@ final class Reads {
     return present != null;
   }
 
-  boolean hasPredicates(int a) {
-    return !(present == null ? db.facts(a, BuiltIns.ATTR_PREDS) : present.predicates(db, a))
-        .isEmpty();
+  /** Returns the facts that name an attribute's predicates. */
+  List<Datom> predicates(int a) {
+    return present == null ? db.facts(a, BuiltIns.ATTR_PREDS) : present.predicates(db, a);
   }
 
   boolean isBeingIndexed(int a) {
@@ -205,7 +214,7 @@ final class Reads {
 
   /** As {@link CurrentValueCache#interimIndex}. A speculation has none, and a turn fills none. */
   @Nullable InterimIndex interimIndex(int a) {
-    return present == null || (surveys.mustBeAhead && !present.hasInterimIndex(a))
+    return present == null || (isInTurn() && !present.hasInterimIndex(a))
         ? null
         : present.interimIndex(a);
   }
@@ -221,24 +230,15 @@ final class Reads {
     return present == null ? Long.MAX_VALUE : present.mostInterimValues();
   }
 
-  /**
-   * Notes the holders of the expected values, in one pass over each attribute at most.
-   *
-   * @throws NotPrepared rather than make that pass, if {@link Surveys#mustBeAhead}
-   */
+  /** Notes the holders of the expected values, in one pass over each attribute at most. */
   void sweep() {
     unindexed.forEach((a, holders) -> {
-      if (surveys.mustBeAhead && present != null && !present.hasInterimIndex(a)) {
-        throw new NotPrepared();
-      }
       Set<Long> entities = candidates(a, holders.keySet());
-      List<Scan> scans =
-          entities == null
-              ? List.of(Scan.attribute(a))
-              : entities.stream().map(e -> Scan.entity(e, a)).toList();
-      for (Scan scan : scans) {
-        db.scan(scan)
-            .forEachRemaining(fact -> holders.replace(new UniqueValue(a, fact.v()), fact.e()));
+      Consumer<Datom> meet = fact -> holders.replace(new UniqueValue(a, fact.v()), fact.e());
+      if (entities == null) {
+        unnoted().scan(Scan.attribute(a)).forEachRemaining(meet);
+      } else {
+        entities.forEach(e -> db.scan(Scan.entity(e, a)).forEachRemaining(meet));
       }
       notes.holders.putAll(holders);
     });
@@ -267,33 +267,46 @@ final class Reads {
 
   /** The facts' t may be missing. */
   List<Datom> facts(long e, int a) {
-    Field field = new Field(e, a);
-    List<Datom> facts = notes.facts.get(field);
+    List<Datom> facts = known(e, a);
     if (facts == null) {
-      facts = present == null ? null : present.facts(e, a);
-      if (facts == null) {
-        facts = db.facts(e, a);
-        if (present != null && !present.knows(e, a)) {
-          present.load(e, a);
-        }
-      }
-      note(field, facts);
+      facts = db.facts(e, a);
+      note(new Field(e, a), facts);
+      keep(e, a);
     }
     return facts;
   }
 
-  /** Returns which of some values a list holds, by value, in one pass that keeps no others. */
-  List<Datom> among(long e, int a, List<Object> values) {
-    TreeMap<Object, Optional<Datom>> last = new TreeMap<>(Values::compare);
-    values.forEach(v -> last.put(v, Optional.empty()));
-    db.history(Scan.entity(e, a), 0)
-        .forEachRemaining(
-            datom -> last.replace(datom.v(), Optional.of(datom).filter(Datom::added)));
-    notes.unkept.add(new Field(e, a));
-    return last.values().stream().flatMap(Optional::stream).toList();
+  /** As {@link #facts}, but of a list that is not known, only those with a value that is asked. */
+  List<Datom> among(long e, int a, List<Change> asked) {
+    List<Datom> facts = known(e, a);
+    if (facts == null) {
+      facts = NotedDb.among(db, e, a, asked.stream().map(Change::v).toList());
+      notes.unkept.add(new Field(e, a));
+      keep(e, a);
+    }
+    return facts;
+  }
+
+  private @Nullable List<Datom> known(long e, int a) {
+    Field field = new Field(e, a);
+    List<Datom> facts = notes.facts.get(field);
+    if (facts == null && present != null) {
+      facts = present.facts(e, a);
+      if (facts != null) {
+        note(field, facts);
+      }
+    }
+    return facts;
+  }
+
+  private void keep(long e, int a) {
+    if (present != null && !present.knows(e, a) && !isInTurn()) {
+      present.load(e, a);
+    }
   }
 
   private void note(Field field, List<Datom> facts) {
+    long roomBytes = answers.roomBytes();
     long bytes = notes.keptBytes;
     for (int i = 0; i < facts.size() && bytes <= roomBytes; i++) {
       bytes += HeapSize.ofDatom(facts.get(i));
@@ -306,17 +319,12 @@ final class Reads {
     }
   }
 
-  /** Makes these the reads of a rehearsal, of which many run at once. */
-  Reads rehearsing() {
-    retractableBytes = roomBytes;
-    return this;
-  }
-
   /** Counts a stored value that the transaction holds in order to retract it. */
   void retracting(Object v) {
-    retractableBytes -= CHANGE_BYTES + HeapSize.ofValue(v);
-    if (retractableBytes < 0) {
-      throw new TooHeavy();
+    retractedBytes += CHANGE_BYTES + HeapSize.ofValue(v);
+    // Many are rehearsed at once, but only one is heavy, and only one is in its turn.
+    if (reading != null && !reading.isInTurn() && !answers.mayHold(retractedBytes)) {
+      throw reading.giveUp();
     }
   }
 

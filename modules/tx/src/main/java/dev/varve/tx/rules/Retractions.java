@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Expands the retractions of whole attributes and entities into facts. A short request can reach
@@ -49,13 +50,18 @@ final class Retractions {
         .forEach(fact -> retract(fact, Change.Cause.NAMED, place));
   }
 
+  /** Returns what a field holds, if it is retracted whole. */
+  @Nullable List<Datom> ofField(long e, int a) {
+    return fields.isEmpty() ? null : fields.get(new Reads.Field(e, a));
+  }
+
   /** Retracts entities that exist, with their components and every ref to any of them. */
   void entities(Plan plan, Resolver resolver, FunctionRunner minder) {
     Map<Long, Place> doomed = withComponents(plan.retractEntities, resolver);
-    Limits.Tally ofTuples = new Limits.Tally();
-    new TupleRefs(db, doomed.keySet(), plan.surveys, minder)
+    Limits.Tally ofRefs = new Limits.Tally();
+    new TupleRefs(reads, doomed.keySet(), plan.surveys, minder)
         .forEach((fact, target) -> {
-          ofTuples.add(fact.v());
+          ofRefs.add(fact.v());
           retract(fact, Change.Cause.TARGET, requireNonNull(doomed.get(target)));
         });
     List<Scan> refs = doomed.keySet().stream().map(e -> Scan.refsTo(e, Scan.ANY)).toList();
@@ -66,8 +72,10 @@ final class Retractions {
       db.prefetch(slice);
       for (Scan scan : slice) {
         db.scan(scan)
-            .forEachRemaining(fact ->
-                retract(fact, Change.Cause.TARGET, requireNonNull(doomed.get((Long) fact.v()))));
+            .forEachRemaining(fact -> {
+              ofRefs.add(fact.v());
+              retract(fact, Change.Cause.TARGET, requireNonNull(doomed.get((Long) fact.v())));
+            });
       }
     }
   }

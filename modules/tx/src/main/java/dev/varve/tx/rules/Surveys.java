@@ -45,9 +45,6 @@ public final class Surveys {
 
   @Nullable Holders holders;
 
-  /** How often every tuple has been read to find them. */
-  int tupleSearches;
-
   /** Whether applying the request throws {@link NotPrepared} rather than read an attribute. */
-  public boolean mustBeAhead;
+  boolean mustBeAhead;
 }

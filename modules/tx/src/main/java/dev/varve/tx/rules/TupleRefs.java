@@ -20,18 +20,12 @@ import java.util.function.ObjLongConsumer;
  * tuples have a slot for a ref. Composites follow their sources, and are left out.
  */
 final class TupleRefs {
-  /** So many may be read while others wait. */
-  private static final int MOST_IN_TURN = 10_000;
-
-  /** A function that picks another entity each time that it runs would spoil every search. */
-  private static final int MOST_SPOILED = 2;
-
   private final Db db;
   private final Set<Long> targets;
   private final Set<Reads.Field> fields = new LinkedHashSet<>();
 
-  TupleRefs(Db db, Set<Long> targets, Surveys surveys, FunctionRunner minder) {
-    this.db = db;
+  TupleRefs(Reads reads, Set<Long> targets, Surveys surveys, FunctionRunner minder) {
+    this.db = reads.db;
     this.targets = targets;
     List<Attribute> attributes =
         db.schema().attributes().stream()
@@ -42,18 +36,16 @@ final class TupleRefs {
       return;
     }
     Surveys.Holders earlier = surveys.holders;
-    if (earlier != null && targets.stream().allMatch(e -> covers(earlier, e))) {
+    boolean isCovered = earlier != null && targets.stream().allMatch(e -> covers(earlier, e));
+    if (earlier != null && isCovered) {
       fields.addAll(earlier.fields());
-      attributes.forEach(one -> search(db.history(Scan.attribute(one.id()), earlier.t())));
-    } else if (surveys.mustBeAhead
-        && surveys.tupleSearches < MOST_SPOILED
-        && attributes.stream().mapToLong(one -> db.estimate(Scan.attribute(one.id()))).sum()
-            > MOST_IN_TURN) {
-      throw new NotPrepared();
     } else {
-      minder.aside(() -> attributes.forEach(one -> search(db.scan(Scan.attribute(one.id())))));
-      surveys.tupleSearches++;
+      Db whole = reads.unnoted();
+      minder.aside(() -> attributes.forEach(one -> search(whole.scan(Scan.attribute(one.id())))));
     }
+    // After a full search this finds nothing, but any later tuple then spoils the reading.
+    long searchedT = earlier != null && isCovered ? earlier.t() : db.t();
+    attributes.forEach(one -> search(db.history(Scan.attribute(one.id()), searchedT)));
     surveys.holders = new Surveys.Holders(db.t(), targets, fields);
   }
 

@@ -1,5 +1,7 @@
 package dev.varve.tx.rules;
 
+import static java.util.Objects.requireNonNull;
+
 import com.carrotsearch.hppc.LongArrayList;
 import dev.varve.db.Db;
 import dev.varve.db.history.ValueHash;
@@ -31,6 +33,7 @@ import dev.varve.tx.functions.Extensions;
 import dev.varve.tx.functions.FunctionRunner;
 import dev.varve.tx.functions.Isolation;
 import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.reads.Reading;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,8 +51,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>{@link #speculate} does it all at once. A writer makes a {@link #plan} on any thread against a
  * recent database, fetches its {@link #firstReads} and {@link #secondReads}, may {@link #rehearse}
- * it against a later one, and then calls {@link #apply} against the newest. Answering a retry is
- * the writer's business.
+ * it against a later one, and then gives it one of its {@link Turns} against the newest. Answering
+ * a retry is the writer's business.
  */
 public final class TxRules {
   /**
@@ -64,14 +67,14 @@ public final class TxRules {
     }
   }
 
-  /** Work that takes longer is not done again while others wait, or for a resend. */
-  private static final long SLOW_NS = 50_000_000;
+  /** What the rules made of a plan that passed them. */
+  record Judged(List<Change> changes, Resolver resolver, Frame frame, boolean changesRules) {}
 
   private static final Author ANY_ADMIN = new Author("", true);
 
-  private final PolicyCache policies;
+  final PolicyCache policies;
   private final Extensions extensions;
-  private final @Nullable CurrentValueCache present;
+  final @Nullable CurrentValueCache present;
   private final IdRanges ranges;
   private final FunctionRunner minder;
   private final @Nullable Host host;
@@ -152,13 +155,10 @@ public final class TxRules {
     }
     Viewer viewer = rights == null ? null : rights.viewer();
     PolicyCache tried = new PolicyCache();
+    TxRequest decoded = encoded.decode();
+    Function<Db, WriteGuard> guards = before -> new WriteGuard(before, rights, tried, true);
     Plan plan =
-        plan(
-            db,
-            encoded.decode(),
-            encoded.digest(),
-            viewer,
-            before -> new WriteGuard(before, rights, tried, true));
+        parse(db, null, new Plan(db.t(), decoded, encoded.digest(), viewer, guards, null), decoded);
     List<Datom> last =
         db.t() == 0 ? List.of() : db.facts(Ids.transaction(db.t()), BuiltIns.TX_INSTANT);
     long settled =
@@ -173,63 +173,76 @@ public final class TxRules {
     return plan(db, encoded, null, null);
   }
 
-  /** Plans a request again on a later database, keeping what an earlier plan of it surveyed. */
+  /** Plans a request again on a later database, keeping what an earlier plan of it has read. */
   public Plan plan(Db db, EncodedRequest encoded, @Nullable Plan earlier, @Nullable Viewer viewer) {
-    Plan plan = plan(db, encoded.decode(), encoded.digest(), viewer);
-    if (earlier != null) {
-      plan.surveys = earlier.surveys;
-      plan.wasSlow |= earlier.wasSlow;
-    }
-    return plan;
+    TxRequest request = encoded.decode();
+    Plan plan = blank(db, request, encoded.digest(), viewer, earlier);
+    return parse(db, beside(db, plan), plan, request);
   }
 
   /** Plans a request that {@link EncodedRequest#decode} returned, for {@link Author#viewer}. */
   public Plan plan(Db db, TxRequest request, long digest, @Nullable Viewer viewer) {
-    return plan(db, request, digest, viewer, before -> guard(before, viewer));
+    Plan plan = blank(db, request, digest, viewer, null);
+    return parse(db, beside(db, plan), plan, request);
   }
 
-  private Plan plan(
-      Db db,
-      TxRequest request,
-      long digest,
-      @Nullable Viewer viewer,
-      Function<Db, WriteGuard> guards) {
-    Plan plan = new Plan(db.t(), request, digest, viewer, guards);
+  Plan blank(
+      Db db, TxRequest request, long digest, @Nullable Viewer viewer, @Nullable Plan earlier) {
+    return new Plan(db.t(), request, digest, viewer, before -> guard(before, viewer), earlier);
+  }
+
+  /** Fills a blank plan in. A refusal that was slow to come is returned as a plan. */
+  Plan parse(Db plain, @Nullable Reading reading, Plan plan, TxRequest request) {
+    Db db = reading == null ? plain : reading.db();
     if (Parser.callsFunctions(request.data())) {
+      plan.functionsRead = reading;
+      plan.readFacts = reading == null;
+      long startNs = nowNs();
       try {
-        timed(
-            plan,
-            () ->
-                minder.run(calls -> {
-                  new Parser(db, calls, plan).request(request);
-                  return Unit.UNIT;
-                }));
+        minder.run(
+            reading,
+            calls -> {
+              try {
+                new Parser(db, calls, plan).request(request);
+              } finally {
+                plan.readFacts |= !calls.isRepeatable();
+              }
+              return Unit.UNIT;
+            });
+        plan.callsSlowly = wasSlow(plan, startNs);
       } catch (VarveException e) {
-        if (!Verdicts.isVerdict(e) || !(plan.wasSlow || isOverrun(e))) {
+        plan.callsSlowly = wasSlow(plan, startNs) || isOverrun(e);
+        if (!Verdicts.isVerdict(e) || !plan.callsSlowly) {
           throw e;
         }
-        // Functions that have overrun may still be adding to the first plan.
-        Plan refused = new Plan(db.t(), request, digest, viewer, guards);
-        refused.refusal = e;
-        refused.wasSlow = true;
-        refused.readFacts = plan.readFacts;
-        refused.functionsRead = plan.functionsRead;
-        return refused;
+        return plan.refused(request, e);
       }
     } else {
       new Parser(db, null, plan).request(request);
     }
     plan.asserts.sort(Plan.Assert.ORDER);
+    plan.answers.allowFor(plan.size());
     return plan;
   }
 
-  private void timed(Plan plan, Runnable work) {
-    long startNs = host == null ? 0 : host.nowNs();
-    try {
-      work.run();
-    } finally {
-      plan.wasSlow |= host != null && host.nowNs() - startNs > SLOW_NS;
-    }
+  private long nowNs() {
+    return host == null ? 0 : host.nowNs();
+  }
+
+  /** Tells whether a plan's work that began then was slow, and notes it if so. */
+  private boolean wasSlow(Plan plan, long startNs) {
+    boolean isSlow = nowNs() - startNs > FunctionRunner.QUICK.toNanos();
+    plan.wasSlow |= isSlow;
+    return isSlow;
+  }
+
+  /** Returns null unless these are a writer's rules. */
+  private @Nullable Reading beside(Db db, Plan plan) {
+    return present == null ? null : Reading.beside(db, present.tiered(), plan.answers);
+  }
+
+  Reads reads(Db db, @Nullable Reading reading, Plan plan) {
+    return new Reads(db, reading, plan, present, ranges);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -256,9 +269,7 @@ public final class TxRules {
 
   /** Returns the entity of the transaction that has a plan's key, or {@link Ids#NONE}. */
   public long savedAs(Db db, Plan plan) {
-    return plan.key == null
-        ? Ids.NONE
-        : new Reads(db, plan, present, ranges).holder(BuiltIns.TX_KEY, plan.key);
+    return plan.key == null ? Ids.NONE : savedAs(reads(db, null, plan), plan);
   }
 
   /**
@@ -324,45 +335,54 @@ public final class TxRules {
    */
   public void rehearse(Db db, Plan plan, RecentChanges recent, Author author, boolean mayBeNext) {
     plan.notes.advance(db.t(), recent);
-    if (plan.refusal != null || savedAs(db, plan) != Ids.NONE) {
+    Reading reading = beside(db, plan);
+    Reads reads = reads(db, reading, plan);
+    if (plan.refusal != null || savedAs(reads, plan) != Ids.NONE) {
       return;
     }
-    Reads reads = new Reads(db, plan, present, ranges);
-    // One that its turn has sent back must reach its survey, however heavy it is.
-    if (!plan.surveys.mustBeAhead) {
-      reads.rehearsing();
-    }
-    plan.surveys.mustBeAhead = false;
     Resolver resolver = new Resolver(reads, plan);
     List<Change> changes;
     try {
       changes = Changes.of(reads, plan, resolver, composites(db.schema()), minder);
-    } catch (Reads.TooHeavy ignored) {
-      return;
+    } catch (VarveException e) {
+      if (reading != null && reading.hasGivenUp()) {
+        return;
+      }
+      throw e;
     }
     List<Change> toSchema = changes.stream().filter(SchemaRules::covers).toList();
     reads.guard.checkSchema(toSchema);
     if (toSchema.isEmpty()) {
-      // This fetches what the serial stage will need in order to judge it.
+      // This reads what the serial stage will need in order to judge it.
       reads.guard.checkChanges(changes, () -> frame(plan, changes, db.t() + 1, 0, "", Map.of()));
     }
-    if (mayBeNext) {
-      timed(plan, () -> tryPredicates(db, plan, resolver, changes, toSchema.isEmpty()));
+    boolean passed = mayBeNext && tryPredicates(reads, plan, resolver, changes, toSchema.isEmpty());
+    if (toSchema.isEmpty()) {
+      draft(reads, plan, resolver, changes, passed);
+      return;
     }
-    if (!toSchema.isEmpty()) {
-      SchemaRules rules = new SchemaRules(db, extensions, plan.enablesRights);
-      SchemaRights.check(db, toSchema, author);
-      rules.check(toSchema);
-      for (Coverage coverage : rules.newUniqueComposites()) {
-        timed(plan, () -> coverage.survey(db, plan.surveys));
-      }
+    SchemaRules rules = new SchemaRules(reads.db, extensions, plan.enablesRights);
+    SchemaRights.check(reads.db, toSchema, author);
+    rules.check(toSchema);
+    long startNs = nowNs();
+    try {
+      rules.newUniqueComposites().forEach(coverage -> coverage.survey(db, plan.surveys));
       for (Constraint constraint : rules.newConstraints()) {
         reads.guard.checkConstraint(constraint.attribute());
-        timed(plan, () -> constraint.survey(reads, plan.surveys, changes));
+        constraint.survey(reads(db, null, plan), plan.surveys, changes);
       }
-    } else if (!plan.changesPolicy
+    } finally {
+      wasSlow(plan, startNs);
+    }
+  }
+
+  /** Takes changes that leave the schema alone, and whether their predicates have passed. */
+  static void draft(
+      Reads reads, Plan plan, Resolver resolver, List<Change> changes, boolean passed) {
+    Db db = reads.db;
+    if (!plan.changesPolicy
         && !reads.guard.readsRecords()
-        && Draft.isPossible(reads, plan, changes)) {
+        && Draft.isPossible(reads, plan, changes, passed)) {
       FrameTemplate frame =
           new FrameTemplate(
               db.t() + 1,
@@ -372,58 +392,80 @@ public final class TxRules {
               described(plan, db.t() + 1),
               tempids(plan, resolver),
               plan.digest);
-      plan.draft = new Draft(db, plan, changes, frame);
+      plan.draft = new Draft(reads, plan, changes, frame);
     }
   }
 
   /**
-   * Finds a predicate that runs too long here, where nobody waits behind it. What they say counts
-   * only in the serial stage, which may still use the rest of this rehearsal.
+   * Finds a predicate that runs too long here, where nobody waits behind it, and tells whether all
+   * passed. A refusal does not count, since the summary may be ahead of this database.
    *
    * @param keepsSchema if not, there is no database after it until the schema's rules have passed
    */
-  private void tryPredicates(
-      Db db, Plan plan, Resolver resolver, List<Change> changes, boolean keepsSchema) {
+  private boolean tryPredicates(
+      Reads reads, Plan plan, Resolver resolver, List<Change> changes, boolean keepsSchema) {
+    long startNs = nowNs();
     try {
-      Checks.values(minder, db, changes, true);
+      Checks.values(minder, reads, changes);
       if (keepsSchema && !plan.ensures.isEmpty()) {
         long now = host == null ? 0 : host.wallMicros();
         long instant = plan.instant == null ? now : plan.instant.micros();
-        ensure(db, frame(plan, changes, db.t() + 1, instant, "", Map.of()), plan, resolver, true);
+        Frame frame = frame(plan, changes, reads.db.t() + 1, instant, "", Map.of());
+        ensure(reads, frame, plan, resolver);
       }
+      return true;
     } catch (VarveException e) {
       if (!Verdicts.isVerdict(e) || isOverrun(e)) {
         throw e;
       }
+      return false;
+    } finally {
+      plan.checksSlowly = wasSlow(plan, startNs);
     }
   }
 
   /**
-   * Applies a plan that {@link Plan#holdsAt holds} for this database.
+   * Applies a plan that holds for this database, reading whatever that takes.
    *
    * @throws KeyIsSaved before any other refusal
    */
   public Outcome apply(Db db, Plan plan, Stamp stamp, RecentChanges recent) {
-    return apply(db, plan, stamp, recent, true);
+    plan.surveys.mustBeAhead = false;
+    plan.answers.allowHeavy();
+    return apply(db, beside(db, plan), plan, stamp, recent);
   }
 
-  /**
-   * As {@link #apply(Db, Plan, Stamp, RecentChanges)}.
-   *
-   * @param patient whether to wait for slow predicates
-   * @throws StillRunning if not. They go on with this plan, so make another
-   */
-  public Outcome apply(Db db, Plan plan, Stamp stamp, RecentChanges recent, boolean patient) {
+  static boolean stands(Plan plan, @Nullable Reading now, RecentChanges recent) {
     Draft draft = plan.draft;
-    if (draft != null && draft.stands(plan.basisT, recent)) {
-      return draft.apply(db.t() + 1, db.nextFamily(), db.schema(), stamp, recent);
+    return draft != null
+        && draft.stands(plan.basisT, recent)
+        && (draft.read == null || (now != null && now.repeats(draft.read)));
+  }
+
+  Outcome apply(Db db, @Nullable Reading reading, Plan plan, Stamp stamp, RecentChanges recent) {
+    if (stands(plan, reading, recent) && !hasGivenUp(reading)) {
+      return requireNonNull(plan.draft)
+          .apply(db.t() + 1, db.nextFamily(), db.schema(), stamp, recent);
     }
     plan.notes.advance(db.t(), recent);
-    return judge(db, plan, stamp, recent, patient);
+    Judged judged = judge(reads(db, reading, plan), plan, stamp, recent);
+    if (hasGivenUp(reading)) {
+      throw new NotPrepared();
+    }
+    recent.changed(RecentChanges.hashes(judged.changes, plan.key, Long.MAX_VALUE), db.t() + 1);
+    return new Outcome(judged.frame, judged.changesRules, false);
   }
 
-  private Outcome judge(Db db, Plan plan, Stamp stamp, RecentChanges recent, boolean patient) {
-    long saved = savedAs(db, plan);
+  private static boolean hasGivenUp(@Nullable Reading reading) {
+    return reading != null && reading.hasGivenUp();
+  }
+
+  private static long savedAs(Reads reads, Plan plan) {
+    return plan.key == null ? Ids.NONE : reads.holder(BuiltIns.TX_KEY, plan.key);
+  }
+
+  Judged judge(Reads reads, Plan plan, Stamp stamp, RecentChanges recent) {
+    long saved = savedAs(reads, plan);
     if (saved != Ids.NONE) {
       throw new KeyIsSaved(Ids.t(saved));
     }
@@ -436,16 +478,14 @@ public final class TxRules {
     if (plan.changesPolicy && !stamp.author().admin()) {
       throw PolicyOperations.needsAdmin();
     }
-    Reads reads = new Reads(db, plan, present, ranges);
     try {
-      return judge(reads, plan, stamp, recent, patient);
+      return runRules(reads, plan, stamp, recent);
     } catch (VarveException e) {
       throw reads.guard.censored(e);
     }
   }
 
-  private Outcome judge(
-      Reads reads, Plan plan, Stamp stamp, RecentChanges recent, boolean patient) {
+  private Judged runRules(Reads reads, Plan plan, Stamp stamp, RecentChanges recent) {
     Db db = reads.db;
     long t = db.t() + 1;
     Resolver resolver = new Resolver(reads, plan);
@@ -457,7 +497,9 @@ public final class TxRules {
         toSchema.add(change);
       }
     }
-    Checks.values(minder, db, changes, patient);
+    long startNs = nowNs();
+    Checks.values(minder, reads, changes);
+    plan.checksSlowly = wasSlow(plan, startNs);
     Frame frame = frame(plan, changes, t, instant, stamp.checkedAuthor(), tempids(plan, resolver));
     if (!toSchema.isEmpty()) {
       SchemaRules rules = new SchemaRules(db, extensions, plan.enablesRights);
@@ -478,20 +520,24 @@ public final class TxRules {
     }
     reads.guard.checkChanges(changes, () -> frame);
     if (!plan.ensures.isEmpty()) {
-      ensure(db, frame, plan, resolver, patient);
+      startNs = nowNs();
+      ensure(reads, frame, plan, resolver);
+      plan.checksSlowly |= wasSlow(plan, startNs);
     }
-    recent.changed(RecentChanges.hashes(changes, plan.key, Long.MAX_VALUE), t);
-    return new Outcome(frame, !toSchema.isEmpty() || plan.changesPolicy, false);
+    return new Judged(changes, resolver, frame, !toSchema.isEmpty() || plan.changesPolicy);
   }
 
-  private void ensure(Db db, Frame frame, Plan plan, Resolver resolver, boolean patient) {
-    Db after = plan.guard(db).seenAfter(frame);
+  private void ensure(Reads reads, Frame frame, Plan plan, Resolver resolver) {
+    Db after = reads.guard.seenAfter(frame);
     minder.run(
+        reads.reading,
         calls -> {
           Checks.entities(calls, after, plan.ensures, resolver);
+          if (reads.reading != null && !calls.isRepeatable()) {
+            reads.reading.markUnrepeatable();
+          }
           return Unit.UNIT;
-        },
-        patient);
+        });
   }
 
   private static boolean namesNewIds(Db db, List<Change> changes) {

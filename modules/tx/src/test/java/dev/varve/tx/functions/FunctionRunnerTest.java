@@ -37,8 +37,10 @@ class FunctionRunnerTest {
                 Duration.ofMillis(50),
                 () -> new VarveException(ErrorCode.TIMEOUT, "late"),
                 () ->
-                    minder.run(calls ->
-                        calls.guarded("f", Place.DATA, () -> host.await(host.delay(length)))));
+                    minder.run(
+                        null,
+                        calls ->
+                            calls.guarded("f", Place.DATA, () -> host.await(host.delay(length)))));
             return "returned";
           } catch (VarveException e) {
             return e.code().name();

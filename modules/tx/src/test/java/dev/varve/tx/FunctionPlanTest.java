@@ -1,22 +1,22 @@
 package dev.varve.tx;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.Db;
 import dev.varve.model.Scan;
 import dev.varve.model.Viewer;
-import dev.varve.tx.functions.Extensions;
-import dev.varve.tx.functions.FunctionRunner;
-import dev.varve.tx.functions.ReadSet;
 import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.rules.Plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class ReadSetTest {
+/** For which later databases the result of a function holds. */
+class FunctionPlanTest {
   private static final long CLAIM = 1048576;
 
   private final Ledger ledger =
@@ -26,7 +26,7 @@ class ReadSetTest {
   @Test
   void aLookUpThatFoundNothingHoldsUntilTheValueIsTaken() {
     List<Object> name = new ArrayList<>(List.of("claim/number", "C-2"));
-    ReadSet reads = read(db -> db.resolve(name));
+    Plan reads = read(db -> db.resolve(name));
     name.set(1, "changed by the function");
     holdsUntil(reads, "{:claim/number \"C-2\"}");
   }
@@ -43,6 +43,15 @@ class ReadSetTest {
     holdsUntil(
         read(db -> db.scan(Scan.attribute(tags)).next()),
         "[:db/retract 1048576 :claim/tags \"a\"]");
+  }
+
+  @Test
+  void aScanThatIsTooLongToKeepHoldsAllTheSame() {
+    ledger.tx(
+        IntStream.range(0, 5000).mapToObj("{:claim/tags \"%s\"}"::formatted).collect(joining()));
+    holdsUntil(
+        read(db -> db.scan(Scan.attribute(tags)).forEachRemaining(unused -> {})),
+        "[:db/retract 2097152 :claim/tags]");
   }
 
   @Test
@@ -65,39 +74,37 @@ class ReadSetTest {
         List.of("[:db/add 1048576 :claim/amount 6M]", "[:db/withhold 1048576 :claim/amount 7]")) {
       Plan plan = ledger.rules.plan(ledger.db(), raise, null, Viewer.of("abe"));
       ledger.tx("{:note/body \"other\"}");
-      assertThat(plan.holdsAt(ledger.db(), 0)).isTrue();
+      assertThat(ledger.holds(plan, 0)).isTrue();
       ledger.tx(change);
-      assertThat(plan.holdsAt(ledger.db(), 0)).as(change).isFalse();
+      assertThat(ledger.holds(plan, change.contains("withhold") ? ledger.db().t() : 0))
+          .as(change)
+          .isFalse();
     }
   }
 
   @Test
-  void theBasisAFailureAndTooMuchHoldForNoLaterDatabase() {
-    List<ReadSet> sets =
+  void theBasisAFailureAndTooManyReadsHoldForNoLaterDatabase() {
+    List<Plan> sets =
         List.of(
             read(Db::t),
             read(db -> assertThatThrownBy(() -> db.attribute("no/such"))),
             read(db -> {
               for (int i = 0; i < 10_000; i++) {
-                db.facts(CLAIM);
+                db.facts(CLAIM + i);
               }
             }));
     ledger.tx("{:claim/number \"other\"}");
-    assertThat(sets).noneMatch(reads -> reads.holdsAt(ledger.db()));
+    assertThat(sets).noneMatch(reads -> ledger.holds(reads, 0));
   }
 
-  private void holdsUntil(ReadSet reads, String change) {
+  private void holdsUntil(Plan reads, String change) {
     ledger.tx("{:claim/number \"other\"}");
-    assertThat(reads.holdsAt(ledger.db())).isTrue();
+    assertThat(ledger.holds(reads, 0)).isTrue();
     ledger.tx(change);
-    assertThat(reads.holdsAt(ledger.db())).isFalse();
+    assertThat(ledger.holds(reads, 0)).isFalse();
   }
 
-  private ReadSet read(Consumer<Db> function) {
-    return new FunctionRunner(new Extensions(unused -> {}), null)
-        .run(calls -> {
-          function.accept(calls.watched(ledger.db()));
-          return calls.reads();
-        });
+  private Plan read(Consumer<Db> function) {
+    return ledger.send(Reader.call(function)).plan;
   }
 }
