@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,8 @@ final class Aggregates {
   private static final Set<String> WINDOWED =
       Tokens.words(
           "cume_dist dense_rank first_value lag last_value lead ntile percent_rank rank row_number");
+
+  private static final long MAX_FRAME_READS = 100_000_000;
 
   private final Run run;
   private final Scope scope;
@@ -161,16 +164,57 @@ final class Aggregates {
     scope.hasWindows = true;
     Term anchor = anchor();
     partition.add(scope.holdings.all(inputs, anchor, false, true));
-    boolean hasFrame = AGGREGATES.contains(name) || name.endsWith("_value");
-    if (order.isEmpty() && (!hasFrame || !window.frame().isEmpty())) {
+    String frame =
+        AGGREGATES.contains(name)
+            ? window.frame()
+            : name.endsWith("_value") ? edgeFrame(window, name) : "";
+    if (!frame.contains("unbounded") && frame.matches(".*\\d.*")) {
+      partition.add(bounded(frame, anchor));
+    }
+    if (order.isEmpty() && (!AGGREGATES.contains(name) || !frame.isEmpty())) {
       // H2 wants an order here, so it gets one in which all rows tie.
       order = run.call(BOOL, _ -> Carrier.pack(BOOL, true), List.of(anchor)).sql();
     }
     return " OVER (PARTITION BY %s%s%s)"
         .formatted(
-            Expressions.join(partition, ", "),
-            order.isEmpty() ? "" : " ORDER BY " + order,
-            hasFrame ? window.frame() : "");
+            Expressions.join(partition, ", "), order.isEmpty() ? "" : " ORDER BY " + order, frame);
+  }
+
+  /** For each row, H2 would seek the edge of its ties one by one, and could not be stopped. */
+  private static String edgeFrame(Window window, String name) {
+    String frame = window.frame();
+    if (frame.contains("rows")) {
+      return frame;
+    }
+    boolean isPartitionsEdge =
+        window.order().isEmpty()
+            || (name.equals("first_value")
+                ? !frame.contains("between current")
+                : frame.endsWith("following"));
+    if (!isPartitionsEdge) {
+      throw SqlException.unsupported(name + " without a frame of ROWS");
+    }
+    return " rows between unbounded preceding and unbounded following";
+  }
+
+  /** H2 reads a sliding frame anew for each row, and cannot be stopped, so this counts ahead. */
+  private Term bounded(String frame, Term anchor) {
+    long width =
+        Pattern.compile("\\d+")
+            .matcher(frame)
+            .results()
+            .mapToLong(each -> Long.parseLong(each.group()))
+            .sum();
+    long[] rows = {0};
+    Run.Operation count =
+        _ -> {
+          if (++rows[0] * Math.min(width, rows[0]) > MAX_FRAME_READS) {
+            throw new SqlException(
+                "54000", "a sliding frame's rows times its width is over " + MAX_FRAME_READS);
+          }
+          return true;
+        };
+    return run.apply(BOOL, count, anchor);
   }
 
   private Term anchor() {

@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses expressions by PostgreSQL's precedence, and spells out its shorthands. */
 final class ExpressionParser {
-  /** H2 works through a sliding frame for each row, and cannot be stopped meanwhile. */
-  private static final int MAX_FRAME_ROWS = 1000;
+  private static final int MAX_FRAME_ROWS = 1_000_000;
 
   private static final Literal NULL = new Literal(null, null);
   private static final Set<String> WITHOUT_PARENTHESES =

@@ -116,6 +116,10 @@ final class Expressions {
 
   Term compare(Term left, String operator, Term right) {
     List<Term> both = casts.comparable(left, operator, right);
+    if (operator.equals("=")) {
+      scope.relations.forEach(
+          table -> both.forEach(side -> table.offerKey(side, Source.UNINDEXED)));
+    }
     return run.term(BOOL, "%s %s %s", both.get(0), operator, both.get(1));
   }
 
@@ -145,7 +149,7 @@ final class Expressions {
 
   /** Lets H2 look each value of an IN up, if there is an index. Otherwise one scan does better. */
   private Term sought(Term value) {
-    return scope.relations.stream().anyMatch(each -> each.hasIndexOn(value))
+    return scope.relations.stream().anyMatch(each -> each.offerKey(value, Source.UNINDEXED - 1))
         ? value
         : run.opaque(value);
   }

@@ -22,7 +22,7 @@ import org.h2.table.VirtualTable;
 import org.h2.value.Value;
 import org.jspecify.annotations.Nullable;
 
-/** A relation as H2 sees it: a table with a hash index on every column that the query names. */
+/** A relation as H2 sees it: a table with a hash index on each of its keys. */
 final class H2Table extends VirtualTable {
   /** Varve does not count rows, so every table is taken to be as large as any other. */
   private static final long ROWS = 100_000;
@@ -39,9 +39,9 @@ final class H2Table extends VirtualTable {
             .toArray(Column[]::new));
     indexes.add(new Path(this, new int[0], IndexType.createScan(false)));
     // H2 tells an index the equalities on all its columns, and an IN on its first alone.
-    relation.used.stream()
+    relation.keys.stream()
         .mapToObj(first ->
-            IntStream.concat(IntStream.of(first), relation.used.stream().filter(c -> c != first)))
+            IntStream.concat(IntStream.of(first), relation.keys.stream().filter(c -> c != first)))
         .forEach(columns ->
             indexes.add(
                 new Path(this, columns.toArray(), IndexType.createNonUnique(false, true, false))));

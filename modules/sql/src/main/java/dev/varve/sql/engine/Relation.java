@@ -26,9 +26,15 @@ final class Relation {
   private static final int FREE_LOOK_UPS = 100;
   private static final int ROWS_PER_LOOK_UP = 16;
 
+  /** H2's indexes take memory by the square of their number. */
+  private static final int MAX_KEYS = 16;
+
   final String name;
   final List<SqlType> types;
   final BitSet used = new BitSet();
+
+  /** The columns that the query equates with something. */
+  final BitSet keys = new BitSet();
 
   private final Run run;
   private final Source source;
@@ -51,9 +57,17 @@ final class Relation {
     return new Term(name + ".C" + index, types.get(index));
   }
 
-  boolean hasIndexOn(Term term) {
-    return used.stream()
-        .anyMatch(i -> cost(i) < Source.UNINDEXED && column(i).sql().equals(term.sql()));
+  /** Lets H2 look rows up by a term, if that is one of these columns, and costs no more. */
+  boolean offerKey(Term term, int mostCost) {
+    String prefix = name + ".C";
+    int column =
+        term.sql().startsWith(prefix)
+            ? Integer.parseInt(term.sql().substring(prefix.length()))
+            : -1;
+    if (column >= 0 && cost(column) <= mostCost && keys.cardinality() < MAX_KEYS) {
+      keys.set(column);
+    }
+    return column >= 0 && cost(column) <= mostCost;
   }
 
   int cost(int column) {
@@ -74,35 +88,35 @@ final class Relation {
   /** Returns exactly the rows that have the given values. NULL finds NULL, as IS NULL needs. */
   Iterator<Value[]> find(@Nullable Value[] wanted) {
     run.check();
-    BitSet keys = new BitSet();
+    BitSet given = new BitSet();
     int best = -1;
     for (int column = 0; column < wanted.length; column++) {
       Value value = wanted[column];
       if (value != null) {
-        keys.set(column);
+        given.set(column);
         best = !Run.isNull(value) && (best < 0 || cost(column) < cost(best)) ? column : best;
       }
     }
 
     Value indexed = best >= 0 && cost(best) < Source.UNINDEXED ? wanted[best] : null;
-    List<@Nullable Object> key = key(keys, wanted);
-    Hashed table = hashed.computeIfAbsent(keys, Hashed::new);
+    List<@Nullable Object> key = key(given, wanted);
+    Hashed table = hashed.computeIfAbsent(given, Hashed::new);
     if (table.grow(indexed != null)) {
       return table.rows.getOrDefault(key, List.of()).iterator();
     }
-    if (keys.isEmpty()) {
+    if (given.isEmpty()) {
       return source.scan(used);
     }
     return stream(indexed == null ? source.scan(used) : source.find(best, indexed, used))
-        .filter(row -> key(keys, row).equals(key))
+        .filter(row -> key(given, row).equals(key))
         .iterator();
   }
 
   /** Values are equal here when they compare so, whatever their scale or H2's type for them. */
-  private List<@Nullable Object> key(BitSet keys, @Nullable Value[] row) {
+  private List<@Nullable Object> key(BitSet given, @Nullable Value[] row) {
     run.check();
-    List<@Nullable Object> key = new ArrayList<>(keys.cardinality());
-    for (int column = keys.nextSetBit(0); column >= 0; column = keys.nextSetBit(column + 1)) {
+    List<@Nullable Object> key = new ArrayList<>(given.cardinality());
+    for (int column = given.nextSetBit(0); column >= 0; column = given.nextSetBit(column + 1)) {
       Value value = row[column];
       key.add(
           value == null || Run.isNull(value)
@@ -117,15 +131,15 @@ final class Relation {
   }
 
   private final class Hashed {
-    private final BitSet keys;
+    private final BitSet given;
     private Map<List<@Nullable Object>, List<Value[]>> rows = new HashMap<>();
     private @Nullable Iterator<Value[]> scan;
     private boolean isDropped;
     private long lookUps;
     private long bytes;
 
-    Hashed(BitSet keys) {
-      this.keys = keys;
+    Hashed(BitSet given) {
+      this.given = given;
     }
 
     /** Counts a look-up, and tells whether the table is whole. */
@@ -138,7 +152,7 @@ final class Relation {
       for (int read = 0; rest.hasNext(); read++) {
         if (hasIndex && read == ROWS_PER_LOOK_UP) {
           return false;
-        } else if ((hasIndex || keys.isEmpty()) && !run.memory.hasRoom()) {
+        } else if ((hasIndex || given.isEmpty()) && !run.memory.hasRoom()) {
           isDropped = true;
           rows = Map.of();
           scan = null;
@@ -146,7 +160,7 @@ final class Relation {
           return false;
         }
         Value[] row = rest.next();
-        List<Value[]> alike = rows.computeIfAbsent(key(keys, row), _ -> new ArrayList<>(1));
+        List<Value[]> alike = rows.computeIfAbsent(key(given, row), _ -> new ArrayList<>(1));
         long more = Memory.bytes(row) + (alike.isEmpty() ? 2 * Memory.ROW_BYTES : 0);
         alike.add(row);
         bytes += more;

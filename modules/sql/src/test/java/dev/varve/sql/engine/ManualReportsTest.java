@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ManualReportsTest {
   /** Returns the statements under "Four reports". */
   static List<String> reports(Path manual) throws IOException {
-    String section = Files.readString(manual).split("## Four reports")[1].split("\n## ")[0];
+    String section = Files.readString(manual).split("## Four reports", -1)[1].split("\n## ", -1)[0];
     return Pattern.compile("(?s)```sql\n(.*?)```")
         .matcher(section)
         .results()

@@ -59,6 +59,7 @@ class RefusalsTest {
         "SELECT (SELECT max(a._id)) FROM db a",
         "SELECT 'abc'::varchar(2)",
         "SELECT to_char(now(), 'Month')",
+        "SELECT last_value(_id) OVER (ORDER BY doc) FROM db",
         "SELECT DISTINCT now() - now()");
     refuses("22023", "SELECT now() AT TIME ZONE 'EST'", "SELECT now() AT TIME ZONE '+05'");
   }
@@ -74,6 +75,8 @@ class RefusalsTest {
         "SELECT 1 IN (1" + ", 1".repeat(60_000) + ")");
     refuses("53200", "SELECT " + "nullif(".repeat(40) + 1 + ", 2)".repeat(40));
     refuses("54000", "SELECT repeat('ab', 2000000000)", "SELECT lpad('', 2000000000, 'x')");
+    String sliding = "SELECT sum(g) OVER (ORDER BY g ROWS 20000 PRECEDING)";
+    refuses("54000", sliding + " FROM generate_series(1, 10001) g");
     refuses("22003", "SELECT 1e9999 * 1e9999");
     assertThat(ask("SELECT 1" + " + 1".repeat(150))).containsExactly("151");
     assertThat(ask("SELECT 7 IN (1" + ", 2".repeat(5000) + ")")).containsExactly("f");

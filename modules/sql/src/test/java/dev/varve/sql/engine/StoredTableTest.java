@@ -44,7 +44,7 @@ class StoredTableTest {
   @Test
   void everyTypeHasItsColumnAndKeepsItsDigits() {
     String types = "symbol uri uuid bigint bigdec bytes instant tuple";
-    for (String type : types.split(" ")) {
+    for (String type : types.split(" ", -1)) {
       String more = type.equals("tuple") ? ":db/tupleType :db.type/long" : "";
       varve.transact("[" + attribute("kinds/a-" + type, type, more) + "]");
     }
