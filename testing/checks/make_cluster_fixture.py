@@ -19,7 +19,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any
 
-from http_support import components, post, random_text, seconds_until, status
+from http_support import components, post, seconds_until, status
 from varve import Cluster, Peer, attribute, new_identity
 
 FIXTURES = Path("modules/cli/src/test/fixtures")

@@ -49,8 +49,8 @@ class Write:
             raise unknown from error
 
     def _settle(self) -> dict[str, Any]:
-        attempt, is_fresh = 0, self._key_is_new
-        for _ in range(1 + _MOST_SENT_ANEW):
+        attempt, is_fresh, sent_anew = 0, self._key_is_new, 0
+        while True:
             outcome = self._send(attempt)
             if isinstance(outcome, dict):
                 return outcome
@@ -70,10 +70,10 @@ class Write:
                 for refusal in filter(self._hides_key, (outcome, inquiry)):
                     self._in_doubt, outcome = True, refusal
                 raise outcome
-            if is_verdict:
+            if is_verdict or sent_anew == _MOST_SENT_ANEW:
                 break
             self._in_doubt = False
-            attempt, is_fresh = highest + 1, True
+            attempt, is_fresh, sent_anew = highest + 1, True, sent_anew + 1
         self._in_doubt = False
         raise outcome
 
