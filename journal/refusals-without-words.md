@@ -57,7 +57,20 @@ And `WriteRetry` in the server is about sockets.
 
 ## Figures
 
-The main source is 2,150 lines shorter.
+The main source is 2,150 lines shorter. Nothing was timed. The simulation passed seeds 1 to 460, with 17,541 refused writes delivered again in the last 400.
+
+One trial on real processes began with a cluster of 0.6.0, and upgraded storage, one of two peers and the standby. The writer then changed six times between the releases, four times by a kill and twice by a handover.
+Six clients swapped over HTTP meanwhile, a third of their calls with a limit of 15 ms. Each release's `varve import` and `varve transact` ran against each release's writer.
+
+| | Count |
+| --- | --- |
+| Requests refused | 7,264, of which 1,077 heard only `refused-before` |
+| Copies that came once the cause had gone | 3,632. None was saved |
+| Sent anew | 908. Each was saved once |
+| Keys still refused at the end, each at its own attempt | 6,356 |
+| Files of words on the keepers | 3 to 15 under a writer of 0.6.0, and none when counted under the new one, about 10 s into its term or later |
+
+So a caller with a short limit often has to send anew to hear why.
 
 ## Checks that are void
 
