@@ -34,7 +34,7 @@ def guarded(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
         admin = running.connect()
         admin.db(sync=True)
         assert not admin.policy_applies
-        with pytest.raises(varve.InvalidError, match="older release"):
+        with pytest.raises(varve.InvalidError, match="varve rights enable"):
             admin.transact([["db/enableRights"]])
         run(running, SCRIPTS[1])
         yield running
