@@ -55,8 +55,8 @@ export async function byTarget(target, basis) {
       [(ground [${slots}]) [?slot ...]] [(get ?tuple ?slot) ?target])`,
   );
   return {
-    query: `[:find ?a ?e :in $ ?target
-      :where (or-join [?a ?e ?target] ${direct} ${inTuples.join(" ")})]`,
+    query: `[:find ?a ?e :in $ ?id
+      :where [(entid $ ?id) ?target] (or-join [?a ?e ?target] ${direct} ${inTuples.join(" ")})]`,
     args: [target],
     match: ([a, e]) => ({
       e: idOf(e),

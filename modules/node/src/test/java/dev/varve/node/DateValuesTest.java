@@ -169,7 +169,7 @@ class DateValuesTest {
   void aDateThatMeetsATextOrAnInstantIsRefused(String clauses) {
     assertThatThrownBy(
             () -> varve.db().query("[:find ?c :where [?c :claim/loss ?d] " + clauses + "]"))
-        .hasMessageMatching(".*(a date|cannot compare).*");
+        .hasMessageMatching(".*(a date|of type date).*");
   }
 
   @Test

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Questions that have an answer or are mistakes, and so must not come back empty. */
@@ -109,29 +108,23 @@ class EmptyAnswersTest {
   }
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          [?c :claim/kind ?k] [?k :kind/label ?l] | ["Hail"]
-          [?k :kind/label ?l] [?c :claim/kind ?k] | ["Hail"]
-          [?c :claim/kind ?k] [?d :claim/after ?k] [?d :claim/note ?l] | ["third"]
-          [?c :claim/kind ?k] [?c ?k ?l] | ["third"]
-          [?c :claim/kind ?k] (not [?k :kind/label]) [?c :claim/note ?l] | ["third"]
-          [?c :claim/kind ?k] [(missing? $ ?k :kind/label)] [?c :claim/note ?l] | ["third"]
-          [?c :claim/number] [(get-else $ ?c :claim/kind :none) ?k] [?k :kind/label ?l] | ["Hail"]
-          [(keyword "kind/hail") ?k] [?k :kind/label ?l] | ["Hail"]
-          (kind ?c ?k) (labelled ?k ?l) | ["Hail"]
-          (or [(ground :kind/hail) ?k] [(ground [:claim/note]) [?k ...]]) [?k :kind/label ?l] | ["Hail"]
-          (or-join [?k ?l] (and [_ :claim/kind ?k] [?k :kind/label ?l])) | ["Hail"]
-          """)
-  void aStoredKeywordWhereAnEntityBelongsNamesIt(String clauses, String answer) {
-    String claim =
-        "[{:claim/note \"third\" :claim/kind :claim/note :claim/after :kind/hail} {:claim/number \"C-4\"}]";
-    Database db = varve.db().with(TxRequest.of((List<?>) Edn.parse(claim))).after();
-
-    assertThat(db.query("[:find [?l ...] :in $ % :where " + clauses + "]", RULES))
-        .isEqualTo(Edn.parse(answer));
+  @ValueSource(
+      strings = {
+        "[?c :claim/kind ?k] [?k :kind/label ?l]",
+        "[?k :kind/label ?l] [?c :claim/kind ?k]",
+        "[?c :claim/kind ?k] [?d :claim/after ?k] [?d :claim/note ?l]",
+        "[?c :claim/kind ?k] [?c ?k ?l]",
+        "[?c :claim/kind ?k] (not [?k :kind/label]) [?c :claim/note ?l]",
+        "[?c :claim/kind ?k] [(missing? $ ?k :kind/label)] [?c :claim/note ?l]",
+        "[?c :claim/number] [(get-else $ ?c :claim/kind :none) ?k] [?k :kind/label ?l]",
+        "[(keyword \"kind/hail\") ?k] [?k :kind/label ?l]",
+        "(kind ?c ?k) (labelled ?k ?l)",
+        "(or-join [?k ?l] (and [_ :claim/kind ?k] [?k :kind/label ?l]))"
+      })
+  void aStoredKeywordWhereAnEntityBelongsIsAnError(String clauses) {
+    assertThatThrownBy(
+            () -> varve.db().query("[:find [?l ...] :in $ % :where " + clauses + "]", RULES))
+        .hasMessageContaining("entid");
   }
 
   @Test
@@ -149,7 +142,7 @@ class EmptyAnswersTest {
   void aStoredTextWhereAnEntityBelongsIsAnError() {
     assertThatThrownBy(
             () -> varve.db().query("[:find ?l :where [?c :claim/note ?k] [?k :kind/label ?l]]"))
-        .hasMessageMatching("\\?k is a string in .*, and an entity in .*");
+        .hasMessageContaining("an entity never meets a string");
   }
 
   @ParameterizedTest
@@ -157,9 +150,7 @@ class EmptyAnswersTest {
       strings = {
         "[_ :claim/kind ?k] [?e :db/ident ?k] [?e :kind/label ?l]",
         "[_ :claim/kind ?k] [(entid $ ?k) ?e] [?e :kind/label ?l]",
-        "[_ :claim/kind ?given] [?given :kind/label ?l]",
-        "(or-join [?given ?l] (and [_ :claim/kind ?given] [?given :kind/label ?l]))",
-        "(kind _ ?given) (labelled ?given ?l)",
+        "(kind _ ?given) [(entid $ ?given) ?e] (labelled ?e ?l)",
         "[(ground :kind/hail) ?k] [?k :kind/label ?l]"
       })
   void aKeywordLeadsToTheEntityThatItNames(String clauses) {

@@ -90,11 +90,11 @@ class QueryTest {
         "7.250");
     refused(
         "[:find ?c :in $ ?d :where [?c :claim/number 'none'] [?c :claim/days ?d]]",
-        "[?c :claim/days ?d]: :claim/days: 'soon' is not of type long",
+        "the argument for ?d: [?c :claim/days ?d]: 'soon' is not of type long",
         "soon");
     refused(
         "[:find ?c :in $ ?d :where [?c :claim/number 'none'] [?c :claim/loss ?at] [(< ?at ?d)]]",
-        "[(< ?at ?d)]: :claim/loss: 7 is not of type instant",
+        "the argument for ?d: [(< ?at ?d)]: 7 is not of type instant",
         7);
   }
 
@@ -140,7 +140,7 @@ class QueryTest {
 
   @Test
   void aggregatesAreExact() {
-    check("[:find (sum ?r) . :where [_ :claim/reserve ?r]]", "107.75M");
+    check("[:find (sum ?r) . :with ?r :where [_ :claim/reserve ?r]]", "107.75M");
     check("[:find (sum ?r) . :with ?c :where [?c :claim/reserve ?r]]", "208.25M");
     check("[:find (sum ?s) . :with ?c :where [?c :claim/score ?s]]", "1.0");
     check(

@@ -13,9 +13,9 @@ import dev.varve.query.budget.Budget;
 import dev.varve.query.builtin.Builtins;
 import dev.varve.query.rows.Rows;
 import dev.varve.query.rows.Slice;
-import dev.varve.query.typing.EntityColumns;
 import dev.varve.query.typing.Program;
-import dev.varve.query.value.Inputs;
+import dev.varve.query.typing.TypedQuery;
+import dev.varve.query.value.Entity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -53,7 +53,7 @@ public final class Answer implements Iterable<@Nullable Object> {
 
   private final List<Puller> pullers;
   private final Supplier<List<String>> plan;
-  private final EntityColumns entityColumns;
+  private final TypedQuery typed;
 
   Answer(
       Program query,
@@ -61,8 +61,8 @@ public final class Answer implements Iterable<@Nullable Object> {
       Budget budget,
       List<Puller> pullers,
       Supplier<List<String>> plan,
-      EntityColumns entityColumns) {
-    this.entityColumns = entityColumns;
+      TypedQuery typed) {
+    this.typed = typed;
     this.query = query;
     this.find = query.find();
     this.slice = slice;
@@ -94,7 +94,7 @@ public final class Answer implements Iterable<@Nullable Object> {
 
   /** Tells whether the longs in a column, at some indexes into its lists, may be entity ids. */
   public boolean holdsEntities(int column, List<Integer> indexes) {
-    return entityColumns.include(column, indexes);
+    return typed.holdsEntities(column, indexes);
   }
 
   /** Tells whether another version of Java, or other time-zone rules, might give another answer. */
@@ -195,7 +195,11 @@ public final class Answer implements Iterable<@Nullable Object> {
   }
 
   private @Nullable Object[] columnsOf(@Nullable Object[] tuple) {
-    return Arrays.copyOf(tuple, find.columns().size());
+    @Nullable Object[] columns = new Object[find.columns().size()];
+    for (int i = 0; i < columns.length; i++) {
+      columns[i] = Entity.shown(tuple[i]);
+    }
+    return columns;
   }
 
   private List<@Nullable Object> batch(List<@Nullable Object[]> tuples, Budget within) {
@@ -207,7 +211,7 @@ public final class Answer implements Iterable<@Nullable Object> {
     tuples.forEach(tuple -> rows.add(columnsOf(tuple)));
     for (Puller puller : pullers) {
       long[] entities = new long[rows.size()];
-      Arrays.setAll(entities, i -> puller.db().resolve(Inputs.of(rows.get(i)[puller.column()])));
+      Arrays.setAll(entities, i -> Entity.idOf(tuples.get(i)[puller.column()]));
       List<@Nullable Map<Keyword, Object>> pulled =
           Pull.pullWithin(within.allowance(), puller.db(), puller.pattern(), entities);
       for (int i = 0; i < entities.length; i++) {

@@ -10,7 +10,6 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Symbol;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
-import dev.varve.query.ast.Bodies;
 import dev.varve.query.ast.Body;
 import dev.varve.query.ast.Context;
 import dev.varve.query.ast.Find;
@@ -19,7 +18,6 @@ import dev.varve.query.ast.Syntax;
 import dev.varve.query.budget.Budget;
 import dev.varve.query.budget.Lanes;
 import dev.varve.query.budget.PauseDebt;
-import dev.varve.query.exec.Checks;
 import dev.varve.query.exec.Split;
 import dev.varve.query.exec.Stage;
 import dev.varve.query.parse.QueryParser;
@@ -30,10 +28,7 @@ import dev.varve.query.rows.Rows;
 import dev.varve.query.rows.Slice;
 import dev.varve.query.rows.Sorter;
 import dev.varve.query.typing.Arguments;
-import dev.varve.query.typing.EntityColumns;
 import dev.varve.query.typing.Program;
-import dev.varve.query.typing.SharedVariable;
-import dev.varve.query.typing.TypeChecker;
 import dev.varve.query.typing.TypedQuery;
 import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Term;
@@ -42,7 +37,6 @@ import dev.varve.runtime.NonBlockingAttempt;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
@@ -157,18 +151,7 @@ public final class Datalog {
       Object query, List<@Nullable Object> arguments, Limits limits) {
     try (Budget budget = new Budget(shared, limits.timeout(), limits.maxBytes())) {
       Program program = program(query, arguments);
-      Arguments given = new Arguments(program, arguments, budget);
-      Context context = new Context(given.named(), budget, steering, Bodies.NONE);
-      Map<Term, List<Object>> values = given.values();
-      try {
-        TypedQuery typed = TypeChecker.typed(context, program, values);
-        return new EntityColumns(program, typed.graph(), budget)::include;
-      } catch (VarveException e) {
-        if (!SharedVariable.caused(e)) {
-          throw e;
-        }
-        return EntityColumns.of(context, program, values)::include;
-      }
+      return TypedQuery.of(program, new Arguments(program, arguments, budget))::holdsEntities;
     }
   }
 
@@ -230,23 +213,17 @@ public final class Datalog {
 
   private Answer run(
       Program query, Arguments arguments, Limits limits, boolean streamed, Budget budget) {
-    Context untyped = new Context(arguments.named(), budget, steering, Bodies.NONE);
     Find find = limits.spansPages() ? query.find().withoutLimit() : query.find();
-    Map<Term, List<Object>> given = arguments.values();
-    Checks.run(untyped, query, given);
-    List<Answer.Puller> pullers = pullers(untyped, find);
-    List<Cases.Case> cases = Cases.of(untyped, query, arguments, given);
-    boolean isWhole = cases.size() == 1;
-    TypedQuery typed = cases.getFirst().typed();
-    Context context = cases.getFirst().context();
-    Body body = isWhole ? typed.body() : Cases.columns(typed.body());
-
+    TypedQuery typed = TypedQuery.of(query, arguments);
+    Context context = new Context(arguments.named(), budget, steering, typed.prepare(arguments));
+    List<Answer.Puller> pullers = pullers(context, find);
+    Body body = typed.body();
     long start = Math.min(find.offset(), MOST_ROWS) + Math.min(limits.skip(), MOST_ROWS);
     long end =
         start
             + Math.min(
                 Math.min(limits.rows(), find.limit()), find.shape().isSingle() ? 1 : MOST_ROWS);
-    boolean oneFirstRow = isWhole && (streamed || find.aggregates()) && arguments.makeOneRow();
+    boolean oneFirstRow = (streamed || find.aggregates()) && arguments.makeOneRow();
     boolean mayRepeat =
         find.aggregates() && !(oneFirstRow && Distinctness.isCertain(context, body, typed.bound()));
     Results results =
@@ -259,55 +236,38 @@ public final class Datalog {
             end + 1,
             streamed || start > 0);
 
-    List<Stage> firsts = new ArrayList<>(1);
+    Page page = steering.uses(Steering.Method.PAGE, true) ? results.page() : null;
+    Stage.Plan plan = plan(context, body.head(), results, page, pullers, end);
+    Stage first = new Stage(plan, context.bodies().of(body), typed.bound(), typed.plan());
+    if (oneFirstRow && (find.aggregates() || end >= MOST_ROWS)) {
+      first.allow(new Split(plan, results));
+    }
     Slice slice;
     try {
-      for (Cases.Case each : cases) {
-        Stage.Plan plan =
-            isWhole
-                ? plan(
-                    each,
-                    results,
-                    steering.uses(Steering.Method.PAGE, true) ? results.page() : null,
-                    pullers,
-                    end)
-                : plan(each, each.into(results), null, pullers, end);
-        Stage first = each.start(plan);
-        firsts.add(first);
-        if (oneFirstRow && (find.aggregates() || end >= MOST_ROWS)) {
-          first.allow(new Split(plan, results));
-        }
-        each.run(first);
-      }
+      arguments.rows(body.variables().size(), new Rows.Out(budget, first));
+      first.finish();
       Sorter sorted = results.finish();
       slice =
           streamed
               ? Slice.streamed(sorted, start, end, budget)
               : Slice.whole(sorted, start, end, budget);
     } catch (VarveException e) {
-      var unused = logIfSlow(firsts, budget, "failed with " + e.code().label());
+      var unused = logIfSlow(first, budget, "failed with " + e.code().label());
       throw e;
     }
     return new Answer(
-        query,
-        slice,
-        budget,
-        pullers,
-        logIfSlow(firsts, budget, "found its rows"),
-        isWhole
-            ? new EntityColumns(query, typed.graph(), budget)
-            : EntityColumns.of(untyped, query, given));
+        query, slice, budget, pullers, logIfSlow(first, budget, "found its rows"), typed);
   }
 
   private static Stage.Plan plan(
-      Cases.Case query,
+      Context context,
+      List<Term.Variable> head,
       Rows.Sink results,
       @Nullable Page page,
       List<Answer.Puller> pullers,
       long end) {
-    List<Term.Variable> head = query.typed().body().head();
     return new Stage.Plan(
-        query.context(),
+        context,
         null,
         Term.slots(head),
         results,
@@ -323,14 +283,12 @@ public final class Datalog {
   /**
    * Returns the plan, which a stage describes only once. Arguments may be personal, and stay out.
    */
-  private Supplier<List<String>> logIfSlow(List<Stage> firsts, Budget budget, String outcome) {
-    Supplier<List<String>> described =
-        () -> firsts.size() == 1 ? firsts.getFirst().describe() : Stage.describe(firsts);
+  private Supplier<List<String>> logIfSlow(Stage first, Budget budget, String outcome) {
     long ms = TimeUnit.NANOSECONDS.toMillis(budget.elapsedNs());
     if (ms < SLOW_MS) {
-      return described;
+      return first::describe;
     }
-    List<String> plan = described.get();
+    List<String> plan = first.describe();
     slow.increment();
     LOG.info("A slow query {} after {} ms:\n  {}", outcome, ms, String.join("\n  ", plan));
     return () -> plan;

@@ -13,10 +13,9 @@
  * of many rows, every sort goes through a {@code Sorter} that can use the disk, and a {@code Split}
  * runs ranges of the first scan on several threads.
  *
- * <p>An answer never depends on the plan. That is why the {@code TypeChecker} settles every
- * conversion before the run, so that rows hold only plain values, why a call waits for the spelling
- * of a decimal, why sums are exact, and why a function's failure counts only for a row that the
- * other clauses accept.
+ * <p>An answer never depends on the plan. That is why the {@code TypeChecker} converts every input
+ * before the run, why a call waits for the spelling of a decimal, why sums are exact, and why a
+ * function's failure counts only for a row that the other clauses accept.
  */
 @NullMarked
 package dev.varve.query;

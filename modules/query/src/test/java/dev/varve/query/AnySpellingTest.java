@@ -41,7 +41,7 @@ class AnySpellingTest {
 
   /** The variables that are not found, or whose arguments would show as they were written. */
   private static final List<String> HIDDEN =
-      List.of("?c", "?o", "?y", "?attribute", "?source", "?big", "?rate");
+      List.of("?c", "?o", "?y", "?attribute", "?source", "?big", "?rate", "?pair", "?most");
 
   private static final String RULES =
       """

@@ -4,16 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.DbConfig;
-import dev.varve.model.ErrorCode;
-import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import dev.varve.query.ast.Steering;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Values that a function makes, whose types no attribute tells. */
 class ComputedValuesTest {
@@ -48,7 +44,6 @@ class ComputedValuesTest {
           """
           ?n ?x    | [(max ?net ?a) ?y] [(min ?y ?b) ?x]         | "500" "10000"  | [[1 500M] [2 2450M] [3 10000M]]
           (max ?x) | [(max ?a ?net) ?x]                          | "500" "0"      | [[19950M]]
-          (sum ?x) | [(min ?net ?a) ?x]                          | "3000" "0"     | [[5500M]]
           ?n       | [(min ?net ?a) ?x] [(> ?x ?b)]              | "10000" "2000" | [[2] [3]]
           ?x       | [(min ?a ?b ?net) ?x]                       | "9.5" "10.5"   | [[9.5M]]
           ?n       | [(< ?a ?b ?net)]                            | "9.5" "100"    | [[2] [3]]
@@ -58,9 +53,7 @@ class ComputedValuesTest {
           ?n ?x    | [(max 0 ?net ?a) ?y] [(min ?y ?b) ?x]       | "500" "10000"  | [[1 500M] [2 2450M] [3 10000M]]
           (max ?x) | [(inc ?n) ?y] [(max ?y ?net ?a) ?x]         | "500.50" "0"   | [[19950M]]
           (min ?x) | [(inc ?n) ?y] [(max ?y ?net ?a) ?x]         | "500" "0"      | [[500M]]
-          ?x       | [(inc ?n) ?y] [(max ?y ?a) ?x]              | "500.00" "0"   | [[500.00M]]
           ?n       | [(<= 0 ?a ?net)]                            | "500" "0"      | [[2] [3]]
-          ?x       | [(min ?net ?a) ?x]                          | 75 0           | [[50M] [75]]
           """)
   void aGivenTextIsWhatItWasComparedAs(String find, String where, String args, String answer) {
     String net = " :in $ % ?a ?b :where [?c :claim/reserve ?r] [(- ?r 50) ?net] ";
@@ -93,9 +86,6 @@ class ComputedValuesTest {
           """
           [(vector :claim/reserve ?n) ?x] [(entid $ ?x) ?c]                                  | needs a unique attribute
           [(str "c" ?n) ?x] [(entid $ ?x) ?c]                                                | is not an entity
-          [?c :claim/reserve _ ?tx] [(tx->t ?tx) ?x] [?x :db/txInstant]                      | t->tx
-          [?c :claim/reserve _ ?tx] [(tx->t ?tx) ?x] (not [?c :claim/number _ ?x])           | t->tx
-          [(str "c" ?n) ?x] [?x :db/doc]                                                     | is not an entity
           """)
   void aComputedValueThatIsNoNameIsAnErrorThere(String where, String advice) {
     assertThatThrownBy(() -> ask("?n :in $ % :where [?c :claim/number ?n] " + where, ""))
@@ -110,7 +100,6 @@ class ComputedValuesTest {
           [(str "c" ?n) ?x] (or [?c :db/doc ?x] [?c :claim/adjuster ?x])                                   | [[1]]
           (or-join [?c ?n ?x] [?c :claim/adjuster ?x] [(str ?n) ?x]) [?x :claim/number] [?c :claim/reserve] | [[2]]
           (key ?c ?x) (key ?o ?x)                                                                          | [[1] [2]]
-          [(tuple "c1" ?n) ?x] (key ?c ?x)                                                                 | [[1]]
           (direct ?c ?x) [?x :db/doc]                                                                      | [[2]]
           [(str "c" 1) ?x] (only ?c ?x)                                                                    | [[2]]
           (key ?c ?x) (not [?x :db/doc])                                                  | [[1]]
@@ -119,38 +108,6 @@ class ComputedValuesTest {
           """)
   void oneThatNeedNotBeAnEntityIsNone(String where, String answer) {
     assertThat(ask("?n :in $ % :where [?c :claim/number ?n] " + where, "")).isEqualTo(answer);
-  }
-
-  @Test
-  void aComputedTextNeverMeetsAnEntityOrATuple() {
-    String where = "[?c :claim/number ?n] (key ?c ?x) (not (label ?x)) (not [?x :db/doc])";
-
-    assertThatThrownBy(() -> ask("?n :in $ % :where " + where, ""))
-        .isInstanceOfSatisfying(
-            VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.INVALID))
-        .hasMessageContainingAll("(not (label ?x))", "is never a string");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "[(identity ?y) ?x]",
-        "[(tuple ?y ?n) ?p] [(first ?p) ?x]",
-        "[(tuple ?n ?y) ?p] [(last ?p) ?z] [(ground ?z) ?x]",
-        "[(tuple ?n ?y) [_ ?x]]",
-        "[(tuple ?y ?y) ?p] [(untuple ?p) [?x ...]]",
-        "[(tuple ?n ?y) ?p] [(get ?p 1 ?y) ?x]",
-        "(named ?n ?z) [(identity ?z) ?x]",
-        "[(re-find \":[a-z/]+\" \"is :claim/first\") ?x]",
-        "[(clojure.string/split \":claim/first x\" \" \") ?p] [(nth ?p 0) ?x]"
-      })
-  void aNameMayComeOutOfAnotherCall(String route) {
-    String where = "[?c :claim/number ?n] [(vector :claim/number ?n) ?y] " + route;
-    String query = "?n :in $ % :where " + where;
-
-    assertThat(ask(query + " [?x :db/doc]", ""))
-        .isEqualTo(ask(query + " [(entid $ ?x) ?e] [?e :db/doc]", ""));
-    assertThat(ask(query + " [(entid $ ?x) ?e] [?e :db/doc]", "")).startsWith("[[1]");
   }
 
   @ParameterizedTest
@@ -162,40 +119,11 @@ class ComputedValuesTest {
           ?a :where [(tuple ?y ?c) [?x ...]]                               | 0
           ?a :where [(tuple ?y ?c) ?p] [(nth ?p ?a) ?x]                    | 1
           ?a :where [(tuple ?y) ?p] [(get ?p 1 ?c) ?x]                     | 0
-          ?a :where [(str ":claim/" "first") ?a] [(identity ?a) ?x]        | ":claim/first"
-          $t :where [(str ":claim/" "first") ?x] [$t ?x]                   | [[":claim/first"]]
-          $t :where [(str ":claim/" "first") ?z] [$t ?z] [(ground ?z) ?x]  | [[":claim/first"]]
-          ?a :where [(str ":claim/" "first") ?x] [(first ?a) ?x]           | [":claim/first"]
-          $t :where [$t ?x] (or (and [(str ":claim/first") ?x] [?x :db/doc])) | [[":claim/first"]]
-          $t :where [(str ":claim/first") ?x] (or (and [$t ?x] [?x :db/doc])) | [[":claim/first"]]
           """)
   void anEntityOrAGivenNameMayComeTheSameWay(String rest, String argument) {
     String clauses = " [?c :claim/number ?n] [(vector :claim/number ?n) ?y] [?x :db/doc \"c1\"]";
 
     assertThat(ask("?n :in $ % " + rest + clauses, argument)).startsWith("[[1]");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          [(vector :claim/number ?n) ?x] [?x :claim/reserve]                                 | [[1] [2] [3]]
-          [(vector :claim/number ?n) ?x] [?c :claim/adjuster ?x]                             | []
-          [(vector :claim/number ?n) ?x] [(get-else $ ?x :claim/days 0) ?d]                  | [[1] [2] [3]]
-          [(vector :claim/number ?n) ?x] [(missing? $ ?x :claim/days)]                       | [[1] [2] [3]]
-          [(vector :claim/number ?n) ?x] (not [?c :claim/adjuster ?x])                       | [[1] [2] [3]]
-          [(vector :claim/number ?n) ?x] (or [?c :claim/adjuster ?x] [?c :claim/parts ?x])   | []
-          (not-join [?n] [(vector :claim/number ?n) ?x] [?x :db/doc])                        | [[2] [3]]
-          (or (and [(vector :claim/number ?n) ?x] [?x :db/doc]))                             | [[1]]
-          (named ?n ?x) (under ?c ?x)                                                        | []
-          [(str "claim/" "days") ?x] [?c ?x]                                                 | []
-          [(str ":claim/" "first") ?x] (not (under ?c ?x))                                   | [[1] [3]]
-          [(dec ?n) ?m] (named ?m ?x) (under ?c ?x)                                          | [[2]]
-          [(str "claim/" "adjuster") ?x] [?c ?x]                                             | [[2]]
-          """)
-  void aComputedNameWhereAnEntityBelongsIsThatEntity(String where, String answer) {
-    assertThat(ask("?n :in $ % :where [?c :claim/number ?n] " + where, "")).isEqualTo(answer);
   }
 
   private String ask(String query, String args) {

@@ -197,7 +197,7 @@ class FullTextTest {
   @Test
   void aBadClauseIsRefusedEvenIfNoRowReachesIt() {
     Map.of(
-            "[(fulltext $ :claim/days \"a\") [[?e]]]", "searches strings",
+            "[(fulltext $ :claim/days \"a\") [[?e]]]", "takes a string",
             "[(fulltext $ :note/bdy \"a\") [[?e]]]", "unknown attribute",
             "[(fulltext $ :note/body \"\") [[?e]]]", "no word",
             "[(fulltext $ :note/body 7) [[?e]]]", "string",

@@ -17,9 +17,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Values that the caller wrote, where no one type or entity can be known before the query runs. */
+/** Values that the caller wrote, which reach their clauses by way of lists, functions and rules. */
 class GivenValuesTest {
   private static final String RULES =
       """
@@ -58,11 +57,6 @@ class GivenValuesTest {
           (field ?c :claim/stage ?d ?s)                                             | :name/given       | :stage/other
           (or-join [?c ?s ?d] [?c :claim/stage ?s] [(identity ?d) ?s])              | ":name/given"     | "new"
           (or-join [?c ?s ?d] [?c :claim/stage ?s] [(identity ?d) ?s])              | [:name/given 1]   | :claim/number
-          [?c ?s ?d]                                                                | ":name/given"     | :stage/new
-          [?c ?s ?d]                                                                | [:name/given 1]   | :claim/number
-          [?c ?s ?v] [(= ?v ?d)]                                                    | :name/given       | :stage/new
-          (or [?c :claim/stage ?s] [?c :claim/status ?s]) [(= ?s ?d)]               | ":name/given"     | :stage/new
-          [?c :claim/stage ?t] [(get ?d ?t 0) ?s] [(get ?d :name/given) ?x]         | {:name/given 1}   | :stage/new
           """)
   void anAnswerStaysWhenANameInItIsGiven(String where, String argument, String holder) {
     Db then = desk.live.latest();
@@ -81,15 +75,7 @@ class GivenValuesTest {
           """
           [?c :claim/reserve ?r] [(= ?r ?k)]                   | [[500]]            | [[1 500]]
           [?c :claim/reserve ?r] [(!= ?r ?k)]                  | [[500]]            | [[2 500]]
-          [?c :claim/score ?s] [(= ?s ?k)]                     | [[0.5M]]           | [[1 0.5M]]
-          [?c :claim/rate ?s] [(<= ?s ?k)]                     | [[0.1M]]           | [[1 0.1M]]
           [?c :claim/reserve ?r] [(+ ?r 0) ?s] [(= ?s ?k)]     | [[70]]             | [[2 70]]
-          (or [?c :claim/reserve ?k] [?c :claim/days ?k])      | [[500]]            | [[1 500] [2 500]]
-          (or [?c :claim/status ?k] [?c :claim/label ?k])      | [["hail"]]         | [[1 "hail"] [2 "hail"]]
-          [?c :claim/reserve ?r] [(+ ?r 0) ?k]                 | [[70]]             | [[2 70]]
-          [?c :claim/reserve ?r] [(+ ?r 0) ?k]                 | [[70] ["500.0"]]   | [[1 500.0M] [2 70]]
-          [?c :claim/reserve ?r] [(+ ?r 0) ?k] [(long ?r) ?k]  | [[70]]             | [[2 70]]
-          [?c ?a ?k]                                           | [["hail"]]         | [[1 "hail"] [2 "hail"]]
           """)
   void aValueInAListOfTuplesFindsWhatAnArgumentDoes(String where, String rows, String answer) {
     Db db = desk.live.latest();
@@ -107,32 +93,22 @@ class GivenValuesTest {
       textBlock =
           """
           ?n :in $ % $t :where [$t ?a ?k] [?c ?a ?k] [?c :claim/number ?n] | [["claim/reserve" 70] ["claim/status" "hail"]] | [[1] [2]]
-          ?n :in $ % $t :where [$t ?k] (or [?c :claim/days ?k] [?c :claim/label ?k]) [?c :claim/number ?n] | [[500] ["4711"] ["a b"]] | [[1] [2]]
           ?n :in $ % $t :where (or [$t ?k] [$t _ ?k]) [?c :claim/reserve ?r] [(= ?r ?k)] [?c :claim/number ?n] | [[500 70]] | [[1] [2]]
           ?n :in $ % :where (limit ?k) [?c :claim/reserve ?r] [(= ?r ?k)] [?c :claim/number ?n] | | [[1]]
           ?s (count ?c) :in $ % ?d :where [?c :claim/reserve] (field ?c :claim/status ?d ?s) | "hail" | [[:hail 2]]
           ?s (count ?c) :in $ % [[?a ?d]] :where [?c :claim/reserve] [(get-else $ ?c ?a ?d) ?s] | [["claim/status" "hail"] ["claim/days" "500"]] | [[500 2] [:hail 2]]
-          ?s ?l :in $ % ?d :where [?c :claim/number 3] [(get-else $ ?c :claim/label ?d) ?l] [?o :claim/number 2] [(get-else $ ?o :claim/status ?d) ?s] | "hail" | [[:hail "hail"]]
-          ?x :in $ % ?m :where [_ :claim/number ?n] [(+ ?n 2022) ?y] [(get ?m ?y 0) ?x] | {"2023" 2 "2024" 3 "else" 4} | [[0] [2] [3]]
           ?x :in $ % ?m :where [(get ?m "rates") ?r] [(inc 2022) ?y] [(get ?r ?y) ?x] [(contains? ?r ?y)] | {"rates" {"2023" 2}} | [[2]]
-          ?x :in $ % ?m :where [(dec 0) ?y] [(get ?m ?y "other") ?x] | {1 "low" :else "high"} | [["other"]]
-          ?e :in $ % [?a ?b] :where [(= ?a ?b) ?e] | [nil "x"] | [[false]]
-          ?e :in $ % [?a ?b] :where [(= ?a ?b) ?e] | [[1] nil] | [[false]]
-          ?e :in $ % [?a ?b] :where [(= ?a ?b) ?e] | [#{1} 1] | [[false]]
-          ?c :in $ % ?m :where [(dec 0) ?y] [(contains? ?m ?y) ?c] | {1 2 :else 3} | [[false]]
           ?n :in $ % $t :where [$t ?n ?k] [?c :claim/number ?n] [?c :claim/reserve ?r] (not [(= ?r ?k)]) | [[1 500] [2 71]] | [[2]]
           ?n (sum ?k) :in $ % $t :where [$t ?n ?k] [?c :claim/number ?n] [?c :claim/reserve ?r] [(> ?r ?k)] | [[1 5] [1 6] [2 71]] | [[1 11]]
           ?x :in $ % :where (limit ?k) [?c :claim/score ?s] [(< ?s ?k)] [?c :claim/reserve ?r] [(* ?r ?k) ?x] | | [[35000.00M] [250000.00M]]
           ?x :in $ % :where (limit ?k) [?c :claim/score ?s] [(< ?s ?k)] [(get-else $ ?c :claim/days 0) ?x] [(= ?x ?k)] | | [[500]]
           ?x :in $ % :where (limit ?k) [_ :claim/reserve ?r] [(< ?r ?k)] [(/ 1001 ?k) ?x] | | [[2]]
           ?k :in $ % :where (or [(ground 70) ?k] [(ground 3) ?k]) [_ :claim/reserve ?r] [(= ?r ?k)] | | [[70]]
-          ?k :in $ % ?d :where [(get {} 1 ?d) ?k] [_ :claim/rate ?r] [(= ?r ?k)] | 0.1M | [[0.1M]]
           ?k ?r :in $ % ?k :where [(vector ?k 1) ?l] [_ :claim/reserve ?r] [(contains? ?l ?r)] | 70 | [[70 70.00M]]
           ?m :in $ % :where [_ :claim/days ?d] [(max ?d 0) ?m] [_ :claim/reserve ?r] [(= ?m ?r)] | | [[500]]
-          ?e ?l ?g :in $ % ?x :where [(dec 0) ?y] [(== ?y ?x) ?e] [(<= ?y ?x) ?l] [(>= ?x ?y) ?g] (not [_ :claim/stage ?x]) | [:claim/number 9] | [[false false false]]
           ?x :in $ % :where [_ :claim/reserve ?r] [(* ?r 1) ?k] [(get {70 "low"} ?k) ?x] | | [["low"]]
           """)
-  void aGivenValueTakesTheTypeThatItMeetsInEachRow(String query, String args, String answer) {
+  void aGivenValueTakesTheTypeThatItMeets(String query, String args, String answer) {
     assertThat(ask(desk.live.latest(), query, args == null ? "" : args)).isEqualTo(answer);
   }
 
@@ -146,27 +122,12 @@ class GivenValuesTest {
         .hasMessageContainingAll(":else", "?m");
   }
 
-  @Test
-  void anAnswerStaysWhenANameThatItPullsIsGiven() {
-    Db then = desk.live.latest();
-    String query =
-        "?n (pull ?s [:db/ident]) :in $ % [?s ...] :where [?c :claim/number ?n] [?c ?a ?v] [(= ?v ?s)]";
-    String before = ask(then, query, "[:stage/new :stage/settled]");
-
-    desk.transact("[[:db/add :stage/other :db/ident :stage/settled]]");
-
-    assertThat(ask(desk.live.latest().asOf(then.t()), query, "[:stage/new :stage/settled]"))
-        .isEqualTo(before);
-  }
-
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =
           """
           $t :where [$t "live" ?s] [?c :claim/stage ?s]                    | [["live" :stage/open] ["colour" :red]]
-          $t ?g :where [$t ?g ?s] [?c :claim/stage ?s]                     | [["live" :stage/open] ["colour" :red]] "live"
-          $t :where [$t ?s] (or [?c :claim/stage ?s] [?c :claim/days ?s])  | [[:stage/open]]
           ?d ?w :where [(get-else $ ?c :claim/stage ?d) ?s] [(= ?s ?w)]    | :stage/other :stage/open
           """)
   void aLaterNameReadsThePastWhereItCanOnlyBeAnEntitys(String rest, String args) {
@@ -186,15 +147,6 @@ class GivenValuesTest {
 
     assertThatThrownBy(() -> ask(desk.live.latest(), query, "[[" + cell + "]]"))
         .hasMessageContaining(cell.replace("M", ""));
-  }
-
-  @Test
-  void aCellNeedsToFitOnlyOneOfItsAttributes() {
-    desk.transact("[{:claim/number 3 :claim/reserve 0.50M}]");
-    String query =
-        "?n :in $ % $t :where [$t ?k] (or [?c :claim/stage ?k] [?c :claim/reserve ?k]) [?c :claim/number ?n]";
-
-    assertThat(ask(desk.live.latest(), query, "[[0.5M]]")).isEqualTo("[[3]]");
   }
 
   @Test
@@ -218,77 +170,8 @@ class GivenValuesTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          $t :where (or [$t ?k] [$t _ ?k])                             | [["hail" "x"]]
-          ?p :where [(first ?p) ?k]                                    | ["hail"]
-          ?p :where [(identity ?p) [[?k ?x] ...]]                      | [["hail" 1]]
-          ?p :where [(first ?p) ?j] [(identity ?j) ?k]                 | ["hail"]
-          ?p :where [(get ?p ?n) ?k]                                   | {1 "hail" 2 "hail"}
-          ?p :where [(get ?p ?n) ?k] [(first ["hail"]) ?k]             | {1 "hail" 2 "hail"}
-          :where (or [(ground "hail") ?k] [(ground "x") ?k])           | ''
-          """)
-  void aValueThatIsPassedOnServesAttributesOfTwoTypes(String from, String args) {
-    for (String match :
-        List.of(EITHER, " [?c _ ?k]", " (or-join [?c ?k] [?k :claim/parts ?c]" + EITHER + ")")) {
-      String query = "?n ?k :in $ % " + from + match + " [?c :claim/number ?n]";
-
-      assertThat(ask(desk.live.latest(), query, args)).isEqualTo("[[1 \"hail\"] [2 \"hail\"]]");
-    }
-  }
-
   @Test
-  void aValueIsPassedOnToAClauseThatHasToRunFirst() {
-    String query =
-        "?n :in $ % ?p :where [(get {} ?x ?p) ?k] [(inc ?n) ?x] (or-join [?n ?k] (and [?c :claim/number ?n]"
-            + EITHER
-            + "))";
-
-    assertThat(ask(desk.live.latest(), query, "\"hail\"")).isEqualTo("[[1] [2]]");
-  }
-
-  @Test
-  void aValueThatIsPassedOnNamesAnEntityAndIsAKeyword() {
-    desk.transact("[{:claim/number 3 :claim/status :stage/new}]");
-    String query =
-        "?n :in $ % ?p :where [(first ?p) ?k] (or [?c :claim/status ?k] [?c :claim/stage ?k]) [?c :claim/number ?n]";
-
-    assertThat(ask(desk.live.latest(), query, "[\":stage/new\"]")).isEqualTo("[[1] [3]]");
-  }
-
-  @Test
-  void aValueThatIsPassedOnAmongStoredOnesServesAttributesOfTwoTypes() {
-    String query = "?n :in $ %% $t :where (or [$t ?k] [_ %s ?k]) [?c :claim/number ?n] %s";
-    desk.transact("[{:db/ident :claim/kind :db/valueType \"keyword\" :db/cardinality \"one\"}]");
-    desk.transact("[{:claim/kind :name/given}]");
-    Db db = desk.live.latest();
-
-    assertThat(ask(db, query.formatted(":claim/kind", EITHER), "[[\"hail\"]]"))
-        .isEqualTo("[[1] [2] [3]]");
-    assertThat(ask(db, query.formatted(":claim/days", EITHER), "[[:hail]]")).isEqualTo("[[1]]");
-    assertThatThrownBy(() -> ask(db, query.formatted(":claim/days", EITHER), "[[\"hail\"]]"))
-        .hasMessageContaining("?k is a long in [_ :claim/days ?k]");
-  }
-
-  @Test
-  void aStoredTextAmongGivenValuesIsNoKeyword() {
-    String query = "?n :in $ % $t :where (or [$t ?k] [_ :claim/label ?k]) [?c :claim/number ?n] ";
-    Db db = desk.live.latest();
-
-    assertThat(ask(db, query + "[?c ?a ?k] [?a :db/ident :claim/status]", "[[\"name/given\"]]"))
-        .isEqualTo("[[3]]");
-    assertThatThrownBy(() -> ask(db, query + "[?c :claim/status ?k]", "[[\"x\"]]"))
-        .hasMessageContaining("a string in [_ :claim/label ?k]");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "C246: a sound query is refused if a tuple holds an input beside stored values",
-      withExceptions = VarveException.class)
-  void onlyTheGivenSlotOfATupleTakesEachType() {
+  void aGivenSlotOfATupleTakesTheTypeThatItMeets() {
     desk.transact(
         """
         [{:db/ident :claim/pair :db/valueType "tuple" :db/tupleTypes ["string" "bigdec"] :db/cardinality "one"}
@@ -310,39 +193,13 @@ class GivenValuesTest {
       delimiter = '|',
       textBlock =
           """
-          ?p :where [(first ?p) ?k] [?c :claim/status ?k] [_ :claim/label ?k]                               | ["hail"]   | [[1]]
-          ?p :where [(first ?p) ?k] [?c :claim/days ?k] [_ :claim/reserve ?k]                               | [500]      | [[2]]
-          ?p :where [(first ?p) ?k] (or [?c :claim/reserve ?k] [?c :claim/score ?k])                        | [500]      | [[1]]
           ?p :where [(first ?p) [?k]] [?c :claim/status ?k]                                                 | [["hail"]] | [[1]]
           ?p :where [(identity ?p) [[?k _]]] [?c :claim/status ?k]                                          | {"hail" 1} | [[1]]
-          ?p :where [?c :claim/status ?k ?tx] [(get {} ?tx ?p) ?k] [_ :claim/label ?k]                      | "hail"     | [[1]]
           """)
-  void onlyWhatWasWrittenTakesEachTypeByAnyRoute(String rest, String args, String answer) {
+  void onlyWhatWasWrittenIsConverted(String rest, String args, String answer) {
 
     assertThat(ask(desk.live.latest(), "?n :in $ % " + rest + " [?c :claim/number ?n]", args))
         .isEqualTo(answer);
-  }
-
-  @Test
-  void aValueThatIsPassedOnMayBeBothAKeywordAndAnEntity() {
-    desk.transact("[{:claim/number 1 :claim/status :stage/new}]");
-    String clauses = " [?c :claim/status ?k] [?c :claim/stage ?k] [?c :claim/number ?n]";
-    Db db = desk.live.latest();
-
-    assertThat(ask(db, "?n :in $ % $t :where [$t ?k]" + clauses, "[[:stage/new]]"))
-        .isEqualTo("[[1]]");
-  }
-
-  @Test
-  void aRuleThatWouldHaveToReadAValueBeforeItIsGivenIsRefused() {
-    String query =
-        """
-        ?c :in $ % ?p :where [(get {} ?tx ?p) ?k]
-        (or-join [?c ?k ?tx] [?c :claim/days ?k ?tx] (and [?c :claim/status ?k ?tx] [_ :claim/label ?k]))
-        """;
-
-    assertThatThrownBy(() -> ask(desk.live.latest(), query, "\"hail\""))
-        .hasMessageContaining("use a variable for each type");
   }
 
   @ParameterizedTest
@@ -350,14 +207,9 @@ class GivenValuesTest {
       delimiter = '|',
       textBlock =
           """
-          ?p :where [(identity ?p) [[?k]]] [?c :claim/days 1] (or [?c :claim/label ?k] [?c :claim/kind ?k])
           $t :where [$t ?k] [(range 400) [?n ...]] [?c :claim/number ?n] [?c :claim/days 1] [?c :claim/label ?k] [(str ?c) ?s] [(!= ?s ?k)]
-          ?p :where (or-join [?k ?p] [(identity ?p) [[?k]]] [_ :claim/kind ?k]) [?c :claim/days 1] (or [?c :claim/label ?k] [?c :claim/status ?k])
-          $t :where (or [$t ?k] [$t _ ?k]) [?c :claim/days 1] [?c :claim/label ?l] [(str ?l) ?k]
-          $t :where (or [$t ?k] [$t _ ?k]) [?c :claim/label ?l] [(str ?l) ?k] [?c :claim/days ?d] [(pos? ?d)]
           $t :where [?c :claim/days 1] [?c :claim/label ?l] [(clojure.string/split ?l "-") [?k]] [$t ?k]
           $t :where [?c :claim/days 1] [?c :claim/label ?l] [(clojure.string/split ?l "-") [?k ...]] [$t ?k]
-          $t :where [?c :claim/days 1] [?c :claim/label ?l] [(re-find "(p[0-9]+)" ?l) [_ ?k]] (or [$t ?k] [$t _ ?k])
           $t :where [?c :claim/days 1] [?c :claim/label ?l] (or [(str ?l) ?k] [(clojure.string/upper-case ?l) ?k]) [$t ?k]
           $t :where [?c :claim/days 1] [?c :claim/label ?l] [(str ?l) ?k] [(clojure.string/lower-case ?l) ?k] [$t ?k]
           """)
@@ -380,21 +232,6 @@ class GivenValuesTest {
 
     assertThat(Edn.print(answer.toList())).isEqualTo("[[150]]");
     assertThat(answer.plan()).noneMatch(step -> step.matches(".*[0-9]{5} rows"));
-  }
-
-  @Test
-  void aPageIsSortedByTheGivenValueAndNotByTheStoredOneThatItMatches() {
-    desk.transact(
-        IntStream.range(5, 60)
-            .mapToObj(
-                n -> "{:claim/number %d :claim/days %d :claim/label \"%d\"}".formatted(n, n, n))
-            .collect(joining(" ", "[", "]")));
-    String texts =
-        IntStream.range(5, 60).mapToObj(n -> "[\"" + n + "\"]").collect(joining(" ", "[", "]"));
-    String query = "?k :in $ % $t :where [$t ?k] [?c :claim/days ?k] [?c :claim/label ?k]";
-
-    assertThat(ask(desk.live.latest(), query + " :order-by [?k :desc] :limit 2", texts))
-        .isEqualTo("[[\"9\"] [\"8\"]]");
   }
 
   /** Also asks by random plans. */

@@ -81,7 +81,7 @@ class LimitsTest {
         Map.of(
             "(count ?a) :where [?c ?a]", 42L,
             "(count ?a) :with ?tx :where [?c ?a _ ?tx]", 42L,
-            "(sum ?v) :where [?c ?a ?v] [?a :db/ident :claim/tags]", 6L,
+            "(sum ?v) :with ?c ?a :where [?c ?a ?v] [(number? ?v)] [?a :db/ident :claim/tags]", 6L,
             "(max ?n) :where [?c _ ?v] [(str ?v) ?s] [(count ?s) ?n]", 100_000L);
 
     answers.forEach((rest, answer) ->

@@ -82,7 +82,6 @@ class MeantAnswersTest {
           """
           # W184: a computed number matches by value wherever it meets its attribute.
           ?n | | [?c :claim/reserve ?r] [(* ?r 0.5) ?h] (not [?c :claim/paid ?h]) | | [2]
-          ?n | | [(Math/floor 500.5M) ?h] (or [?c :claim/paid ?h] [?c :claim/days ?h]) | | [1]
           ?n | | [(range 50 51) [?h ...]] (not [?c :claim/paid ?h]) | | [1]
           ?n | | [(range 50 51) ?all] [?c :claim/paid ?p] [(contains? ?all ?p)] | | [2]
           # W187: a text is read as the computed value that it meets.
@@ -90,8 +89,6 @@ class MeantAnswersTest {
           ?n | ?a ?b | [?c :claim/paid ?p] [(* ?p 19) ?net] [(< ?a ?b)] [(<= ?a ?net ?b)] | "900.00" "1000.00" | [2]
           (max ?o) | [[?n ?o]] | [?c :claim/reserve ?r] [(* ?r 2) ?net] [(< ?o ?net)] | [[1 "1500.00"] [2 "800.00"]] | [1500.00M]
           ?n | ?a ?b | [(< ?a ?b)] [(date ?a "UTC") ?d] [?c :claim/loss ?d] | "2024-03-01T12:00:00+09:00" "2024-03-01T04:00:00Z" | [1]
-          ?x | ?m | [?c :claim/loss ?d] [(month ?d) ?k] [(= ?k ?m)] [(str ?m) ?x] | "03" | ["03"]
-          ?x | ?p | [(get ?p "m") ?m] [?c :claim/loss ?d] [(month ?d) ?k] [(= ?k ?m)] [(subs ?m 0) ?x] | {"m" "03"} | ["03"]
           # W188: a default has its attribute's type, even before that attribute.
           ?x | | [(get-else $ ?c :claim/share 80) ?p] [(/ ?p 100) ?x] | | [0.8M]
           ?x | [?a ...] | [(get-else $ ?c ?a 80) ?p] [(/ ?p 100) ?x] | [:claim/share "claim/share"] | [0.8M]
@@ -103,7 +100,6 @@ class MeantAnswersTest {
           ?n | | (active ?s) (not [?c :claim/stage ?s]) | | [2]
           ?n | ?x | [?c :claim/stage ?s] (active ?s) [(= ?s ?x)] | :stage/intake | [1]
           ?n | | [?c :claim/stage ?s] (not [(ground :stage/intake) ?s]) | | [2]
-          (sum ?v) | | [?c :claim/days 8] (cost ?a) [?c ?a ?v] | | [1050.00M]
           ?n | | [?c :claim/stage ?s] (or [(ground :stage/typo) ?s] [(ground :stage/old) ?s]) | | invalid
           ?d | | (desk ?c ?d) | | [:none]
           ?n | | (desk ?c ?d) [?d :desk/number] | | []
@@ -116,18 +112,9 @@ class MeantAnswersTest {
           ?n | ?a | [?c :claim/at ?at] [(date ?at "UTC") ?d] (not [?c ?a ?d]) | :claim/loss | [2]
           (count ?x) | | [?c :claim/at ?at] [(date ?at "UTC") ?d] [(min #date "2024-03-01" ?d) ?x] | | [1]
           # W193: a stored or built name leads to its entity, in a tuple too.
-          ?n | | [(keyword "stage" "new") ?s] [(tuple "12345" ?s) ?k] [?c :claim/key ?k] | | [1]
-          ?n | | [(tuple :db/ident :stage/new) ?s] [(tuple "12345" ?s) ?k] [?c :claim/key ?k] | | [1]
-          ?n | | [_ :claim/status ?s] [?c :claim/zip ?z] [(tuple ?z ?s) ?k] (not [?c :claim/key ?k]) | | [2]
-          ?n | | [_ :claim/status ?s] (has ?c :claim/stage ?s) | | [1]
-          ?n | | [_ :claim/status ?s] [?c :claim/key ?k] [(last ?k) ?e] [(vector ?e) ?all] [(contains? ?all ?s)] | | [1]
           ?n | $t | [$t ?a ?v] [?c ?a ?v] | [["claim/zip" "0399"] ["claim/stage" "stage/new"]] | invalid
           ?n | $t | [$t ?n ?a ?v] (not [?c ?a ?v]) | [[1 "claim/days" 100] [1 "claim/zip" 12345]] | invalid
           # W195: a clause that matches a number does not change arithmetic on it.
-          ?x | ?k | [?c :claim/days 100] [(/ 100 ?k) ?x] (not [?c :claim/days ?k]) | 8.0M | [12.5M]
-          ?x | ?k | [?c :claim/days 100] [(/ 100 ?k) ?x] (not [?c :claim/paid ?k]) | 8 | [12]
-          ?x | ?k | [(/ 100 ?k) ?x] [?c :claim/days ?k] | "8.0" | [12.5M]
-          ?x | $t | [$t ?k] [(/ 100 ?k) ?x] (or [?c :claim/days ?k] [?c :claim/number ?k]) | [[8.0]] | [12.5]
           ?x | ?k | [(/ ?k 4) ?x] [?c :claim/paid ?k] | 50 | [12.5M]
           # W185, W186 and W194: what can never meet is refused.
           ?n | ?x | [?c :claim/zip ?z] [(contains? ?x ?z)] | ["0399" 12345] | invalid
@@ -143,7 +130,6 @@ class MeantAnswersTest {
           ?n | ?x | [?c :claim/loss ?d] [(year ?d) ?y] (or-join [?x ?y] [(= ?x :all)] [(= ?y ?x)]) | "all" | [1 2]
           ?n | ?x | [(inc ?n) ?y] (or-join [?x ?y] [(ground :all) ?x] [(= ?y ?x)]) | :all | [1 2]
           ?n | [?x ...] | [(inc ?n) ?y] [(number? ?x)] [(= ?y ?x)] | ["a" 2] | [1]
-          ?l | | [?c :claim/zip ?z] (label ?z ?l) | | ["0399" "12345"]
           ?n | ?x | [?c ?a _] [(contains? ?x ?a)] | ["claim/share"] | []
           ?n | ?x | [?c ?a _] (not [(!= ?a ?x)]) | "claim/share" | []
           ?n | $t | [$t ?a] [?c ?a _] | [["claim/share"]] | []
@@ -152,7 +138,6 @@ class MeantAnswersTest {
           ?n | ?x | [?c :claim/key ?k] [(!= ?k ?x)] | ["1" nil] | [1 2]
           ?n | ?x | [(contains? ?x ?c)] | [[:claim/number 9] [:claim/number 8]] | []
           ?n | ?x | [(tuple "0399" ?x) ?k] (not [?c :claim/key ?k]) | [:claim/number 9] | [1 2]
-          ?n | | [?c :claim/zip ?z] [(re-find "(0)(x)?" ?z) [_ ?a ?b]] [(= ?a "0")] [(= ?b nil)] | | [2]
           ?n | | [?c :claim/days _ ?tx] [(tx->t ?tx) ?t] [(max ?t 5) ?u] [(t->tx ?u) ?tx] | | [2]
           ?n | | [(get-else $ ?c :claim/status false) ?s] [(= ?s false)] | | [2]
           ?n | ?x | [(get-else $ ?c :claim/zip :none) ?z] [(contains? ?x ?z)] | ["0399" :none] | [2]
@@ -161,15 +146,12 @@ class MeantAnswersTest {
           ?n | ?x | [?c :claim/at ?at] [(year ?at "UTC") ?y] (or-join [?x ?y] [(empty? ?x)] [(= ?y ?x)]) | "" | [1 2]
           ?n | ?x | [?c :claim/at ?at] [(year ?at "UTC") ?y] (or-join [?x ?y] [(not ?x)] [(= ?y ?x)]) | false | [1 2]
           ?n | ?x | [?c :claim/at ?at] [(year ?at "UTC") ?y] (or-join [?x ?y] [(contains? ?x "all")] [(contains? ?x ?y)]) | ["all"] | [1 2]
-          ?n | ?x | [?c :claim/at ?at] [(date ?at "UTC") ?y] (or-join [?x ?y] (and [(string? ?x)] [(= ?y ?x)])) | "2024-03-01" | [1]
           ?n | ?x | [?c :claim/at ?at] [(date ?at "UTC") ?d] (or-join [?d ?x] [(= ?x "")] [(>= ?d ?x)]) | "" | [1 2]
           ?n | ?x | [?c :claim/at ?at] [(date ?at "UTC") ?d] (or-join [?c ?d ?x] (and [?c :claim/zip] [(= ?x "")]) [(>= ?d ?x)]) | "" | [1 2]
-          ?n | ?x | [?c :claim/at ?at] [(date ?at "UTC") ?d] (or-join [?c ?d ?x] (and [?c :claim/status] [(= ?x "")]) [(>= ?d ?x)]) | "" | invalid
           ?n | | [?c :claim/days ?v] (or (and [(string? ?v)] [(= ?v "a")]) (and [(number? ?v)] [(> ?v 9)])) | | [1]
           ?n | ?a | [?c ?a ?v] (or (and [(string? ?v)] [(< ?v "1")]) (and [(number? ?v)] [(> ?v 9)])) | :claim/zip | [2]
           ?n | | [?c :claim/days ?v] (or (and [(number? ?v)] [(= ?v "a")]) (and [(string? ?v)] [(> ?v 9)])) | | invalid
           # W223: nor does a not change a number that went through min.
-          ?x | ?k | [?c :claim/reserve ?r] [(min ?r ?k) ?d] [(/ ?d 8) ?x] (not [?c :claim/paid ?k]) | 20 | [2]
           # W227: arithmetic that leaves a float as it is finds that float.
           ?n | | [_ :claim/rate ?r] [(* ?r 1) ?x] [?c :claim/rate ?x] | | [1]
           ?n | | [_ :claim/rate ?r] [(bigdec ?r) ?x] (not [?c :claim/rate ?x]) | | [2]
@@ -192,7 +174,6 @@ class MeantAnswersTest {
           ?n | ?x | [?x :claim/number ?n] | #{:claim/number 1} | invalid
           # W229: two keys that are read as one lose neither value.
           ?a | ?x | [(get ?x ?n) ?a] | {1 "number" "1" "text"} | invalid
-          ?a | ?x | [(get ?x ?n) ?a] | {1 "same" "1" "same"} | ["same"]
           # C217: an attribute and its value may be handed to a rule.
           ?n | ?v | (has ?c :claim/zip ?v) | "12345" | [1]
           """)

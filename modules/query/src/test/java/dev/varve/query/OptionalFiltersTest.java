@@ -64,7 +64,6 @@ class OptionalFiltersTest {
           [?c :claim/loss ?x] | "2024-06-01"
           [?c :claim/adjuster ?x] | ":desk/south"
           (not [?c :claim/days ?x]) | "7"
-          (or [?c :claim/days ?x] [?c :claim/reserve ?x]) | "14"
           [?c :claim/reserve ?v] [(>= ?v ?x)] | "2.00"
           [?c :claim/days ?v] [(contains? ?x ?v)] | [14]
           [?c :claim/status ?v] [(contains? ?x ?v)] | ["fire"]
@@ -123,13 +122,6 @@ class OptionalFiltersTest {
 
     assertThat(Desk.ask(desk.datalog(Steering.NONE), desk.live.latest(), query, rules, 7L).toList())
         .hasSize(2);
-  }
-
-  @Test
-  void aTestThatSwitchesNothingIsAsItWas() {
-    assertThat(ask("[(= ?x :all)]", "[(string? ?x)] [?c :claim/loss ?x]", "?x", "\"2024-06-01\""))
-        .isEqualTo("[2]");
-    assertThat(ask("[(empty? ?x)]", "[(= ?x :all)]", "?x", "5")).contains("is not a collection");
   }
 
   /** Returns the one outcome of an or and of a rule, each by several plans. */

@@ -62,7 +62,6 @@ class TypingTest {
           ?n :in $ % $t :where [$t ?r ?s] [?c :claim/reserve ?r] [?c :claim/status ?s] [?c :claim/number ?n] | [["9.5" "open"]] | [[1]]
           ?n :in $ % :where [?c :claim/number ?n] (or-join [?c] (and [(ground ["open"]) [?s ...]] [?c :claim/status ?s])) | | [[1]]
           ?n :in $ % ?a :where (under ?a ?d) [?d :desk/number ?n]                                  | [:desk/number 0]       | [[0] [7]]
-          (count ?d) :in $ % ?a :where (under ?a ?d)                                               | [:desk/number 99]      | []
           ?s :in $ % ?d :where [_ :claim/key ?k] [(untuple ?k) [?d ?s]]                            | [:desk/number 0]       | [[:open]]
           ?n :in $ % ?a :where [?d :desk/number ?n] [(get-else $ ?d :desk/above 0) ?a]             | [:desk/number 0]       | [[7]]
           ?n :in $ % ?s :where [(tuple :desk/head ?s) ?k] [?c :claim/key ?k] [?c :claim/number ?n] | "open"                 | [[1]]
@@ -101,23 +100,6 @@ class TypingTest {
                 query.formatted("$ $then", ":claim/adjuster", "=", "[:desk/number 1]"),
                 List.of(now, facts(then))))
         .isEqualTo("[[2]]");
-  }
-
-  @Test
-  void aPullFindsANameInItsOwnSource() {
-    desk.transact("[{:desk/number 1 :desk/above :desk/head :claim/days 5}]");
-    List<Object> arguments =
-        List.of(
-            facts(desk.live.latest()), facts(then), Edn.parseAll("[:desk/number 1]").getFirst());
-
-    assertThat(
-            ask("(pull $then ?d [:desk/number]) (pull ?d [:claim/days]) :in $ $then ?d", arguments))
-        .isEqualTo("[[{:desk/number 1} {:claim/days 5}]]");
-    assertThat(
-            ask(
-                "(pull $then ?d [:desk/number]) ?x :in $ $then ?d :where [?d :claim/days ?x]",
-                arguments))
-        .isEqualTo("[[{:desk/number 1} 5]]");
   }
 
   @ParameterizedTest
@@ -163,10 +145,6 @@ class TypingTest {
           ?s ?u :in $ % :where [?c :claim/status ?s] [?c :claim/unit ?u] (both ?x ?y) [(= ?x ?s)] [(= ?y ?u)] |          | [[:open "USD"]]
           ?s ?u :in $ % :where (listed ?s) (listed ?u) [?c :claim/status ?s] [?c :claim/unit ?u]    |                    | [[:open "USD"]]
           ?n ?r :in $ % :where (one ?n) (one ?r) [?c :claim/number ?n] [?c :claim/reserve ?r]       |                    | [[1 1M]]
-          ?r :in $ % :where [?c :claim/unit ?u] [?c :claim/reserve ?r] (stated ?u) (stated ?r)      |                    | [[1M]]
-          ?a ?b :in $ % ?m :where [?c :claim/status ?s] [?c :claim/unit ?u] [(get ?m ?s) ?a] [(get ?m ?u) ?b] | {"open" 1 "USD" 2} | [[1 2]]
-          ?a ?b :in $ % ?m :where [?c :claim/status ?s] [?c :claim/unit ?u] [(identity ?u) ?v] [(get ?m ?s) ?a] [(get ?m ?v) ?b] | {"open" 1 "USD" 2} | [[1 2]]
-          ?u :in $ % ?m :where [?c :claim/status ?s] [?c :claim/unit ?u] [(identity ?u) ?v] [(contains? ?m ?s)] [(contains? ?m ?v)] | ["open" "USD"] | [["USD"]]
           """)
   void whatIsUsedForTwoTypesServesBoth(String query, @Nullable String args, String answer) {
     String rules =
@@ -190,11 +168,7 @@ class TypingTest {
       delimiter = '|',
       textBlock =
           """
-          ?l :in $ % ?m :where [_ :claim/number ?n] [(get ?m :else) ?e] [(get ?m ?n ?e) ?l]        | {1 "low" :else "high"} | [["high"] ["low"]]
-          ?r :in $ % ?m ?k :where [(get ?m ?k) ?l] [_ :claim/reserve ?r] [(> ?r ?l)]               | {"l" "10" "t" "a b"} "l" | [[10.5M]]
-          ?r :in $ % ?m ?i :where [(nth ?m ?i) ?l] [_ :claim/reserve ?r] [(> ?r ?l)]               | ["a b" "10"] 1         | [[10.5M]]
           ?n :in $ % ?f :where [_ :claim/number ?n] (or-join [?n ?f] [(= ?f "all")] [(>= ?n ?f)])  | 2                      | [[2]]
-          ?n :in $ % $t ?k :where [$t ?k ?n] [_ :claim/number ?n]                                  | [["n" 1] ["c" "Oslo"]] "n" | [[1]]
           """)
   void aValueThatNeverReachesAnAttributeNeedNotFitIt(String query, String args, String answer) {
     aGivenValueMeansTheSameEverywhere(query, args, answer);
@@ -213,15 +187,6 @@ class TypingTest {
     assertThatThrownBy(() -> aGivenValueMeansTheSameEverywhere(query, args, "[]"))
         .isInstanceOf(VarveException.class)
         .hasMessageContaining("a b");
-  }
-
-  @Test
-  void withNoDefaultSourceANameIsStillAnEntity() {
-    assertThat(
-            ask(
-                "?n :in $then :where [$then ?c :claim/number ?n] [$then ?c _ ?v] [(= ?v :stage/new)]",
-                List.of(facts(then))))
-        .isEqualTo("[[1]]");
   }
 
   @Test

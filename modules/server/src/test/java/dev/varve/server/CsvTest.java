@@ -93,7 +93,7 @@ class CsvTest {
 
   @Test
   void everyFormOfFindHasAHeader() {
-    assertThat(csv("[:find (sum ?r) . :where [_ :claim/reserve ?r]]", ""))
+    assertThat(csv("[:find (sum ?r) . :with ?c :where [?c :claim/reserve ?r]]", ""))
         .containsExactly("\"sum_r\"", "1200.50");
     assertThat(csv("[:find ?k ?k :keys one two :where [_ :claim/count ?k]]", ""))
         .containsExactly("\"one\",\"two\"", "-3,-3");

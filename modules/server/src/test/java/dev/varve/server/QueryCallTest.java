@@ -82,19 +82,13 @@ class QueryCallTest {
           [?x ?n] :where [?c :claim/share ?s] [(untuple ?s) [?x ?n]]             | [1048576,'5']
           [?x (count ?c)] :where [(entid $ ?c) ?x]                               | [1048576,'1']
           [(distinct ?c) (distinct ?n)] :where [?c :claim/count ?n]              | [[1048576],['2']]
-          ?n . :where [?c :claim/count ?n] [(< ?n ?c)]                           | '2'
           ?n . :where [?c :claim/count ?n] [?f ?a ?n]                            | '2'
-          ?n . :where [?c :claim/count ?n] (not-join [?n] [_ :claim/twin ?t] [(= ?t ?n)]) | '2'
-          ?m . :where [?c :claim/count ?n] [(inc ?n) ?m] [?f ?a ?m]              | '3'
-          ?n . :where [(get-else $ ?c :claim/count 0) ?n] [(!= ?n ?c)]           | '2'
-          ?n . :where (or-join [?c ?n] [?c :claim/count ?n] [(ground false) ?n]) [?f ?a ?n] | '2'
-          ?m . :where [?c :claim/count ?n] [(< ?n ?c)] (or-join [?n ?m] [(identity ?n) ?m] [(inc ?n) ?m]) | '2'
-          [?x ?n] :where [?c :claim/share ?s] [(nth ?s 0) ?x] [(nth ?s 1) ?n] [(< ?n ?x)] | [1048576,'5']
-          ?t . :where [?c :claim/count ?n] [(< ?n ?c)] [(tuple ?n ?c) ?t]        | ['2',1048576]
-          ?x . :where [?c :claim/count ?n] [(max ?n ?c) ?x]                      | 1048576
-          ?x . :where [(+ ?c 0) ?x] [?x :claim/count]                            | 1048576
+          ?x . :where [(tx->t ?c) ?i] [(entid $ ?i) ?x]                          | 1048576
+          ?i . :where [(tx->t ?c) ?i]                                            | '1048576'
+          ?t . :where [?c :claim/count ?n] [(tuple ?n ?c) ?t]                    | ['2',1048576]
+          [?x ?n] :where [?c :claim/share ?s] [(nth ?s 0) ?x] [(nth ?s 1) ?n]    | [1048576,'5']
           ?x . :where [(ground 1048576) ?x] [(= ?x ?c)]                          | 1048576
-          ?x . :where [?c ?a ?x] [?a :db/ident :claim/twin] (or-join [?x] [(number? ?x)] [_ :claim/count ?x]) | 1048576
+          ?x . :where [?c ?a ?x] [?a :db/ident :claim/twin] (or-join [?x] [(entity? ?x)] [_ :claim/twin ?x]) | 1048576
           """)
   void anIdStaysANumberHoweverItIsRead(String query, String result) {
     http.ok(

@@ -357,7 +357,7 @@ class ReadLogTest {
             List.of("query", "{'query': '[:find ?n :keys note/body :where [_ :claim/number ?n]]'}"),
             List.of(
                 "query",
-                "{'query': '[:find ?x :where [?c :claim/number] [?c _ ?v] [(+ ?v 1) ?x]]'}"));
+                "{'query': '[:find ?x :where [?c :claim/number] [?c _ ?v] [(Long/parseLong ?v) ?x]]'}"));
     List<List<String>> missed = new ArrayList<>();
     for (List<String> read : reads) {
       String client = "reader" + reads.indexOf(read);

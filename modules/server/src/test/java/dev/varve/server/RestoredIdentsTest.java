@@ -119,7 +119,7 @@ public class RestoredIdentsTest {
         "datoms 'index': 'avet', 'components': ['x/sole', #E]",
         "query 'query': '[:find ?i :where [#E :db/ident ?i]]'",
         "query 'query': '[:find ?e :where [?e #A]]'",
-        "query 'query': '[:find ?e :where [?e _ #E]]'",
+        "query 'query': '[:find ?e :where [(entid $ #E) ?x] [?e _ ?x]]'",
         "query 'query': '[:find ?e :in $ [?c ...] :where [?e :x/code ?c]]', 'args': [[#E]]",
         "query 'query': '[:find ?e :where [?e :x/code ?c] [(= ?c #E)]]'",
         "query 'query': '[:find (pull ?c [*]) :in $ ?c]', 'args': [#E]",

@@ -60,7 +60,7 @@ class StreamTest {
                   + "x".repeat(300)
                   + "\\\") ?long] [(tuple ?j ?n) ?pair]",
               "?sum ?odd " + where + " [(mod ?k 7) ?odd]",
-              "?n (sum ?k) :where [?c :claim/count ?k] [?c :claim/number ?n]")) {
+              "?n (sum ?k) :with ?c :where [?c :claim/count ?k] [?c :claim/number ?n]")) {
         String fields = "'timeoutMs': 60000, 'query': '[:find " + query + "]'";
         List<Object> streamed =
             rows(http.ok("query", "{" + fields + ", 'stream': true, 'maxBytes': 3000000}"));

@@ -42,7 +42,9 @@ final class Runaways implements AutoCloseable {
     PULLS(
         "[:find (pull ?c [*]) ?i :in $ ?n :where [?c :claim/status :status/open] [(range ?n) [?i ...]] :limit 100000]",
         200),
-    SCANS("[:find (count ?e) :in $ ?n :where [?e ?a ?v] [?e ?b ?w] [?f ?b ?w] [(= ?f ?n)]]", -1);
+    SCANS(
+        "[:find (count ?e) :in $ ?n :where [?e ?a ?v] [?e ?b ?w] [?f ?b ?w] [(= ?f ?n)]]",
+        1L << 51);
 
     @SuppressWarnings("ImmutableEnumChecker") // A string, a number or an immutable list.
     final Object argument;

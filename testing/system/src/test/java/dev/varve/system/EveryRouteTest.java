@@ -42,7 +42,8 @@ class EveryRouteTest {
           187579958L,
           187579958L,
           187579958L,
-          187579958L);
+          187579958L,
+          141182820L);
 
   private static final String INVALID = "invalid";
   private static final Set<String> NUMBERS =
@@ -129,7 +130,8 @@ class EveryRouteTest {
           long | + 5 7 | - 13 1 | * 3 4 | / 24 2 | quot 25 2 | rem 25 13 | mod 25 13 | inc 11 | dec 13 | abs -12
           long | long 12.5 | Math/round 11.5 | Long/parseLong "12" | inst-ms "1970-01-01T00:00:00.012Z"
           long | count "123456789012" | .indexOf "123456789012x" "x" | year "0012-01-01" | month "2024-12-01" | day "2024-01-12"
-          bigdec | * 24M 0.5M | * 24M 0.5 | + 5N 7 | bigdec "12" | Math/floor 12.5M | Math/ceil 11.5 | double 12 | Math/sqrt 144 | Math/pow 12 1
+          bigdec | * 24M 0.5M | * 24M 0.5 | bigdec "12" | Math/floor 12.5M | Math/ceil 11.5 | double 12 | Math/sqrt 144 | Math/pow 12 1
+          bigint | + 5N 7
           string | str 1 2 | subs "012" 1 | name "12" | re-pattern "12" | .trim " 12" | .replace "1-2" "-" "" | clojure.string/trim "12 "
           string | clojure.string/lower-case "12" | clojure.string/upper-case "12" | clojure.string/join [1 2] | re-find "12" "123" | re-matches "12" "12"
           boolean | < 1 2 | = 1 1 | != 1 2 | not false | some? 1 | pos? 1 | boolean 1 | contains? [1] 1 | .matches "a" "a" | missing? $ ?c :c/above
@@ -225,9 +227,10 @@ class EveryRouteTest {
       String from = type.getFirst();
       String to = other.getFirst();
       if (from.equals(to)
-          || (to.equals("ref")
-              ? from.equals("keyword")
-              : NUMBERS.contains(from) && NUMBERS.contains(to) && !from.equals("ref"))) {
+          || (NUMBERS.contains(from)
+              && NUMBERS.contains(to)
+              && !from.equals("ref")
+              && !to.equals("ref"))) {
         routes.forEach(route -> expect("[1]", other, computed, "", route));
       }
     }

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,26 @@ public sealed interface Binding {
   record Scalar(Term term) implements Binding {}
 
   /** {@code [?x ?y]}. */
-  record Tuple(List<Binding> parts) implements Binding {}
+  record Tuple(List<Binding> parts) implements Binding {
+    /**
+     * Returns a value's slots, or throws if it is no such tuple. It takes what {@link #check} does.
+     */
+    public List<Object> slots(Object value, boolean exactly) {
+      List<Object> slots = Binding.parts(value, "a tuple");
+      String misfit =
+          slots.size() > 1 && !(value instanceof List)
+              ? " is no tuple, since a set or a map has no order"
+              : slots.size() < parts.size()
+                  ? " is too short for a tuple of " + parts.size()
+                  : exactly && slots.size() > parts.size()
+                      ? " is too long for a tuple of " + parts.size()
+                      : null;
+      if (misfit != null) {
+        throw VarveException.invalid(Coercion.describe(value) + misfit);
+      }
+      return slots;
+    }
+  }
 
   /** {@code [?x ...]}, and {@code [[?x ?y]]} when each is a tuple. */
   record Each(Binding each) implements Binding {}
@@ -52,27 +70,21 @@ public sealed interface Binding {
             && parts.stream().allMatch(Binding::isSingle));
   }
 
-  /** Throws unless a value has the right shape, and shows each part with the term that takes it. */
-  default void check(Object value, Budget budget, BiConsumer<Term, Object> parts) {
+  /**
+   * Throws unless a value has the right shape.
+   *
+   * @param exactly false if a tuple may have more slots than its binding
+   */
+  default void check(Object value, boolean exactly, Budget budget) {
     budget.tick();
     switch (this) {
-      case Scalar(Term term) -> parts.accept(term, value);
+      case Scalar unused -> {}
       case Each(Binding each) ->
-          parts(value, "a collection").forEach(part -> each.check(part, budget, parts));
-      case Tuple(List<Binding> bindings) -> {
-        List<Object> slots = parts(value, "a tuple");
-        if (slots.size() > 1 && !(value instanceof List)) {
-          throw VarveException.invalid(
-              Coercion.describe(value) + " is no tuple, since a set or a map has no order");
-        }
-        if (slots.size() < bindings.size()) {
-          throw VarveException.invalid(
-              Coercion.describe(Nil.unwrap(value))
-                  + " is too short for a tuple of "
-                  + bindings.size());
-        }
-        for (int i = 0; i < bindings.size(); i++) {
-          bindings.get(i).check(slots.get(i), budget, parts);
+          parts(value, "a collection").forEach(part -> each.check(part, exactly, budget));
+      case Tuple tuple -> {
+        List<Object> slots = tuple.slots(value, exactly);
+        for (int i = 0; i < tuple.parts.size(); i++) {
+          tuple.parts.get(i).check(slots.get(i), exactly, budget);
         }
       }
     }

@@ -5,10 +5,9 @@ import dev.varve.model.Coercion;
 import dev.varve.model.Keyword;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
-import dev.varve.query.value.Inputs;
+import dev.varve.query.value.Nil;
 import dev.varve.query.value.Numbers;
-import dev.varve.query.value.Operand;
-import java.math.BigDecimal;
+import dev.varve.query.value.Ordering;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -35,42 +34,24 @@ public record Builtin(
   /**
    * The arguments of one call.
    *
-   * @param held as they are in the row, or for a comparison an {@link Operand}
+   * @param held as they are in the row
    * @param db the source named in the call, or else the clause's own if it is a database
    * @param work hears of a long call's steps, as {@code Budget.work} does
    * @param room reserves more bytes for the length of the call, before they are allocated
    */
   public record Arguments(
-      List<@Nullable Object> held,
-      @Nullable Db db,
-      LongConsumer work,
-      LongConsumer room,
-      Context context) {
-    public Arguments with(List<@Nullable Object> others) {
-      return new Arguments(others, db, work, room, context);
-    }
-
-    public Arguments with(int i, @Nullable Object other) {
-      List<@Nullable Object> others = new ArrayList<>(held);
-      others.set(i, other);
-      return with(others);
-    }
-
-    public Arguments withoutNames() {
-      return new Arguments(held, null, work, room, context);
-    }
-
+      List<@Nullable Object> held, @Nullable Db db, LongConsumer work, LongConsumer room) {
     public int size() {
       return held.size();
     }
 
     public @Nullable Object value(int i) {
-      return Operand.plain(held.get(i));
+      return Nil.unwrap(held.get(i));
     }
 
     public List<@Nullable Object> values() {
       List<@Nullable Object> values = new ArrayList<>(size());
-      held.forEach(one -> values.add(Operand.plain(one)));
+      held.forEach(one -> values.add(Nil.unwrap(one)));
       return values;
     }
 
@@ -91,10 +72,7 @@ public record Builtin(
     }
 
     public Collection<?> items(int i) {
-      return itemsOf(value(i));
-    }
-
-    public static Collection<?> itemsOf(@Nullable Object value) {
+      Object value = value(i);
       return switch (value) {
         case Collection<?> items -> items;
         case Map<?, ?> map -> map.keySet();
@@ -103,40 +81,17 @@ public record Builtin(
       };
     }
 
-    /**
-     * Returns these with each given text in the first other type that it takes beside one of them.
-     * So it is the same value beside each of the others, and in a result. A long is the last
-     * choice, and none for a text with a point, since division would drop its fraction.
-     */
-    public Arguments alike() {
-      List<@Nullable Object> typed = new ArrayList<>(held);
-      for (int i = 0; i < size(); i++) {
-        if (held.get(i) instanceof Operand given
-            && given.value() instanceof String text
-            && !Inputs.isName(text)) {
-          Object value = text;
-          for (int other = 0;
-              other < size() && (value instanceof String || value instanceof Long);
-              other++) {
-            work.accept(1);
-            Object like = Operand.like(given, value(other), db);
-            value = like instanceof String ? value : like;
-          }
-          if (value instanceof Long && text.contains(".")) {
-            value = Operand.like(given, BigDecimal.ZERO, db);
-          }
-          typed.set(i, value instanceof String ? given : value);
-        }
-      }
-      return with(typed);
-    }
-
     public boolean same(int i, int j) {
-      return Operand.same(held.get(i), held.get(j), db);
+      return Ordering.byValue(value(i), value(j)) == 0;
     }
 
-    public int compare(int i, int j) {
-      return Operand.compare(held.get(i), held.get(j), db);
+    /** Returns the order of two arguments, or null if they have none. */
+    public @Nullable Integer compare(int i, int j) {
+      Object left = value(i);
+      Object right = value(j);
+      return Ordering.areOrdered(left, right)
+          ? Integer.signum(Ordering.byValue(left, right))
+          : null;
     }
   }
 }

@@ -5,7 +5,6 @@ import dev.varve.query.value.Term;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One condition of a body. */
@@ -28,24 +27,11 @@ public sealed interface Clause {
     };
   }
 
-  /** Returns the terms that it binds or tests for equality: all but a call's arguments. */
-  default List<Term> matched() {
-    return switch (this) {
-      case Pattern pattern -> pattern.terms();
-      case Call call -> call.binding() == null ? List.of() : call.binding().terms();
-      case Use use -> use.args();
-    };
-  }
-
   /** Returns the same clause with other terms. */
   default Clause renamed(UnaryOperator<Term> rename) {
     return switch (this) {
       case Pattern pattern ->
-          new Pattern(
-              text(),
-              pattern.source(),
-              pattern.terms().stream().map(rename).toList(),
-              pattern.reading());
+          new Pattern(text(), pattern.source(), pattern.terms().stream().map(rename).toList());
       case Use use ->
           new Use(text(), use.rule(), use.args().stream().map(rename).toList(), use.negated());
       case Call call ->
@@ -58,23 +44,8 @@ public sealed interface Clause {
     };
   }
 
-  /**
-   * How a data pattern takes its value. With a variable attribute, each one reads an input anew.
-   */
-  enum Reading {
-    TYPED,
-    /** As it is, but that a name stands for its entity where the attribute is a ref. */
-    NAMING,
-    IF_IT_FITS,
-    MUST_FIT
-  }
-
   /** {@code [e a v tx added]}, or the columns of a source that is a list of tuples. */
-  record Pattern(String text, Symbol source, List<Term> terms, Reading reading) implements Clause {
-    public Pattern(String text, Symbol source, List<Term> terms) {
-      this(text, source, terms, Reading.TYPED);
-    }
-
+  record Pattern(String text, Symbol source, List<Term> terms) implements Clause {
     public Term at(int position) {
       return position < terms.size() ? terms.get(position) : Term.Blank.BLANK;
     }
@@ -86,9 +57,7 @@ public sealed interface Clause {
 
     @Override
     public boolean canRun(BitSet bound) {
-      return reading == Reading.TYPED
-          || (at(Probe.V).isBound(bound)
-              && (reading != Reading.MUST_FIT || at(Probe.A).isBound(bound)));
+      return true;
     }
   }
 
@@ -104,24 +73,6 @@ public sealed interface Clause {
     /** Returns the attributes of a function that reads a database. */
     public List<Term> attributes() {
       return args.subList(2, function.name().equals("get-else") ? 3 : args.size());
-    }
-
-    /** Tells whether an argument, or a part of it, may come out in the result as it is. */
-    public boolean passes(int place) {
-      return switch (function.name()) {
-        case "ground", "tuple", "first", "second", "last" -> true;
-        case "nth", "get" -> place != 1;
-        case "get-else" -> place == 3;
-        default -> false;
-      };
-    }
-
-    public List<Term> passed() {
-      return IntStream.range(0, args.size()).filter(this::passes).mapToObj(args::get).toList();
-    }
-
-    public boolean picksExtreme() {
-      return function.name().equals("min") || function.name().equals("max");
     }
 
     @Override

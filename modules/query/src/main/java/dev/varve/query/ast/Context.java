@@ -1,7 +1,6 @@
 package dev.varve.query.ast;
 
 import dev.varve.db.Db;
-import dev.varve.db.Names;
 import dev.varve.model.Symbol;
 import dev.varve.model.VarveException;
 import dev.varve.query.budget.Budget;
@@ -24,11 +23,6 @@ public record Context(Map<Symbol, Object> named, Budget budget, Steering steerin
     return ((Source.Facts) source(name)).db();
   }
 
-  /** Takes whether the names that were given after the basis count. */
-  public Names names(Symbol source, boolean later) {
-    return later ? Names.known(facts(source)) : Names.knownThen(facts(source));
-  }
-
   /** Returns a source that must show what holds. */
   public Db database(Symbol name) {
     if (source(name) instanceof Source.Facts facts && !facts.history()) {
@@ -38,8 +32,8 @@ public record Context(Map<Symbol, Object> named, Budget budget, Steering steerin
   }
 
   /**
-   * Returns the database that a call reads, or in which it resolves a name that meets no attribute:
-   * its own source, or else the first.
+   * Returns the database that a call reads, or whose time zones it uses: its own source, or else
+   * the first.
    */
   public @Nullable Db database(Clause.Call call) {
     Symbol source = sourceOf(call);

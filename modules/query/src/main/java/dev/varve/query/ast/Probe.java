@@ -1,15 +1,13 @@
 package dev.varve.query.ast;
 
 import dev.varve.db.Db;
-import dev.varve.db.Names;
 import dev.varve.model.Attribute;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.ValueCodec;
-import dev.varve.model.ValueType;
 import dev.varve.query.budget.Budget;
-import dev.varve.query.value.Inputs;
+import dev.varve.query.value.Entity;
 import dev.varve.query.value.Term;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * What a data pattern asks of a database for one row, with every name resolved.
  *
  * @param e the entity, or {@link Ids#NONE} for any
- * @param v the value, or null for any
+ * @param v the value as a datom has it, or null for any
  */
 public record Probe(
     @Nullable Object[] row, long e, @Nullable Attribute attribute, @Nullable Object v) {
@@ -34,11 +32,7 @@ public record Probe(
    * a value is known.
    */
   public static List<Probe> of(
-      Db db,
-      Clause.Pattern pattern,
-      List<@Nullable Object[]> rows,
-      Misfits misfits,
-      Budget budget) {
+      Db db, Clause.Pattern pattern, List<@Nullable Object[]> rows, Budget budget) {
     List<Probe> probes = new ArrayList<>(rows.size());
     Term entityTerm = pattern.at(E);
     Term nameTerm = pattern.at(A);
@@ -47,14 +41,14 @@ public record Probe(
     for (@Nullable Object[] row : rows) {
       budget.tick();
       Object entity = entityTerm.in(row);
-      long e = entity == null ? Ids.NONE : entity(entity);
+      long e = entity == null ? Ids.NONE : Entity.idOf(entity);
       if (entity != null && e == Ids.NONE) {
         continue;
       }
       if (last != null && last.resolves(nameTerm, valueTerm, row)) {
         probes.add(new Probe(row, e, last.attribute, last.v));
       } else {
-        collect(db, pattern, row, e, misfits, probes);
+        collect(db, pattern, row, e, probes);
         last = probes.isEmpty() ? null : probes.getLast();
       }
     }
@@ -69,33 +63,20 @@ public record Probe(
   }
 
   private static void collect(
-      Db db,
-      Clause.Pattern pattern,
-      @Nullable Object[] row,
-      long e,
-      Misfits misfits,
-      List<Probe> out) {
+      Db db, Clause.Pattern pattern, @Nullable Object[] row, long e, List<Probe> out) {
     Object name = pattern.at(A).in(row);
     Object value = pattern.at(V).in(row);
     if (name != null) {
       Attribute attribute = attribute(db, name);
-      Object v =
-          attribute == null || value == null
-              ? null
-              : read(db, pattern.reading(), attribute, value, misfits);
+      Object v = attribute == null || value == null ? null : value(attribute, value);
       if (attribute != null && (value == null || v != null)) {
         out.add(new Probe(row, e, attribute, v));
       }
     } else if (value == null) {
       out.add(new Probe(row, e, null, null));
     } else {
-      // The planner may ask before the attribute that the value has to fit is known.
-      Clause.Reading reading =
-          pattern.reading() == Clause.Reading.MUST_FIT
-              ? Clause.Reading.IF_IT_FITS
-              : pattern.reading();
       for (Attribute attribute : db.schema().attributes()) {
-        Object v = read(db, reading, attribute, value, misfits);
+        Object v = value(attribute, value);
         if (v != null) {
           out.add(new Probe(row, e, attribute, v));
         }
@@ -103,36 +84,16 @@ public record Probe(
     }
   }
 
-  private static @Nullable Object read(
-      Db db, Clause.Reading reading, Attribute attribute, Object held, Misfits misfits) {
-    Object value =
-        switch (reading) {
-          case TYPED -> held;
-          case NAMING ->
-              attribute.isRef() && Inputs.isName(held)
-                  ? misfits.valueIfItFits(attribute, held)
-                  : held;
-          case IF_IT_FITS -> misfits.valueIfItFits(attribute, held);
-          case MUST_FIT -> Names.known(db).coerce(attribute, held);
-        };
-    return value == null ? null : value(attribute, value);
-  }
-
-  /** Returns something in a row as an entity, or {@link Ids#NONE}. */
-  public static long entity(Object held) {
-    return held instanceof Long id && id >= 0 && id < Ids.LIMIT ? id : Ids.NONE;
-  }
-
-  public static @Nullable Attribute attribute(Db db, Object held) {
-    return held instanceof Long id ? db.schema().attribute(id) : null;
+  public static @Nullable Attribute attribute(Db db, @Nullable Object held) {
+    return held instanceof Entity entity && entity.exists()
+        ? db.schema().attribute(entity.id())
+        : null;
   }
 
   /** Returns something in a row as a value of an attribute, or null if no datom can have it. */
   public static @Nullable Object value(Attribute attribute, Object held) {
-    return Inputs.typeOf(held) == (attribute.isRef() ? ValueType.LONG : attribute.type())
-            && ValueCodec.canBeStored(held)
-        ? held
-        : null;
+    Object value = Entity.stored(attribute, held);
+    return value != null && ValueCodec.canBeStored(value) ? value : null;
   }
 
   /** Tells whether one short stretch of an index answers this. */

@@ -22,9 +22,6 @@ public final class Rule {
   /** The parameters that a caller must bind. */
   public final BitSet required = new BitSet();
 
-  /** If it repeats another branch's test for an input, the parameter that has that. Else -1. */
-  public int guarded = -1;
-
   private final Obstacles obstacles;
   private volatile @Nullable Boolean recursive;
 

@@ -22,13 +22,6 @@ public final class Spellings {
   /** The variables of a rule's use that a data pattern beside it will spell, whichever is first. */
   private final IdentityHashMap<Clause, BitSet> spelledByPatterns = new IdentityHashMap<>();
 
-  private final Set<Clause> ignored = Collections.newSetFromMap(new IdentityHashMap<>(2));
-
-  /** Notes a clause that gives no variable a spelling of its own, so that none waits for it. */
-  public void ignore(Clause clause) {
-    ignored.add(clause);
-  }
-
   /** Notes a body, once the rules that it uses have theirs. */
   public void add(Body body, Predicate<Term.Variable> mayBeDecimal, Budget budget) {
     for (Clause clause : body.clauses()) {
@@ -62,9 +55,7 @@ public final class Spellings {
   boolean waits(Clause typed, Clause running, List<Clause> left) {
     BitSet read = spellingsRead.get(typed);
     return read != null
-        && left.stream()
-            .anyMatch(other ->
-                other != running && other.binds().intersects(read) && !ignored.contains(other));
+        && left.stream().anyMatch(other -> other != running && other.binds().intersects(read));
   }
 
   /** Returns a rule's answer for a term, with no say in the spelling if a data pattern has that. */

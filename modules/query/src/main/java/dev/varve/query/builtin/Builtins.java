@@ -5,6 +5,7 @@ import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
 import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
@@ -12,16 +13,17 @@ import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.query.ast.Builtin;
 import dev.varve.query.ast.Probe;
+import dev.varve.query.value.Entity;
 import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Nil;
 import dev.varve.query.value.Numbers;
-import dev.varve.query.value.Operand;
+import dev.varve.query.value.Ordering;
 import dev.varve.query.value.Texts;
-import dev.varve.query.value.Type;
-import dev.varve.query.value.Type.Computed;
 import java.math.RoundingMode;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -31,7 +33,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -48,8 +49,6 @@ public final class Builtins {
   private static final int MAX_RANGE = 100_000;
   private static final Map<String, Builtin> ALL = new HashMap<>();
 
-  private static final Map<String, Computed> RESULTS = new HashMap<>();
-
   private static final Set<String> OF_LIBRARIES =
       Set.of(
           ("year quarter month day date keyword re-find re-matches .matches .equalsIgnoreCase"
@@ -57,30 +56,20 @@ public final class Builtins {
                   + " clojure.string/blank? clojure.string/split")
               .split(" ", -1));
 
-  private static final Set<String> OF_DATES = Set.of("year", "quarter", "month", "day", "date");
   private static final Map<String, Set<ValueType>> TYPE_TESTS =
       Map.of(
+          "entity?", EnumSet.of(ValueType.REF),
           "string?", EnumSet.of(ValueType.STRING),
           "keyword?", EnumSet.of(ValueType.KEYWORD),
-          "number?",
-              EnumSet.of(
-                  ValueType.LONG,
-                  ValueType.REF,
-                  ValueType.BIGINT,
-                  ValueType.BIGDEC,
-                  ValueType.DOUBLE,
-                  ValueType.FLOAT),
-          "int?", EnumSet.of(ValueType.LONG, ValueType.REF),
-          "integer?", EnumSet.of(ValueType.LONG, ValueType.REF, ValueType.BIGINT),
+          "number?", Numbers.TYPES,
+          "int?", EnumSet.of(ValueType.LONG),
+          "integer?", Numbers.WHOLE,
           "boolean?", EnumSet.of(ValueType.BOOLEAN),
           "inst?", EnumSet.of(ValueType.INSTANT),
           "uuid?", EnumSet.of(ValueType.UUID));
-  private static final Set<String> ARITHMETIC;
 
   static {
-    results();
     arithmetic();
-    ARITHMETIC = Set.copyOf(ALL.keySet());
     comparisons();
     dates();
     text();
@@ -114,30 +103,6 @@ public final class Builtins {
     return OF_LIBRARIES.contains(function.name());
   }
 
-  public static boolean calculates(Builtin function) {
-    return ARITHMETIC.contains(function.name()) || function.name().equals("range");
-  }
-
-  public static boolean isOfDates(Builtin function) {
-    return OF_DATES.contains(function.name());
-  }
-
-  /** Returns the inputs that a test tells apart from the others, or null for any other function. */
-  public static @Nullable Predicate<Object> testsFor(Builtin function) {
-    if (testsText(function)) {
-      return input -> input instanceof String text && text.isBlank();
-    }
-    return switch (function.name()) {
-      case "not", "true?", "false?" -> Boolean.class::isInstance;
-      default -> TYPE_TESTS.containsKey(function.name()) ? unused -> true : null;
-    };
-  }
-
-  /** Tells whether it asks if a text is blank, which no value of another type is. */
-  public static boolean testsText(Builtin function) {
-    return function.name().equals("clojure.string/blank?") || function.name().equals("empty?");
-  }
-
   /**
    * Returns the types for which a test such as {@code string?} holds, or null for any other call.
    */
@@ -145,56 +110,36 @@ public final class Builtins {
     return TYPE_TESTS.get(function.name());
   }
 
+  /** Tells whether a function threw this because of its row's values. */
+  public static boolean isFailure(RuntimeException e) {
+    return e instanceof VarveException known
+        ? known.code() == ErrorCode.INVALID
+        : e instanceof ArithmeticException
+            || e instanceof DateTimeException
+            || e instanceof IndexOutOfBoundsException
+            || e instanceof IllegalArgumentException;
+  }
+
   public static boolean isTrue(@Nullable Object result) {
     Object value = Nil.unwrap(result);
     return value != null && !value.equals(false);
   }
 
-  /** Returns the type of what a function makes. {@code TypeGraphBuilder} knows the others. */
-  public static Computed resultOf(String name) {
-    return Objects.requireNonNull(
-        name.endsWith("?") ? new Computed(ValueType.BOOLEAN) : RESULTS.get(name), name);
-  }
-
-  private static void results() {
-    gives(Computed.NUMBER, "+ * - / quot rem mod inc dec abs Math/floor Math/ceil");
-    gives(new Computed(ValueType.LONG), "long Math/round Long/parseLong inst-ms count .indexOf");
-    gives(new Computed(ValueType.LONG), "year quarter month day compare");
-
-    gives(new Computed(ValueType.DOUBLE), "double Math/sqrt Math/pow");
-    gives(new Computed(ValueType.BIGDEC), "bigdec");
-    gives(
-        new Computed(ValueType.BOOLEAN),
-        "= != == < <= > >= not boolean .equalsIgnoreCase .matches");
-    gives(new Computed(ValueType.STRING), "str subs name namespace re-pattern .trim .replace");
-    gives(new Computed(ValueType.STRING), "clojure.string/lower-case clojure.string/upper-case");
-    gives(new Computed(ValueType.STRING), "clojure.string/trim clojure.string/join");
-    gives(
-        new Computed(ValueType.STRING, true, Type.Role.VALUE),
-        "clojure.string/split re-find re-matches");
-    gives(new Computed(ValueType.LONG, true, Type.Role.VALUE), "range");
-    gives(new Computed(ValueType.LONG, false, Type.Role.TRANSACTION), "tx->t");
-  }
-
-  private static void gives(Computed type, String names) {
-    List.of(names.split(" ", -1)).forEach(name -> RESULTS.put(name, type));
-  }
-
   private static void comparisons() {
-    define(
-        "= .equals",
-        2,
-        ANY,
-        args -> IntStream.range(1, args.size()).allMatch(i -> args.same(i - 1, i)));
+    define("= .equals", 2, ANY, Builtins::areEqual);
     define("!= not=", 2, 2, args -> !args.same(0, 1));
     ordered("==", order -> order == 0);
     ordered("< .before .isBefore", order -> order < 0);
     ordered("<=", order -> order <= 0);
     ordered("> .after .isAfter", order -> order > 0);
     ordered(">=", order -> order >= 0);
-    define("compare .compareTo", 2, 2, args -> (long) Integer.signum(args.compare(0, 1)));
-    define("min", 1, ANY, args -> extreme(args.alike(), -1));
-    define("max", 1, ANY, args -> extreme(args.alike(), 1));
+    define(
+        "compare .compareTo",
+        2,
+        2,
+        args -> args.compare(0, 1) instanceof Integer sign ? (Object) sign.longValue() : null);
+    define("min", 1, ANY, args -> extreme(args, -1));
+    define("max", 1, ANY, args -> extreme(args, 1));
     define("not", 1, 1, args -> !isTrue(args.value(0)));
     define("nil?", 1, 1, args -> args.value(0) == null);
     define("some?", 1, 1, args -> args.value(0) != null);
@@ -203,6 +148,15 @@ public final class Builtins {
     TYPE_TESTS.forEach((name, types) ->
         define(name, 1, 1, args -> types.contains(Inputs.typeOf(Nil.wrap(args.value(0))))));
     define("boolean", 1, 1, args -> isTrue(args.value(0)));
+  }
+
+  private static boolean areEqual(Builtin.Arguments args) {
+    for (int i = 1; i < args.size(); i++) {
+      if (!args.same(i - 1, i)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static void arithmetic() {
@@ -341,7 +295,11 @@ public final class Builtins {
         args ->
             Texts.match(args.text(1), args.text(0), Matcher::matches, args.work(), args.room())
                 != null);
-    define("clojure.string/blank?", 1, 1, args -> args.value(0) == null || args.text(0).isBlank());
+    define(
+        "clojure.string/blank?",
+        1,
+        1,
+        args -> args.value(0) == null || (args.value(0) instanceof String text && text.isBlank()));
     define(
         "name", 1, 1, args -> args.value(0) instanceof String text ? text : args.keyword(0).name());
     define(
@@ -363,8 +321,7 @@ public final class Builtins {
   }
 
   private static void collections() {
-    define("ground untuple", 1, 1, args -> args.value(0));
-    ALL.put("identity", new Builtin("ground", 1, 1, false, args -> args.value(0)));
+    define("ground untuple identity", 1, 1, args -> args.value(0));
     define(
         "tuple vector list",
         0,
@@ -376,11 +333,7 @@ public final class Builtins {
         1,
         args ->
             (long) (args.value(0) instanceof String text ? text.length() : args.items(0).size()));
-    define(
-        "empty? .isEmpty",
-        1,
-        1,
-        args -> args.value(0) instanceof String text ? text.isEmpty() : args.items(0).isEmpty());
+    define("empty? .isEmpty", 1, 1, args -> isEmpty(args.value(0)));
     define("first", 1, 1, args -> item(args, 0));
     define("second", 1, 1, args -> item(args, 1));
     define("last", 1, 1, args -> item(args, args.items(0).size() - 1));
@@ -400,7 +353,9 @@ public final class Builtins {
                   : item(listed(args), args.whole(1));
           return found == null && args.size() == 3 ? args.value(2) : found;
         });
-    define("contains?", 2, 2, Builtins::contains);
+    // It asks about the members of a vector too, which is all that JSON can send.
+    define(
+        "contains?", 2, 2, args -> args.items(0).stream().anyMatch(item -> isSought(item, args)));
     define(
         "range",
         1,
@@ -417,21 +372,21 @@ public final class Builtins {
   }
 
   private static void database() {
-    define("t->tx", 1, 1, args -> Ids.transaction(Ids.number(args.whole(0))));
-    define("tx->t", 1, 1, args -> Ids.number(args.whole(0)));
+    define("t->tx", 1, 1, args -> Entity.transaction(args.whole(0)));
+    define(
+        "tx->t",
+        1,
+        1,
+        args ->
+            args.value(0) instanceof Entity entity
+                ? (entity.exists() ? (Object) Ids.number(entity.id()) : null)
+                : (Object) Ids.number(args.whole(0)));
+    reading("entid", 2, 2, Builtins::entid);
     reading(
-        "entid",
+        "ident",
         2,
         2,
-        args -> {
-          Object name = args.value(1);
-          long e =
-              name instanceof Keyword || name instanceof String || name instanceof List
-                  ? Objects.requireNonNull(args.db()).resolve(name)
-                  : entity(args);
-          return e == Ids.NONE ? null : e;
-        });
-    reading("ident", 2, 2, args -> Objects.requireNonNull(args.db()).schema().ident(entity(args)));
+        args -> Objects.requireNonNull(args.db()).schema().ident(Entity.idOf(args.value(1))));
     reading("missing?", 3, 3, args -> facts(args, 2).isEmpty() && !isNobody(args));
     reading(
         "get-else",
@@ -442,7 +397,7 @@ public final class Builtins {
             throw VarveException.invalid("the default cannot be nil");
           }
           Datom found = sole(args, 2);
-          return found != null ? found.v() : isNobody(args) ? null : args.value(3);
+          return found != null ? held(args, found) : isNobody(args) ? null : args.value(3);
         });
     reading(
         "get-some",
@@ -453,31 +408,50 @@ public final class Builtins {
                 .boxed()
                 .flatMap(i -> Stream.ofNullable(sole(args, i)))
                 .findFirst()
-                .map(found -> List.of((long) found.a(), found.v()))
+                .map(found -> List.of(new Entity(found.a()), held(args, found)))
                 .orElse(null));
   }
 
-  private static long entity(Builtin.Arguments args) {
-    return Probe.entity(Objects.requireNonNull(args.held().get(1)));
+  private static @Nullable Entity entid(Builtin.Arguments args) {
+    Object name = args.value(1);
+    if (name instanceof Entity entity) {
+      return entity.exists() ? entity : null;
+    }
+    if (name instanceof Number number) {
+      Object id = Numbers.exactly(ValueType.LONG, number);
+      return id instanceof Long e && e >= 0 && e < Ids.LIMIT ? new Entity(e) : null;
+    }
+    // A mixed variable may hold any tuple, and a lookup ref of nobody finds nobody.
+    boolean namesNobody =
+        name instanceof List<?> ref
+            && (ref.size() != 2
+                || !(ref.getFirst() instanceof Keyword
+                    || ref.getFirst() instanceof String
+                    || Probe.attribute(Objects.requireNonNull(args.db()), ref.getFirst()) != null)
+                || ref.stream()
+                    .anyMatch(part -> part instanceof Entity entity && !entity.exists()));
+    long e =
+        name == null || namesNobody
+            ? Ids.NONE
+            : Objects.requireNonNull(args.db()).resolve(Nil.wrap(Entity.shown(name)));
+    return e == Ids.NONE ? null : new Entity(e);
   }
 
   /** A lookup ref that finds nothing has no values, and lacks none. */
   private static boolean isNobody(Builtin.Arguments args) {
-    return Inputs.isName(args.value(1));
+    return Entity.idOf(args.value(1)) == Ids.NONE;
   }
 
   private static List<Datom> facts(Builtin.Arguments args, int attributeAt) {
     Db db = Objects.requireNonNull(args.db());
-    Attribute attribute =
-        db.attribute(Objects.requireNonNullElse(args.value(attributeAt), Nil.NIL));
-    long e = entity(args);
+    Attribute attribute = Probe.attribute(db, args.value(attributeAt));
+    long e = Entity.idOf(args.value(1));
     return attribute == null || e == Ids.NONE ? List.of() : db.facts(e, attribute.id());
   }
 
   private static @Nullable Datom sole(Builtin.Arguments args, int attributeAt) {
     Attribute attribute =
-        Objects.requireNonNull(args.db())
-            .attribute(Objects.requireNonNullElse(args.value(attributeAt), Nil.NIL));
+        Probe.attribute(Objects.requireNonNull(args.db()), args.value(attributeAt));
     if (attribute != null && attribute.many()) {
       throw VarveException.invalid(attribute.ident() + " is many-valued");
     }
@@ -485,50 +459,31 @@ public final class Builtins {
     return facts.isEmpty() ? null : facts.getFirst();
   }
 
-  /** Asks about the members of a vector too, which is all that JSON can send. */
-  private static boolean contains(Builtin.Arguments args) {
-    return member(args) != null;
+  private static Object held(Builtin.Arguments args, Datom datom) {
+    return Entity.held(
+        Objects.requireNonNull(args.db()).schema().attributeOf(datom.a()), datom.v());
+  }
+
+  public static boolean isEmpty(@Nullable Object value) {
+    return "".equals(value)
+        || (value instanceof Collection<?> items && items.isEmpty())
+        || (value instanceof Map<?, ?> map && map.isEmpty());
+  }
+
+  private static boolean isSought(@Nullable Object item, Builtin.Arguments args) {
+    return Ordering.byValue(item, args.value(1)) == 0;
   }
 
   private static @Nullable Object get(Map<?, ?> map, Builtin.Arguments args) {
     Object found = map.get(args.value(1));
-    Object key = found == null ? member(args) : null;
-    if (key != null) {
+    if (found == null && (args.value(1) instanceof Number || args.value(1) instanceof List)) {
       for (Map.Entry<?, ?> entry : map.entrySet()) {
-        if (Operand.same(key, entry.getKey(), args.db())) {
+        if (isSought(entry.getKey(), args)) {
           return entry.getValue();
         }
       }
     }
     return found;
-  }
-
-  /**
-   * Finds the key or member of the first argument that equals the second, or returns null. Those
-   * that meet several types have been given only one, so they are also tried as they were written.
-   */
-  @SuppressWarnings("ReferenceEquality")
-  private static @Nullable Object member(Builtin.Arguments args) {
-    Object held = args.held().getFirst();
-    // No function makes a map or a set, so the caller wrote it.
-    Operand input =
-        held instanceof Operand whole
-            ? whole
-            : held instanceof Map || held instanceof Set ? new Operand(held, held, false) : null;
-    Object typed = Nil.wrap(args.value(0));
-    for (Object items :
-        input == null || input.raw() == typed
-            ? List.of(typed)
-            : List.of(typed, Nil.wrap(input.raw()))) {
-      for (Object item : Builtin.Arguments.itemsOf(Nil.unwrap(items))) {
-        Object member =
-            input != null && item != null ? new Operand(item, item, input.lookedUp()) : item;
-        if (Operand.same(member, args.held().get(1), args.db())) {
-          return Objects.requireNonNullElse(member, Nil.NIL);
-        }
-      }
-    }
-    return null;
   }
 
   private static Builtin.Arguments listed(Builtin.Arguments args) {
@@ -555,7 +510,11 @@ public final class Builtins {
   private static @Nullable Object extreme(Builtin.Arguments args, int sign) {
     int best = 0;
     for (int i = 1; i < args.size(); i++) {
-      best = args.compare(i, best) * sign >= 0 ? i : best;
+      Integer order = args.compare(i, best);
+      if (order == null) {
+        return null;
+      }
+      best = order * sign >= 0 ? i : best;
     }
     return args.value(best);
   }
@@ -566,12 +525,13 @@ public final class Builtins {
         2,
         ANY,
         args -> {
-          if (args.size() == 2) {
-            return holds.test(args.compare(0, 1));
+          for (int i = 1; i < args.size(); i++) {
+            Integer order = args.compare(i - 1, i);
+            if (order == null || !holds.test(order)) {
+              return false;
+            }
           }
-          Builtin.Arguments chain = args.alike();
-          return IntStream.range(1, chain.size())
-              .allMatch(i -> holds.test(chain.compare(i - 1, i)));
+          return true;
         });
   }
 

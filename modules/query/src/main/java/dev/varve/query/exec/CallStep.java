@@ -13,11 +13,10 @@ import dev.varve.query.ast.Context;
 import dev.varve.query.ast.Probe;
 import dev.varve.query.ast.Steering;
 import dev.varve.query.builtin.Builtins;
-import dev.varve.query.builtin.Conversion;
 import dev.varve.query.rows.Rows;
+import dev.varve.query.value.Entity;
 import dev.varve.query.value.Nil;
 import dev.varve.query.value.Term;
-import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,17 +38,11 @@ final class CallStep implements Step {
   private final Failures failures;
   private final LongConsumer work;
   private final LongConsumer room = this::reserve;
-  private final boolean converts;
   private long askedBytes;
   private long reservedBytes;
 
   private long rowsSeen;
   private @Nullable SingleValues bulk;
-
-  /** What a conversion was last given and made of it, since most rows have the same input. */
-  private @Nullable Object lastInput;
-
-  private @Nullable Object lastResult;
 
   CallStep(Stage.Plan plan, Clause.Call call, Failures failures) {
     this.plan = plan;
@@ -58,7 +51,6 @@ final class CallStep implements Step {
     this.args = call.args().toArray(new Term[0]);
     this.failures = failures;
     this.work = context.budget()::work;
-    this.converts = call.function().name().equals(Conversion.FUNCTION);
   }
 
   @Override
@@ -113,20 +105,13 @@ final class CallStep implements Step {
   private Db fetch(Db db, List<@Nullable Object[]> rows) {
     List<Scan> scans = new ArrayList<>(rows.size());
     for (@Nullable Object[] row : rows) {
-      try {
-        long e = Probe.entity(Objects.requireNonNull(call.args().get(1).in(row)));
-        Attribute only =
-            READ_ONE_ATTRIBUTE.contains(call.function().name())
-                ? Probe.attribute(db, Objects.requireNonNull(call.args().get(2).in(row)))
-                : null;
-        if (e != Ids.NONE) {
-          scans.add(Scan.entity(e, only == null ? Scan.ANY : only.id()));
-        }
-      } catch (VarveException e) {
-        // The call itself reports an invalid argument, if its row turns out to count.
-        if (e.code() != ErrorCode.INVALID) {
-          throw e;
-        }
+      long e = Entity.idOf(args[1].in(row));
+      Attribute only =
+          READ_ONE_ATTRIBUTE.contains(call.function().name())
+              ? Probe.attribute(db, args[2].in(row))
+              : null;
+      if (e != Ids.NONE) {
+        scans.add(Scan.entity(e, only == null ? Scan.ANY : only.id()));
       }
     }
     return context.budget().fetch(db, scans);
@@ -136,17 +121,16 @@ final class CallStep implements Step {
     Binding binding = call.binding();
     Object result;
     try {
-      result = result(row, db);
+      result =
+          call.function()
+              .implementation()
+              .apply(new Builtin.Arguments(arguments(row), db, work, room));
       if (binding != null && result != null && !(binding instanceof Binding.Scalar)) {
-        binding.check(result, context.budget(), (unused, unused2) -> {});
+        binding.check(result, false, context.budget());
       }
-    } catch (ArithmeticException
-        | DateTimeException
-        | IndexOutOfBoundsException
-        | IllegalArgumentException
-        | VarveException e) {
-      if (e instanceof VarveException known && known.code() != ErrorCode.INVALID) {
-        throw known;
+    } catch (RuntimeException e) {
+      if (!Builtins.isFailure(e)) {
+        throw e;
       }
       // Compiled code throws these without a message.
       String cause =
@@ -188,22 +172,6 @@ final class CallStep implements Step {
 
       context.budget().hold(-bytes);
     }
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private @Nullable Object result(@Nullable Object[] row, @Nullable Db db) {
-    if (converts && args[0].in(row) == lastInput) {
-      return lastResult;
-    }
-    Object result =
-        call.function()
-            .implementation()
-            .apply(new Builtin.Arguments(arguments(row), db, work, room, context));
-    if (converts) {
-      lastInput = args[0].in(row);
-      lastResult = result;
-    }
-    return result;
   }
 
   /**

@@ -4,13 +4,10 @@ import dev.varve.db.Db;
 import dev.varve.db.history.Sieve;
 import dev.varve.model.Attribute;
 import dev.varve.model.Scan;
-import dev.varve.model.ValueCodec;
 import dev.varve.model.Values;
 import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Probe;
 import dev.varve.query.builtin.FullText;
-import dev.varve.query.typing.TxArithmetic;
-import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Numbers;
 import dev.varve.query.value.Term;
 import java.util.ArrayList;
@@ -29,8 +26,7 @@ final class Hints {
   private static final String STARTS_WITH = "clojure.string/starts-with?";
 
   /** A comparison of the pattern's value, or of its start, with something that is already bound. */
-  private record Limit(
-      Term term, boolean lower, boolean included, boolean isPrefix, boolean orders) {}
+  private record Limit(Term term, boolean lower, boolean included, boolean isPrefix) {}
 
   /** A value that a test asks of an attribute. */
   private record Held(int a, Object v) {}
@@ -93,18 +89,8 @@ final class Hints {
     Scan.Bound to = null;
     for (Limit limit : limits) {
       Object held = Objects.requireNonNull(limit.term().in(row));
-      // A transaction is compared with a number by its t, and the index has its id.
-      boolean isTransaction = TxArithmetic.isTransaction(held);
-      boolean mayBeT =
-          !isTransaction
-              && (limit.orders() || (held instanceof Number t && t.doubleValue() <= db.t()));
-      if (attribute.isRef() ? !limit.lower() && mayBeT : isTransaction) {
-        continue;
-      }
       Object value =
-          Probe.value(
-              attribute,
-              held instanceof Number number ? limit(attribute, number, limit.term()) : held);
+          Probe.value(attribute, held instanceof Number number ? limit(attribute, number) : held);
       if (limit.isPrefix()) {
         value = value instanceof String prefix ? prefixBound(prefix, limit.lower()) : null;
       }
@@ -133,10 +119,9 @@ final class Hints {
     return prefix.substring(0, length - 1) + (char) (prefix.charAt(length - 1) + (lower ? 0 : 1));
   }
 
-  /** An input is compared with a float as the nearest float, and any other number exactly. */
-  private static Number limit(Attribute attribute, Number number, Term term) {
+  private static Number limit(Attribute attribute, Number number) {
     Number typed = Numbers.exactly(attribute.type(), number);
-    return term instanceof Term.Constant || Numbers.compare(typed, number) == 0 ? typed : number;
+    return Numbers.compare(typed, number) == 0 ? typed : number;
   }
 
   /**
@@ -165,16 +150,11 @@ final class Hints {
     Object value =
         attribute == null
                 || held == null
-                || test.reading() == Clause.Reading.NAMING
                 || attribute.isUnique()
                 || !(attribute.indexed() || attribute.isRef())
             ? null
-            : test.reading() == Clause.Reading.TYPED
-                ? Probe.value(attribute, held)
-                : Inputs.valueIfItFits(db, attribute, held);
-    return attribute == null || value == null || !ValueCodec.canBeStored(value)
-        ? null
-        : new Held(attribute.id(), value);
+            : Probe.value(attribute, held);
+    return attribute == null || value == null ? null : new Held(attribute.id(), value);
   }
 
   private static @Nullable Object common(Term term, List<Probe> probes) {
@@ -190,8 +170,8 @@ final class Hints {
   private void addPrefix(Term value, Clause.Call startsWith, BitSet bound) {
     Term prefix = startsWith.args().get(1);
     if (startsWith.args().get(0).equals(value) && !value.isBound(bound) && prefix.isBound(bound)) {
-      limits.add(new Limit(prefix, true, true, true, false));
-      limits.add(new Limit(prefix, false, false, true, false));
+      limits.add(new Limit(prefix, true, true, true));
+      limits.add(new Limit(prefix, false, false, true));
     }
   }
 
@@ -205,7 +185,7 @@ final class Hints {
           && other.isBound(bound)) {
         for (boolean lower : new boolean[] {true, false}) {
           if (name.equals("=") || lower == (name.startsWith(">") == (side == 0))) {
-            limits.add(new Limit(other, lower, name.endsWith("="), false, !name.equals("=")));
+            limits.add(new Limit(other, lower, name.endsWith("="), false));
           }
         }
       }

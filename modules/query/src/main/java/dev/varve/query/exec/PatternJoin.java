@@ -11,13 +11,12 @@ import dev.varve.model.ValueType;
 import dev.varve.model.Values;
 import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Context;
-import dev.varve.query.ast.Misfits;
 import dev.varve.query.ast.Probe;
 import dev.varve.query.ast.Source;
 import dev.varve.query.ast.Steering;
-import dev.varve.query.ast.Syntax;
 import dev.varve.query.budget.Budget;
 import dev.varve.query.rows.Rows;
+import dev.varve.query.value.Entity;
 import dev.varve.query.value.Term;
 import dev.varve.runtime.Outlined;
 import dev.varve.runtime.Unit;
@@ -68,7 +67,6 @@ final class PatternJoin implements Step {
   private final List<Clause> left;
   private final BitSet bound;
   private final Stage.Plan plan;
-  private final Misfits misfits;
   private @Nullable Hints hints;
   private @Nullable TextJoin text;
   private @Nullable Scan firstSought;
@@ -97,7 +95,6 @@ final class PatternJoin implements Step {
     this.pattern = pattern;
     this.left = left;
     this.bound = bound;
-    this.misfits = new Misfits(db, budget);
   }
 
   @Override
@@ -238,7 +235,7 @@ final class PatternJoin implements Step {
   }
 
   List<Probe> probes(List<@Nullable Object[]> rows) {
-    return Syntax.at(pattern.text(), () -> Probe.of(db, pattern, rows, misfits, budget));
+    return Probe.of(db, pattern, rows, budget);
   }
 
   private void join(List<@Nullable Object[]> rows, Rows.Out out) {
@@ -308,8 +305,7 @@ final class PatternJoin implements Step {
     return switch (key) {
       case ENTITY -> probe.e();
       case VALUE -> Objects.requireNonNull(probe.v());
-      case TRANSACTION ->
-          Probe.entity(Objects.requireNonNull(pattern.at(Probe.TX).in(probe.row())));
+      case TRANSACTION -> Entity.idOf(pattern.at(Probe.TX).in(probe.row()));
       case NONE -> Unit.UNIT;
     };
   }
@@ -507,30 +503,31 @@ final class PatternJoin implements Step {
     if (!history) {
       return from.scan(scan, steering.uses(Steering.Method.LEAP, true) ? sieve : Sieve.OPEN);
     }
-    long id = tx == null ? Ids.NONE : Probe.entity(tx);
+    long id = Entity.idOf(tx);
     if (Ids.isTransaction(id) && Ids.t(id) <= from.t()) {
       return from.asOf(Ids.t(id)).history(scan, Ids.t(id) - 1);
     }
     return from.history(scan, -1);
   }
 
-  /**
-   * The entity and the attribute of a probe have been matched already, and so has a value that the
-   * caller gave.
-   */
+  /** The entity and the attribute of a probe have been matched already. */
   void match(Probe probe, Datom datom, Rows.Out out) {
     budget.tick();
     if (probe.v() != null && Values.compare(probe.v(), datom.v()) != 0) {
       return;
     }
     @Nullable Object[] row = probe.row().clone();
-    Term value = pattern.at(Probe.V);
-    if ((probe.e() != Ids.NONE || Rows.unify(row, pattern.at(Probe.E), datom.e()))
+    Attribute attribute =
+        probe.attribute() != null ? probe.attribute() : db.schema().attributeOf(datom.a());
+    // An entity that has matched has no other spelling to give.
+    Object value =
+        probe.v() != null && attribute.isRef() ? null : Entity.held(attribute, datom.v());
+    if ((probe.e() != Ids.NONE || Rows.unify(row, pattern.at(Probe.E), new Entity(datom.e())))
         && (pattern.at(Probe.A).isBound(bound)
-            || Rows.unify(row, pattern.at(Probe.A), (long) datom.a()))
-        && (pattern.reading() != Clause.Reading.TYPED || Rows.unify(row, value, datom.v()))
+            || Rows.unify(row, pattern.at(Probe.A), new Entity(datom.a())))
+        && (value == null || Rows.unify(row, pattern.at(Probe.V), value))
         && (pattern.terms().size() <= Probe.TX
-            || (Rows.unify(row, pattern.at(Probe.TX), Ids.transaction(datom.t()))
+            || (Rows.unify(row, pattern.at(Probe.TX), new Entity(Ids.transaction(datom.t())))
                 && Rows.unify(row, pattern.at(Probe.ADDED), datom.added())))) {
       out.add(row, datom.v());
     }
@@ -544,10 +541,10 @@ final class PatternJoin implements Step {
       match(probe, datom, out);
       return;
     }
-    @Nullable Object[] row =
-        Objects.requireNonNull(probe.attribute()).everMany() ? probe.row().clone() : probe.row();
+    Attribute attribute = Objects.requireNonNull(probe.attribute());
+    @Nullable Object[] row = attribute.everMany() ? probe.row().clone() : probe.row();
     if (pattern.at(Probe.V) instanceof Term.Variable value) {
-      row[value.slot()] = datom.v();
+      row[value.slot()] = Entity.held(attribute, datom.v());
     }
     out.add(row, datom.v());
   }

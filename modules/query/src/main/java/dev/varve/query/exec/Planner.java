@@ -67,8 +67,7 @@ final class Planner {
         continue;
       }
       Step.Estimate estimate = option.step().estimate(sample);
-      Priced priced =
-          new Priced(option, estimate, estimate.cost() / sharing(option.clause(), rows));
+      Priced priced = new Priced(option, estimate, estimate.cost());
       if (estimate.whole() && !option.clause().slots().intersects(bound)) {
         whole.add(
             leadsOn(option.clause(), left, bound)
@@ -95,29 +94,6 @@ final class Planner {
                   : scan);
     }
     return Objects.requireNonNull(best).option();
-  }
-
-  /**
-   * An input of several types is sought in several attributes, and each without an index is guessed
-   * to hold it in a tenth of its datoms. Many such values share one pass over those datoms, which
-   * must not look dearer than multiplying them with something unrelated. Returns by how much the
-   * guess is too high.
-   */
-  private static double sharing(Clause clause, List<@Nullable Object[]> rows) {
-    if (rows.size() <= PatternJoin.GUESSED_VALUES) {
-      return 1;
-    }
-    long values =
-        clause.matched().stream()
-            .filter(term ->
-                clause instanceof Clause.Use
-                    && term instanceof Term.Variable variable
-                    && variable.keepsSpelling())
-            .mapToLong(term ->
-                rows.stream().map(term::in).filter(Comparable.class::isInstance).distinct().count())
-            .max()
-            .orElse(0);
-    return Math.max(1, values / PatternJoin.GUESSED_VALUES);
   }
 
   /**

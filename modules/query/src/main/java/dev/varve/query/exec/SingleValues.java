@@ -4,9 +4,11 @@ import dev.varve.model.Attribute;
 import dev.varve.model.Symbol;
 import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Context;
+import dev.varve.query.ast.Probe;
 import dev.varve.query.ast.Source;
 import dev.varve.query.budget.Budget;
 import dev.varve.query.rows.Rows;
+import dev.varve.query.value.Entity;
 import dev.varve.query.value.Nil;
 import dev.varve.query.value.Term;
 import java.util.ArrayList;
@@ -34,7 +36,9 @@ final class SingleValues {
     Symbol source = call.read();
     Clause.Pattern pattern =
         new Clause.Pattern(
-            call.text(), source, List.of(ENTITY, new Term.Constant((long) attribute.id()), VALUE));
+            call.text(),
+            source,
+            List.of(ENTITY, new Term.Constant(new Entity(attribute.id())), VALUE));
     this.budget = context.budget();
     this.call = call;
 
@@ -57,19 +61,19 @@ final class SingleValues {
                 && Nil.unwrap(otherwise) != null);
     Attribute attribute =
         suits && call.args().get(2) instanceof Term.Constant(Object name)
-            ? plan.context().database(call.read()).attribute(name)
+            ? Probe.attribute(plan.context().database(call.read()), name)
             : null;
     return attribute == null || attribute.many() ? null : new SingleValues(plan, call, attribute);
   }
 
-  /** Returns the function's result for each row, or null if some row has no plain entity id. */
+  /** Returns the function's result for each row, or null if some row has no entity. */
   @Nullable Object @Nullable [] results(List<@Nullable Object[]> rows) {
     boolean missing = call.args().size() == 3;
     Object otherwise = missing ? null : call.args().get(3).in(rows.getFirst());
     List<@Nullable Object[]> questions = new ArrayList<>(rows.size());
     @Nullable Object[] results = new Object[rows.size()];
     for (int i = 0; i < results.length; i++) {
-      if (!(call.args().get(1).in(rows.get(i)) instanceof Long e)) {
+      if (!(call.args().get(1).in(rows.get(i)) instanceof Entity e && e.exists())) {
         return null;
       }
       questions.add(new Object[] {e, null, (long) i});

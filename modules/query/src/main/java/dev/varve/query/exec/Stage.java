@@ -212,7 +212,7 @@ public final class Stage implements Rows.Sink {
   }
 
   /** Describes the bodies of a rule. */
-  public static List<String> describe(List<Stage> bodies) {
+  static List<String> describe(List<Stage> bodies) {
     List<String> lines = new ArrayList<>();
     for (Stage body : bodies) {
       List<String> steps = body.describe();

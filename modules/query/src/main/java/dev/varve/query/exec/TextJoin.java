@@ -11,6 +11,7 @@ import dev.varve.query.ast.Probe;
 import dev.varve.query.budget.Budget;
 import dev.varve.query.builtin.FullText;
 import dev.varve.query.rows.Rows;
+import dev.varve.query.value.Entity;
 import dev.varve.query.value.Term;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,7 +88,7 @@ final class TextJoin {
         while (next < entities.length && batch.size() < PatternJoin.FETCH_TOGETHER) {
           long e = entities[next++];
           @Nullable Object[] row = probe.row().clone();
-          if (Rows.unify(row, entity, e)) {
+          if (Rows.unify(row, entity, new Entity(e))) {
             batch.add(new Probe(row, e, probe.attribute(), null));
           }
         }

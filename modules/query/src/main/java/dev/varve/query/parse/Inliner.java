@@ -4,7 +4,6 @@ import dev.varve.model.Symbol;
 import dev.varve.query.ast.Body;
 import dev.varve.query.ast.Clause;
 import dev.varve.query.typing.Arguments;
-import dev.varve.query.typing.Fork;
 import dev.varve.query.value.Term;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,7 +17,7 @@ import java.util.function.UnaryOperator;
  * Replaces each use of a rule that has one body, and is not recursive, by that body's clauses. The
  * planner can then order them among the caller's, as if they had been written there.
  */
-public final class Inliner {
+final class Inliner {
   /** Rules that use each other twice over would double a query's length at every level. */
   private static final int MOST_CLAUSES = 64;
 
@@ -36,15 +35,6 @@ public final class Inliner {
     Inliner inliner = new Inliner(body);
     body.clauses().stream().filter(clause -> !Arguments.isGround(clause)).forEach(inliner::add);
     return inliner.result(body);
-  }
-
-  /** Returns a flat body that has one branch in place of a fork. */
-  @SuppressWarnings("ReferenceEquality")
-  public static Body choose(Body flat, Fork fork, Body branch) {
-    Inliner inliner = new Inliner(flat);
-    flat.clauses().stream().filter(clause -> clause != fork.clause()).forEach(inliner.clauses::add);
-    inliner.add(fork.args(), branch);
-    return inliner.result(flat);
   }
 
   private Body result(Body written) {

@@ -11,7 +11,6 @@ import dev.varve.query.ast.Find;
 import dev.varve.query.ast.Rule;
 import dev.varve.query.ast.Syntax;
 import dev.varve.query.typing.Program;
-import dev.varve.query.typing.Switches;
 import dev.varve.query.value.Aggregate;
 import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Term;
@@ -94,7 +93,6 @@ public final class QueryParser {
     }
     Find find = find(parser);
     Body body = parser.body(find.variables(), section("where"));
-    Switches.guard(body, bound, ruleSet::newRule);
     Set<Rule> used = Rule.reachableFrom(body.clauses());
     RuleSet.checkStratified(used);
     String obstacle = body.obstacle(bound);
@@ -108,7 +106,6 @@ public final class QueryParser {
         Inliner.flatten(body),
         bound,
         used,
-        Map.of(),
         new AtomicReference<>());
   }
 

@@ -9,6 +9,7 @@ import dev.varve.query.rows.Rows;
 import dev.varve.query.rows.Sorter;
 import dev.varve.query.rows.Tally;
 import dev.varve.query.value.Aggregate;
+import dev.varve.query.value.Entity;
 import dev.varve.query.value.Numbers;
 import dev.varve.query.value.Ordering;
 import java.math.BigDecimal;
@@ -56,6 +57,9 @@ final class Groups {
     }
 
     private static int hash(Object value) {
+      if (value instanceof Entity entity) {
+        return Long.hashCode(entity.id() * 0x9E3779B97F4A7C15L);
+      }
       return value instanceof Long number
           ? Long.hashCode(number * 0x9E3779B97F4A7C15L)
           : (value instanceof String ? value : Values.key(value)).hashCode();

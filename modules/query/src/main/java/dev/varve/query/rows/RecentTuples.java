@@ -1,6 +1,7 @@
 package dev.varve.query.rows;
 
 import dev.varve.model.Keyword;
+import dev.varve.query.value.Entity;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Arrays;
@@ -53,7 +54,8 @@ public final class RecentTuples {
   /** Two collections can be equal though their decimals are spelled differently. */
   private static boolean isPlain(@Nullable Object[] tuple) {
     for (Object value : tuple) {
-      if (!(value instanceof Long
+      if (!(value instanceof Entity
+          || value instanceof Long
           || value instanceof String
           || value instanceof Keyword
           || value instanceof Instant

@@ -7,6 +7,7 @@ import dev.varve.model.Symbol;
 import dev.varve.model.ValueCodec;
 import dev.varve.model.ValueSet;
 import dev.varve.query.budget.Counted;
+import dev.varve.query.value.Entity;
 import dev.varve.query.value.Nil;
 import dev.varve.query.value.Ordering;
 import java.math.BigDecimal;
@@ -44,6 +45,7 @@ final class RowCodec {
   private static final int DATE = 13;
   private static final int SYMBOL = 14;
   private static final int ARGUMENT = 15;
+  private static final int ENTITY = 16;
   private static final int KEYWORD = 8;
   private static final int DIGITS_IN_A_LONG = 18;
 
@@ -94,7 +96,9 @@ final class RowCodec {
 
   @SuppressWarnings("IfChainToSwitch") // A switch on types is slower, and this runs for each cell.
   static void writeValue(ByteWriter out, @Nullable Object value) {
-    if (value instanceof Long number) {
+    if (value instanceof Entity entity) {
+      out.writeByte(ENTITY).writeSigned(entity.id());
+    } else if (value instanceof Long number) {
       out.writeByte(LONG).writeSigned(number);
     } else if (value instanceof BigDecimal number && number.precision() <= DIGITS_IN_A_LONG) {
       out.writeByte(DECIMAL)
@@ -146,6 +150,7 @@ final class RowCodec {
 
   private static @Nullable Object readValue(ByteReader in, int tag) {
     return switch (tag) {
+      case ENTITY -> new Entity(in.readSigned());
       case LONG -> Long.valueOf(in.readSigned());
       case DECIMAL -> BigDecimal.valueOf(in.readSigned(), (int) in.readSigned());
       case INSTANT -> Instant.ofEpochSecond(in.readSigned(), in.readVarLong());

@@ -8,6 +8,7 @@ import dev.varve.model.Values;
 import dev.varve.model.VarveException;
 import dev.varve.query.budget.Budget;
 import dev.varve.query.budget.Counted;
+import dev.varve.query.value.Entity;
 import dev.varve.query.value.Ordering;
 import dev.varve.query.value.Term;
 import dev.varve.runtime.Outlined;
@@ -153,14 +154,18 @@ public final class Rows {
     long bytes = 16;
     for (Object slot : row) {
       bytes +=
-          slot == null ? 4 : slot instanceof Long ? 24 : slot instanceof Counted ? 4 : bytes(slot);
+          slot == null
+              ? 4
+              : slot instanceof Entity || slot instanceof Long
+                  ? 24
+                  : slot instanceof Counted ? 4 : bytes(slot);
     }
     return bytes;
   }
 
   /** Estimates the heap that a row or a value takes. */
   public static long bytes(@Nullable Object value) {
-    if (value instanceof Long || value instanceof Instant) {
+    if (value instanceof Entity || value instanceof Long || value instanceof Instant) {
       return 24;
     }
     if (value instanceof String text) {
@@ -185,7 +190,7 @@ public final class Rows {
         long bytes = 40;
         // An array is several times quicker to walk than a list behind its views.
         for (Object item : items.toArray()) {
-          bytes += item instanceof Long ? 24 : bytes(item);
+          bytes += item instanceof Entity || item instanceof Long ? 24 : bytes(item);
         }
         yield bytes;
       }

@@ -1,6 +1,7 @@
 package dev.varve.query.rows;
 
 import dev.varve.query.budget.Budget;
+import dev.varve.query.value.Entity;
 import dev.varve.query.value.Ordering;
 import java.util.List;
 import java.util.Objects;
@@ -24,12 +25,18 @@ public final class SeenIds implements AutoCloseable {
     this.words = new Sorter(budget, (a, b) -> Ordering.compare(a[PLACE], b[PLACE]), this::join);
   }
 
-  /** Anything but a long counts as a repeat. */
+  /** Anything but an entity or a long counts as a repeat. */
   public void add(@Nullable Object value) {
-    if (!(value instanceof Long id)) {
+    if (value instanceof Entity entity) {
+      add(entity.id());
+    } else if (value instanceof Long number) {
+      add(number.longValue());
+    } else {
       repeated = true;
-      return;
     }
+  }
+
+  private void add(long id) {
     if (id >> IDS_IN_A_WORD_LOG != place) {
       endWord();
       place = id >> IDS_IN_A_WORD_LOG;

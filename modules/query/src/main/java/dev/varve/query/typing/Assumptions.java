@@ -1,103 +1,118 @@
 package dev.varve.query.typing;
 
-import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.Symbol;
+import dev.varve.model.ValueType;
 import dev.varve.query.ast.Context;
-import dev.varve.query.ast.Source;
-import dev.varve.query.rows.Rows;
+import dev.varve.query.value.Entity;
 import dev.varve.query.value.Inputs;
-import dev.varve.query.value.Term;
-import java.util.HashMap;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.function.Function;
 
 /**
  * All that typing a query has read of one run's schemas and arguments. The typed query serves any
- * run that agrees on these. One thread fills it, and any may test it then.
+ * run that agrees on these. For one thread.
  */
 final class Assumptions {
-  private static final int MOST_KEPT_BYTES = 2048;
-
-  private record Name(Symbol source, Object name) {}
-
-  private record Part(Term variable, int depth) {
-    boolean hasNames(Map<Term, List<Object>> given) {
-      return given.getOrDefault(variable, List.of()).stream()
-          .anyMatch(value -> Inputs.hasName(value, depth));
+  /** A question about a run, and the answer that the typing rests on. It holds no argument. */
+  record Assumption(Function<Arguments, ?> question, Object answer) {
+    boolean holdsFor(Arguments run) {
+      return answer.equals(question.apply(run));
     }
   }
 
-  /** An attribute's type never changes, so one that was created after the basis has it already. */
-  record Found(@Nullable Attribute attribute, boolean existsYet) {
-    private static Found of(Context context, Name name) {
-      Db db = context.facts(name.source());
-      Attribute then = db.attribute(name.name());
-      return new Found(then != null ? then : db.attributeEver(name.name()), then != null);
+  private final Arguments run;
+  private final Map<List<Object>, Assumption> made = new LinkedHashMap<>();
+
+  Assumptions(Arguments run) {
+    this.run = run;
+    ask(Arguments::kindsOfSources, "sources");
+  }
+
+  Context context() {
+    return run.context();
+  }
+
+  /** Returns them in the order made, since a later question may rest on an earlier answer. */
+  List<Assumption> all() {
+    return List.copyOf(made.values());
+  }
+
+  /**
+   * Returns the attributes that some inputs name, or none if they are not all given. The reader of
+   * inputs refuses an unknown one.
+   */
+  List<Attribute> attributes(Symbol source, Type names) {
+    return names.inputs().stream()
+        .flatMap(input ->
+            ask(other -> other.naming().attributes(source, other.values(input)), source, input)
+                .stream())
+        .toList();
+  }
+
+  /** Returns the type of the values of some attributes. */
+  Type valuesOf(Symbol source, Type names) {
+    if (names.isNone()) {
+      return Type.NONE;
     }
+    return names.inputs().isEmpty()
+        ? ask(
+            other -> valuesOf(other.context().facts(source).schema().attributes(), source, true),
+            source)
+        : valuesOf(attributes(source, names), source, false);
   }
 
-  private final Map<Name, Found> attributes = new HashMap<>();
-  private final Map<Term, Optional<Object>> arguments = new HashMap<>();
-  private final Map<Part, Boolean> names = new HashMap<>();
-  private final Map<Symbol, Optional<Boolean>> databases = new HashMap<>();
-
-  Assumptions(Context context) {
-    context.named().forEach((name, value) -> databases.put(name, isHistory(value)));
+  /**
+   * Returns the id of the attribute that a constant names, which is none if it is created later.
+   */
+  Entity attribute(Symbol source, Object name) {
+    return ask(other -> other.naming().entity(source, name, true, true), "id", source, name);
   }
 
-  Found attribute(Context context, Symbol source, Object name) {
-    return attributes.computeIfAbsent(new Name(source, name), key -> Found.of(context, key));
+  /** Tells whether a default takes a type, and so is just another of its values. */
+  boolean fits(Input input, Type type) {
+    Function<Arguments, Boolean> question =
+        other -> {
+          Conversion conversion = new Conversion(other.naming(), Use.DEFAULT, false, false);
+          return other.values(input).stream()
+              .allMatch(value ->
+                  Inputs.ifItFits(ValueType.REF, () -> conversion.to(type, value)) != null);
+        };
+    return !type.isNone() && ask(question, "fits", input, type);
   }
 
-  /** Returns the value of an argument that has just one. */
-  @Nullable Object soleValue(Map<Term, List<Object>> given, Term variable) {
-    return arguments.computeIfAbsent(variable, unused -> sole(given, variable)).orElse(null);
+  boolean hasMaps(Input input) {
+    return ask(
+        other -> other.values(input).stream().anyMatch(Map.class::isInstance), "maps", input);
   }
 
-  /** Tells whether any value of an argument has a name at some depth. */
-  boolean hasNames(Map<Term, List<Object>> given, Term variable, int depth) {
-    return names.computeIfAbsent(new Part(variable, depth), part -> part.hasNames(given));
+  /** Returns the types of an input's numbers in arithmetic. */
+  Set<ValueType> numbers(Input input) {
+    return ask(
+        other -> {
+          Set<ValueType> kinds = EnumSet.noneOf(ValueType.class);
+          other
+              .values(input)
+              .forEach(value ->
+                  kinds.add(value instanceof Number ? Inputs.typeOf(value) : ValueType.BIGDEC));
+          return kinds;
+        },
+        "numbers",
+        input);
   }
 
-  boolean areSmall() {
-    return arguments.values().stream().flatMap(Optional::stream).mapToLong(Rows::bytes).sum()
-        <= MOST_KEPT_BYTES;
+  private static Type valuesOf(List<Attribute> attributes, Symbol source, boolean ofAny) {
+    return Type.union(attributes.stream().map(one -> Type.ofValues(one, source, ofAny)).toList());
   }
 
-  boolean holdFor(Context context, Map<Term, List<Object>> given) {
-    for (var each : databases.entrySet()) {
-      if (!isHistory(context.named().get(each.getKey())).equals(each.getValue())) {
-        return false;
-      }
-    }
-    for (var each : arguments.entrySet()) {
-      if (!sole(given, each.getKey()).equals(each.getValue())) {
-        return false;
-      }
-    }
-    for (var each : names.entrySet()) {
-      if (each.getKey().hasNames(given) != each.getValue()) {
-        return false;
-      }
-    }
-    for (var each : attributes.entrySet()) {
-      if (!Found.of(context, each.getKey()).equals(each.getValue())) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** Returns nothing for an argument that is no database. */
-  private static Optional<Boolean> isHistory(@Nullable Object argument) {
-    return argument instanceof Source.Facts facts ? Optional.of(facts.history()) : Optional.empty();
-  }
-
-  private static Optional<Object> sole(Map<Term, List<Object>> given, Term variable) {
-    List<Object> values = given.getOrDefault(variable, List.of());
-    return values.size() == 1 ? Optional.of(values.getFirst()) : Optional.empty();
+  @SuppressWarnings("unchecked") // Each key has one question.
+  private <T> T ask(Function<Arguments, T> question, Object... key) {
+    return (T)
+        made.computeIfAbsent(List.of(key), unused -> new Assumption(question, question.apply(run)))
+            .answer();
   }
 }

@@ -5,11 +5,8 @@ import dev.varve.query.ast.Binding;
 import dev.varve.query.ast.Body;
 import dev.varve.query.ast.Find;
 import dev.varve.query.ast.Rule;
-import dev.varve.query.value.Term;
-import dev.varve.query.value.Type;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param flat the body as it is run, from the {@code Inliner}
  * @param bound the variables that the arguments bind
  * @param rules every rule that the body uses, at any depth
- * @param elsewhere if it is one case of a query, the types that its inputs meet in the others
  * @param typed the query as it was last typed, which is the one part that changes
  */
 public record Program(
@@ -30,13 +26,7 @@ public record Program(
     Body flat,
     BitSet bound,
     Set<Rule> rules,
-    Map<Term, Set<Type>> elsewhere,
     AtomicReference<@Nullable TypedQuery> typed) {
   /** One entry of {@code :in}. A source, the rules and a pull pattern have only a name. */
   public record Input(Symbol name, @Nullable Binding binding) {}
-
-  Program with(Body otherFlat, Map<Term, Set<Type>> metElsewhere) {
-    return new Program(
-        find, inputs, body, otherFlat, bound, rules, metElsewhere, new AtomicReference<>());
-  }
 }

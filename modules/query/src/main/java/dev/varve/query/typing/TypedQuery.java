@@ -1,95 +1,144 @@
 package dev.varve.query.typing;
 
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Symbol;
+import dev.varve.model.VarveException;
+import dev.varve.query.ast.Bodies;
 import dev.varve.query.ast.Body;
 import dev.varve.query.ast.Clause;
-import dev.varve.query.ast.Context;
 import dev.varve.query.ast.KeptPlan;
+import dev.varve.query.ast.Source;
 import dev.varve.query.ast.Spellings;
-import dev.varve.query.ast.Syntax;
-import dev.varve.query.builtin.Conversion;
 import dev.varve.query.value.Term;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
- * A query as the {@link TypeChecker} has rewritten it, with the conversions that each run applies
- * to its inputs before it reads a row. It holds no database, and any number of threads may run it.
+ * A query as the {@link TypeChecker} has rewritten it, with the inputs that each run converts
+ * before it reads a row. It holds no database and no argument, and any number of threads may run
+ * it.
  *
- * @param arguments for each variable of {@code :in}, the variables that are filled from it
- * @param bound all of those
- * @param names the constants that may name entities, by identity
- * @param lists for each pattern on a list of tuples, by identity, how its terms are filled
- * @param varying the bodies that have such constants or patterns
- * @param mixture null unless only a row can tell whether an entity meets a keyword
+ * @param bound the variables that the arguments fill
+ * @param asWritten as {@link Arguments#convert} takes it
+ * @param tables the list of tuples of each pattern that reads one, by a name of its own
+ * @param constants those whose conversion differs from run to run, by identity
+ * @param varying the bodies that have such constants
  */
 public record TypedQuery(
     Body body,
-    Map<Term, List<Copy>> arguments,
     BitSet bound,
-    Map<Term, Conversion> names,
-    Map<Clause, TypedList> lists,
+    List<Input> arguments,
+    Map<Integer, Term.Variable> asWritten,
+    Map<Symbol, Input> tables,
+    Map<Term, Input> constants,
     List<Body> varying,
     Spellings spellings,
-    TypeGraph graph,
-    Assumptions assumptions,
-    Marking.@Nullable Mixture mixture,
+    List<Type> columns,
+    List<Assumptions.Assumption> assumptions,
     KeptPlan plan) {
-  /** A variable that holds an input in one type. */
-  record Copy(Term.Variable variable, Conversion conversion) {}
 
-  /**
-   * Tells whether it is worth keeping. It holds some arguments, and its graph grows with their
-   * parts.
-   */
-  public boolean isSmall() {
-    return assumptions.areSmall() && graph.isSmall();
+  /** Types a query, unless it was last typed for a run like this one. */
+  public static TypedQuery of(Program query, Arguments run) {
+    TypedQuery typed = query.typed().get();
+    return typed != null && typed.servesFor(run) ? typed : TypeChecker.check(query, run);
   }
 
-  /** Looks up the names, and converts the lists of tuples, for one run. */
-  public void prepare(Context context, Map<Term, List<Object>> given) {
+  /** Converts one run's inputs, or refuses them. It returns the bodies with their constants. */
+  public Bodies prepare(Arguments run) {
+    run.convert(arguments, asWritten);
+    tables.forEach((name, table) ->
+        run.named()
+            .put(
+                name,
+                new Source.Tuples(
+                    run.converted(table).stream()
+                        .<List<?>>map(tuple -> (List<?>) tuple)
+                        .toList())));
+    Bodies bodies = new Bodies(spellings);
     for (Body each : varying) {
       List<Clause> clauses = new ArrayList<>(each.clauses().size());
       for (Clause clause : each.clauses()) {
-        Clause ready = Syntax.at(clause.text(), () -> prepared(context, clause, given));
-        context.bodies().replace(clause, ready);
+        Clause ready =
+            clause.renamed(term ->
+                constants.get(term) instanceof Input constant
+                    ? new Term.Constant(run.converted(constant).getFirst())
+                    : term);
+        bodies.replace(clause, ready);
         clauses.add(ready);
       }
-      context.bodies().put(each, clauses);
+      bodies.put(each, clauses);
     }
+    return bodies;
   }
 
-  /** Returns it with a body that has been prepared already, and serves one run. */
-  TypedQuery with(Body ready, Spellings itsSpellings) {
-    return new TypedQuery(
-        ready,
-        arguments,
-        bound,
-        Map.of(),
-        Map.of(),
-        List.of(),
-        itsSpellings,
-        graph,
-        assumptions,
-        null,
-        new KeptPlan());
+  /** Tells whether the longs in a column, at some indexes into its lists, may be entity ids. */
+  public boolean holdsEntities(int column, List<Integer> indexes) {
+    return holdsEntities(columns.get(column), indexes);
   }
 
-  private Clause prepared(Context context, Clause clause, Map<Term, List<Object>> given) {
-    TypedList list = lists.get(clause);
-    if (list != null) {
-      Symbol name = new Symbol("$ " + context.named().size());
-      context.named().put(name, list.convert(context, given));
-      return new Clause.Pattern(clause.text(), name, ((Clause.Pattern) clause).terms());
+  static boolean mayHoldEntities(Type type) {
+    return type.anywhere(shape ->
+        shape instanceof Type.Ref
+            || (shape instanceof Type.Given given
+                && given
+                    .input()
+                    .withParts()
+                    .flatMap(TypedQuery::met)
+                    .anyMatch(TypedQuery::mayHoldEntities)));
+  }
+
+  private static boolean holdsEntities(Type type, List<Integer> indexes) {
+    List<Integer> rest = indexes.subList(Math.min(1, indexes.size()), indexes.size());
+    for (Type.Shape shape : type.shapes()) {
+      boolean holds =
+          switch (shape) {
+            case Type.Given(Input input) ->
+                met(input).anyMatch(known -> holdsEntities(known, indexes))
+                    || (!indexes.isEmpty()
+                        && input.parts.entrySet().stream()
+                            .filter(part ->
+                                !(part.getKey() instanceof Input.Index(int i))
+                                    || i < 0
+                                    || i == indexes.getFirst())
+                            .anyMatch(part -> holdsEntities(part.getValue().type(), rest)));
+            case Type.Other unused -> true;
+            default ->
+                indexes.isEmpty()
+                    ? shape instanceof Type.Ref
+                    : holdsEntities(Type.part(shape, new Input.Index(indexes.getFirst())), rest);
+          };
+      if (holds) {
+        return true;
+      }
     }
-    return clause.renamed(term -> {
-      Conversion name = names.get(term);
-      return name == null
-          ? term
-          : new Term.Constant(name.apply(context, ((Term.Constant) term).value()));
-    });
+    return false;
+  }
+
+  /** Returns the types that an input may be converted to. */
+  private static Stream<Type> met(Input input) {
+    return input.types.stream()
+        .filter(want -> want.use().compareTo(Use.OPERAND) < 0)
+        .map(want ->
+            want.type().only(shape -> !Type.of(shape).anywhere(Type.Given.class::isInstance)));
+  }
+
+  private boolean servesFor(Arguments run) {
+    try {
+      for (Assumptions.Assumption assumption : assumptions) {
+        if (!assumption.holdsFor(run)) {
+          return false;
+        }
+      }
+      return true;
+    } catch (VarveException e) {
+      if (e.code() != ErrorCode.INVALID) {
+        throw e;
+      }
+      // Typing it anew finds the same mistake, and names its clause.
+      return false;
+    }
   }
 }

@@ -40,6 +40,11 @@ public enum Aggregate {
     return this == MIN || this == MAX || this == DISTINCT;
   }
 
+  /** Tells whether it takes only numbers, and how often one comes changes its result. */
+  public boolean isTotal() {
+    return !keepsValues() && this != COUNT && this != COUNT_DISTINCT;
+  }
+
   private String label() {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }

@@ -1,8 +1,5 @@
 package dev.varve.query.value;
 
-import dev.varve.db.Db;
-import dev.varve.db.Names;
-import dev.varve.model.Attribute;
 import dev.varve.model.Bytes;
 import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
@@ -46,50 +43,10 @@ public final class Inputs {
     return Nil.wrap(normal(written, 0));
   }
 
-  /** Tells whether a value has the form of an ident or a lookup ref. */
-  public static boolean isName(@Nullable Object raw) {
-    return raw instanceof Keyword
-        || raw instanceof List
-        || (raw instanceof String text && text.startsWith(":"));
-  }
-
-  /** As {@link #isName}, for the members or keys that lie so many collections deep. */
-  public static boolean hasName(@Nullable Object raw, int depth) {
-    Object parts = raw instanceof Map<?, ?> map ? map.keySet() : raw;
-    if (depth > 0 && parts instanceof Collection<?> items) {
-      return items.stream().anyMatch(item -> hasName(item, depth - 1));
-    }
-    return isName(raw);
-  }
-
-  /** Returns an input as an attribute's value, or null. Only the names of the basis count. */
-  public static @Nullable Object valueIfItFits(Db db, Attribute attribute, Object raw) {
-    return ifItFits(
-        attribute.type(), () -> Names.knownThen(db).coerce(attribute, byValue(attribute, raw)));
-  }
-
-  /**
-   * As {@link #byValue(ValueType, Object)}, for a value of an attribute, and a tuple's slots too.
-   */
-  public static Object byValue(Attribute attribute, Object raw) {
-    List<ValueType> types = attribute.tupleTypes();
-    if (!(raw instanceof List<?> slots) || types.isEmpty()) {
-      return byValue(attribute.type(), raw);
-    }
-    List<@Nullable Object> exact = new ArrayList<>(slots.size());
-    for (Object slot : slots) {
-      exact.add(
-          slot == null ? null : byValue(types.get(Math.min(exact.size(), types.size() - 1)), slot));
-    }
-    return exact;
-  }
-
   /** Returns a double as the equal number of a type, if there is one. Anything else stays. */
   public static Object byValue(ValueType type, Object raw) {
-    return raw instanceof Number number
-            && Numbers.isFloating(number)
-            && Double.isFinite(number.doubleValue())
-        ? Numbers.exactly(type == ValueType.REF ? ValueType.LONG : type, number)
+    return raw instanceof Number number && Numbers.isFloating(number)
+        ? Numbers.exactly(type, number)
         : raw;
   }
 
@@ -112,9 +69,10 @@ public final class Inputs {
         || (e.code() == ErrorCode.TOO_LARGE && type != ValueType.REF && type != ValueType.TUPLE);
   }
 
-  /** Returns the type of a value. A ref counts as a long. */
+  /** Returns the type of a value. */
   public static @Nullable ValueType typeOf(Object value) {
     return switch (value) {
+      case Entity unused -> ValueType.REF;
       case Long unused -> ValueType.LONG;
       case String unused -> ValueType.STRING;
       case Keyword unused -> ValueType.KEYWORD;
@@ -163,7 +121,7 @@ public final class Inputs {
       }
       default -> {
         Object value = scalar(written);
-        if (typeOf(value) == null) {
+        if (typeOf(value) == null || value instanceof Entity) {
           throw VarveException.invalid(
               "a " + written.getClass().getName() + " cannot be used in a query");
         }
@@ -199,9 +157,9 @@ public final class Inputs {
       case Integer unused -> ((Number) written).longValue();
       case Short unused -> ((Number) written).longValue();
       case Byte unused -> ((Number) written).longValue();
-      // No stored value is a negative zero, which would sort below zero.
-      case Double number -> number + 0.0;
-      case Float number -> number + 0.0f;
+      // No stored value is infinite, or a negative zero, which would sort below zero.
+      case Double number -> Coercion.to(ValueType.DOUBLE, number);
+      case Float number -> Coercion.to(ValueType.FLOAT, number);
       case Instant instant -> instant.truncatedTo(ChronoUnit.MICROS);
       case Date unused -> Coercion.to(ValueType.INSTANT, written);
       case OffsetDateTime unused -> Coercion.to(ValueType.INSTANT, written);

@@ -8,6 +8,9 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.LongBinaryOperator;
@@ -71,15 +74,28 @@ public final class Numbers {
   public static final Operation REMAINDER =
       new Operation((a, b) -> a % b, BigInteger::remainder, BigDecimal::remainder, (a, b) -> a % b);
 
+  /** The types of numbers, and those of whole ones. Each can be asked about null. */
+  public static final Set<ValueType> TYPES =
+      Collections.unmodifiableSet(
+          EnumSet.of(
+              ValueType.LONG,
+              ValueType.BIGINT,
+              ValueType.BIGDEC,
+              ValueType.DOUBLE,
+              ValueType.FLOAT));
+
+  public static final Set<ValueType> WHOLE =
+      Collections.unmodifiableSet(EnumSet.of(ValueType.LONG, ValueType.BIGINT));
+
   private static final BigDecimal HALF = new BigDecimal("0.5");
 
   private Numbers() {}
 
   public static Number of(@Nullable Object value) {
-    if (Operand.plain(value) instanceof Number number) {
+    if (value instanceof Number number) {
       return number;
     }
-    throw VarveException.invalid(Coercion.describe(Operand.plain(value)) + " is not a number");
+    throw VarveException.invalid(Coercion.describe(Nil.unwrap(value)) + " is not a number");
   }
 
   /**

@@ -19,13 +19,16 @@ public final class Ordering {
   private Ordering() {}
 
   /**
-   * As {@link Values#compare}, but numbers of different types sort by value, and sets and maps
-   * last.
+   * As {@link Values#compare}, but entities sort first, numbers of different types by value, and
+   * sets and maps last.
    */
   @SuppressWarnings("ReferenceEquality")
   public static int compare(@Nullable Object left, @Nullable Object right) {
     if (left == right) {
       return 0;
+    }
+    if (left instanceof Entity a && right instanceof Entity b) {
+      return Long.compare(a.id(), b.id());
     }
     if (left instanceof Long a && right instanceof Long b) {
       return Long.compare(a, b);
@@ -67,6 +70,41 @@ public final class Ordering {
     return compare(Nil.unwrap(left), Nil.unwrap(right)) == 0;
   }
 
+  /** As {@link #compare}, but equal numbers of two types tie, inside tuples too. */
+  public static int byValue(@Nullable Object left, @Nullable Object right) {
+    if (left instanceof Entity a) {
+      return right instanceof Entity b ? Long.compare(a.id(), b.id()) : right == null ? 1 : -1;
+    }
+    if (right instanceof Entity) {
+      return left == null ? -1 : 1;
+    }
+    if (left instanceof Number a && right instanceof Number b) {
+      return Numbers.compare(a, b);
+    }
+    if (!(left instanceof List<?> a && right instanceof List<?> b)) {
+      return compare(left, right);
+    }
+    for (int i = 0; i < Math.min(a.size(), b.size()); i++) {
+      int order = byValue(a.get(i), b.get(i));
+      if (order != 0) {
+        return order;
+      }
+    }
+    return a.size() - b.size();
+  }
+
+  /** Tells whether one of two values can be before the other. Nil is before everything. */
+  public static boolean areOrdered(@Nullable Object left, @Nullable Object right) {
+    if (left instanceof Entity a && right instanceof Entity b) {
+      return a.exists() && b.exists();
+    }
+    return left == null
+        || right == null
+        || (left instanceof Number
+            ? right instanceof Number
+            : Inputs.typeOf(left) == Inputs.typeOf(right));
+  }
+
   /** Chooses between spellings of one value, such as 1.0 and 1.00, whichever was met first. */
   public static boolean isFiner(@Nullable Object value, @Nullable Object than) {
     if (value instanceof List<?> a && than instanceof List<?> b && a.size() == b.size()) {
@@ -100,6 +138,9 @@ public final class Ordering {
   }
 
   private static int kind(@Nullable Object value) {
+    if (value == null || value instanceof Entity) {
+      return value == null ? -2 : -1;
+    }
     return value instanceof Long || value instanceof String
         ? 0
         : value instanceof List ? 1 : value instanceof Set ? 2 : value instanceof Map ? 3 : 0;

@@ -101,7 +101,8 @@ public final class Texts {
 
   public static String join(String separator, Collection<?> values) {
     StringJoiner text = new StringJoiner(separator);
-    for (Object value : values) {
+    for (Object held : values) {
+      Object value = Entity.shown(held);
       text.add(
           switch (value) {
             case null -> "";
@@ -119,6 +120,11 @@ public final class Texts {
     if (length > MAX_LENGTH) {
       throw VarveException.invalid("the text would be longer than " + MAX_LENGTH + " characters");
     }
+  }
+
+  /** Returns the number of a regular expression's groups. */
+  public static int groups(String pattern) {
+    return compiled(pattern).pattern().matcher("").groupCount();
   }
 
   /** Returns -1 if the part is not there. */
@@ -224,13 +230,17 @@ public final class Texts {
         });
   }
 
-  private static <T extends @Nullable Object> T search(
-      String regex, String text, LongConsumer work, Function<Matcher, T> use) {
+  private static Regex.Compiled compiled(String regex) {
     if (regex.length() > MAX_PATTERN_LENGTH) {
       throw VarveException.invalid("a pattern has at most " + MAX_PATTERN_LENGTH + " characters");
     }
+    return COMPILED.get(regex, Regex::compile);
+  }
+
+  private static <T extends @Nullable Object> T search(
+      String regex, String text, LongConsumer work, Function<Matcher, T> use) {
     try {
-      Regex.Compiled compiled = COMPILED.get(regex, Regex::compile);
+      Regex.Compiled compiled = compiled(regex);
       if (!compiled.disputed().isEmpty() && compiled.disputed().containsSome(text)) {
         throw VarveException.invalid(
             "versions of Java disagree about this pattern on "

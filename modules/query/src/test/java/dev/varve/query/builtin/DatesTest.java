@@ -57,8 +57,7 @@ class DatesTest {
   }
 
   private static String dateOf(String instant, String zone) {
-    return Dates.of(
-            new Builtin.Arguments(Arrays.asList(instant, zone), null, _ -> {}, _ -> {}, null))
+    return Dates.of(new Builtin.Arguments(Arrays.asList(instant, zone), null, _ -> {}, _ -> {}))
         .toString();
   }
 }
