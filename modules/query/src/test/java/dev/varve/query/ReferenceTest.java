@@ -125,6 +125,10 @@ class ReferenceTest {
   private void check(Draft draft, Manner manner) {
     Question question = draft.written();
     Outcome outcome = ask(desk, question);
+    if (manner != Manner.SOUND && outcome.toString().startsWith("invalid: [(entid $ ?")) {
+      // It fails on a malformed text or pair, as any function may fail on a row.
+      return;
+    }
     count(outcome.refusal != null ? "refused" : outcome.rows.isEmpty() ? "empty" : "with rows");
     if (manner == Manner.SOUND || (manner == Manner.BARE && outcome.refusal == null)) {
       Question meant = draft.meant();

@@ -31,7 +31,7 @@ final class Calls {
       any           | [(some? ?0)]                              |
       any           | [(nil? ?0) ?x]                            | boolean
       any           | [(string? ?0) ?x]                         | boolean
-      any           | [(number? ?0) ?x]                         | boolean
+      value         | [(number? ?0) ?x]                         | boolean
       any           | [(keyword? ?0) ?x]                        | boolean
       any any       | [(tuple ?0 ?1) ?x]                        | tuple
       any any       | [(vector ?0 ?1) [?x ...]]                 | any
@@ -93,14 +93,14 @@ final class Calls {
       string        | [(.trim ^String ?0) ?x]                   | string
       string        | [(empty? ?0) ?x]                          | boolean
       string string | [(.equalsIgnoreCase ^String ?0 ?1)]       |
-      string        | [(.indexOf ^String ?0 "a") ?x]            | long
+      string        | [(.indexOf ^String ?0 "a") ?x]            | mixed
       string        | [(.replace ^String ?0 "a" "$1") ?x]       | string
       string        | [(.matches ^String ?0 "[a-k].*")]         |
       string        | [(re-find #"\\d+" ?0) ?x]                 | string
       string        | [(re-matches #"(.)(.*)" ?0) [_ ?x ?y]]    | string string
       string        | [(clojure.string/split ?0 #"[ ,]") [?x ...]] | string
       any           | [(boolean ?0) ?x]                         | boolean
-      any           | [(integer? ?0) ?x]                        | boolean
+      value         | [(integer? ?0) ?x]                        | boolean
       any           | [(inst? ?0) ?x]                           | boolean
       any           | [(uuid? ?0) ?x]                           | boolean
       any           | [(boolean? ?0) ?x]                        | boolean
@@ -111,14 +111,14 @@ final class Calls {
       string        | [(.trim ^String ?0) ?x]                   | string
       string        | [(empty? ?0) ?x]                          | boolean
       string string | [(.equalsIgnoreCase ^String ?0 ?1)]       |
-      string        | [(.indexOf ^String ?0 "a") ?x]            | long
+      string        | [(.indexOf ^String ?0 "a") ?x]            | mixed
       string        | [(.replace ^String ?0 "a" "$1") ?x]       | string
       string        | [(.matches ^String ?0 "[a-k].*")]         |
       string        | [(re-find #"\\d+" ?0) ?x]                 | string
       string        | [(re-matches #"(.)(.*)" ?0) [_ ?x ?y]]    | string string
       string        | [(clojure.string/split ?0 #"[ ,]") [?x ...]] | string
       any           | [(boolean ?0) ?x]                         | boolean
-      any           | [(integer? ?0) ?x]                        | boolean
+      value         | [(integer? ?0) ?x]                        | boolean
       any           | [(inst? ?0) ?x]                           | boolean
       any           | [(uuid? ?0) ?x]                           | boolean
       any           | [(boolean? ?0) ?x]                        | boolean
@@ -143,6 +143,7 @@ final class Calls {
   static boolean fits(String type, String wanted) {
     return switch (wanted) {
       case "any" -> !type.equals("mixed");
+      case "value" -> !Set.of("mixed", "ref", "tx").contains(type);
       case "number" -> Set.of("long", "double", "bigdec", "bigint").contains(type);
       case "ordered" -> !Set.of("mixed", "ref", "tuple").contains(type);
       default -> type.equals(wanted);

@@ -35,6 +35,7 @@ enum Difference {
   TWO_IDENTITIES(node -> node),
   REF_IN_A_TUPLE(node -> node),
   CAS_ON_A_NAMED_ENTITY("Compare failed: (:kind/|\\[)"),
+  TOTAL_WITHOUT_AN_ENTITY("would count equal values once"),
   TWO_SWAPS("by a second call or swap"),
   UNIQUE_WITHOUT_AN_INDEX("unique-without-index"),
   REVERSE_KEY_IN_A_NESTED_MAP("Unable to resolve entity: :item/_"),

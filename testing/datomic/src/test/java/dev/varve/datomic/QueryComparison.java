@@ -14,6 +14,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +29,7 @@ import java.util.stream.Stream;
 final class QueryComparison {
   static final String QUERIES = "queries";
   private static final int MAX_ROWS = 600;
+  private static final Pattern REMEDY = Pattern.compile("once: write (:with[ ?\\w]+)");
 
   private final Dice dice;
   private final Translator translator;
@@ -166,6 +169,27 @@ final class QueryComparison {
       draft.features.add(":with");
     }
     finish(question, varve, draft.features, form, !datomic.refused() && !rows.isEmpty());
+    Matcher remedy = REMEDY.matcher(varve.refused() ? varve.refusal() : "");
+    if (remedy.find()) {
+      compareRemedied(reference, draft.ask(view, find + " " + remedy.group(1)));
+    }
+  }
+
+  /** A total that Varve refused has to run with the {@code :with} that the refusal gave. */
+  private void compareRemedied(Reference reference, Question question) {
+    UnaryOperator<Object> bag =
+        answer -> Answers.unordered(new Answers.Bag((Collection<?>) answer));
+    Outcome varve = question.askVarve().map(bag);
+    if (varve.refused()) {
+      report.mismatch(origin + " with its remedy " + question, "(an answer)", varve);
+    } else {
+      judge(
+          question,
+          reference.ask(question, "relation").map(bag),
+          varve,
+          restate -> reference.ask(restate.apply(question), "relation").map(bag));
+    }
+    report.count("totals with the remedy of their refusal", !rows.isEmpty());
   }
 
   /** Either may give any one row, so Varve's has to be among all of Datomic's. */

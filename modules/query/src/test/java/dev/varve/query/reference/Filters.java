@@ -18,15 +18,14 @@ import java.util.function.Function;
  */
 record Filters(Draft draft, Inputs inputs, Function<String, Variable> stored, boolean isBare) {
   /** Returns a test of a variable of one type, perhaps under {@code not}, {@code or} or a rule. */
-  String nested(Variable v, int depth) {
+  String nested(Variable v, int depth, boolean isBranch) {
     if (depth == 2 || draft.percent(55)) {
-      return draft.percent(25) ? betweenTypes(v) : withinType(v);
+      return draft.percent(25) ? betweenTypes(v, isBranch) : withinType(v);
     }
-    String first = nested(v, depth + 1);
     if (draft.percent(35)) {
-      return negated(first);
+      return negated(nested(v, depth + 1, isBranch));
     }
-    List<String> bodies = List.of(first, nested(v, depth + 1));
+    List<String> bodies = List.of(nested(v, depth + 1, true), nested(v, depth + 1, true));
     return draft.anyOf(draft.shared(bodies.toString()), bodies);
   }
 
@@ -94,7 +93,7 @@ record Filters(Draft draft, Inputs inputs, Function<String, Variable> stored, bo
     }
     String type = draft.oneOf(ENTITY, "keyword", "long");
     String attribute = Claims.attributes(type + " long").getFirst();
-    return given(type)
+    return (isBare ? given(type) : inputs.routed(() -> inputs.slot(type)))
         .in("[(tuple @ %s) %s] [_ %s %2$s]".formatted(v, draft.variable(), attribute));
   }
 
@@ -104,13 +103,17 @@ record Filters(Draft draft, Inputs inputs, Function<String, Variable> stored, bo
         new Entity(Ids.transaction(t)).toString(),
         "" + draft.oneOf(t, t, Ids.transaction(t)),
         draft.oneOf("3.5", "true", "[3]", "nil", "\"abc\""),
-        "an input of the wrong type or shape",
+        Inputs.WRONG_INPUT,
         "");
   }
 
   /** Brings two types together, in the way that the manual gives as the remedy. */
-  private String betweenTypes(Variable v) {
+  private String betweenTypes(Variable v, boolean isBranch) {
     String own = draft.variable();
+    if (isBranch && v.origin() == Origin.NARROWED) {
+      // The branch passes over what it cannot take.
+      return withinType(v);
+    }
     if (v.origin() == Origin.TRANSACTION) {
       String test = draft.oneOf("==", "<", ">=");
       Variable n = stored.apply("long");
@@ -129,7 +132,7 @@ record Filters(Draft draft, Inputs inputs, Function<String, Variable> stored, bo
             "entid",
             "[(entid $ %d) %s] [(> %s %2$s)]".formatted(Math.max(id, 1), own, v));
       }
-      return draft.percent(20)
+      return !isBranch && v.origin() == Origin.STORED && draft.percent(20)
           ? draft.remedied(
               "number? of an entity", "[(number? " + v + ")]", "entity\\?", "[(entity? " + v + ")]")
           : draft.remedied(
@@ -151,6 +154,10 @@ record Filters(Draft draft, Inputs inputs, Function<String, Variable> stored, bo
           use.replace("@", v.name()),
           "entid",
           "[(entid $ %s) %s] %s".formatted(v, own, use.replace("@", own)));
+    }
+    if (isBranch) {
+      // There any other clash of stored types just gives no rows.
+      return withinType(v);
     }
     if (v.isNumber() && v.origin() == Origin.STORED) {
       String attribute = draft.pick(Claims.attributes(v.is("long") ? "bigdec" : "long"));
@@ -222,7 +229,9 @@ record Filters(Draft draft, Inputs inputs, Function<String, Variable> stored, bo
           ? inputs.routed(() -> draft.gap(edn, name)).in(compared(v, test))
           : draft.remedied(
               kind,
-              name.startsWith("\"") ? null : compared(v, test).replace("@", name),
+              name.startsWith("\"") || v.origin() == Origin.DEFAULT
+                  ? null
+                  : compared(v, test).replace("@", name),
               "entid",
               "[(entid $ %s) %s] [(%s %s %2$s)]".formatted(draft.gap(edn, name), own, test, v));
     }
@@ -235,12 +244,12 @@ record Filters(Draft draft, Inputs inputs, Function<String, Variable> stored, bo
               "long",
               "[(long %s) %s] [(%s %s %2$s)]".formatted(edn, own, test, v));
     }
-    if (value instanceof Keyword name && name.text().startsWith("stage/")) {
+    if (value instanceof Keyword name && inputs.facts().idents().containsKey(name)) {
       return draft.remedied(
           kind,
           isAmongEntities ? compared(v, test).replace("@", edn) : null,
           "keyword",
-          "[(keyword \"stage\" \"%s\") %s] [(%s %s %2$s)]".formatted(name.name(), own, test, v));
+          "[(keyword \"%s\") %s] [(%s %s %2$s)]".formatted(name.text(), own, test, v));
     }
     return switch (type) {
       case "string" -> "[(clojure.string/starts-with? " + v + " \"n\")]";

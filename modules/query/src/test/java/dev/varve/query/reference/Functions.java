@@ -2,10 +2,12 @@ package dev.varve.query.reference;
 
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
+import dev.varve.query.reference.Facts.Amount;
 import dev.varve.query.reference.Facts.Entity;
 import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,8 +20,6 @@ import java.util.stream.IntStream;
 
 /** The reference's functions and aggregates. Each passes over the values that it cannot take. */
 record Functions(Facts facts) {
-  /** The result of arithmetic, which joins any number by value. */
-  private record Computed(Number number) {}
 
   Optional<?> call(String name, List<Object> operands) {
     try {
@@ -54,23 +54,24 @@ record Functions(Facts facts) {
           case "<=" -> ordered(a, b, sign -> sign <= 0);
           case ">" -> ordered(a, b, sign -> sign > 0);
           case ">=" -> ordered(a, b, sign -> sign >= 0);
-          case "min" -> compare(a, b) <= 0 ? a : b;
-          case "max" -> compare(a, b) >= 0 ? a : b;
+          case "min" -> compare(a, b) < 0 ? a : b;
+          case "max" -> compare(a, b) > 0 ? a : b;
           case "+" -> computed(a, b, BigDecimal::add);
           case "*" -> computed(a, b, BigDecimal::multiply);
           case "dec" -> computed(a, 1L, BigDecimal::subtract);
-          case "long" -> new Computed(decimal(a).longValue());
+          case "long" -> new Amount(decimal(a).longValue(), true, from(a));
           case "pos?" -> decimal(a).signum() > 0;
           case "entity?" -> a instanceof Entity;
           case "number?" -> plain(a) instanceof Number;
           case "keyword?" -> a instanceof Keyword;
           case "string?" -> a instanceof String;
           case "clojure.string/starts-with?" -> ((String) a).startsWith((String) b);
-          case "keyword" -> new Keyword((String) a + "/" + (String) b);
+          case "keyword" -> new Keyword((String) a);
           case "entid" -> entity(plain(b));
           case "ident" -> facts.value((Entity) b, new Keyword("db/ident")).orElse(null);
           case "t->tx" -> new Entity(Ids.transaction((Long) plain(a)));
-          case "tx->t" -> new Computed(Ids.number(((Entity) a).id()));
+          case "tx->t" ->
+              new Amount(Ids.number(decimal(shown(a)).longValueExact()), true, Set.of());
           case "missing?" -> facts.value((Entity) b, all.get(2)).isEmpty();
           case "get-else" -> facts.value((Entity) b, all.get(2)).orElse(all.get(3));
           case "get-some" ->
@@ -108,11 +109,12 @@ record Functions(Facts facts) {
     return switch (name) {
       case Entity entity -> entity;
       case Long id -> new Entity(id);
+      case BigDecimal id when id.scale() <= 0 -> new Entity(id.longValue());
       case Keyword ident -> facts.idents().get(ident);
       case String text when text.startsWith(":") -> entity(Keyword.of(text));
       case List<?> ref ->
           facts.of(ref.getFirst()).stream()
-              .filter(fact -> fact.get(2).equals(ref.get(1)))
+              .filter(fact -> plain(fact.get(2)).equals(ref.get(1)))
               .map(fact -> (Entity) fact.getFirst())
               .findFirst()
               .orElse(null);
@@ -127,16 +129,22 @@ record Functions(Facts facts) {
           IntStream.range(0, left.size()).mapToObj(i -> joined(left.get(i), right.get(i))).toList();
       return slots.contains(null) ? null : slots;
     }
-    boolean byValue = a instanceof Computed || b instanceof Computed;
-    return !(byValue ? equal(a, b) : plain(a).equals(plain(b)))
-        ? null
-        : a instanceof Computed ? b : a;
+    boolean byValue = isComputed(a) || isComputed(b);
+    return !(byValue ? equal(a, b) : plain(a).equals(plain(b))) ? null : isComputed(a) ? b : a;
+  }
+
+  private static boolean isComputed(Object value) {
+    return value instanceof Amount amount && amount.isComputed();
+  }
+
+  static Set<Long> from(Object value) {
+    return value instanceof Amount amount ? amount.from() : Set.of();
   }
 
   /** Returns a value without its origin, and a decimal without its scale. */
   static Object plain(Object value) {
     return switch (value) {
-      case Computed(Number number) -> plain(number);
+      case Amount amount -> plain(amount.number());
       case BigDecimal decimal -> decimal.stripTrailingZeros();
       case List<?> slots -> slots.stream().map(Functions::plain).toList();
       default -> value;
@@ -164,8 +172,7 @@ record Functions(Facts facts) {
   }
 
   private static boolean ordered(Object a, Object b, IntPredicate holds) {
-    Entity none = new Entity(Ids.NONE);
-    return holds.test(compare(a, b)) && !a.equals(none) && !b.equals(none);
+    return holds.test(compare(a, b)) && !a.equals(Facts.NOBODY) && !b.equals(Facts.NOBODY);
   }
 
   @SuppressWarnings("unchecked")
@@ -187,10 +194,12 @@ record Functions(Facts facts) {
     };
   }
 
-  private static Computed computed(Object a, Object b, BinaryOperator<BigDecimal> operation) {
+  private static Amount computed(Object a, Object b, BinaryOperator<BigDecimal> operation) {
     BigDecimal exact = operation.apply(decimal(a), decimal(b));
     boolean isWhole = plain(a) instanceof Long && plain(b) instanceof Long;
-    return new Computed(isWhole ? (Number) exact.longValueExact() : exact);
+    Set<Long> from = new HashSet<>(from(a));
+    from.addAll(from(b));
+    return new Amount(isWhole ? (Number) exact.longValueExact() : exact, true, from);
   }
 
   private static BigDecimal decimal(Object number) {

@@ -1,6 +1,5 @@
 package dev.varve.query.reference;
 
-import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.text.Edn;
 import dev.varve.query.reference.Facts.Entity;
@@ -19,23 +18,34 @@ record Inputs(Draft draft, Facts facts) {
     }
   }
 
+  static final String WRONG_INPUT = "an input of the wrong type or shape";
+
   private static final List<String> NEVER = List.of("nil", "{:a 1}", "#{1}", "[]", "[1 2 3]");
 
   /** Returns a value that some fact has. */
   Object value(String type) {
     if (type.equals(Claims.ENTITY) && draft.percent(25)) {
       return draft.percent(20)
-          ? new Entity(Ids.NONE)
+          ? Facts.NOBODY
           : draft.pick(facts.of(new Keyword("claim/number"))).getFirst();
     }
-    return draft.pick(facts.of(Keyword.of(draft.pick(Claims.attributes(type))))).get(2);
+    return Functions.plain(
+        draft.pick(facts.of(Keyword.of(draft.pick(Claims.attributes(type))))).get(2));
   }
 
   /** Returns a gap for a value that meets only this type. */
   String gap(String type) {
+    return gap(type, wrong(type));
+  }
+
+  /** Returns one for a slot of a tuple, where nil is no mistake. */
+  String slot(String type) {
+    return gap(type, wrong(type).replace("nil", "#{}"));
+  }
+
+  private String gap(String type, String wrong) {
     Object value = value(type);
-    String kind = "an input of the wrong type or shape";
-    return draft.gap(meant(value), spelled(value), wrong(type), kind, "");
+    return draft.gap(meant(value), spelled(value), wrong, WRONG_INPUT, "");
   }
 
   static String meant(Object value) {
@@ -54,7 +64,8 @@ record Inputs(Draft draft, Facts facts) {
       case List<?> slots ->
           slots.stream().map(this::spelled).collect(Collectors.joining(" ", "[", "]"));
       case Keyword name -> draft.oneOf(edn, quoted(name), quoted(name.text()));
-      case BigDecimal amount -> draft.oneOf(edn, quoted(amount), edn.replace(".00M", ""));
+      case BigDecimal amount ->
+          draft.oneOf(edn, quoted(amount), amount.scale() == 0 ? amount.toString() : edn);
       case String unused -> edn;
       case Boolean unused -> edn;
       default -> draft.oneOf(edn, quoted(value));
@@ -62,7 +73,7 @@ record Inputs(Draft draft, Facts facts) {
   }
 
   List<String> names(Entity entity) {
-    if (entity.id() == Ids.NONE) {
+    if (entity.equals(Facts.NOBODY)) {
       return List.of("[:claim/number 99]", "[\"claim/number\" 99]");
     }
     List<String> names = new ArrayList<>(List.of("" + entity.id()));
@@ -72,6 +83,7 @@ record Inputs(Draft draft, Facts facts) {
             name -> names.addAll(List.of("" + name, quoted(name), "[:db/ident " + name + "]")));
     facts
         .value(entity, new Keyword("claim/number"))
+        .map(Functions::plain)
         .ifPresent(n ->
             names.addAll(
                 List.of("[:claim/number " + n + "]", "[\"claim/number\" " + quoted(n) + "]")));

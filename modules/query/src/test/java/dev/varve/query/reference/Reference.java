@@ -63,11 +63,23 @@ public final class Reference {
         Stream.concat(find.stream(), part(query, "with").stream())
             .map(one -> one instanceof List<?> call ? call.get(1) : one)
             .collect(Collectors.toList());
+    // A total counts each entity's amount, whatever :with says, unless that asks for distinct
+    // values.
+    List<?> summed =
+        find.stream()
+            .filter(one -> one.toString().startsWith("[sum,"))
+            .map(one -> ((List<?>) one).get(1))
+            .filter(one -> !part(query, "with").contains(one))
+            .toList();
     List<Integer> plain =
         IntStream.range(0, find.size()).filter(i -> !isAggregate(find.get(i))).boxed().toList();
     List<List<Object>> tuples =
         all(rows, part(query, "where"), 0)
-            .map(row -> columns.stream().map(one -> Functions.plain(row.get(one))).toList())
+            .map(row ->
+                Stream.concat(
+                        columns.stream().map(one -> Functions.plain(row.get(one))),
+                        summed.stream().map(one -> Functions.from(row.get(one))))
+                    .toList())
             .distinct()
             .toList();
     Collection<List<List<Object>>> groups =

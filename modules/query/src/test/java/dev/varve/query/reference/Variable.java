@@ -1,27 +1,25 @@
 package dev.varve.query.reference;
 
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * A bound variable of a draft.
  *
  * @param types several if it is mixed
- * @param sources the variables that a total of it needs in {@code :with}
  */
-record Variable(String name, List<String> types, Origin origin, List<String> sources) {
+record Variable(String name, List<String> types, Origin origin) {
   /** Where its values come from, as far as the manual's rules tell that apart. */
   enum Origin {
     STORED,
     TRANSACTION,
     COMPUTED,
     BRANCHES,
-    ANY_ATTRIBUTE,
-    DEFAULT
+    DEFAULT,
+    NARROWED
   }
 
-  static Variable stored(String name, String type, String... sources) {
-    return new Variable(name, List.of(type), Origin.STORED, List.of(sources));
+  static Variable stored(String name, String type) {
+    return new Variable(name, List.of(type), Origin.STORED);
   }
 
   String type() {
@@ -40,16 +38,8 @@ record Variable(String name, List<String> types, Origin origin, List<String> sou
     return is("long") || is("bigdec");
   }
 
-  Variable renamed(String other) {
-    return new Variable(other, types, origin, sources);
-  }
-
   Variable narrowed(List<String> kept) {
-    return new Variable(name, types.stream().filter(kept::contains).toList(), origin, sources);
-  }
-
-  static List<String> union(List<String> some, List<String> others) {
-    return Stream.concat(some.stream(), others.stream()).distinct().toList();
+    return new Variable(name, types.stream().filter(kept::contains).toList(), Origin.NARROWED);
   }
 
   @Override
