@@ -26,8 +26,6 @@ class GivenValuesTest {
        [(limit ?k) [(ground 500) ?k]]]
       """;
 
-  private static final String EITHER = " (or [?c :claim/status ?k] [?c :claim/label ?k])";
-
   private final Desk desk = new Desk(1, DbConfig.defaults());
 
   GivenValuesTest() {

@@ -67,7 +67,7 @@ class ReferenceTest {
       }
     }
     System.out.println(manner + " " + counts);
-    findings.sort(Comparator.comparing(String::length));
+    findings.sort(Comparator.comparingInt(String::length));
     findings.forEach(System.out::println);
     assertThat(findings.stream().limit(5)).isEmpty();
     assertThat(counts.get("with rows")).isGreaterThan(SEEDS * QUERIES_A_SEED / 3);
@@ -89,7 +89,7 @@ class ReferenceTest {
     String rules =
         """
         [[(value ?v) [?c :claim/number] [?c _ ?v]] [(value ?v) [?v :claim/number]]
-         [(same ?a ?b) (value ?a) (value ?b) %s]]
+         [(same ?a ?b) (value ?a) (value ?b) EQUAL]]
         """;
     for (String equal :
         List.of(
@@ -101,7 +101,7 @@ class ReferenceTest {
             "[(list ?a) ?all] [(contains? ?all ?b)]",
             "[(tuple ?a 1) ?x] [(tuple ?b 1) ?y] [(= ?x ?y)]")) {
       String chains = "[:find ?a ?b ?c :in $ %% :where (same ?a ?b) (same ?b ?c) %s]";
-      String given = rules.formatted(equal);
+      String given = rules.replace("EQUAL", equal);
       assertThat(ask(desk, new Question(chains.formatted(""), given)).rows)
           .as(equal)
           .hasSizeGreaterThan(30);

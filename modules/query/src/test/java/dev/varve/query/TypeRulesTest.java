@@ -2,6 +2,7 @@ package dev.varve.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules of types in docs/queries.md, case by case. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -62,6 +64,31 @@ class TypeRulesTest {
         assertThat(outcome(datalog, desk.live.latest(), parts)).isEqualTo(parts[2]);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(pull $then ?c [*]) :in $ $then ?c :where [?c :claim/reserve]",
+        "?r :in $ $then ?c :where [?c :claim/reserve ?r] [$then ?c :claim/days]",
+        "?r :in $ $then ?c :where [?c :claim/reserve ?r] (not [$then ?c :claim/days])",
+        "?d :in $ $then ?c :where [?c :claim/reserve] [(get-else $then ?c :claim/days 0) ?d]"
+      })
+  void aLookupRefThatNamesTwoEntitiesIsRefused(String query) {
+    Desk moved = new Desk(1, DbConfig.defaults());
+    moved.transact("[{:claim/number 1 :claim/days 7}]");
+    Db before = moved.live.latest();
+    moved.transact("[[:db/add [:claim/number 1] :claim/number 2]]");
+    moved.transact("[{:claim/number 1 :claim/reserve 5M}]");
+
+    assertThatThrownBy(() ->
+            Desk.ask(
+                moved.datalog(Steering.NONE),
+                moved.live.latest(),
+                "[:find " + query + "]",
+                new Source.Facts(before, false),
+                List.of("claim/number", 1L)))
+        .hasMessageContaining("pass it twice");
   }
 
   private String outcome(Datalog datalog, Db db, String[] parts) {

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
@@ -137,7 +138,7 @@ public final class Builtins {
         "compare .compareTo",
         2,
         2,
-        args -> args.compare(0, 1) instanceof Integer sign ? (Object) sign.longValue() : null);
+        args -> Optional.ofNullable(args.compare(0, 1)).map(Integer::longValue).orElse(null));
     define("min", 1, ANY, args -> extreme(args, -1));
     define("max", 1, ANY, args -> extreme(args, 1));
     define("not", 1, 1, args -> !isTrue(args.value(0)));

@@ -123,11 +123,12 @@ final class Calls {
           .forEach(i -> Meetings.meet(args.get(i - 1), args.get(i), Use.ORDERED, place));
     }
     checkSpecial(place);
-    if (Set.of("min", "max", "get", "get-else").contains(name)) {
+    if (name.equals("min") || name.equals("max")) {
+      // Division would drop the fraction of 500.00 if it became a long.
       Meetings.offerDefaults(
-          name.equals("get-else") ? result().or(args.getLast()) : result(), place);
-    }
-    if (name.equals("get-else") || (name.equals("get") && args.size() == 3)) {
+          result().only(shape -> !Numbers.WHOLE.contains(Type.kindOf(shape))), place);
+    } else if (name.equals("get-else") || (name.equals("get") && args.size() == 3)) {
+      Meetings.offerDefaults(result().or(args.getLast()), place);
       args.getLast().given().forEach(input -> input.isStandIn = true);
     }
     if (call.binding() != null) {
@@ -153,7 +154,8 @@ final class Calls {
               + sure.label()
               + remedy(sure, parameter.takes()));
     }
-    if (parameter == Signature.Parameter.NUMBER) {
+    Meetings.offerSource(arg, parameter.reads(), place);
+    if (parameter.equals(Signature.Parameter.NUMBER)) {
       arg.from().forEach(input -> input.inArithmetic = true);
       arg.given().forEach(input -> input.inArithmetic = true);
       arg.all(Type.Computed.class).forEach(number -> number.call().inArithmetic = true);

@@ -192,7 +192,9 @@ final class Conversion {
     }
     // A comparison goes by value, which is slow between a double and any other number.
     boolean converts =
-        value instanceof String || kind == ValueType.DOUBLE || Numbers.isFloating(number);
+        (value instanceof String text && !text.contains("."))
+            || kind == ValueType.DOUBLE
+            || Numbers.isFloating(number);
     return isSole && converts && !inArithmetic ? Numbers.exactly(kind, number) : number;
   }
 

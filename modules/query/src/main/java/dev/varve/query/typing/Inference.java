@@ -70,9 +70,9 @@ final class Inference {
     // A rule is solved once for each set of types that it is asked about, so it is asked last.
     List<Clause> clauses = new ArrayList<>(branch.clauses());
     clauses.sort(
-        Comparator.comparing(clause ->
+        Comparator.comparingInt(clause ->
             clause instanceof Clause.Pattern ? 0 : clause instanceof Clause.Call ? 1 : 2));
-    Map<Clause, List<Claim>> last = new IdentityHashMap<>();
+    IdentityHashMap<Clause, List<Claim>> last = new IdentityHashMap<>();
     boolean changed = true;
     // Each round settles one more clause, unless calls feed each other in a circle.
     for (int round = 0; changed && round <= clauses.size() + 1; round++) {

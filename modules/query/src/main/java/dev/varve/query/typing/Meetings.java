@@ -4,6 +4,7 @@ import dev.varve.model.ValueType;
 import dev.varve.query.value.Numbers;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ final class Meetings {
     if (other.isNone() || other.isUnknown()) {
       return;
     }
+    offerSource(mine, other, place);
     // Beside values that do meet it, an input is a default, which need not.
     boolean must = !mine.known().meets(other, use);
     Set<ValueType> tested = mine.tested();
@@ -68,6 +70,20 @@ final class Meetings {
       } else {
         offerSlots(shape, other.only(one -> Type.of(shape).meets(Type.of(one), use)), use, place);
       }
+    }
+  }
+
+  /** A name that has become an entity of one source must not name another in a second. */
+  static void offerSource(Type mine, Type other, Input.Place place) {
+    List<Type.Ref> own = mine.all(Type.Ref.class);
+    Type elsewhere =
+        other.only(shape ->
+            shape instanceof Type.Ref ref
+                && own.stream().noneMatch(one -> Objects.equals(one.source(), ref.source())));
+    if (!own.isEmpty() && !elsewhere.isNone()) {
+      mine.inputs()
+          .forEach(input ->
+              input.wants.add(new Input.Want(elsewhere, Use.MATCHED, false, false, place)));
     }
   }
 

@@ -76,7 +76,8 @@ final class Naming {
   List<Attribute> attributes(Symbol source, List<Object> names) {
     Set<Attribute> found = LinkedHashSet.newLinkedHashSet(1);
     for (Object name : names.size() == 1 ? names : new LinkedHashSet<>(names)) {
-      if (attribute(source, name) instanceof Attribute attribute) {
+      Attribute attribute = attribute(source, name);
+      if (attribute != null) {
         if (names.size() == 1) {
           return List.of(attribute);
         }

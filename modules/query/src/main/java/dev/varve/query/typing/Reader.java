@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reader {
   private final Arguments run;
-  private final Map<Set<Input>, Kin> kin = new IdentityHashMap<>(0);
+  private final IdentityHashMap<Set<Input>, Kin> kin = new IdentityHashMap<>(0);
 
   Reader(Arguments run) {
     this.run = run;
@@ -168,8 +168,8 @@ final class Reader {
 
   private Object converted(
       Input input, List<Input.Want> wants, Object value, boolean excused, List<Input> places) {
-    Map<Input.Want, Object> readings = new IdentityHashMap<>(wants.size());
-    Map<Input.Want, VarveException> misfits = new IdentityHashMap<>(0);
+    IdentityHashMap<Input.Want, Object> readings = new IdentityHashMap<>(wants.size());
+    IdentityHashMap<Input.Want, VarveException> misfits = new IdentityHashMap<>(0);
     List<Object> choices = new ArrayList<>(2);
     for (Input.Want want : wants) {
       try {
@@ -236,7 +236,10 @@ final class Reader {
     if (value instanceof Nil && want.inTuple()) {
       return value;
     }
-    List<Input> defaults = want.type().shapes().size() == 1 ? List.of() : want.type().given();
+    List<Input> defaults =
+        want.type().shapes().size() == 1 || want.use() == Use.ORDERED
+            ? List.of()
+            : want.type().given();
     Function<Boolean, Object> convert =
         laterNames ->
             new Conversion(run.naming(), want.use(), laterNames, input.inArithmetic)
@@ -287,7 +290,7 @@ final class Reader {
       Object value,
       boolean hasToMeet,
       List<Input.Want> wants,
-      Map<Input.Want, VarveException> misfits) {
+      IdentityHashMap<Input.Want, VarveException> misfits) {
     Object alike = value;
     for (Input input : places) {
       if (input.linked.isEmpty()) {
@@ -349,7 +352,9 @@ final class Reader {
   }
 
   private static VarveException misfit(
-      List<Input.Want> wants, Input.Want want, Map<Input.Want, VarveException> misfits) {
+      List<Input.Want> wants,
+      Input.Want want,
+      IdentityHashMap<Input.Want, VarveException> misfits) {
     VarveException misfit = placed(want, Objects.requireNonNull(misfits.get(want)));
     boolean isDefault =
         wants.stream().anyMatch(other -> other.use() == Use.DEFAULT && misfits.containsKey(other));

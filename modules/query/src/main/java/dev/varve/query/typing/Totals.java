@@ -132,7 +132,10 @@ final class Totals {
     }
     // Of several patterns that share the value, one says whose it is, and the others only test it.
     for (Clause.Pattern fact :
-        facts.stream().sorted(Comparator.comparing(one -> doubt(frame, one))).limit(1).toList()) {
+        facts.stream()
+            .sorted(Comparator.comparingInt(one -> doubt(frame, one)))
+            .limit(1)
+            .toList()) {
       entities.add(require(frame, fact, fact.at(Probe.E), "entity"));
       Term attribute = require(frame, fact, fact.at(Probe.A), "attribute");
       if (source(fact) instanceof Source.Facts source && source.history()) {

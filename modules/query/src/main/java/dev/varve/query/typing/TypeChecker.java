@@ -247,7 +247,7 @@ final class TypeChecker {
   }
 
   private TypedQuery rewritten(Inference main, BitSet bound, List<Type> columns) {
-    Map<Body, Inference> typed = new IdentityHashMap<>();
+    IdentityHashMap<Body, Inference> typed = new IdentityHashMap<>();
     // An argument keeps its spelling, so nothing that reads it has to wait for a pattern.
     UnaryOperator<Term> kept =
         term ->
@@ -339,10 +339,10 @@ final class TypeChecker {
             }
           };
       clauses.add(
-          typed.renamed(term ->
-              body.branch.constant(term) instanceof Input constant
-                  ? converted(constant)
-                  : rename.apply(term)));
+          typed.renamed(term -> {
+            Input constant = body.branch.constant(term);
+            return constant == null ? rename.apply(term) : converted(constant);
+          }));
     }
     Body typed = new Body(List.copyOf(head), List.copyOf(clauses), List.copyOf(variables));
     if (varying.size() > varyingBefore) {

@@ -12,6 +12,7 @@ import dev.varve.query.ast.Spellings;
 import dev.varve.query.value.Term;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -33,7 +34,7 @@ public record TypedQuery(
     List<Input> arguments,
     Map<Integer, Term.Variable> asWritten,
     Map<Symbol, Input> tables,
-    Map<Term, Input> constants,
+    IdentityHashMap<Term, Input> constants,
     List<Body> varying,
     Spellings spellings,
     List<Type> columns,
@@ -63,8 +64,8 @@ public record TypedQuery(
       for (Clause clause : each.clauses()) {
         Clause ready =
             clause.renamed(term ->
-                constants.get(term) instanceof Input constant
-                    ? new Term.Constant(run.converted(constant).getFirst())
+                constants.containsKey(term)
+                    ? new Term.Constant(run.converted(constants.get(term)).getFirst())
                     : term);
         bodies.replace(clause, ready);
         clauses.add(ready);

@@ -166,7 +166,7 @@ record Functions(Facts facts) {
       return left.size() == right.size()
           && IntStream.range(0, left.size()).allMatch(i -> equal(left.get(i), right.get(i)));
     }
-    return plain(a) instanceof Number && plain(b) instanceof Number
+    return (plain(a) instanceof Number && plain(b) instanceof Number)
         ? compare(a, b) == 0
         : a.equals(b);
   }
