@@ -46,11 +46,21 @@ The last three were not in the plan. The argument first counted only old disks, 
 ## What could not go
 
 Almost no code served only growth from one or two. A lone member is still replaced, which needs the welcome of newcomers and `LoneMarker`.
-`Growth`, `GrowthGuard`, `Outsiders`, `BeliefCheck` and the hiding of journals guard the clusters that have grown already. They can go in the release that refuses such a cluster. The rule added about 270 lines.
+`Growth`, `GrowthGuard`, `Outsiders`, `BeliefCheck` and the hiding of journals guard the clusters that have grown already. They can go in the release that refuses such a cluster. With [the refusal of 0.5.0](one-release-back.md), the main source gained 467 lines and lost 380.
 
 ## Tests
 
-`MembershipSimulationTest.noFormerGroupOfThoseThatAreAllowedAcknowledgesAWrite` tries random changes, and then starts every former group on the old disks that are allowed. `GrowthLimitTest` has the rows above.
+`MembershipSimulationTest.noFormerGroupOfThoseThatAreAllowedAcknowledgesAWrite` tries random changes, and then starts every former group on the old disks that are allowed. `GrowthLimitTest` has the rows above. Each part of the rule was taken out in turn:
+
+| Without | Seeds of 60 in which a former group acknowledged a write | Failures among `GrowthLimitTest`'s 16 |
+| --- | --- | --- |
+| Any check before a change | 22 | 11 |
+| The check of former lists, with the limits of size kept | 2 | 4 |
+| The wait for a founder that is down | 0 | 1 |
+| The wait at the end of a change | 0 | 1 |
+
+So the last two rest on reasoning: their tests show the wait, and no lost write. The random runs never lose a member in the middle of a change.
+With the whole rule, 300 seeds of each of that class's five tests passed. So did 150 seeds of `bin/simulate`, and with `--growth` 60, and 20 from seed 1,000,000.
 
 Tests of the guards now grow their groups by the step that follows the check, as 0.6.0 did: `Rig.changeAsBefore` and `EarlierGrowth`.
 `lone_member_killed_as_it_grows.py` now replaces the member, and `slow_newcomer.py` adds a keeper.
