@@ -38,6 +38,7 @@ On four cores of a machine whose load was 30 to 40 on 32 cores, with a whole clu
 | --- | --- | --- |
 | A deletion of 1,200,000 refs, which is refused: longest stop | 35 s | 0.1 s, twice |
 | A deletion of 300,000, which is saved: longest stop | 9.5 and 11.4 s | 1.07 and 0.93 s as a cluster's first; then 0.47 and 0.29 s |
+| The same, while others add refs to that party | Not tried | 1.16 s as the first; then 0.77 s |
 | 50 writes a second to a list that was once long: median | 3.4 and 4.0 s | 7 ms; the slowest 64 ms |
 
 **The saved deletion misses the target of 0.1 s.** Once warm, [`deletions.py`](experiments/turns/deletions.py) shows 0.22 s in the serial stage, which has to link 300,000 facts into novelty, and 0.05 to 0.09 s for the log. Any transaction of that size costs as much.
@@ -70,3 +71,6 @@ The saving is probably that predicates are now looked up in the writer's cache, 
 
 `SerialStageTest` sends each operation against ten million refs, values, revisions and tuples, with another write before each turn. It counts what a turn asks of storage, which must be nothing, and what it reads and allocates.
 `ReadingTest` and `ThreadedWriterTest` hold turns against a plain database, on random histories with roots, giants, evictions and restarts. `MissedTurnsTest` runs the whole writer.
+
+Four planted faults were each caught: a turn that may read anything, an answer that misses a change to its last datom, no brief wait, and no taking back of a list.
+`ReadingTest` passed 100 seeds, and the simulation seeds 1 to 300.

@@ -177,6 +177,10 @@ public final class Turns {
       }
       judgeBeside(db, plan, stamp, recent);
     }
+    if (plan.key != null) {
+      // Its turn asks this without the plan's notes, if it is refused or planned again.
+      long unused = rules.savedAs(beside(db, plan).db(), plan.key);
+    }
     beside(present.latest(), plan).catchUp();
     plan.isPrepared = true;
     return plan;
