@@ -105,8 +105,7 @@ final class Aggregates {
     distinct = options.isDistinct() ? "DISTINCT " : "";
     if (filter != null && !arguments.isEmpty()) {
       // Aggregates skip NULL. H2's own FILTER fails if the first group has no row that passes.
-      Term value = arguments.getFirst();
-      arguments.set(0, run.term(value.type(), "CASE WHEN %s THEN %s END", filter, value));
+      arguments.set(0, run.onlyIf(filter, arguments.getFirst()));
     }
     suffix = window == null ? "" : over(window, call.name());
     Term result =
@@ -127,7 +126,9 @@ final class Aggregates {
     } else if (options.over() == null && scope.groups == null) {
       throw new SqlException("42803", "aggregate functions are not allowed here");
     } else if (options.over() != null && !scope.allowsWindows) {
-      throw new SqlException("42P20", "window functions are not allowed here");
+      throw new SqlException(
+          "42P20",
+          "window functions are not allowed here, nor in the keys or order of DISTINCT ON");
     } else if (options.over() != null && (options.isDistinct() || isText)) {
       throw SqlException.unsupported("DISTINCT or string_agg over a window");
     } else if ((!options.order().isEmpty() && !isText)
@@ -143,7 +144,7 @@ final class Aggregates {
       kept.addAll(expressions.terms(keys));
     }
     Term count = scope.holdings.all(kept, scope.holdings.anchor(), isDistinct, false);
-    return filter == null ? count : run.term(BOOL, "CASE WHEN %s THEN %s END", filter, count);
+    return filter == null ? count : run.onlyIf(filter, count);
   }
 
   private String order(List<Order> order) {
@@ -246,8 +247,8 @@ final class Aggregates {
         INT4,
         a -> {
           if (a.values()[0] == null || a.whole(0) < least) {
-            throw new SqlException(
-                "22023", "%s needs a number of at least %d".formatted(name, least));
+            throw SqlException.unsupported(
+                "%s with NULL or a number below %d".formatted(name, least));
           }
           return a.whole(0);
         },

@@ -12,6 +12,7 @@ import org.h2.value.TypeInfo;
 import org.h2.value.Value;
 import org.h2.value.ValueBigint;
 import org.h2.value.ValueBoolean;
+import org.h2.value.ValueDecfloat;
 import org.h2.value.ValueDouble;
 import org.h2.value.ValueNull;
 import org.h2.value.ValueNumeric;
@@ -88,7 +89,11 @@ enum Carrier {
       case BOOL -> value.getBoolean();
       case INT2, INT4, INT8 -> type.whole(value.getLong());
       case NUMERIC -> value.getBigDecimal();
-      case FLOAT4, FLOAT8 -> type.floating(value.getDouble());
+      case FLOAT4, FLOAT8 -> {
+        // H2 sums doubles as decimals, which do not overflow.
+        boolean isFinite = value instanceof ValueDecfloat sum && sum.isFinite();
+        yield type.floating(Numbers.finite(value.getDouble(), !isFinite, true));
+      }
       case TEXT, UUID -> value.getString();
       case BYTEA -> value.getBytesNoCopy();
       case DATE -> LocalDate.ofEpochDay(value.getLong());

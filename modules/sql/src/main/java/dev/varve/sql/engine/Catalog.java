@@ -128,8 +128,7 @@ final class Catalog {
                         .mapToObj(i -> Carrier.pack(types.get(i), row[i]))
                         .toArray(Value[]::new))
                 .iterator();
-    return new Translator.Table(
-        Translator.columns(List.of(names.split(" ", -1)), types), false, source);
+    return new Translator.Table(Translator.columns(List.of(names.split(" ", -1)), types), source);
   }
 
   /** Applies {@code rewrites.sql} to a statement that names the catalog. */

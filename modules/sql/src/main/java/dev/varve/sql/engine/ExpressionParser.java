@@ -127,7 +127,13 @@ final class ExpressionParser {
         in.expect("time", "zone");
         yield new Call("timezone", above(level), left);
       }
-      case CAST -> cast(left);
+      case CAST -> {
+        Cast cast = cast(left);
+        if (seesUnit(cast)) {
+          throw SqlException.unsupported("a cast to some of an interval's fields");
+        }
+        yield cast;
+      }
       default -> {
         if (level == Level.COMPARISON && in.word(0).matches("any|some|all")) {
           String use = operator + (in.next().text().equals("all") ? " ALL" : " ANY");
@@ -241,11 +247,15 @@ final class ExpressionParser {
       throw in.unexpected();
     }
     String text = in.next().text();
-    if (cast.type() == SqlType.INTERVAL
-        && in.word(0).matches("year|month|day|hour|minute|second")) {
+    if (seesUnit(cast)) {
       text += " " + in.next().text();
     }
     return new Cast(text(text), cast.type(), cast.label(), cast.digits());
+  }
+
+  private boolean seesUnit(Cast before) {
+    return before.type() == SqlType.INTERVAL
+        && in.word(0).matches("year|month|day|hour|minute|second");
   }
 
   private Cast cast(Expr value) {

@@ -168,7 +168,8 @@ final class Expressions {
           " WHEN %s THEN %s"
               .formatted(casts.require(parts.get(2 * i), BOOL, "CASE"), results.get(i)));
     }
-    return run.term(results.getLast().type(), "CASE%s ELSE %s END", sql, results.getLast());
+    return run.opaque(
+        run.term(results.getLast().type(), "CASE%s ELSE %s END", sql, results.getLast()));
   }
 
   /** Text joins with a value of any type. An untyped operand beside bytes would be bytes too. */
@@ -202,10 +203,10 @@ final class Expressions {
     List<Term> alike = casts.unify(construct, arguments);
     SqlType type = alike.getFirst().type();
     if (name.equals("coalesce")) {
-      return run.term(type, "COALESCE(%s)", join(alike, ", "));
+      return run.opaque(run.term(type, "COALESCE(%s)", join(alike, ", ")));
     }
     Casts.distinguishable(alike.getFirst());
-    return run.term(type, "%s(%s) IGNORE NULLS", construct, join(alike, ", "));
+    return run.opaque(run.term(type, "%s(%s) IGNORE NULLS", construct, join(alike, ", ")));
   }
 
   private static String concat(List<Term> terms, Run.Arguments a) {

@@ -145,9 +145,16 @@ final class Run {
     return new Term(charged(sql + ")"), type, isConstant ? constant : null, null);
   }
 
-  /** Returns the same value, of which H2 knows only the type. */
+  /**
+   * Returns the same value, of which H2 knows only the type. It takes a choice of NULLs for text.
+   */
   Term opaque(Term value) {
     return call(value.type(), values -> values[0], List.of(value));
+  }
+
+  /** Returns a value where a condition holds, and otherwise NULL. */
+  Term onlyIf(Term condition, Term value) {
+    return opaque(term(value.type(), "CASE WHEN %s THEN %s END", condition, value));
   }
 
   /** Makes a term of H2's own operators. */

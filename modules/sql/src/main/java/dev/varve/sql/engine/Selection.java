@@ -65,14 +65,21 @@ final class Selection {
             || select.having() != null
             || Stream.of(outputs, sortKeys, on).flatMap(List::stream).anyMatch(Aggregates::areIn);
     anchor = isGrouped ? new Term("COUNT(*)", SqlType.INT8) : scope.holdings.anchor();
-    if (isGrouped) {
-      group(select);
-    }
+    Term having = isGrouped ? group(select) : null;
     scope.allowsWindows = true;
     values = expressions.terms(outputs);
     scope.holdings.slots += values.size();
-    distinguish(on, order, sortKeys);
-    order(order);
+    Term isFirst = distinguish(on, order, sortKeys);
+    String sorting = order(order);
+    // H2's windows bring back the one group that HAVING has removed, so that goes after them.
+    boolean isLate = select.groups().isEmpty() && scope.hasWindows && having != null;
+    if (having != null && !isLate) {
+      clauses.append(" HAVING ").append(having);
+    }
+    if (isLate || isFirst != null) {
+      clauses.append(" QUALIFY ").append(isLate ? having : isFirst);
+    }
+    clauses.append(sorting);
     Expressions constants = new Expressions(translator, new Scope(run, scope, true));
     if (query.offset() != null) {
       clauses.append(
@@ -98,10 +105,7 @@ final class Selection {
     List<Term> counted = new ArrayList<>(results);
     if (isDistinct) {
       Term count = scope.holdings.all(values, anchor, true, false);
-      counted.set(
-          0,
-          run.term(
-              results.getFirst().type(), "CASE WHEN %s THEN %s END", count, results.getFirst()));
+      counted.set(0, run.onlyIf(count, results.getFirst()));
     } else {
       counted = scope.holdings.row(results, anchor);
     }
@@ -195,7 +199,8 @@ final class Selection {
     return scope.resolve(key);
   }
 
-  private void group(Select select) {
+  /** Returns the condition of HAVING, if there is one. */
+  private @Nullable Term group(Select select) {
     List<Expr> keys = select.groups().stream().map(each -> key(each, "GROUP BY", false)).toList();
     if (!keys.isEmpty()) {
       List<Term> terms = expressions.terms(keys).stream().map(Casts::distinguishable).toList();
@@ -203,12 +208,11 @@ final class Selection {
       clauses.append(" GROUP BY ").append(Expressions.join(terms, ", ")).append(", ").append(count);
     }
     scope.groups = keys;
-    if (select.having() != null) {
-      clauses.append(" HAVING ").append(expressions.condition(select.having(), "HAVING"));
-    }
+    return select.having() == null ? null : expressions.condition(select.having(), "HAVING");
   }
 
-  private void distinguish(List<Expr> on, List<Order> order, List<Expr> sortKeys) {
+  /** Returns the test for the rows that DISTINCT ON keeps, if there is one. */
+  private @Nullable Term distinguish(List<Expr> on, List<Order> order, List<Expr> sortKeys) {
     if (isDistinct) {
       values.forEach(Casts::distinguishable);
       if (!outputs.containsAll(sortKeys)) {
@@ -222,20 +226,23 @@ final class Selection {
             "42P10", "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
       }
       Options over = new Options(false, List.of(), null, new Window(on, order, ""));
-      clauses.append(
-          " QUALIFY %s = 1".formatted(expressions.term(new Call("row_number", List.of(), over))));
+      return run.term(
+          SqlType.BOOL, "%s = 1", expressions.term(new Call("row_number", List.of(), over)));
     }
+    return null;
   }
 
-  private void order(List<Order> order) {
+  private String order(List<Order> order) {
+    StringBuilder sql = new StringBuilder();
     for (int i = 0; i < order.size(); i++) {
       Expr key = order.get(i).key();
       int position = outputs.indexOf(key);
       boolean isResult = position >= 0 && values.get(position).type() != SqlType.INTERVAL;
-      clauses.append(i == 0 ? " ORDER BY " : ", ");
-      clauses.append(isResult ? String.valueOf(position + 1) : hidden(key));
-      clauses.append(Aggregates.direction(order.get(i)));
+      sql.append(i == 0 ? " ORDER BY " : ", ");
+      sql.append(isResult ? String.valueOf(position + 1) : hidden(key));
+      sql.append(Aggregates.direction(order.get(i)));
     }
+    return sql.toString();
   }
 
   /** Returns a key that H2 keeps beside each row's results. */

@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's rules for dates, times and zones. */
 final class Times {
@@ -164,7 +165,7 @@ final class Times {
     };
   }
 
-  static String toChar(LocalDateTime local, String template) {
+  static @Nullable String toChar(LocalDateTime local, String template) {
     StringBuilder text = new StringBuilder();
     Matcher part = TEMPLATE.matcher(template);
     int end = 0;
@@ -180,7 +181,7 @@ final class Times {
       throw SqlException.unsupported(
           "to_char's pattern \"%.20s\"".formatted(template.substring(end)));
     }
-    return text.toString();
+    return template.isEmpty() ? null : text.toString();
   }
 
   private static SqlException badUnit(String unit) {

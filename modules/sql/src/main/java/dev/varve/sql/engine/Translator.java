@@ -22,9 +22,11 @@ import dev.varve.sql.engine.Syntax.ValueList;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,7 +43,7 @@ final class Translator {
   private static final int MAX_PARAMETERS = 65_535;
 
   /** What a name in FROM stands for. */
-  record Table(List<Column> columns, boolean isStored, Source source) {}
+  record Table(List<Column> columns, Source source) {}
 
   /** A query's results, before each is given the type that its place calls for. */
   private record Draft(List<String> names, List<Term> values, Maker maker) {}
@@ -58,6 +60,9 @@ final class Translator {
 
   private final List<@Nullable Object> arguments;
   private final Casts casts;
+
+  /** These need no quotes for their capitals, also when a subquery passes them on. */
+  private final Set<String> storedNames = new HashSet<>();
 
   /** With no arguments, each parameter reads as NULL, and the translation only describes. */
   Translator(
@@ -94,7 +99,7 @@ final class Translator {
   Table table(Body body, @Nullable Scope outer) {
     Draft draft = draft(body, outer);
     List<SqlType> types = draft.values.stream().map(Term::type).toList();
-    return new Table(columns(draft.names, types), false, draft.maker.withTypes(types));
+    return new Table(columns(draft.names, types), draft.maker.withTypes(types));
   }
 
   Selection select(Query query, Scope scope) {
@@ -243,7 +248,8 @@ final class Translator {
     }
     Database db = named.asOf() == null ? run.context.db() : asOf(named.asOf());
     StoredTable stored = new StoredTable(run, db, named.name(), named.isHistory());
-    return new Table(stored.columns, true, stored);
+    stored.columns.forEach(column -> storedNames.add(column.name()));
+    return new Table(stored.columns, stored);
   }
 
   private Database asOf(Expr given) {
@@ -277,7 +283,7 @@ final class Translator {
                 new Field(
                     scope,
                     columns.get(i).name(),
-                    given.isStored && i >= alias.columns().size(),
+                    storedNames.contains(columns.get(i).name()),
                     relation,
                     i))
             .toList();
@@ -373,7 +379,7 @@ final class Translator {
     for (int i = 0; i < alias.columns().size(); i++) {
       columns.set(i, new Column(alias.columns().get(i).text(), columns.get(i).type()));
     }
-    return new Table(columns, table.isStored, table.source);
+    return new Table(columns, table.source);
   }
 
   static List<Column> columns(List<String> names, List<SqlType> types) {

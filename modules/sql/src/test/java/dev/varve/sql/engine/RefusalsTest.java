@@ -58,6 +58,7 @@ class RefusalsTest {
         "SELECT (SELECT x FROM (SELECT db._id x) d) FROM db",
         "SELECT (SELECT max(a._id)) FROM db a",
         "SELECT 'abc'::varchar(2)",
+        "SELECT '1 day 2 hours'::interval day",
         "SELECT to_char(now(), 'Month')",
         "SELECT last_value(_id) OVER (ORDER BY doc) FROM db",
         "SELECT DISTINCT now() - now()");

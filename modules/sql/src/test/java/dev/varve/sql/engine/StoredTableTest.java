@@ -68,6 +68,8 @@ class StoredTableTest {
     Database now = varve.db();
     assertThat(ask(now, "SELECT sum(heldback), sum(\"heldBack\") FROM claim"))
         .containsExactly("17.50|17.50");
+    assertThat(ask(now, "WITH c AS (SELECT * FROM claim) SELECT max(heldBack) FROM c"))
+        .containsExactly("10.50");
     assertThat(ask(now, "SELECT sum(reserve) FROM claim FOR SYSTEM_TIME AS OF 2"))
         .containsExactly("17.50");
     assertThatThrownBy(() -> ask(now, "SELECT reserve FROM claim"))
