@@ -84,6 +84,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [What a relay's read costs](relay-cost.md) | The profile of a mixed read, one small gain, and the changes that showed none |
 | [Finding records](finding-records.md) | The console's lists, and `starts-with?` as a range |
 | [Parquet extracts](parquet-extract.md) | The library, one rename for exactly once, decimal types and speed |
+| [SQL's engine](sql-engine.md) | Why a type checker stands in front of H2, H2's wrong answers, and counting its memory |
 | [The SQL port](sql-port.md) | Which port, rights between two fetches, and settings that are refused |
 | [Types in queries](query-types.md) | Typing a query before it runs, and how its answers compare with the last release's |
 | [The thin peer](thin-peer.md) | Calls without Netty, smaller units of compilation and a shorter path |
