@@ -389,9 +389,12 @@ final class Functions {
   }
 
   private static void defineSession() {
-    define("now current_timestamp", TIMESTAMPTZ, a -> a.run().start);
-    define("localtimestamp", TIMESTAMP, a -> LocalDateTime.ofInstant(a.run().start, a.zone()));
-    define("current_date", DATE, a -> LocalDate.ofInstant(a.run().start, a.zone()));
+    define("now current_timestamp", TIMESTAMPTZ, a -> a.run().context.start());
+    define(
+        "localtimestamp",
+        TIMESTAMP,
+        a -> LocalDateTime.ofInstant(a.run().context.start(), a.zone()));
+    define("current_date", DATE, a -> LocalDate.ofInstant(a.run().context.start(), a.zone()));
     define("current_user session_user user", TEXT, a -> a.run().context.user());
     define("current_database current_catalog", TEXT, _ -> "varve");
     define("current_schema", TEXT, _ -> "public");

@@ -3,9 +3,7 @@ package dev.varve.sql.engine;
 import dev.varve.sql.engine.Session.Context;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
-import java.time.Instant;
 import java.time.ZoneId;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,7 +21,6 @@ final class Run {
 
   final Context context;
   final Memory.Account memory;
-  final Instant start = Instant.now().truncatedTo(ChronoUnit.MICROS);
   final H2 h2 = new H2(this);
 
   private final long startNanos = System.nanoTime();

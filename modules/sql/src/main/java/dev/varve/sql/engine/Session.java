@@ -2,6 +2,7 @@ package dev.varve.sql.engine;
 
 import dev.varve.api.Database;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -29,11 +30,17 @@ public interface Session extends AutoCloseable {
    * What a statement runs on.
    *
    * @param db a viewer's database, at the statement's basis
+   * @param start what {@code now()} gives
    * @param limit the time that it may spend in the engine's calls, in all
    * @param setting gives a setting's value, or throws, as {@code current_setting} does
    */
   record Context(
-      Database db, String user, ZoneId zone, Duration limit, UnaryOperator<String> setting) {}
+      Database db,
+      String user,
+      ZoneId zone,
+      Instant start,
+      Duration limit,
+      UnaryOperator<String> setting) {}
 
   /** A column of an answer. */
   record Column(String name, SqlType type) {}

@@ -114,7 +114,9 @@ final class Portal implements AutoCloseable {
     byte[] expected = sentHash.digest();
     close();
     Session.Context again =
-        run(new Session.Context(now.db(), old.user(), old.zone(), old.limit(), old.setting()));
+        run(
+            new Session.Context(
+                now.db(), old.user(), old.zone(), old.start(), old.limit(), old.setting()));
     for (long i = 0; i < sent && rows != null; i++) {
       @Nullable Object[] row = next(outlet);
       if (row != null) {

@@ -13,6 +13,8 @@ import dev.varve.server.route.Route;
 import dev.varve.sql.engine.Session;
 import dev.varve.sql.engine.SqlException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -113,6 +115,7 @@ final class Reads {
         db,
         request.client().name(),
         Setting.zone(settings.get(Setting.TIME_ZONE)),
+        Instant.now().truncatedTo(ChronoUnit.MICROS),
         limit,
         name ->
             switch (name.toLowerCase(Locale.ROOT)) {

@@ -113,7 +113,7 @@ final class Books {
   }
 
   static Context context(Database db) {
-    return new Context(db, "abe", ZONE, Duration.ofMinutes(1), name -> name);
+    return new Context(db, "abe", ZONE, Instant.now(), Duration.ofMinutes(1), name -> name);
   }
 
   /** Returns each row as its cells with bars between. */

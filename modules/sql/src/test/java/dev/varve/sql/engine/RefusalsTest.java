@@ -8,6 +8,7 @@ import dev.varve.node.Embedded;
 import dev.varve.sql.engine.Session.Context;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -155,7 +156,7 @@ class RefusalsTest {
   }
 
   private Context context() {
-    return new Context(varve.db(), "abe", Books.ZONE, limit, name -> name);
+    return new Context(varve.db(), "abe", Books.ZONE, Instant.now(), limit, name -> name);
   }
 
   private List<String> ask(String sql) {

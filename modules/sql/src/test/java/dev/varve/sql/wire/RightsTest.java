@@ -94,9 +94,11 @@ class RightsTest {
   @Test
   void aFurtherFetchGoesOnAfterOtherWritesAndFailsIfItsStartHasChanged() throws IOException {
     try (RawClient first = afterOneRow("ann", NUMBERS);
+        RawClient timed = afterOneRow("ann", "SELECT now() FROM claim");
         RawClient second = afterOneRow("ann", NUMBERS)) {
       port.set("C-0", ":claim/region \"north\"");
       assertThat(first.send('E', "p", 1).send('S').replies()).isEqualTo("[C-2] s ZT");
+      assertThat(rest(timed)).endsWith("] SELECT 1 ZT");
       port.set("C-4", ":claim/region \"north\"");
       assertThat(rest(first)).isEqualTo("SELECT 0 ZT");
       port.set("C-1", ":claim/region \"south\"");
