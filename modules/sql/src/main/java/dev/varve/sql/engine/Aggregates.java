@@ -218,6 +218,11 @@ final class Aggregates {
     return run.apply(BOOL, count, anchor);
   }
 
+  /** Counts a long value that H2 may keep. The call also keeps the type of a constant NULL. */
+  private Term kept(Term value) {
+    return scope.holdings.value(value, anchor(), 2 * Holdings.SLOT_BYTES);
+  }
+
   private Term anchor() {
     return scope.groups == null ? scope.holdings.anchor() : new Term("COUNT(*)", INT8);
   }
@@ -229,13 +234,14 @@ final class Aggregates {
     } else if (count == 1 && name.equals("ntile")) {
       return h2(INT4, name, distance(name, arguments.getFirst(), 1));
     } else if (count == 1 && name.matches("lag|lead|first_value|last_value")) {
-      return h2(arguments.getFirst().type(), name, arguments.getFirst());
+      return h2(arguments.getFirst().type(), name, kept(arguments.getFirst()));
     } else if ((count == 2 || count == 3) && name.matches("lag|lead")) {
       Term otherwise =
           count == 3 ? arguments.get(2) : run.constant(arguments.getFirst().type(), null);
       List<Term> both = casts.unify(name, List.of(arguments.getFirst(), otherwise));
       Term distance = distance(name, arguments.get(1), 0);
-      return h2(both.getFirst().type(), name, both.get(0) + ", " + distance + ", " + both.get(1));
+      return h2(
+          both.getFirst().type(), name, kept(both.get(0)) + ", " + distance + ", " + both.get(1));
     }
     throw missing(name, arguments);
   }
@@ -268,8 +274,8 @@ final class Aggregates {
       return h2(INT8, name, distinct.isEmpty() ? value : Casts.distinguishable(value));
     }
     Casts.distinguishable(value);
-    // H2 keeps one such value for each group. The call also keeps the type of a constant NULL.
-    Term input = scope.holdings.value(value, anchor(), 2 * Holdings.SLOT_BYTES);
+
+    Term input = kept(value);
     if (name.matches("min|max") && type != BOOL && type != SqlType.BYTEA) {
       return h2(type, name, input);
     } else if (name.startsWith("bool_") && type == BOOL) {

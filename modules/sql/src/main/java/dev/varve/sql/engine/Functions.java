@@ -197,9 +197,16 @@ final class Functions {
     define(
         "^ power",
         FLOAT8,
-        a -> defined(a, StrictMath.pow(a.real(0), a.real(1)), a.real(0) == 0),
+        a -> defined(a, power(a.real(0), a.real(1)), a.real(0) == 0),
         FLOAT8,
         FLOAT8);
+  }
+
+  /** As in C. Java has no value for these powers of one. */
+  private static double power(double base, double exponent) {
+    return base == 1 || (base == -1 && Double.isInfinite(exponent))
+        ? 1
+        : StrictMath.pow(base, exponent);
   }
 
   private static double finite(Arguments a, double result, boolean mayBeZero) {
@@ -209,7 +216,9 @@ final class Functions {
   }
 
   private static double defined(Arguments a, double result, boolean mayBeZero) {
-    if (Double.isNaN(result)) {
+    if (Double.isNaN(result)
+        && !Double.isNaN(a.real(0))
+        && !Double.isNaN(a.real(a.values().length - 1))) {
       throw new SqlException("2201F", "the function has no value for " + a.real(0));
     }
     return finite(a, result, mayBeZero);
