@@ -413,7 +413,7 @@ class CommandsTest {
             List.of(List.of("db/add", ":made/later", "db/doc", "a")));
     assertThatThrownBy(
             () -> new Client(dir).call("/v1/transact", heldUp, Format.JSON, Duration.ofMinutes(1)))
-        .hasMessageContaining("no entity has the ident");
+        .hasMessageContaining("was refused before");
     varve.ok("transact", "early.json", "--key", "early");
   }
 
@@ -490,8 +490,7 @@ class CommandsTest {
     assertThat(varve.run("transact", "ahead.json", "--key", "ahead").err()).contains("made/last");
     Files.writeString(home.resolve("last.edn"), "[{:db/ident :made/last}]");
     varve.ok("transact", "last.edn");
-    assertThatThrownBy(() -> send.accept(ahead + 1))
-        .hasMessageContaining("no entity has the ident");
+    assertThatThrownBy(() -> send.accept(ahead + 1)).hasMessageContaining("was refused before");
   }
 
   @Test
