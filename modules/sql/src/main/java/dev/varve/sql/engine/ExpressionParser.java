@@ -80,9 +80,13 @@ final class ExpressionParser {
   /** Reads as far as operators bind more tightly than a level. */
   private Expr above(Level floor) {
     return in.nested(() -> {
+      int start = in.size();
       Expr left = prefixed();
       for (Level level = level(); level.compareTo(floor) > 0; level = level()) {
         in.deepen();
+        if (in.sees("between") || in.sees("not", "between")) {
+          in.repeat(in.size() - start);
+        }
         left = infix(left, level);
         if (level == Level.COMPARISON && level() == level) {
           throw in.unexpected();
@@ -291,10 +295,13 @@ final class ExpressionParser {
 
   /** Its arguments are each condition and result in turn, and then the result otherwise. */
   private Expr choice() {
+    int start = in.size();
     Expr subject = in.sees("when") ? null : expression();
+    int subjectSize = in.size() - start;
     List<Expr> parts = new ArrayList<>();
     do {
       in.expect("when");
+      in.repeat(parts.isEmpty() ? 0 : subjectSize);
       parts.add(subject == null ? expression() : new Call("=", subject, expression()));
       in.expect("then");
       parts.add(expression());

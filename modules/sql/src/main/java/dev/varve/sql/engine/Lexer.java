@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 
 /** Splits text into PostgreSQL's tokens, and drops the comments. */
 public final class Lexer {
-  private static final int MAX_TOKENS = 100_000;
+  static final int MAX_TOKENS = 100_000;
   private static final String OPERATOR = "+-*/<>=~!@#%^&|`?";
   private static final Pattern WORD =
       Pattern.compile("[A-Za-z_\\x{80}-\\x{10FFFF}][\\w$\\x{80}-\\x{10FFFF}]*+");

@@ -126,6 +126,7 @@ final class Scope {
   }
 
   private Field field(Reference reference) {
+    run.check();
     Name table = reference.table();
     Name column = reference.column();
     if (column == null) {

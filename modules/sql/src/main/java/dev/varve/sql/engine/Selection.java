@@ -47,6 +47,7 @@ final class Selection {
     casts = new Casts(run);
     isDistinct = select.isDistinct();
     select.outputs().forEach(this::add);
+    checkWidth(query.order().size() + select.groups().size() + select.distinctOn().size());
     clauses.append(from);
     if (select.where() != null) {
       clauses.append(" WHERE ").append(expressions.condition(select.where(), "WHERE"));
@@ -125,7 +126,11 @@ final class Selection {
       names.add(output.alias() == null ? label(value) : output.alias().text());
       outputs.add(value);
     }
-    if (outputs.size() > MAX_COLUMNS) {
+    checkWidth(outputs.size());
+  }
+
+  private static void checkWidth(int entries) {
+    if (entries > MAX_COLUMNS) {
       throw new SqlException("54011", "target lists can have at most " + MAX_COLUMNS + " entries");
     }
   }

@@ -28,6 +28,7 @@ final class Tokens {
   private final List<Token> all;
   private int at;
   private int depth;
+  private int repeated;
 
   Tokens(List<Token> all) {
     this.all = all;
@@ -133,6 +134,20 @@ final class Tokens {
     T result = inner.get();
     depth = before;
     return result;
+  }
+
+  /** Returns how many tokens have been read, with the shorthands among them spelled out. */
+  int size() {
+    return at + repeated;
+  }
+
+  /** Counts an operand that the tree has once more. Nested ones would double it at each level. */
+  void repeat(int tokens) {
+    repeated += tokens;
+    if (repeated > Lexer.MAX_TOKENS) {
+      throw new SqlException(
+          "54001", "the statement is too long, with each operand of BETWEEN and CASE repeated");
+    }
   }
 
   /** Counts a link in a chain, such as a + b + c, which makes the tree deeper. */

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Translator {
   private static final int MAX_TABLES = 256;
+  private static final int COLUMN_BYTES = 512;
   private static final int MAX_PARAMETERS = 65_535;
 
   /** What a name in FROM stands for. */
@@ -348,6 +349,7 @@ final class Translator {
       throw new SqlException(
           "54001", "the statement has over " + MAX_TABLES + " tables and subqueries");
     }
+    run.memory.add((long) COLUMN_BYTES * types.size());
     relations.add(new Relation(run, "T" + relations.size(), types, source));
     return relations.getLast();
   }

@@ -71,6 +71,11 @@ class RefusalsTest {
     refuses(
         "54001",
         "SELECT " + "(".repeat(5000) + 1 + ")".repeat(5000),
+        "SELECT "
+            + "CASE ".repeat(35)
+            + "true"
+            + " WHEN true THEN true WHEN false THEN false END".repeat(35),
+        "SELECT " + "(".repeat(35) + "true" + " NOT BETWEEN false AND true)".repeat(35),
         "SELECT 1" + " + 1".repeat(5000),
         "SELECT " + "NOT ".repeat(5000) + "true",
         "SELECT 1" + " UNION SELECT 1".repeat(5000),
