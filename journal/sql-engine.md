@@ -38,7 +38,7 @@ The first generator had no joins inside subqueries, and missed the second row. I
 Then 6,184 new queries gave the same rows in 5,987 cases, and the same error in 158. Of the rest, 32 were refused, mostly at a limit of 2 s, and 2 had another error than PostgreSQL's.
 3 differed as the manual says that they may, in a float's last digit or in showing 1.0 for 1.00. The last 2 showed that H2 takes a `CASE` of NULLs for text, which is mended.
 
-An independent model, written from the manual, found two more that both generators had missed. A window brought back the one group that `HAVING` had removed, and a sum of doubles overflowed to infinity with no error.
+An independent model, written from the manual, found three more that both generators had missed. A window brought back the one group that `HAVING` had removed, a sum of doubles overflowed to infinity with no error, and `lead` of a constant NULL lost its default.
 `LikePostgresTest` keeps about 200 written queries with PostgreSQL's answers, so the tests need no PostgreSQL.
 
 ## Limits
@@ -49,6 +49,9 @@ So the translation puts a counting call wherever H2 keeps something. In a heap o
 - H2 cannot be stopped inside a window's frame. A frame of 2,001 rows ran for 9 s under a limit of 4 s. Such work is now counted ahead, and `last_value` over ties, which is quadratic, is refused.
 - An index for each of 1,600 columns took memory by their square. Only columns that are equated get one, 16 at most.
 - `IN` on a column with no index built a hash table of the whole table. It now scans.
+
+The independent model found two more. `CASE` and `BETWEEN` repeat their operand, so 35 levels of them filled the heap before anything was counted. The parser now counts the repeats.
+And H2 keeps every row for `ORDER BY … LIMIT 25`, so the manual's sample failed on 300,000 rows. A heap of the first rows now does that.
 
 An answer is made whole before its first row. That costs memory, but no error follows a part of an answer, and an open portal holds no scan.
 

@@ -18,10 +18,12 @@ import java.util.concurrent.BlockingQueue;
 import java.util.function.Supplier;
 import org.h2.api.ErrorCode;
 import org.h2.command.Prepared;
+import org.h2.command.query.Query;
 import org.h2.engine.SessionLocal;
 import org.h2.jdbc.JdbcConnection;
 import org.h2.message.DbException;
 import org.h2.result.ResultInterface;
+import org.h2.result.ResultTarget;
 import org.h2.value.CompareMode;
 import org.h2.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +80,15 @@ public final class H2 {
       }
     }
     return rows;
+  }
+
+  /** Hands on each row as it is made, if the query does not group, sort or have windows. */
+  void stream(String sql, ResultTarget target) {
+    ((Query) Objects.requireNonNull(session).prepare(sql)).query(0, target);
+  }
+
+  int compare(Value a, Value b) {
+    return Objects.requireNonNull(session).compare(a, b);
   }
 
   /** Runs a query of one value, and keeps its plan until the run ends. */

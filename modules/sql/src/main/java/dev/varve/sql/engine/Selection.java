@@ -17,8 +17,10 @@ import dev.varve.sql.engine.Syntax.Window;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.h2.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** One SELECT with its order and limit, checked by PostgreSQL's rules and translated for H2. */
@@ -38,6 +40,14 @@ final class Selection {
   private final List<Term> values;
   private final Term anchor;
   private final StringBuilder clauses = new StringBuilder();
+
+  /** Each is among the results, or among the hidden keys that follow those. */
+  private final List<FirstRows.Key> sorting = new ArrayList<>();
+
+  private final List<Term> hidden = new ArrayList<>();
+  private final @Nullable Term offset;
+  private final @Nullable Term limit;
+  private final boolean isPlain;
 
   /** The scope has the tables of FROM, whose translation is given. */
   Selection(Translator translator, Scope scope, Select select, Query query, String from) {
@@ -71,7 +81,7 @@ final class Selection {
     values = expressions.terms(outputs);
     scope.holdings.slots += values.size();
     Term isFirst = distinguish(on, order, sortKeys);
-    String sorting = order(order);
+    order.forEach(this::sortBy);
     // H2's windows bring back the one group that HAVING has removed, so that goes after them.
     boolean isLate = select.groups().isEmpty() && scope.hasWindows && having != null;
     if (having != null && !isLate) {
@@ -80,17 +90,10 @@ final class Selection {
     if (isLate || isFirst != null) {
       clauses.append(" QUALIFY ").append(isLate ? having : isFirst);
     }
-    clauses.append(sorting);
+    isPlain = !isGrouped && !isDistinct && !scope.hasWindows;
     Expressions constants = new Expressions(translator, new Scope(run, scope, true));
-    if (query.offset() != null) {
-      clauses.append(
-          " OFFSET %s ROWS".formatted(rows(constants.term(query.offset()), "OFFSET", 0)));
-    }
-    if (query.limit() != null) {
-      clauses.append(
-          " FETCH NEXT %s ROWS ONLY"
-              .formatted(rows(constants.term(query.limit()), "LIMIT", ALL_ROWS)));
-    }
+    offset = query.offset() == null ? null : count(constants.term(query.offset()), "OFFSET", 0);
+    limit = query.limit() == null ? null : count(constants.term(query.limit()), "LIMIT", ALL_ROWS);
   }
 
   List<String> names() {
@@ -99,6 +102,28 @@ final class Selection {
 
   List<Term> values() {
     return values;
+  }
+
+  /** Returns what makes its rows, for results as {@link #sql} takes them. */
+  Supplier<List<Value[]>> rows(List<Term> results) {
+    Term most = limit;
+    Term skipped = offset == null ? run.constant(SqlType.INT8, 0) : offset;
+    if (!isPlain
+        || sorting.isEmpty()
+        || most == null
+        || most.constant() == null
+        || skipped.constant() == null) {
+      String sql = sql(results);
+      return () -> run.h2.query(sql, results.size());
+    }
+    List<Term> all = Stream.concat(results.stream(), hidden.stream()).toList();
+    String sql = "SELECT " + Expressions.join(all, ", ") + clauses;
+    return () -> {
+      long start = skipped.value("OFFSET").getLong();
+      FirstRows first = new FirstRows(run, sorting, start + most.value("LIMIT").getLong());
+      run.h2.stream(sql, first);
+      return first.after(start, results.size());
+    };
   }
 
   /** Returns the query, with results that the caller may have converted to other types. */
@@ -112,7 +137,21 @@ final class Selection {
     }
     // H2 gives all long expressions one name, and would take any such result for any such key.
     String named = Expressions.join(counted, " AS R, ") + " AS R";
-    return "SELECT " + (isDistinct ? "DISTINCT " : "") + named + clauses;
+    return "SELECT "
+        + (isDistinct ? "DISTINCT " : "")
+        + named
+        + clauses
+        + (sorting.isEmpty() ? "" : " ORDER BY ")
+        + Expressions.join(sorting.stream().map(this::sql).toList(), ", ")
+        + (offset == null ? "" : " OFFSET " + offset + " ROWS")
+        + (limit == null ? "" : " FETCH NEXT " + limit + " ROWS ONLY");
+  }
+
+  private String sql(FirstRows.Key key) {
+    int extra = key.column() - values.size();
+    Object column =
+        extra < 0 ? key.column() + 1 : scope.holdings.value(hidden.get(extra), anchor, 0);
+    return column + Aggregates.direction(key.order());
   }
 
   private void add(Output output) {
@@ -237,25 +276,16 @@ final class Selection {
     return null;
   }
 
-  private String order(List<Order> order) {
-    StringBuilder sql = new StringBuilder();
-    for (int i = 0; i < order.size(); i++) {
-      Expr key = order.get(i).key();
-      int position = outputs.indexOf(key);
-      boolean isResult = position >= 0 && values.get(position).type() != SqlType.INTERVAL;
-      sql.append(i == 0 ? " ORDER BY " : ", ");
-      sql.append(isResult ? String.valueOf(position + 1) : hidden(key));
-      sql.append(Aggregates.direction(order.get(i)));
+  private void sortBy(Order order) {
+    int column = outputs.indexOf(order.key());
+    if (column < 0 || values.get(column).type() == SqlType.INTERVAL) {
+      column = values.size() + hidden.size();
+      hidden.add(casts.ordered(expressions.term(order.key())));
     }
-    return sql.toString();
+    sorting.add(new FirstRows.Key(column, order));
   }
 
-  /** Returns a key that H2 keeps beside each row's results. */
-  private Term hidden(Expr key) {
-    return scope.holdings.value(casts.ordered(expressions.term(key)), anchor, 0);
-  }
-
-  private Term rows(Term count, String clause, long ifNull) {
+  private Term count(Term count, String clause, long ifNull) {
     Run.Operation checked =
         a -> {
           if (a.values()[0] != null && a.whole(0) < 0) {

@@ -141,13 +141,7 @@ final class Translator {
   private Draft selected(Query query, Scope scope) {
     Selection selection = select(query, scope);
     List<Term> values = selection.values();
-    return new Draft(
-        selection.names(),
-        values,
-        types -> {
-          String sql = selection.sql(cast(values, types));
-          return once(() -> run.h2.query(sql, types.size()));
-        });
+    return new Draft(selection.names(), values, types -> once(selection.rows(cast(values, types))));
   }
 
   /** Each pair of sides settles its own types, which an outer pair may then widen. */

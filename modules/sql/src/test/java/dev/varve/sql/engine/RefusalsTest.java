@@ -94,7 +94,7 @@ class RefusalsTest {
     refuses(
         "53200",
         "SELECT 1" + MANY,
-        "SELECT 1" + MANY + " ORDER BY g LIMIT 1",
+        "SELECT 1" + MANY + " ORDER BY g LIMIT 1000000",
         "SELECT DISTINCT g" + MANY,
         "SELECT count(*)" + MANY + " GROUP BY g HAVING false OR count(*) > 1",
         "SELECT count(DISTINCT g)" + MANY,
@@ -123,6 +123,8 @@ class RefusalsTest {
         .containsExactly("2000");
     assertThat(ask("SELECT count(*)" + rows + " WHERE (SELECT g IN (SELECT s" + few + "))"))
         .containsExactly("2000");
+    assertThat(ask("SELECT -g" + rows + " ORDER BY g DESC LIMIT 2 OFFSET 1"))
+        .containsExactly("-199999", "-199998");
     assertThat(ask("SELECT g" + MANY + " LIMIT 2")).containsExactly("1", "2");
   }
 
