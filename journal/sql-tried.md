@@ -1,0 +1,46 @@
+# SQL, tried from its manual alone
+
+SQL promises PostgreSQL's answer or a refusal, under the caller's rights. It was tried by a model that read the manual and none of SQL's source or tests, on real processes,
+with psql 15, JDBC 42.7.13 and libpq. The machine was heavily loaded, so no time here is a measurement.
+
+## The model
+
+[`sql_against_postgres.py`](../testing/checks/sql_against_postgres.py) has two references, since an extract shares its tables' code with SQL and could share its mistakes.
+A record of what was written gives each role's tables, as of any moment and with their history. PostgreSQL, loaded from extracts, gives the answers to random queries.
+
+- Queries are built from typed forms, so nearly all are valid. Each has one right answer: a limit sorts by every column, and a window that counts rows sorts by their keys.
+- 1.0 and 1.00 are equal, and a group may show either. Comparing by value would have missed a wrong number of decimal places. So the text is compared, and a query rounds wherever it may keep either.
+- An overflow or a division by zero on one side alone is excused, since plans differ. That could hide a missing error, so those cases were read with `--verbose`.
+- Every transaction is dated, the policy's too, so no answer depends on the clock.
+
+Seeds 1 and 4 ran on the mended engine, with 14,000 queries and no disagreement.
+
+## What was found
+
+| Find | How | Outcome |
+| --- | --- | --- |
+| `SELECT count(*), count(*) OVER () FROM claim HAVING count(*) = 3` gave a row of zeros. With `rank()` or `DISTINCT ON` it was an internal error | The model, first seed | Fixed |
+| `lag` and `lead` of a constant NULL ignored their default | The model, once in 12,000 queries | Fixed |
+| A sum of floats overflowed to infinity, and `to_char` of an empty pattern was not NULL | Written cases | Fixed |
+| A statement of 2 KB ended its peer for want of memory, and ignored its timeout. `CASE x WHEN` and `BETWEEN` repeat their operand, so 24 to 35 nested levels doubled it each time | Written cases | Refused now |
+| The manual's sample of 25 claims ran out of memory on 300,000 rows, since `ORDER BY` kept them all | Written cases | Fixed |
+| A portal over `now()` failed after any write, for a caller whose rule has a condition | JDBC | Fixed |
+| The manual's first examples gave no rows on the demo | psql | Fixed |
+| Zones before 1970, sums of floats that cancel, and a few statements that PostgreSQL refuses | Written cases | Stated in the manual |
+| A window in the order of `DISTINCT ON`, a date of before year 1 or after 9999 read from text, and `'abc'::bytea` are refused with codes that blame the caller | The model | Left |
+| `IN` with 45,000 constants takes 7 s of processor time on 20 rows, and overran a timeout of 4 s by 3. With 5,000 it takes 0.16 s | Written cases | Left |
+
+## What held
+
+These were scripts for the occasion, and are not in the build.
+
+- **Rights.** Eleven tables, now, as of a past moment and with history, showed no hidden value to a role with a condition and exceptions, or to one with no rule. Nor did counts, look-ups by a hidden value or id, failing casts, or the refusals that a hidden fact causes for others.
+- **Statements that live on.** A prepared statement, an open transaction and two open portals were each used again after a withholding, a move to another region, a note becoming medical, a new policy, a rename out of a rule and a revocation.
+  Each left out what had become hidden, or failed. One portal gave a further row 0.3 s after a rename through another peer. With a wait of 2 s it did not, so that was taken for the peer's lag.
+- **A restore.** Old tokens were refused, a withheld fact stayed withheld, and ten mixes of `varve.as_of`, `varve.at_least` and `varve.db` were answered or refused just as over HTTP.
+- **The log of reads** had each query looked for, failed ones too, and found a value that only an error had shown.
+- **Faults.** Writers, both peers, storage nodes and the relay were killed or paused during 669 writes. All 238 answers on two peers agreed with the acknowledged writes.
+  With storage gone, a scan of 300,000 partly cached rows ended as `unavailable`.
+- **Limits.** About 100 huge, deep or costly statements, 50 of them at once, cancelling and hanging up. Apart from the two above, the peer stayed up and answered every HTTP request.
+
+Not tried: TLS off loopback, a provider's tokens, expiry, binary parameters beyond JDBC's defaults, malformed messages, 200 connections, partitions, and speed.
