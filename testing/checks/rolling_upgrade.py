@@ -131,7 +131,9 @@ def upgrade_indexer(cluster: Deployment, name: str) -> None:
 def log_until(peer: Peer, t: int) -> list[Any]:
     log: list[Any] = []
     while len(log) < t:
-        log += get(peer, "log", **{"from": len(log) + 1, "to": t}).result
+        page = get(peer, "log", **{"from": len(log) + 1, "to": t})
+        assert page.status == 200, page
+        log += page.result
     return log
 
 
