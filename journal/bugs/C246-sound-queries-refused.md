@@ -1,4 +1,4 @@
-# C246: sound queries are refused for their types (partly open)
+# C246: sound queries were refused for their types
 
 Found by a model that compared the type checker with the release before it.
 
@@ -49,3 +49,9 @@ The one with a tuple is expected to fail. The round trip of a `Given` through a 
 ## Cost
 
 A divided query is typed for each run, runs on one thread, and does not stop early when its page is full. A query that is not divided runs as before.
+
+## How it ended
+
+All of the above describes 0.6.0 and its tests. [An entity is now a type of its own](../entity-type.md). No query is divided. An input that would need two types is always `invalid`, and the remedy is to pass it twice. That refuses more than before, by a rule that the manual states.
+
+`TypeRulesTest` has the cases, under "one type for each input".

@@ -1,4 +1,4 @@
-# C296: some queries on entities and numbers are refused by their data (open)
+# C296: some queries on entities and numbers were refused by their data
 
 It is what is left of W192 and W253. The model that fixed those first wrote it into the manual.
 
@@ -36,3 +36,9 @@ These were weighed on paper.
 ## Cost
 
 A query that shares such a rule draws its graph of types twice when it is typed.
+
+## How it ended
+
+All of the above describes 0.6.0 and its tests. [An entity is now a type of its own](../entity-type.md). A number that is equated with an entity is its id, unless the text shows a transaction. Arithmetic on an entity is `invalid` from the text.
+
+`TypeRulesTest` asks each refused case of a database with no claims too.

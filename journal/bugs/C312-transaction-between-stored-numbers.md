@@ -1,4 +1,4 @@
-# C312: a transaction between two stored numbers was refused (open)
+# C312: a transaction between two stored numbers was refused
 
 Found by a model that tried the fixes of queries.
 
@@ -22,3 +22,9 @@ A model that tested it found that this refused a sound query with the default `:
 ## Test
 
 One case of `TransactionOrIdTest.eachHasItsAnswerOrNamesTheRemedy` failed before the fix, and another has the default `:none`. `aStoredNumberMayHaveADefault` is expected to fail.
+
+## How it ended
+
+All of the above describes 0.6.0 and its tests. [An entity is now a type of its own](../entity-type.md). An entity never meets a stored number, with or without a default. The message names `tx->t` or `entid`.
+
+`TypeRulesTest` has the cases, with and without the remedy.

@@ -1,4 +1,4 @@
-# C325: a branch that can never hold is not always refused (open)
+# C325: a branch that could never hold was not always refused
 
 Found by a model that read `AnyRouteTest`, whose refusals of such queries were pinned only by count.
 
@@ -28,3 +28,9 @@ Dividing every query was weighed on paper. It would refuse queries that have rig
 ## Test
 
 `AnyRouteTest` requires a refusal of every such query but the 105, which it lists by seed and round. `everyUnsoundQueryIsRefused` is expected to fail.
+
+## How it ended
+
+All of the above describes 0.6.0 and its tests. [An entity is now a type of its own](../entity-type.md). A branch of stored values that cannot meet the other clauses now just gives no rows. It is refused only where 0.6.0 could have matched it: an entity against a keyword, a number or a tuple.
+
+`TypeRulesTest` has the cases, under "mixed variables".

@@ -1,4 +1,4 @@
-# W277: a given name still equalled a stored long (partly open)
+# W277: a given name still equalled a stored long
 
 Found by a model that tried the fixes of queries.
 
@@ -20,7 +20,7 @@ The two sides of `=`, `!=`, `contains?` and `get` are an input and a stored valu
 - A name in a given tuple is looked up for a built tuple's slot that holds entities in only some rows, unless the marks show a number there.
 - `get` looks no name up for a long, and does look one up for a variable attribute's ref though the map's values meet entities.
 
-## Still open
+## What stayed open then
 
 A given name equals a long in the cases that the first point leaves out. It does so too in a tuple's slot that an `or` fills with longs and refs, in a built list, and in a test of three sides.
 A name that `identity` is given or has to equal can miss the entity that a variable attribute found. One given as a text can miss an entity that `min` or `max` picked among keywords.
@@ -62,3 +62,9 @@ A list that is no lookup ref now stays a tuple there, as in a data pattern. `aTu
 
 A second tester measured what inputs with names still pay, on busy cores. Against an `or` of a long and a ref over 40,000 entities, 30 idents or lookup refs took 4 to 6 s, where they took 0.6 to 1.5 s. The default limit is 5 s.
 Since [W299](W299-name-equals-a-transaction.md), a search for a transaction in 30 lookup refs takes 1.7 s, where it took 0.5. Both fixes stay, since they mend wrong answers.
+
+## How it ended
+
+All of the above describes 0.6.0 and its tests. [An entity is now a type of its own](../entity-type.md). A row tells an entity from a long by its class, through every function, and `entid` makes only entities. A bare ident beside a variable that mixes entities with other values is `invalid`.
+
+`TypeRulesTest` has the cases, and `ReferenceTest` checks that equality is transitive.

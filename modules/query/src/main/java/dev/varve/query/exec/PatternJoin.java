@@ -51,7 +51,7 @@ final class PatternJoin implements Step {
   private static final int SWEEP = 1024;
 
   /** How many values an attribute with no index is taken to have. */
-  static final double GUESSED_VALUES = 10;
+  private static final double GUESSED_VALUES = 10;
 
   static final int FETCH_TOGETHER = 256;
   private static final int WORTH_SIEVING = 4;

@@ -168,7 +168,7 @@ final class Meetings {
           i++) {
         Type x = a.part(new Input.Index(i));
         Type y = b.part(new Input.Index(i));
-        if (!x.meets(y, Use.MATCHED)) {
+        if (!x.afterTests().meets(y.afterTests(), Use.MATCHED)) {
           return remedy(x, y);
         }
       }

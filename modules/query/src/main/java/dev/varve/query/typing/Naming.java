@@ -8,6 +8,7 @@ import dev.varve.model.Coercion;
 import dev.varve.model.Ids;
 import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
 import dev.varve.query.ast.Context;
 import dev.varve.query.budget.Budget;
 import dev.varve.query.value.Entity;
@@ -49,6 +50,12 @@ final class Naming {
     if (isAttribute && !(name instanceof List)) {
       Attribute attribute = names.attribute(name);
       return new Entity(attribute == null ? Ids.NONE : attribute.id());
+    }
+    if (name instanceof List<?> ref
+        && ref.size() == 2
+        && ref.getLast() instanceof List<?> tuple
+        && !Type.canBeStored(tuple.size())) {
+      throw VarveException.invalid(Coercion.describe(tuple) + " is not a tuple of 2 to 8 values");
     }
     Long known = fetched.isEmpty() ? null : fetched.get(List.of(source, name));
     long id = known != null && (laterNames || known != Ids.NONE) ? known : names.resolve(name);

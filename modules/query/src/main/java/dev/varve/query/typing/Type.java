@@ -332,7 +332,9 @@ record Type(Set<Shape> shapes, Set<Input> from, @Nullable Set<ValueType> tested)
     for (Type mine : inside(a)) {
       Type theirs = part(b, new Input.Index(slots.size()));
       Type both = theirs.isNone() ? mine : mine.and(theirs, use);
-      if (both.isNone() && !mine.isNone()) {
+      if (!mine.isNone()
+          && !theirs.isNone()
+          && !mine.afterTests().meets(theirs.afterTests(), use)) {
         return List.of();
       }
       slots.add(both);
