@@ -215,15 +215,23 @@ final class ClauseGenerator extends TermGenerator {
       return null;
     }
     String name = dice.percent(30) ? bind("mixed") : "?n" + names.incrementAndGet();
-    Object named = view.name(forwards ? (Long) link.v() : link.e(), dice);
+    long id = forwards ? (Long) link.v() : link.e();
+    Object named = view.name(id, dice);
     boolean several = dice.percent(50);
     draft.inputs.put(
         several ? "[" + name + " ...]" : name,
-        several ? List.of(named, view.name(dice.pick(view.facts()).e(), dice)) : named);
+        several ? List.of(named, nameBeside(id, named)) : named);
     return note(
         "entity as an argument",
         "[%s %s %s]"
             .formatted(forwards ? entity.name() : name, link.a(), forwards ? name : entity.name()));
+  }
+
+  /** Names any entity, but gives no second name to one, which Datomic would count twice. */
+  private Object nameBeside(long first, Object firstName) {
+    long id = dice.pick(main.view().facts()).e();
+    Object name = main.view().name(id, dice);
+    return id == first ? firstName : name;
   }
 
   private String lookup(Variable entity) {

@@ -36,6 +36,7 @@ enum Difference {
   REF_IN_A_TUPLE(node -> node),
   CAS_ON_A_NAMED_ENTITY("Compare failed: (:kind/|\\[)"),
   TOTAL_WITHOUT_AN_ENTITY("would count equal values once"),
+  TUPLES_OF_TWO_TYPES("a (tuple of|list, each) .*(never meets|here, and) a (tuple of|list, each)"),
   TWO_SWAPS("by a second call or swap"),
   UNIQUE_WITHOUT_AN_INDEX("unique-without-index"),
   REVERSE_KEY_IN_A_NESTED_MAP("Unable to resolve entity: :item/_"),

@@ -74,7 +74,7 @@ final class Restater {
     if (TWO_RETRACTIONS.matcher(refusal).find()) {
       return Difference.IDLE_RETRACTION;
     }
-    if (refusal.contains("invalid-tuple-value")) {
+    if (refusal.contains("invalid-tuple-value") || refusal.contains("create ISeq from")) {
       return Difference.TUPLE_OUTSIDE_A_LIST;
     }
     return refusal.contains("-conflict") ? Difference.MISSED_UPSERT : null;

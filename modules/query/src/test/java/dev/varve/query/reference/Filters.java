@@ -148,7 +148,9 @@ record Filters(Draft draft, Inputs inputs, Function<String, Variable> stored, bo
               "[@ :db/ident]",
               "[(= @ " + stored.apply(ENTITY) + ")]",
               "[(missing? $ @ :db/ident)]",
-              "[(tuple @ 2) %s] [_ :claim/share %1$s]".formatted(draft.variable()));
+              v.origin() == Origin.NARROWED
+                  ? "[@ :db/doc]"
+                  : "[(tuple @ 2) %s] [_ :claim/share %1$s]".formatted(draft.variable()));
       return draft.remedied(
           "a stored or computed value for an entity",
           use.replace("@", v.name()),

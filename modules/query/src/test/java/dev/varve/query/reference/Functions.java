@@ -108,8 +108,8 @@ record Functions(Facts facts) {
   private Entity entity(Object name) {
     return switch (name) {
       case Entity entity -> entity;
-      case Long id -> new Entity(id);
-      case BigDecimal id when id.scale() <= 0 -> new Entity(id.longValue());
+      case Long id when id < Ids.LIMIT -> new Entity(id);
+      case BigDecimal id when id.scale() <= 0 -> entity(id.longValue());
       case Keyword ident -> facts.idents().get(ident);
       case String text when text.startsWith(":") -> entity(Keyword.of(text));
       case List<?> ref ->
