@@ -29,6 +29,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Holds random queries against docs/queries.md, by a reference that was written from that page.
@@ -109,6 +110,20 @@ class ReferenceTest {
           .as(equal)
           .isEmpty();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W310: an order compares tuples whose slots cannot meet",
+      withExceptions = AssertionError.class)
+  void anOrderPassesOverTuplesOfOtherTypes() {
+    start(1);
+    String query =
+        """
+        [:find ?v :in $ :where [?c :claim/share ?share]
+         (or [?c :claim/label ?v] [?c :claim/share ?v]) [(> ?v ?share)]]
+        """;
+    assertThat(ask(desk, new Question(query, ""))).isEqualTo(outcome(List.of()));
   }
 
   private void start(long seed) {
