@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The canonical order of whatever a query can hold, and when two such things are the same. */
@@ -98,11 +99,15 @@ public final class Ordering {
     if (left instanceof Entity a && right instanceof Entity b) {
       return a.exists() && b.exists();
     }
+    if (left instanceof List<?> a && right instanceof List<?> b) {
+      return IntStream.range(0, Math.min(a.size(), b.size()))
+          .allMatch(i -> areOrdered(a.get(i), b.get(i)));
+    }
     return left == null
         || right == null
         || (left instanceof Number
             ? right instanceof Number
-            : Inputs.typeOf(left) == Inputs.typeOf(right));
+            : kind(left) == kind(right) && Inputs.typeOf(left) == Inputs.typeOf(right));
   }
 
   /** Chooses between spellings of one value, such as 1.0 and 1.00, whichever was met first. */
