@@ -29,7 +29,6 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Holds random queries against docs/queries.md, by a reference that was written from that page.
@@ -113,9 +112,6 @@ class ReferenceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "W310: an order compares tuples whose slots cannot meet",
-      withExceptions = AssertionError.class)
   void anOrderPassesOverTuplesOfOtherTypes() {
     start(1);
     String query =
