@@ -63,7 +63,7 @@ class MembershipSimulationTest {
       } else {
         members.add(spares.removeFirst());
       }
-      rig.await(rig.changeAsBefore(rig.members(members.toArray(String[]::new))));
+      rig.await(rig.changeByEitherRelease(rig.members(members.toArray(String[]::new))));
       awaitWork(rig, history, members);
       if (members.size() >= 3) {
         String forgetful = members.get(random.nextBoolean() ? 0 : random.nextInt(members.size()));

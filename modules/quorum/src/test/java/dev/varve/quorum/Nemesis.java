@@ -249,7 +249,7 @@ final class Nemesis {
       return;
     }
     int size = random.nextInt(maxForgetful == 0 ? 1 : 3, nodes.size());
-    rig.changeAsBefore(rig.members(shuffled(nodes).subList(0, size).toArray(String[]::new)));
+    rig.changeByEitherRelease(rig.members(shuffled(nodes).subList(0, size).toArray(String[]::new)));
   }
 
   private String pick(List<String> names) {

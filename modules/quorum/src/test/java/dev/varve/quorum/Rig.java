@@ -132,6 +132,16 @@ final class Rig {
     return host("admin").spawn(() -> admin.handOver(admin.steadyGroup(), members));
   }
 
+  /** Changes the group as this release does, or as 0.6.0 did if that is refused. */
+  CompletableFuture<Group> changeByEitherRelease(List<Group.Member> members) {
+    return admin()
+        .changeGroup(members)
+        .exceptionallyCompose(failure ->
+            VarveException.from(failure).code() == ErrorCode.INVALID
+                ? changeAsBefore(members)
+                : CompletableFuture.failedFuture(failure));
+  }
+
   LogWriter writer(String name) {
     return await(client(name, Role.TRANSACTOR).log().acquire(name, true));
   }

@@ -104,6 +104,57 @@ class FinalRefusalTest {
   }
 
   @Test
+  void aRefusalBindsThoughItsWritersClockWasBehind() {
+    rig.a.host.kill();
+    rig.b.host.jumpClock(Duration.ofDays(-365));
+    rig.failOver();
+    assertThat(rig.b.relay("late", SWAP, 0)).isEqualTo("cas");
+    rig.b.commit("undo", UNDO);
+    rig.b.host.kill();
+    rig.log.expireLease();
+    Rig.Node third = rig.restart("a");
+    third.awaitWriting();
+    assertThat(third.relay("late", SWAP, 0)).isEqualTo("refused-before");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5000, 1_000_000})
+  void aLongRefusalIsToldWholeAndIsFinal(int length) {
+    String text = "\"" + "x".repeat(length) + "\"";
+    String swap = "[:db/cas [:claim/number \"C\"] :claim/text " + text + " \"y\"]";
+    assertThat(told(rig.a.forward("long", swap, 0)).conflict().expected())
+        .isEqualTo("x".repeat(length));
+    rig.a.commit("cause", "{:claim/number \"C\" :claim/text " + text + "}");
+    rig.a.host.kill();
+    rig.failOver();
+    assertThat(rig.b.relay("long", swap, 0)).isEqualTo("refused-before");
+  }
+
+  @Test
+  void longRefusalsInTurnEachMeetAShortLimit() {
+    Rig.Client client = rig.new Client(rig.peer);
+    String swap = "[:db/cas [:claim/number \"C\"] :claim/text \"" + "x".repeat(5000) + "\" \"y\"]";
+    for (int i = 0; i < 100; i++) {
+      var call = client.send(Rig.sender(null, 0L), "long" + i, swap, Duration.ofMillis(300));
+      assertThat(rig.outcome(call)).as("call %d", i).isEqualTo("cas");
+    }
+  }
+
+  @Test
+  void aFloodOfLongRefusalsHoldsUpNoShortOne() {
+    rig.a.commit("text", "{:claim/number \"C\" :claim/text \"" + "x".repeat(1_000_000) + "\"}");
+    String swap = "[:db/cas [:claim/number \"C\"] :claim/text \"a\" \"b\"]";
+    List<CompletableFuture<TxResult>> flood =
+        IntStream.range(0, 40).mapToObj(i -> rig.a.forward("long" + i, swap, 0)).toList();
+    rig.run(100);
+
+    long startNs = rig.peer.nowNs();
+    assertThat(rig.a.relay("short", SWAP, 0)).isEqualTo("cas");
+    assertThat(Duration.ofNanos(rig.peer.nowNs() - startNs)).isLessThan(Duration.ofMillis(100));
+    assertThat(flood).map(rig::outcome).containsOnly("cas");
+  }
+
+  @Test
   void aRefusalThatRestsOnWhatNeverCommitsBindsNoSuccessor() {
     String sound = SWAP.replace("1 2]", "0 2]");
     rig.a.link.answers.hold();

@@ -90,13 +90,8 @@ final class Model {
   }
 
   /** Notes a conflict, to be judged when the log is known as far as it could have gone by then. */
-  void conflicted(Write write, long fromT, long toT, boolean isCopy) {
-    // A copy does not hear that the first was refused for want of the admin role.
-    boolean needsAdmin =
-        write.request.data().getFirst() instanceof List<?> first && first.contains("db/index");
-    if (!(isCopy && needsAdmin)) {
-      conflicts.add(new Conflict(write, fromT, toT));
-    }
+  void conflicted(Write write, long fromT, long toT) {
+    conflicts.add(new Conflict(write, fromT, toT));
   }
 
   void judgeConflicts() {

@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
 
 /** The processes of one cluster, with the ledger and the model that watch them. */
 final class Rig {
+  /** The one peer that may change the schema. The others are refused. */
+  private static final String ADMIN_PEER = "p3";
+
   private static final Logger LOG = LoggerFactory.getLogger(Rig.class);
 
   /** A peer that can read, in one life of its process. */
@@ -34,6 +37,10 @@ final class Rig {
     TxResult acknowledged(TxResult result) {
       acknowledgedT.accumulateAndGet(result.t(), Math::max);
       return result;
+    }
+
+    boolean isAdmin() {
+      return host.name().equals(ADMIN_PEER);
     }
 
     /** Returns the last transaction that the peer holds. */
@@ -104,8 +111,7 @@ final class Rig {
       running.put(name, Nodes.start(host, file, node.role(), setup.nodes()));
       return;
     }
-    // One peer may change the schema, and the others are refused.
-    SimHost host = world.host(name, name.equals("p3") ? Role.ADMIN : Role.PEER);
+    SimHost host = world.host(name, name.equals(ADMIN_PEER) ? Role.ADMIN : Role.PEER);
     hosts.put(name, host);
     spawn(
         host,

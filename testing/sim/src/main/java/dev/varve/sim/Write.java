@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One request, and what its senders have been told. Its user field names it in the log. */
 final class Write {
-  /** When a call began, as the highest t that had been shown, and the attempt that it gave. */
-  record Start(long t, @Nullable Long attempt) {}
+  /**
+   * When a call began, as the highest t that had been shown, its attempt, and its sender's role.
+   */
+  record Start(long t, @Nullable Long attempt, boolean isAdmin) {}
 
   final TxRequest request;
 
@@ -55,6 +57,17 @@ final class Write {
         .filter(other -> call.attempt() != null && call.attempt().equals(other.attempt()))
         .mapToLong(Start::t)
         .reduce(call.t(), Math::min);
+  }
+
+  /**
+   * Tells whether this attempt, or a higher one, can have been refused for want of the admin role.
+   */
+  boolean mayBeForbidden(long attempt) {
+    return request.data().getFirst() instanceof List<?> first
+        && first.contains("db/index")
+        && mayBeRefused.stream()
+            .anyMatch(
+                call -> !call.isAdmin() && call.attempt() != null && call.attempt() >= attempt);
   }
 
   /** Notes a conflict for a call that began when so many had ended with an unknown outcome. */

@@ -160,7 +160,7 @@ final class Writers {
   /** Makes one call and checks its reply. Returns null if it succeeded. */
   @Nullable ErrorCode send(Rig.Client client, Write write, Duration timeout) {
     Referee referee = rig.referee;
-    Write.Start start = new Write.Start(rig.ledger.shownT(), write.attempt);
+    Write.Start start = new Write.Start(rig.ledger.shownT(), write.attempt, client.isAdmin());
     write.mayBeRefused.add(start);
 
     int unknownBefore = write.unknownCalls;
@@ -204,7 +204,9 @@ final class Writers {
               ((ConflictException) e).detail().reason() == ConflictException.Reason.REFUSED_BEFORE;
           referee.require(
               CONFLICTS_ARE_REAL, !isCopy || attempt != null, "%s gave no attempt: %s", write, e);
-          rig.model.conflicted(write, write.earliestCause(start), rig.ledger.proposedT(), isCopy);
+          if (!(isCopy && attempt != null && write.mayBeForbidden(attempt))) {
+            rig.model.conflicted(write, write.earliestCause(start), rig.ledger.proposedT());
+          }
           if (attempt != null && attempt.equals(write.attempt) && !write.isRefused) {
             write.isRefused = true;
             write.maySave.clear();
