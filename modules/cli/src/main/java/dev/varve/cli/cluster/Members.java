@@ -169,7 +169,7 @@ public final class Members {
       @Option(
               names = "--log",
               description =
-                  "Make it a member of the log group too. Three can become five, and one or two cannot grow.")
+                  "Make it a member of the log group too. Three can become five. One that never had three cannot grow.")
           boolean log)
       throws IOException, InterruptedException {
     ClusterDir dir = option.get();
