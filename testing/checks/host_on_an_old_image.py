@@ -5,6 +5,7 @@ The image has the lone founder, its cluster file, a transactor, an indexer and a
 itself and takes transactions, or with `--idle` none. Then the other two members start.
 """
 
+import json
 import shutil
 import subprocess
 import sys
@@ -57,6 +58,11 @@ def main() -> None:
         grow_as_before(nodes)
         advice = nodes.varve("status").stdout
         found.expect("varve restore" in advice, "status tells the operator to move the database", advice)
+        admin = running.folder / "credentials/admin.pem"
+        aside = admin.rename(admin.with_suffix(".aside"))
+        unasked = json.loads(nodes.varve("status", "--json").stdout)
+        aside.rename(admin)
+        found.expect(unasked["needsMoving"] is None, "status gives no all-clear unless storage has answered", unasked)
         found.control(saves(peer, "saved", 20), "a group of three saves a transaction")
         found.control(within(nodes, 60, "can-lose", "storage-1", "--wait").returncode == 0, "storage-1 may be lost")
         nodes.refresh()

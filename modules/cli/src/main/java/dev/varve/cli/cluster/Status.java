@@ -33,6 +33,9 @@ import picocli.CommandLine.Option;
     description = "Show how far the database has got, and which nodes are up.")
 public final class Status implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final Optional<String> GROWTH_UNKNOWN =
+      Optional.of(
+          "Whether the log group has grown too far is not known: that needs a writer, the admin's credentials and a prompt answer from storage.");
 
   @Mixin private final DirOption dirOption = new DirOption();
 
@@ -66,17 +69,11 @@ public final class Status implements Callable<Integer> {
         writer == null
             && nodes.stream().anyMatch(node -> node.is("voting"))
             && askStorage(dir, false, admin -> new Recovery(admin, dir.cluster()).isUnfinished());
-    Optional<String> overgrowth =
-        writer == null || dir.cluster().nodes(Role.STORAGE).stream().allMatch(Cluster.Node::log)
-            ? Optional.empty()
-            : askStorage(
-                dir,
-                Optional.empty(),
-                admin -> admin.await(Members.Admin.of(dir, admin).quorum().overgrowth()));
+    Optional<String> overgrowth = overgrowth(dir, writer != null);
     if (json) {
       status.put("db", database(dir, nodes));
       status.put("recoveryUnfinished", recoveryUnfinished);
-      status.put("needsMoving", overgrowth.isPresent());
+      status.put("needsMoving", overgrowth.equals(GROWTH_UNKNOWN) ? null : overgrowth.isPresent());
       status.put("nodes", rows);
       Console.print(Format.JSON, Console.encode(Format.JSON, status));
       return 0;
@@ -117,6 +114,19 @@ public final class Status implements Callable<Integer> {
     }
     overgrowth.ifPresent(Console::print);
     return 0;
+  }
+
+  /** Says that the log group has outgrown its earlier members, or that this is not known. */
+  private static Optional<String> overgrowth(ClusterDir dir, boolean hasWriter) {
+    if (dir.cluster().nodes(Role.STORAGE).stream().allMatch(Cluster.Node::log)) {
+      return Optional.empty();
+    }
+    return hasWriter
+        ? askStorage(
+            dir,
+            GROWTH_UNKNOWN,
+            admin -> admin.await(Members.Admin.of(dir, admin).quorum().overgrowth()))
+        : GROWTH_UNKNOWN;
   }
 
   /** After a recovery, a peer knows a newer identity than the cluster file. */
