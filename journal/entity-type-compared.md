@@ -89,6 +89,6 @@ The first version gave no wrong row in 1,800 random queries. The other methods f
 | 0.6.0's tests | Any keyword beside a variable attribute was refused, which was 879 of the first version's 1,870 new refusals | Only an ident is |
 | Datomic | `[(vector ?e 1048576) [?v ...]]` gave one entity twice. A given tuple missed a built one with a computed slot | Mended |
 | The reference | An order of a mixed variable compares tuples whose slots cannot meet, where it should pass over them | Mended (W310) |
-| The reference | A variable with a default that does not fit, narrowed to a long and built into a ref's slot, gives no rows and is not refused | Open; the generator leaves it out |
+| The reference | A variable with a default that does not fit, narrowed to a long and built into a ref's slot, gives no rows and is not refused | Mended, with a case in `TypeRulesTest`; the generator leaves it out |
 
 One loss remains by design. `(sum ?r) :with ?c` over `(or [?c :claim/paid ?r] [?c :claim/reserve ?r])` counts two equal amounts of one claim once. The manual says so, and how to write it.
