@@ -66,9 +66,7 @@ class FillTest {
   void itFillsEveryEntityAndUndoesNoOtherWrite() {
     office.write(
         ADMIN,
-        IntStream.range(0, 2500)
-                .mapToObj("{:db/id \"p%1$d\" :payment/amount %1$d}"::formatted)
-                .collect(Collectors.joining())
+        forEach(2500, 1, "{:db/id \"p%1$d\" :payment/amount %1$d}")
             + "{:db/id \"bare\" :payment/claim $north} {:db/id \"db/tx\" :payment/amount -1}");
     office.write(ADMIN, COMPOSITE);
     office.write(ADMIN, "[:db/add $p7 :payment/claim $south]");
@@ -85,6 +83,24 @@ class FillTest {
     refusal(ErrorCode.CONFLICT, () -> office.write(ADMIN, "{:payment/amount 2499}"));
     assertThat(Fill.run(office.varve, "payment/id").filled()).isZero();
     assertThat(office.varve.db().t()).isEqualTo(t);
+  }
+
+  @Test
+  void entitiesThatOthersChangeMeanwhileCostNoTransactionEach() {
+    office.write(ADMIN, forEach(200, 1, "{:db/id \"p%1$d\" :payment/amount %1$d}"));
+    long t = office.write(ADMIN, COMPOSITE);
+    Connection raced = racedBy(forEach(200, 4, "[:db/add $p%1$d :payment/amount 9%1$d9]"));
+
+    assertThat(Fill.run(raced, "payment/id").filled()).isEqualTo(200);
+    assertThat(office.varve.db().datoms(Index.AEVT, "payment/id")).hasSize(200);
+    assertThat(composite("p4")).isEqualTo(Arrays.asList(null, 949L));
+    assertThat(office.varve.db().t()).as("the other write, and two halves").isEqualTo(t + 3);
+  }
+
+  private static String forEach(int end, int step, String operation) {
+    return IntStream.iterate(0, i -> i < end, i -> i + step)
+        .mapToObj(operation::formatted)
+        .collect(Collectors.joining());
   }
 
   @Test

@@ -77,7 +77,7 @@ public final class Fill {
 
   /** Halves a transaction that is refused, until it has found the entities that are the cause. */
   private void swap(List<Datom> sources) {
-    if (!mayGoOn()) {
+    if (sources.isEmpty() || !mayGoOn()) {
       return;
     }
     List<Object> swaps = new ArrayList<>();
@@ -90,16 +90,35 @@ public final class Fill {
     } catch (VarveException e) {
       if (e.code() != ErrorCode.CONFLICT && e.code() != ErrorCode.TOO_LARGE) {
         throw e;
-      } else if (sources.size() > 1) {
-        swap(sources.subList(0, sources.size() / 2));
-        swap(sources.subList(sources.size() / 2, sources.size()));
-      } else if (e instanceof ConflictException conflict
-          && conflict.detail().reason() == ConflictException.Reason.CAS) {
-        // Another write has changed the source, and so derived the composite.
-        filled++;
-      } else {
-        refused.put(sources.getFirst().e(), e);
+      }
+      boolean isOvertaken =
+          e instanceof ConflictException conflict
+              && conflict.detail().reason() == ConflictException.Reason.CAS;
+      List<Datom> left = isOvertaken ? unchanged(sources) : sources;
+      filled += sources.size() - left.size();
+      if (sources.size() > 1) {
+        swap(left.subList(0, left.size() / 2));
+        swap(left.subList(left.size() / 2, left.size()));
+      } else if (!left.isEmpty()) {
+        refused.put(left.getFirst().e(), e);
       }
     }
+  }
+
+  /**
+   * Leaves out each source that another write has changed, since that derived the composite. Late
+   * in a long fill there are many, and halving would take several transactions to find each.
+   */
+  private List<Datom> unchanged(List<Datom> sources) {
+    Database now = connection.db(Basis.NEWEST.synced());
+    List<Datom> left = new ArrayList<>();
+    for (Datom source : sources) {
+      for (Fact fact : now.datoms(Index.EAVT, source.e(), (long) source.a())) {
+        if (fact.t() == source.t()) {
+          left.add(source);
+        }
+      }
+    }
+    return left;
   }
 }
