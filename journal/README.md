@@ -158,6 +158,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Failures that nobody has explained](unexplained-failures.md) | Rare sightings with no proved cause |
 | [Bugs](bugs/) | One file for each bug: who found it, its cause, its fix and its test |
 | [Rights, tried](rights-tried.md) | What an independent try of rights and sign-in found |
+| [Writes, tried](writes-tried.md) | An independent try of refusals, late constraints, dated imports, reused values and the serial stage |
 | [Search and the upgrade, tried](search-and-upgrade-tried.md) | A rolling upgrade, search and extracts, tried from the manual |
 | [The record of 0eddef55](record-0eddef55.md) | Two fault runs, and which changed checks are as strict as before |
 | [The record of e698c4ba](record-e698c4ba.md) | Ten fault runs, and six kinds of error that the checker had missed |
