@@ -13,7 +13,8 @@ A record of what was written gives each role's tables, as of any moment and with
 - An overflow or a division by zero on one side alone is excused, since plans differ. That could hide a missing error, so those cases were read with `--verbose`.
 - Every transaction is dated, the policy's too, so no answer depends on the clock.
 
-Seeds 1 and 4 ran on the mended engine, with 14,000 queries and no disagreement.
+Seeds 4 to 9 ran on the mended engine. All 8,434 tables equalled the record. Of 60,000 queries, 40,056 agreed on rows and 18,492 on none, 1,104 failed or were refused on both sides,
+238 were refused by Varve alone, and 87 failed on one side. Four disagreed, all by the year 10000 below. The few others had too many rows to compare.
 
 ## What was found
 
@@ -26,6 +27,7 @@ Seeds 1 and 4 ran on the mended engine, with 14,000 queries and no disagreement.
 | The manual's sample of 25 claims ran out of memory on 300,000 rows, since `ORDER BY` kept them all | Written cases | Fixed |
 | A portal over `now()` failed after any write, for a caller whose rule has a condition | JDBC | Fixed |
 | The manual's first examples gave no rows on the demo | psql | Fixed |
+| `to_char(date '9999-12-31' + 1, 'YYYY')` gives `+10000`, where PostgreSQL gives `10000` | The model, four times in 60,000 queries | Open when the trial ended |
 | Zones before 1970, sums of floats that cancel, and a few statements that PostgreSQL refuses | Written cases | Stated in the manual |
 | A window in the order of `DISTINCT ON`, a date of before year 1 or after 9999 read from text, and `'abc'::bytea` are refused with codes that blame the caller | The model | Left |
 | `IN` with 45,000 constants takes 7 s of processor time on 20 rows, and overran a timeout of 4 s by 3. With 5,000 it takes 0.16 s | Written cases | Left |
@@ -36,7 +38,7 @@ These were scripts for the occasion, and are not in the build.
 
 - **Rights.** Eleven tables, now, as of a past moment and with history, showed no hidden value to a role with a condition and exceptions, or to one with no rule. Nor did counts, look-ups by a hidden value or id, failing casts, or the refusals that a hidden fact causes for others.
 - **Statements that live on.** A prepared statement, an open transaction and two open portals were each used again after a withholding, a move to another region, a note becoming medical, a new policy, a rename out of a rule and a revocation.
-  Each left out what had become hidden, or failed. One portal gave a further row 0.3 s after a rename through another peer. With a wait of 2 s it did not, so that was taken for the peer's lag.
+  Each left out what had become hidden, or failed. One portal gave a further row 0.3 s after a rename through another peer. Once the peer had reached the rename it never did, in five tries, so that was the peer's lag.
 - **A restore.** Old tokens were refused, a withheld fact stayed withheld, and ten mixes of `varve.as_of`, `varve.at_least` and `varve.db` were answered or refused just as over HTTP.
 - **The log of reads** had each query looked for, failed ones too, and found a value that only an error had shown.
 - **Faults.** Writers, both peers, storage nodes and the relay were killed or paused during 669 writes. All 238 answers on two peers agreed with the acknowledged writes.
