@@ -171,10 +171,11 @@ final class Times {
     int end = 0;
     while (part.find()) {
       String java = part.group(1) == null ? null : JAVA_PATTERNS.get(part.group(1));
+      // Java gives a year of five digits a sign, and PostgreSQL does not.
       text.append(
           java == null
               ? part.group(part.group(2) == null ? 3 : 2)
-              : DateTimeFormatter.ofPattern(java, Locale.ENGLISH).format(local));
+              : DateTimeFormatter.ofPattern(java, Locale.ENGLISH).format(local).replace("+", ""));
       end = part.end();
     }
     if (end < template.length()) {
