@@ -87,7 +87,9 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [SQL's engine](sql-engine.md) | Why a type checker stands in front of H2, H2's wrong answers, and counting its memory |
 | [The SQL port](sql-port.md) | Which port, rights between two fetches, and settings that are refused |
 | [SQL, tried from its manual](sql-tried.md) | A model with two references, two wrong answers, and statements that ended a peer |
-| [Types in queries](query-types.md) | Typing a query before it runs, and how its answers compare with the last release's |
+| [An entity is a type of its own](entity-type.md) | Why the checker was written anew, what it costs, and the size that it missed |
+| [The entity type, compared](entity-type-compared.md) | A reference written from the manual, and each change from 0.6.0 by kind |
+| [Types in queries](query-types.md) | Typing a query before it runs. Superseded |
 | [The thin peer](thin-peer.md) | Calls without Netty, smaller units of compilation and a shorter path |
 | [The news](news.md) | Asking only when a reader needs it, and why neither way of sending fewer keys was kept |
 | [Cold claims](cold-claims.md) | Closed claims and lists from the relay's own disk and memory |
