@@ -11,6 +11,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | --- | --- |
 | [Log replication](log-replication.md) | Why the writer appends straight to a quorum, not through Raft, and how that survives an old disk |
 | [Limiting growth](growth-limit.md) | Why a log group of one or two does not grow, and each sequence that could let a former group run |
+| [The limit on growth, tried](growth-limit-tried.md) | An independent try of moves, growth and salvage, and a reading of the changed fault tests |
 | [One release back](one-release-back.md) | How 0.5.0 is refused while 0.6.0 is not, and what had to stay for it |
 | [Former groups](former-groups.md) | Why members that start together ask the other storage nodes, and what no rule can detect |
 | [Fitness](fitness.md) | What trimming, health and `can-lose` take as proof that a node works |
