@@ -49,6 +49,7 @@ FIGURES = {
     "peer": ("peer_shared_hits_total", "peer_shared_doubts_total", "peer_relay_calls_total"),
     "relay": ("relay_shared_evictions_total", "relay_shared_refusals_total", "relay_families"),
     "indexer": ("indexer_flush_seconds_count", "indexer_merges_total"),
+    "transactor": ("transactor_sent_back_total",),
 }
 
 
