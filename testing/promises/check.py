@@ -509,10 +509,11 @@ class Checker:
                 self.found.add("WRONG_CONFLICT_DETAIL", f"its guards are {right}", call)
 
     def _check_copies(self, same: list[Call]) -> None:
-        """Over HTTP, whatever is sent after a refusal of its attempt is told only that."""
+        """Over HTTP, whatever leaves after a refusal of its attempt is told only that, even if it was held up."""
         refused = [call for call in same if call.conflict]
         for call in refused:
-            first = next((c for c in refused if c.done < call.sent and c.attempt >= call.attempt), None)
+            left = call.tags.get("wrote", call.sent)
+            first = next((c for c in refused if c.done < left and c.attempt >= call.attempt), None)
             if first and call.caller:
                 self.found.counts["copies of refused requests"] += 1
                 if not call.is_refused_before or call.reply["error"]["actual"] < first.attempt:
