@@ -166,6 +166,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [The record of 0eddef55](record-0eddef55.md) | Two fault runs, and which changed checks are as strict as before |
 | [The record of e698c4ba](record-e698c4ba.md) | Ten fault runs, and six kinds of error that the checker had missed |
 | [The record of 82feba02](record-82feba02.md) | Every group of faults, after the log group has changed too, and a crash of the judge of values |
+| [The record of 3d000f9b](record-3d000f9b.md) | Faults after the serial stage was rewritten, and a check of refusals that had judged nothing |
 | [The figures of 0.4.0](figures-0.4.0.md) | What that release's manual gave |
 | [The fixes after 0.4.0](fixes-after-0.4.0.md) | What users could notice of each |
 | [Checking answers](checking-answers.md) | Checking every answer of a benchmark without a copy of the store |
