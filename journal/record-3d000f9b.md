@@ -11,7 +11,7 @@ Later commits, such as the fixes of W310, C356 and C357, are not in the build th
 | --- | --- | --- | --- | --- |
 | 7100001 | `run.py --faults writers --seconds 160` | 169,390 | 66,730 | Passed: no violation in 12 faults, and 96 of 96 planted errors caught |
 | 7100002 | `run_rights.py --rate 150 --faults writers --seconds 160` | 66,658 | 31,404 | **Failed**, with no violation in 17 faults: 26 of 27 planted errors were caught, and the record had no call in which to plant the other |
-| 7100003 | `run.py --faults sizes --seconds 120` | | | The group grew from three to five, shrank and grew again. The check had not ended when this was written |
+| 7100003 | `run.py --faults sizes --seconds 120` | 189,390 | 82,567 | No violation while the group grew from three to five, shrank and grew again. The stricter `COPY_JUDGED` judged 427 copies. The planted errors had not all been tried when this was written |
 | 7100004 | `run.py --importing --faults storage --seconds 120` | | | The check had not ended when this was written |
 
 `run_values.py` was not run, for lack of time.
@@ -41,3 +41,8 @@ Its queries and writes are valid under the new rules: none was `invalid` in the 
 - `--importing` gives no transaction a date, so it never meets the refusal of an undated write.
 - It has no functions or long lists, and deletes nothing that many refs point to. The writers' counters, which the harness now prints, showed 52 turns sent back in the first run and 414 in the second. A writer's last counts are lost when it is killed.
 - It has no SQL. The list of promises lacked SQL, extracts of history and the serial stage, and now has them as P266 to P272. Every test and known issue that it names exists.
+
+So [a small record](experiments/dates-and-turns/README.md) tried the first two gaps, but for functions, with seed 7100006 for 45 s. One or both transactors were killed five times. It found no violation in 6,875 writes.
+All 639 undated writes in the dated import were `invalid`, and none is in the log. The 248 dated ones and 83 changes of the schema have the instants that the manual gives.
+After `--finish`, each saved write of tags, refs or codes has exactly the facts that its place in the log requires, including 64 deletions of up to 1,764 facts. No code was held twice while it was unique, and at least 79 turns were sent back.
+It does not check that its conflicts were true, and it has one planted error, which was caught.
