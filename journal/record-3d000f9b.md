@@ -2,6 +2,8 @@
 
 By a model that wrote none of the code. Since 0.6.0 the serial stage had been rewritten, refusals had lost their words, chains had gone, a log group's growth had been limited, and queries had a new type checker.
 
+No run lost a write or gave a wrong answer. Two of the four failed all the same, as the table says.
+
 The runs had ten cores and `-XX:TieredStopAtLevel=1`, one load at a time, with earlier runs' checks beside it. No seed was run twice. They are short, so each reached only some of its group's faults.
 Later commits, such as the fixes of W310, C356 and C357, are not in the build that ran.
 
@@ -11,8 +13,8 @@ Later commits, such as the fixes of W310, C356 and C357, are not in the build th
 | --- | --- | --- | --- | --- |
 | 7100001 | `run.py --faults writers --seconds 160` | 169,390 | 66,730 | Passed: no violation in 12 faults, and 96 of 96 planted errors caught |
 | 7100002 | `run_rights.py --rate 150 --faults writers --seconds 160` | 66,658 | 31,404 | **Failed**, with no violation in 17 faults: 26 of 27 planted errors were caught, and the record had no call in which to plant the other |
-| 7100003 | `run.py --faults sizes --seconds 120` | 189,390 | 82,567 | No violation while the group grew from three to five, shrank and grew again. The stricter `COPY_JUDGED` judged 427 copies. The planted errors had not all been tried when this was written |
-| 7100004 | `run.py --importing --faults storage --seconds 120` | | | The check had not ended when this was written |
+| 7100003 | `run.py --faults sizes --seconds 120` | 189,390 | 82,567 | Passed: no violation while the group grew from three to five, shrank and grew again, and 97 of 97 planted errors caught. The stricter `COPY_JUDGED` judged 427 copies |
+| 7100004 | `run.py --importing --faults storage --seconds 120` | 139,737 | 60,330 | **Failed**: one `OVERDUE` in 9 faults. 96 of 97 planted errors were caught, and the record had no call in which to plant an `OVERDUE` |
 
 `run_values.py` was not run, for lack of time.
 
@@ -24,6 +26,10 @@ The faults of 7100001 were `lose_writer_until_writes_go_on`, `stutter_writers` +
 
 Those of 7100002 were `stutter_writers`, `spoil_standby_files_then_lose_writer`, `isolate_writer`, `stop_writer`, `hand_over_and_lose_both` + `indexer_cut_from_storage`, `hand_over`, `wake_writer_after_successor_commits`,
 `writer_deaf_to_storage` + `kill_relay`, `lose_both_within_takeover` + `stop_peer`, `starve_writer`, `lose_both_transactors` + `pause_relay`, `kill_writer` and `lose_writer_until_writes_go_on`.
+
+Those of 7100004 were `cut_keeper_then_two_empty_disks` + `pause_peer`, `old_disk_then_writer` + `wake_replaced_indexer`, `finish_import`, `flip_segments_under_cold_readers` + `pause_relay`, and `random_one_way_cuts` + `freeze_indexers`.
+Its late call was a write of 2 MB during the first of them. It got `unknown-outcome` after 5.08 s, where 5 are allowed for a limit of 3. Sent again, it was saved once.
+Its peer answered few calls in the first second and a half, and a storage node was then killed. The run before was being checked on the same cores. That resembles C24, but the cause was not traced.
 
 ## Is the checker as strict as before?
 
