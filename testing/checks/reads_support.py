@@ -69,9 +69,6 @@ class Site:
     def log(self, name: str) -> str:
         return (self.folder / "logs" / f"{name}.log").read_text(errors="replace")
 
-    def shared_files(self, name: str = "relay") -> list[Path]:
-        return list(Path("/dev/shm").glob(f"varve-*-{self.database}/{name}-*"))
-
 
 @contextlib.contextmanager
 def site(

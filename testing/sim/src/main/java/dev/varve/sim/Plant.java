@@ -42,11 +42,7 @@ public enum Plant {
   /** A relay stores a family as it was fetched, without the transactions that came since. */
   STORING_A_LATE_FETCH,
   /** A relay starts from a file or a copy, without the transactions that came since. */
-  RESTORING_WITHOUT_THE_LOG,
-  /**
-   * A relay leaves a family in its file although it has dropped it, and so no longer extends it.
-   */
-  SHARING_A_CHANGED_HISTORY;
+  RESTORING_WITHOUT_THE_LOG;
 
   List<Patch> patches() {
     ClassDesc feed = ClassDesc.of("dev.varve.feed.FeedServer");
@@ -181,12 +177,6 @@ public enum Plant {
           List.of(
               new Patch(
                   "dev.varve.relay.CacheRestore", "CacheRestore.runAll", (code, _) -> code.pop2()));
-      case SHARING_A_CHANGED_HISTORY ->
-          List.of(
-              new Patch(
-                  "dev.varve.relay.FamilyStore",
-                  "SharedTable.remove",
-                  (code, _) -> code.pop2().pop()));
       case NO_WATERMARK ->
           Stream.of("dev.varve.peer.Bases", "dev.varve.peer.PeerDatabase")
               .map(name ->

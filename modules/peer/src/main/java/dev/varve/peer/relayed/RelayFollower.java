@@ -34,9 +34,6 @@ import org.slf4j.LoggerFactory;
  * Keeps a peer that reads through relays up to date. Reads bring the news with their replies, so it
  * polls only for a read of the newest basis that finds none recent, for one who waits for a
  * position, and after a second without any.
- *
- * <p>If the relay shares its file, the news is read from there, by the threads that ask for the
- * view. The poll of each second then shows that the relay still answers this peer.
  */
 public final class RelayFollower implements Following {
   private static final Logger LOG = LoggerFactory.getLogger(RelayFollower.class);
@@ -46,18 +43,8 @@ public final class RelayFollower implements Following {
    */
   private static final int RELAYED_SHARE = 3;
 
-  /**
-   * A view that is asked for is first brought up to date from the file, if it is older than this.
-   */
-  private static final long GLANCE_NS = Duration.ofMillis(10).toNanos();
-
-  /** A file that has stood still for this long may be that of a relay which has stopped. */
-  private static final long STILL_FILE_NS = Duration.ofMillis(50).toNanos();
-
-  /** A commit reaches the relay's file within about two round trips to the writer. */
-  private static final long WATCH_NS = Duration.ofMillis(6).toNanos();
-
-  private static final Duration WATCH_PACE = Duration.ofNanos(200_000);
+  /** How closely the moment of the last read is kept. */
+  private static final long READ_GRAIN_NS = Duration.ofMillis(10).toNanos();
 
   private static final long IDLE_POLL_NS = Duration.ofSeconds(1).toNanos();
 
@@ -85,10 +72,7 @@ public final class RelayFollower implements Following {
   private volatile CompletableFuture<Refresh> nextRefresh = new CompletableFuture<>();
   private volatile long refreshedNs;
   private volatile long ownT;
-  private volatile boolean followsFile;
   private volatile boolean closed;
-  private volatile long glancedNs;
-  private volatile long heardFromFileNs;
 
   private RelayFollower(
       Host host, Cluster cluster, StoredDatabase stored, DbConfig dbConfig, FeedConfig config) {
@@ -103,9 +87,7 @@ public final class RelayFollower implements Following {
     db = new RelayedDb(host, relays, direct, cacheBytes, memory);
     loop = host.newLoop("follower");
     polls = host.metrics().counter("peer_news_polls", "Calls that asked relays only for the news");
-    glancedNs = host.nowNs();
-    heardFromFileNs = glancedNs - STILL_FILE_NS;
-    refreshedNs = glancedNs;
+    refreshedNs = host.nowNs();
   }
 
   /** Starts following. Its view is at t = 0 until {@link #open} has returned. */
@@ -141,7 +123,6 @@ public final class RelayFollower implements Following {
 
   @Override
   public Follower.View view() {
-    glanceIfDue();
     return db.state().view();
   }
 
@@ -155,15 +136,11 @@ public final class RelayFollower implements Following {
     long nowNs = host.nowNs();
     long paceNs = config.pace().toNanos();
     // Writing this for every read would pass its cache line from core to core.
-    if (nowNs - refreshedNs > GLANCE_NS) {
+    if (nowNs - refreshedNs > READ_GRAIN_NS) {
       refreshedNs = nowNs;
     }
     long ageNs = nowNs - db.heardNs();
     if (ageNs <= paceNs || relays.inUse() == null) {
-      return;
-    }
-    glanceIfDue();
-    if (followsFile && nowNs - heardFromFileNs < STILL_FILE_NS) {
       return;
     }
     CompletableFuture<Refresh> next = nextRefresh;
@@ -174,7 +151,7 @@ public final class RelayFollower implements Following {
             refresh.startNs + paceNs - nowNs,
             Math.min(TimeUnit.NANOSECONDS.convert(limit), host.timeLeftNs()) / 2);
     long staleNs = nowNs - ageNs + paceNs + paceNs / 3;
-    boolean mayWait = !followsFile && !ReadLimiter.of(host).isShedding();
+    boolean mayWait = !ReadLimiter.of(host).isShedding();
     if (mayWait && nowNs - staleNs > 0 && waitNs > 0 && !db.awaitsNewsSince(staleNs)) {
       try {
         host.awaitAtMost(Duration.ofNanos(waitNs), refresh.done);
@@ -199,11 +176,11 @@ public final class RelayFollower implements Following {
     return db.progress().when(goal);
   }
 
-  /** It is fetched ahead only for a peer that is being read, and will not find it in a file. */
+  /** It is fetched ahead only for a peer that is being read. */
   @Override
   public void expect(long t) {
     ownT = t;
-    if (db.file.reader() == null && host.nowNs() - refreshedNs < IDLE_POLL_NS) {
+    if (host.nowNs() - refreshedNs < IDLE_POLL_NS) {
       Following.super.expect(t);
     }
   }
@@ -216,19 +193,14 @@ public final class RelayFollower implements Following {
   @Override
   public void await(Position goal, Duration limit) {
     long startNs = host.nowNs();
-    if (goal.isAfter(db.state().view().position())) {
-      glance();
-    }
     int place = relays.current();
     if (place < relays.size()
         && limit.compareTo(config.hold()) > 0
         && goal.isAfter(position())
         && waiterPolling.tryAcquire()) {
       try {
-        if (!watchFile(goal, startNs)) {
-          boolean presented = goal.t() > ownT && goal.settledMicros() == Position.NEVER;
-          poll(place, new Wait(goal, holdMs(), true, presented), limit);
-        }
+        boolean presented = goal.t() > ownT && goal.settledMicros() == Position.NEVER;
+        poll(place, new Wait(goal, holdMs(), true, presented), limit);
       } catch (VarveException e) {
         LOG.debug("No news from {}: {}", relays.at(place).node(), e.getMessage());
       } finally {
@@ -253,7 +225,6 @@ public final class RelayFollower implements Following {
     closed = true;
     relays.watchdog().close();
     direct.close();
-    db.file.close();
   }
 
   /** Returns what a relay must have reached to be worth turning to. */
@@ -301,13 +272,12 @@ public final class RelayFollower implements Following {
       host.awaitAtMost(Duration.ofNanos(Math.min(restNs, LONGEST_REST_NS)), woken);
       // This unlinks the wait from the refresh, which may not come for days.
       wanted.complete(Unit.UNIT);
-    } else if (restNs <= 0 || !glance()) {
+    } else {
       Wait until = new Wait(justAfter(position()), restNs > 0 ? holdMs() : 0, wanted.isDone());
       long sentNs = host.nowNs();
       try {
         poll(place, until, relays.watchdog().grace());
       } catch (VarveException e) {
-        db.file.permit(false);
         // Silence is for the watchdog to judge.
         if (!isSilence(e, host.nowNs() - sentNs)) {
           relays.leave(place, String.valueOf(e.getMessage()));
@@ -323,42 +293,6 @@ public final class RelayFollower implements Following {
         || (failure.code() == ErrorCode.UNAVAILABLE
             && !Refusal.caused(failure)
             && tookNs > LONGEST_REST_NS);
-  }
-
-  /**
-   * Looks at the relay's file again and again for a moment, and tells whether it has reached a
-   * position. A few short sleeps cost less than a call, which wakes three threads.
-   */
-  private boolean watchFile(Position goal, long startNs) {
-    while (db.file.reader() != null && host.nowNs() - startNs < WATCH_NS) {
-      host.awaitAtMost(WATCH_PACE, new CompletableFuture<>());
-      glance();
-      if (!goal.isAfter(db.state().view().position())) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void glanceIfDue() {
-    if (host.nowNs() - glancedNs > GLANCE_NS) {
-      glance();
-    }
-  }
-
-  /** Takes the news from the relay's file, and tells whether the position has moved. */
-  private boolean glance() {
-    long startNs = host.nowNs();
-    Position before = db.state().view().position();
-    followsFile = db.hearFromFile();
-    // Any sooner, and other readers would count on news that has not been applied yet.
-    glancedNs = startNs;
-    boolean moved = followsFile && db.state().view().position().isAfter(before);
-    if (moved) {
-      heardFromFileNs = startNs;
-      relays.watchdog().heard(true);
-    }
-    return moved;
   }
 
   private int holdMs() {

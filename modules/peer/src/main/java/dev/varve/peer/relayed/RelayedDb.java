@@ -15,7 +15,6 @@ import dev.varve.feed.Progress;
 import dev.varve.feed.RelayProtocol.Date;
 import dev.varve.feed.RelayProtocol.Found;
 import dev.varve.feed.RelayProtocol.Heard;
-import dev.varve.feed.RelayProtocol.News;
 import dev.varve.feed.RelayProtocol.Read;
 import dev.varve.feed.RelayProtocol.Reply;
 import dev.varve.feed.RelayProtocol.Status;
@@ -52,14 +51,12 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The backend of a peer that reads through relays. What its cache lacks is copied from the relay's
- * file or costs one call, both on the reading thread, so every future that it returns is complete.
- * Thread-safe.
+ * The backend of a peer that reads through relays. What its cache lacks costs one call, on the
+ * reading thread, so every future that it returns is complete. Thread-safe.
  */
 final class RelayedDb implements Backend {
   /** An estimate is used until the database has grown by a sixteenth, or for this long. */
@@ -78,7 +75,6 @@ final class RelayedDb implements Backend {
 
   private record Estimate(long datoms, long t, long madeNs, int weight) {}
 
-  final LocalFile file;
   final AccessVersion access;
 
   /** One fetch at a time asks for the news, or each would be sent all that the peer has missed. */
@@ -94,7 +90,6 @@ final class RelayedDb implements Backend {
   private final FifoCache<Scan, Estimate> estimates =
       new FifoCache<>(MOST_ESTIMATES, Estimate::weight, (unused, unused2) -> {});
   private final Map<Key, CompletableFuture<Held>> underWay = new ConcurrentHashMap<>();
-  private final AtomicBoolean hearingFromFile = new AtomicBoolean();
   private final HeapBudget.Account heap;
   private volatile long heardNs;
   private volatile long askedNs;
@@ -111,7 +106,6 @@ final class RelayedDb implements Backend {
     this.heardNs = host.nowNs();
     this.heap = host.heap();
     limitCache(cacheBytes);
-    this.file = new LocalFile(host, relays, () -> state().view().db().t());
   }
 
   /** Sets the most heap that the cache may take. For one thread. */
@@ -158,7 +152,6 @@ final class RelayedDb implements Backend {
       heap.hold("relayed schema", schemaBytes);
     }
     heardNs = host.nowNs();
-    file.permit(true);
     progress.advance(state().view().position());
     return true;
   }
@@ -177,37 +170,6 @@ final class RelayedDb implements Backend {
         }
       }
     }
-  }
-
-  /**
-   * Takes the news from the relay's file, and tells whether it could. Nobody waits for another who
-   * is doing so: on busy cores, a queue of cheap threads for a lock moves by one for each round of
-   * their scheduler, and would hold the follower too.
-   */
-  boolean hearFromFile() {
-    FileReader shared = file.reader();
-    if (shared == null || !hearingFromFile.compareAndSet(false, true)) {
-      return false;
-    }
-    try {
-      Position before = state().view().position();
-      Heard heard = cache.heard(List.of());
-      News news =
-          shared.news(
-              heard,
-              version -> {
-                access.hear(version);
-                return access.isHeld();
-              });
-      if (news == null || !news.status().position().isAfter(before)) {
-        return news != null;
-      }
-      cache.apply(heard, news);
-    } finally {
-      hearingFromFile.set(false);
-    }
-    progress.advance(state().view().position());
-    return true;
   }
 
   /** Takes the news from this peer's own feed, which does not say which keys changed. */
@@ -251,10 +213,9 @@ final class RelayedDb implements Backend {
     Map<Key, Held> missing = new LinkedHashMap<>();
     for (Key key : keys) {
       Held held = cache.get(key);
-      History history = held.coversT() >= t ? held.history() : copy(key, held, t);
-      if (history == null) {
+      if (held.coversT() < t) {
         missing.put(key, held);
-      } else if (!taker.test(key, history)) {
+      } else if (!taker.test(key, held.history())) {
         return Unit.done();
       }
     }
@@ -366,10 +327,6 @@ final class RelayedDb implements Backend {
   @Override
   public CompletableFuture<Long> tAt(long instantMicros, long t, Collection<Key> alongside) {
     long recent = cache.tAt(instantMicros, t);
-    FileReader shared = file.reader();
-    if (recent < 0 && shared != null) {
-      recent = shared.tAt(instantMicros, t);
-    }
     if (recent >= 0) {
       return CompletableFuture.completedFuture(recent);
     }
@@ -406,14 +363,14 @@ final class RelayedDb implements Backend {
   /** Follows a hint, and checks it against the family, which is about to be read anyway. */
   @Override
   public @Nullable Datom knownHolding(Key value, long t, Schema schema) {
-    long e = likelyHolder(value);
+    long e = holders.get(value);
     History family = e == Ids.NONE ? null : withoutCall(Key.holding(e), t);
     return family == null ? null : family.holding(e, value, t, schema);
   }
 
   @Override
   public @Nullable Datom fetchHolding(Key value, long t, Schema schema) {
-    long e = likelyHolder(value);
+    long e = holders.get(value);
     History family = e == Ids.NONE ? null : withoutCall(Key.holding(e), t);
     if (family == null && relays.current() < relays.size() && cache.get(value).coversT() < 0) {
       Fetched sent = e == Ids.NONE ? askForHolder(value, t) : null;
@@ -421,19 +378,13 @@ final class RelayedDb implements Backend {
         Iterator<Datom> facts = sent.history.facts(value.scan(), Sieve.OPEN, t, schema);
         return facts.hasNext() ? facts.next() : null;
       }
-      e = likelyHolder(value);
+      e = holders.get(value);
       if (e != Ids.NONE) {
         Key key = Key.holding(e);
         family = sent != null && sent.key.equals(key) ? sent.history : loadOne(key, t);
       }
     }
     return family == null ? null : family.holding(e, value, t, schema);
-  }
-
-  private long likelyHolder(Key value) {
-    long e = holders.get(value);
-    FileReader shared = e == Ids.NONE ? file.reader() : null;
-    return shared == null ? e : shared.likelyHolder(value);
   }
 
   /** Brings a value's likely holder or else its history, unless another thread is doing so. */
@@ -535,23 +486,7 @@ final class RelayedDb implements Backend {
 
   private @Nullable History withoutCall(Key key, long t) {
     Held held = cache.get(key);
-    return held.coversT() >= t ? held.history() : copy(key, held, t);
-  }
-
-  /** Extends a held history from the relay's file and caches it, or returns null. */
-  private @Nullable History copy(Key key, Held held, long t) {
-    FileReader shared = file.reader();
-    if (shared == null || key.kind() != Key.Kind.FAMILY) {
-      return null;
-    }
-    // An entry that covers the newest t stays current.
-    long reachedT = shared.reach(Math.max(t, state().view().db().t()));
-    Found found = reachedT < t ? null : shared.read(key, held.coversT(), t);
-    if (found == null) {
-      return null;
-    }
-    cache.follow(key);
-    return keep(found, held);
+    return held.coversT() >= t ? held.history() : null;
   }
 
   /** Joins what was found to what was held, and caches it. */
