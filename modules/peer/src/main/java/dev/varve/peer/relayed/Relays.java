@@ -8,11 +8,13 @@ import dev.varve.feed.RelayProtocol.Reply;
 import dev.varve.feed.RelayProtocol.Wait;
 import dev.varve.feed.Timed;
 import dev.varve.model.Position;
+import dev.varve.model.VarveException;
 import dev.varve.peer.relayed.RelayLink.Distance;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Outlined;
+import dev.varve.runtime.Refusal;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
@@ -183,6 +185,52 @@ final class Relays {
    */
   <R> R read(Function<Via, R> relayed, Supplier<R> direct) {
     return Outlined.call(() -> new HedgedRead<>(reads, direct).make(relayed));
+  }
+
+  /** Makes a call, or returns null if no relay answers in its share of the read's time. */
+  <Q, R> @Nullable R call(Timed.Priority kind, Rpc<Timed<Q>, R> rpc, Q request) {
+    return inUse() == null ? null : offer(rpc, request);
+  }
+
+  /** Makes a call and takes its reply on this thread, or else reads storage on another. */
+  <Q, R, T> T read(
+      Timed.Priority kind,
+      Rpc<Timed<Q>, R> rpc,
+      Q request,
+      Function<R, T> take,
+      Supplier<T> fromStorage) {
+    return read(relay -> take.apply(relay.call(kind, rpc, request)), fromStorage);
+  }
+
+  /** Asks the relay in use once, for something that it may hold back. Null is for any failure. */
+  <Q, R> @Nullable R poll(Rpc<Q, R> rpc, Q request, Duration hold) {
+    RelayLink to = inUse();
+    if (to == null) {
+      return null;
+    }
+    watchdog.beginPoll();
+    try {
+      R reply =
+          host.exchange(
+              to.address, rpc, request, hold.plus(watchdog.grace()), () -> current == to.place);
+      watchdog.endPoll();
+      heard(to);
+      return reply;
+    } catch (VarveException e) {
+      watchdog.endPoll();
+      if (Refusal.caused(e)) {
+        leave(to.place, String.valueOf(e.getMessage()));
+      }
+      return null;
+    }
+  }
+
+  boolean usesRelay() {
+    return inUse() != null;
+  }
+
+  boolean isShedding() {
+    return ReadLimiter.of(host).isShedding();
   }
 
   /** Waits for another read's fetch, and turns to storage when its own would. */
