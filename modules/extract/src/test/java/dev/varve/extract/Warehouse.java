@@ -1,9 +1,9 @@
 package dev.varve.extract;
 
 import dev.varve.api.Connection;
-import dev.varve.audit.DatabaseSource;
-import dev.varve.audit.StoppedSource;
-import dev.varve.audit.StoredSnapshot;
+import dev.varve.audit.source.DatabaseSource;
+import dev.varve.audit.source.StoppedSource;
+import dev.varve.audit.source.StoredSnapshot;
 import dev.varve.linux.DirectoryDisk;
 import dev.varve.node.Embedded;
 import dev.varve.node.NodeConfig;

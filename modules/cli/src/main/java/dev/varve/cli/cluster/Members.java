@@ -1,7 +1,7 @@
 package dev.varve.cli.cluster;
 
-import dev.varve.audit.RedundancyCheck;
-import dev.varve.audit.ZoneCheck;
+import dev.varve.audit.verify.RedundancyCheck;
+import dev.varve.audit.verify.ZoneCheck;
 import dev.varve.cli.access.AccessSync;
 import dev.varve.cli.client.Client;
 import dev.varve.cli.directory.AccessFiles;

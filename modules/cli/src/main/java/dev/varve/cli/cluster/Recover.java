@@ -1,7 +1,7 @@
 package dev.varve.cli.cluster;
 
 import dev.varve.audit.PassingFaults;
-import dev.varve.audit.Recovery;
+import dev.varve.audit.restore.Recovery;
 import dev.varve.cli.access.AccessSync;
 import dev.varve.cli.client.Client;
 import dev.varve.cli.client.DatabaseOption;

@@ -1,8 +1,8 @@
 package dev.varve.cli.node;
 
 import dev.varve.api.Connection;
-import dev.varve.audit.NodeMemo;
-import dev.varve.audit.Notary;
+import dev.varve.audit.notary.Notary;
+import dev.varve.audit.source.NodeMemo;
 import dev.varve.cli.client.Client;
 import dev.varve.cli.client.Trust;
 import dev.varve.cli.directory.ClusterDir;

@@ -1,6 +1,6 @@
 package dev.varve.cli.node;
 
-import dev.varve.audit.ZoneCheck;
+import dev.varve.audit.verify.ZoneCheck;
 import dev.varve.model.VarveException;
 import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.QuorumClient;

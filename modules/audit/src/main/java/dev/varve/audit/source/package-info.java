@@ -1,0 +1,5 @@
+/** The places where a whole database is stored, behind one interface. */
+@NullMarked
+package dev.varve.audit.source;
+
+import org.jspecify.annotations.NullMarked;
