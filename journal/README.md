@@ -2,8 +2,8 @@
 
 One entry for each design decision: the problem, the options, their figures and the wrong guesses. An
 entry describes the code as it was when the decision was made, and most figures come from a shared,
-overloaded machine. The [manual](../docs/architecture.md) describes Varve as it is, and
-[Performance](../docs/performance.md) has the current figures.
+overloaded machine. The [manual](../docs/internals/architecture.md) describes Varve as it is, and
+[Performance](../docs/reference/performance.md) has the current figures.
 
 ## Writing
 

@@ -1,7 +1,7 @@
 # The SQL port
 
 Auditors know SQL, and their tools speak PostgreSQL's protocol. No Java library for the server's side of it was found, and H2's own server could not take a connection from the JDBC driver. So the protocol is written here, on Netty.
-This entry has the choices that the protocol left open. [The manual](../docs/sql-clients.md) has the rules.
+This entry has the choices that the protocol left open. [The manual](../docs/guide/sql-clients.md) has the rules.
 
 ## Which port
 

@@ -1,4 +1,4 @@
-# Alerts for a cluster whose nodes are scraped as the job "varve". docs/monitoring.md explains them.
+# Alerts for a cluster whose nodes are scraped as the job "varve". docs/operating/monitoring.md explains them.
 groups:
   - name: varve
     rules:

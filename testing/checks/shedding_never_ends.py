@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A peer's refusals "end about half a second after the overload" (docs/read-path.md, "Overload").
+"""A peer's refusals "end about half a second after the overload" (docs/internals/read-path.md, "Overload").
 
 Two peers pull claims that they have not cached. A proxy before their relay holds each claim for 30 ms, as a slow
 disk would, and limits nothing. The trigger is that one peer's rate rises from 100 pulls a second to 200, and stays

@@ -1,4 +1,4 @@
-"""The faults. Each stays within what docs/promises.md assumes, and ends with everything running."""
+"""The faults. Each stays within what docs/reference/promises.md assumes, and ends with everything running."""
 
 import random
 from collections.abc import Iterator
@@ -153,7 +153,7 @@ HARMLESS = {
     "one_storage_node_loses_packets", "lose_indexers_for_long", "kill_zone", "pause_zone", "wipe_zone",
     *SPOIL,
 }  # fmt: skip
-"""By docs/operations.md, reads go on through these, on every peer that is itself running."""
+"""By docs/operating/operations.md, reads go on through these, on every peer that is itself running."""
 
 ALONE = {
     "kill_everything", "restart_all_in_turn", "lose_writer_until_writes_go_on",

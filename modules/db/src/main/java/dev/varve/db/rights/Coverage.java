@@ -20,8 +20,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out which of a viewer's rules cover each entity of one database value, as docs/rights.md
- * defines that. Thread-safe.
+ * Works out which of a viewer's rules cover each entity of one database value, as
+ * docs/operating/rights.md defines that. Thread-safe.
  *
  * <p>It climbs from an entity through all its owners, as far as those that it has lately judged.
  * Only a read's memory limits a climb, and that refuses.

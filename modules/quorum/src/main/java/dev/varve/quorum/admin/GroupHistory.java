@@ -40,7 +40,7 @@ public record GroupHistory(List<Members> lists) {
         varve backup --dir D --to B
         varve restore --from B --dir D2 --storage %d --credentials-from D
         varve up --dir D2
-      "Moving to a larger cluster" in docs/operations.md has the steps across machines.\
+      "Moving to a larger cluster" in docs/operating/operations.md has the steps across machines.\
       """;
 
   /**
