@@ -112,11 +112,8 @@ A full CI on 0009610b, at load averages of up to 250, failed two lanes. In `Zone
 | --- | --- |
 | C348 | A party with 200,000 revisions makes each claim that names it take 5 to 27 ms, and its history's first page 300 |
 | C349 | A scan under a policy with a condition is 40 to 75 times slower than without |
-| C350 | 20,000 old tokens make `token add` quadratic, and idle nodes parse their file four times a second |
 | C351 | Spark 3.5 cannot read an extract's `db_tx` if the schema was imported with no date |
-| C352 | Four statements are untrue: that one line registers every metric, that a schema can be sent again after a rename, that `varve diff` lists what to undo for a whole transaction, and that facts depend on an unused attribute |
 | C353 | The console's Find denies `TRUE`, `1,200.50` and `2024-3-1`, and shows raw Datalog for `-35`. Cluster calls failing nodes down. An export's advice on a withheld fact does not help |
-| C354 | Two refusals of EDN do not name their cause: colour codes, and a no-break space. By reading, `VarveBackupGone` misses one of two backups |
 | | A SQL `IN` of 45,000 constants overruns its time limit by 3 s. A few valid statements are refused under a misleading SQLSTATE |
 
 ## Leads
