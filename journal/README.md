@@ -95,7 +95,7 @@ overloaded machine. The [manual](../docs/internals/architecture.md) describes Va
 | [The news](news.md) | Asking only when a reader needs it, and why neither way of sending fewer keys was kept |
 | [Cold claims](cold-claims.md) | Closed claims and lists from the relay's own disk and memory |
 | [Cold relays and overload](cold-and-overloaded-relays.md) | Why loading starved, and why peers did not shed on real processes |
-| [Keeping the shared file](shared-file-kept.md) | Peers beside their relay, against peers apart from it |
+| [Keeping the shared file, and deleting it](shared-file-kept.md) | Peers beside their relay, against peers apart from it |
 | [About 70 cores](seventy-cores.md) | The new read path and a zone's loss on separate machines |
 | [Cold starts, timed](cold-starts-timed.md) | A cold writer, cold relays and the backup drill on 32 cores |
 | [5 billion facts](five-billion.md) | This release on a store of the full size |

@@ -96,5 +96,3 @@ def site(
             yield made
         finally:
             made.kill(*made.running)
-            for left in Path("/dev/shm").glob(f"varve-*-{made.database}"):
-                shutil.rmtree(left, ignore_errors=True)

@@ -132,7 +132,7 @@ def main() -> None:
             rising, steady = map(refused, asyncio.run(trial(listener, relay_port, *peers, prepare)))
         finally:
             if relay := nodes.running.get("relay-1"):
-                relay.terminate()  # A relay that is killed would leave its file in /dev/shm.
+                relay.terminate()
                 relay.wait(30)
         print(f"       % refused in each {WINDOW_S} s: {rising} with the rise, and {steady} without")
         findings.control(steady[-1] <= 2, f"a peer that began with {HIGH} pulls a second makes them", steady)

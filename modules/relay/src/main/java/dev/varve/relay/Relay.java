@@ -1,7 +1,6 @@
 package dev.varve.relay;
 
 import dev.varve.db.TieredDb;
-import dev.varve.feed.CacheFile;
 import dev.varve.feed.FeedConfig;
 import dev.varve.feed.FeedServer;
 import dev.varve.feed.FeedWriter;
@@ -28,8 +27,6 @@ import dev.varve.relay.serve.ReadServer;
 import dev.varve.relay.store.FamilyStore;
 import dev.varve.relay.store.Pages;
 import dev.varve.relay.store.RelayDb;
-import dev.varve.relay.store.SharedCache;
-import dev.varve.relay.store.Sharer;
 import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
@@ -43,7 +40,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -60,8 +56,6 @@ public final class Relay implements AutoCloseable {
   /** Batches a few transactions together without a wait that anyone would notice. */
   private static final Duration PACE = Duration.ofMillis(1);
 
-  private static final Duration WATCH_PACE = Duration.ofMillis(200);
-
   /** A family that takes more is read by slice, through the heap's cache. */
   private static final int FAMILY_BYTES_PER_DATOM = 16;
 
@@ -74,7 +68,6 @@ public final class Relay implements AutoCloseable {
   private final Loop starter;
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private volatile LongSupplier t = () -> 0;
-  private volatile BooleanSupplier isWarm = () -> false;
   private boolean closed;
 
   private Relay(
@@ -107,7 +100,8 @@ public final class Relay implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     starter.close();
-    letGo();
+    closers.forEach(Runnable::run);
+    closers.clear();
   }
 
   private void open() {
@@ -130,10 +124,9 @@ public final class Relay implements AutoCloseable {
   }
 
   private void restore(StoredDatabase.Opened root) {
-    SharedCache file = createFile(root);
     FamilyStore store =
         new FamilyStore(
-            new Pages(config.cacheBytes(), file),
+            new Pages(config.cacheBytes()),
             config.indexBytes(),
             config.db().maxFamilyDatoms() * FAMILY_BYTES_PER_DATOM);
     List<Address> siblings =
@@ -142,25 +135,16 @@ public final class Relay implements AutoCloseable {
             .map(Cluster.Node::address)
             .toList();
     CacheRestore restore = new CacheRestore(host, stored, root, store);
-    serve(restore.run(config.saveAfter() > 0, siblings), store, file);
+    serve(restore.run(config.saveAfter() > 0, siblings), store);
   }
 
-  private synchronized @Nullable SharedCache createFile(StoredDatabase.Opened root) {
-    SharedCache file = closed ? null : SharedCache.create(host, root.root().database(), config);
-    if (file != null) {
-      closers.add(file::close);
-    }
-    return file;
-  }
-
-  private synchronized void serve(
-      CacheRestore.Outcome restored, FamilyStore store, @Nullable SharedCache file) {
+  private synchronized void serve(CacheRestore.Outcome restored, FamilyStore store) {
     if (closed) {
       return;
     }
     StoredDatabase.Opened root = restored.root();
     TieredDb tiered = new TieredDb(host, root.runs(), stored::newestRuns, config.db());
-    RelayDb db = new RelayDb(tiered, store, file, host);
+    RelayDb db = new RelayDb(tiered, store, host);
     feed.open(root.root().indexed(), null);
     Follower follower =
         Follower.start(
@@ -169,7 +153,7 @@ public final class Relay implements AutoCloseable {
             root,
             db,
             feedConfig.forRelay(PACE, config.noveltyBytes()),
-            new Downstream(db, file, root.root().indexed()));
+            new Downstream());
     UUID identity = CacheRestore.identity(host, root);
     FamilyLoader loader =
         new FamilyLoader(
@@ -181,14 +165,8 @@ public final class Relay implements AutoCloseable {
             restored.isWarm());
     closers.push(follower::close);
     closers.push(loader::close);
-    Sharer sharer = file == null ? null : new Sharer(host, db, file, loader::isWarm);
-    if (file != null && sharer != null) {
-      closers.push(sharer::close);
-      watch(file, follower, db);
-    }
     offerCopies(db, loader, identity, restored.savedT());
     t = () -> follower.position().t();
-    isWarm = loader::isWarm;
 
     Gate gate = new Gate(host, db, follower, loader::isWarm);
     ReadServer reads = new ReadServer(host, db, follower, loader, gate);
@@ -202,14 +180,7 @@ public final class Relay implements AutoCloseable {
           if (request.wants().isEmpty() && request.heard().wantsNews() && request.heard().t() > 0) {
             feed.notePeerLag(follower.position().t() - request.heard().t());
           }
-          if (file != null) {
-            file.news.follow(request.heard().topics());
-          }
-          CompletableFuture<RelayProtocol.Reply> reply = reads.read(call);
-          if (sharer != null) {
-            reply.thenAccept(sent -> sharer.noteAnswered(sent.found()));
-          }
-          return reply;
+          return reads.read(call);
         };
     gate.serve(Timed.READ, read);
     network.serve(
@@ -220,16 +191,6 @@ public final class Relay implements AutoCloseable {
     gate.serve(
         Timed.ESTIMATE,
         call -> CompletableFuture.completedFuture(db.latest().estimate(call.request())));
-    network.serve(
-        CacheFile.OFFER,
-        (caller, _) -> {
-          // Without a group, only the user who holds the relay's own credentials can open it.
-          if (file != null && config.group() != null) {
-            file.tell(caller);
-          }
-          return CompletableFuture.completedFuture(
-              sharer == null ? new CacheFile.Offer(null, 0) : sharer.offer());
-        });
     network.serve(RelayLoad.ASK, (_, goal) -> gate.report(goal));
     gate.serve(Timed.OPEN, _ -> CompletableFuture.completedFuture(database));
     loader.start(() ->
@@ -260,51 +221,10 @@ public final class Relay implements AutoCloseable {
     }
   }
 
-  /** Starts afresh, with a new file, once this one is found damaged or exposed. */
-  private void watch(SharedCache file, Follower follower, RelayDb db) {
-    host.schedule(
-        WATCH_PACE,
-        () -> {
-          if (isClosed()) {
-            return;
-          }
-          if (file.isExposed()) {
-            LOG.info("A reader of the cache has been revoked, so it starts afresh in a new file");
-          } else if (file.isDamaged()) {
-            LOG.warn(
-                "Something else has changed {}, so the cache starts afresh", file.offer().handle());
-          } else {
-            watch(file, follower, db);
-            return;
-          }
-          follower
-              .stop()
-              .thenRun(() -> {
-                letGo();
-                db.tiered.release();
-                open();
-              });
-        });
-  }
-
-  private synchronized void letGo() {
-    closers.forEach(Runnable::run);
-    closers.clear();
-  }
-
   /** Passes on what the relay's follower takes in. */
   private final class Downstream implements Follower.Route {
     private final RelayTree tree = new RelayTree(host, cluster);
-    private final RelayDb db;
-    private final @Nullable SharedCache file;
     private List<Address> servers = tree.servers();
-    private Position position;
-
-    Downstream(RelayDb db, @Nullable SharedCache file, Position start) {
-      this.file = file;
-      this.db = db;
-      position = start;
-    }
 
     @Override
     public List<Address> servers() {
@@ -312,13 +232,7 @@ public final class Relay implements AutoCloseable {
     }
 
     @Override
-    public boolean takesMore() {
-      return file == null || !file.isExposed();
-    }
-
-    @Override
     public void applied(Batch batch, @Nullable FeedWriter writer) {
-      reach(batch.end(), writer);
       feed.announce(writer);
       feed.publish(batch);
       if (tree.took(batch.size())) {
@@ -328,13 +242,7 @@ public final class Relay implements AutoCloseable {
 
     @Override
     public void jumped(Position to, @Nullable FeedWriter writer) {
-      reach(to, writer);
       feed.open(to, writer);
-    }
-
-    private void reach(Position reached, @Nullable FeedWriter writer) {
-      position = position.max(reached);
-      db.publish(position, writer, isWarm.getAsBoolean());
     }
   }
 }

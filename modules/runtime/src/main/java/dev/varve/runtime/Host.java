@@ -230,9 +230,6 @@ public interface Host extends AutoCloseable {
     return new ScratchFile();
   }
 
-  /** Returns the memory that this node can share with the others on its machine. */
-  SharedMemory sharedMemory();
-
   Metrics metrics();
 
   /** Returns this node's one instance of a type, which the first caller makes. */

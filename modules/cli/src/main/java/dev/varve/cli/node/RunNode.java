@@ -110,20 +110,13 @@ public class RunNode implements Callable<Integer> {
             "The most disk for copies of the index, such as 50g. Default, and upper limit: half of the room that other files leave.")
     private @Nullable String diskCache;
 
-    @Option(
-        names = "--cache-group",
-        paramLabel = "GROUP",
-        description =
-            "Let peers in this group read the cache's file. Default: only the relay's user.")
-    private @Nullable String cacheGroup;
-
     Relay() {
       super(Role.RELAY);
     }
 
     @Override
     NodeConfig configure(NodeConfig defaults) {
-      RelayConfig relay = defaults.relay().withGroup(cacheGroup);
+      RelayConfig relay = defaults.relay();
       if (cache != null) {
         relay = relay.withCacheBytes(bytes("--cache", cache));
       }

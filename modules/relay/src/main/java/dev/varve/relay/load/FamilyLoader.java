@@ -134,11 +134,6 @@ public final class FamilyLoader implements AutoCloseable {
       }
     } catch (VarveException e) {
       LOG.info("Cannot load families for now: {}", e.getMessage());
-    } catch (IllegalStateException e) {
-      // The file is unmapped as the relay stops.
-      if (!closed) {
-        throw e;
-      }
     } finally {
       loop.schedule(PACE.plusNanos(host.random().nextLong(PACE.toNanos())), this::step);
     }

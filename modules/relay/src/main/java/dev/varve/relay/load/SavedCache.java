@@ -1,6 +1,5 @@
 package dev.varve.relay.load;
 
-import dev.varve.feed.Cell;
 import dev.varve.model.ByteReader;
 import dev.varve.model.ByteWriter;
 import dev.varve.model.VarveException;
@@ -11,6 +10,7 @@ import dev.varve.runtime.Network;
 import dev.varve.runtime.flow.PacedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 
 /**
  * The file from which a relay restarts. It is written whole, from time to time, and the log has
@@ -70,7 +70,7 @@ final class SavedCache {
           throw new IOException("it is damaged at byte " + position);
         }
         byte[] chunk = file.read(position + HEAD_BYTES, length);
-        if (Cell.checksum(chunk, 0, length) != frame.readInt()) {
+        if (checksum(chunk, 0, length) != frame.readInt()) {
           throw new IOException("it is damaged after byte " + position);
         }
         position += HEAD_BYTES + length;
@@ -94,11 +94,17 @@ final class SavedCache {
       CHUNKS.write(out, chunk);
       ByteBuffer.wrap(out.buffer())
           .putInt(out.size() - HEAD_BYTES)
-          .putInt(Cell.checksum(out.buffer(), HEAD_BYTES, out.size()));
+          .putInt(checksum(out.buffer(), HEAD_BYTES, out.size()));
       file.append(out.buffer(), out.size());
       requireRoom(disk, 0);
     }
     file.sync();
+  }
+
+  private static int checksum(byte[] bytes, int from, int to) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, from, to - from);
+    return (int) crc.getValue();
   }
 
   private static void requireRoom(Disk disk, long bytes) throws IOException {

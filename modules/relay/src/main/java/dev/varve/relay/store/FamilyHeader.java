@@ -18,7 +18,6 @@ import java.util.List;
  * <pre>
  * header = family:varint count:varint part* count:varint name* count:varint value:i64*
  * part   = bytes:varint plain:varint unpacked:varint firstT:varint (lastT - firstT):varint
- *          checksum:i32 plainChecksum:i32
  * name   = family:varint t:varint
  * </pre>
  *
@@ -37,14 +36,7 @@ public record FamilyHeader(long family, List<Part> parts, List<Name> names, List
    *
    * @param plainBytes how many of its bytes hold its head and the first member
    */
-  public record Part(
-      int bytes,
-      int plainBytes,
-      int unpackedBytes,
-      long firstT,
-      long lastT,
-      int checksum,
-      int plainChecksum) {}
+  public record Part(int bytes, int plainBytes, int unpackedBytes, long firstT, long lastT) {}
 
   /** Another family, and the transaction that first referred to it. */
   public record Name(long family, long t) {}
@@ -62,7 +54,7 @@ public record FamilyHeader(long family, List<Part> parts, List<Name> names, List
       int unpacked = in.readVarInt();
       long firstT = in.readVarLong();
       long lastT = firstT + in.readVarLong();
-      parts[i] = new Part(bytes, plain, unpacked, firstT, lastT, in.readInt(), in.readInt());
+      parts[i] = new Part(bytes, plain, unpacked, firstT, lastT);
     }
     Name[] names = new Name[in.readLength()];
     for (int i = 0; i < names.length; i++) {
@@ -81,7 +73,6 @@ public record FamilyHeader(long family, List<Part> parts, List<Name> names, List
     for (Part part : parts) {
       out.writeVarLong(part.bytes).writeVarLong(part.plainBytes).writeVarLong(part.unpackedBytes);
       out.writeVarLong(part.firstT).writeVarLong(part.lastT - part.firstT);
-      out.writeInt(part.checksum).writeInt(part.plainChecksum);
     }
     out.writeVarLong(names.size());
     for (Name name : names) {

@@ -3,7 +3,6 @@ package dev.varve.relay.store;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Layer;
 import dev.varve.db.history.PackedLayers;
-import dev.varve.feed.Cell;
 import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.ByteReader;
 import dev.varve.model.ByteWriter;
@@ -78,13 +77,7 @@ public record FamilyRecord(FamilyHeader header, byte[] layers) {
     int start = out.size();
     int plain = PackedLayers.write(layer, out);
     return new FamilyHeader.Part(
-        out.size() - start,
-        plain,
-        layer.heapBytes(),
-        layer.firstT(),
-        layer.lastT(),
-        Cell.checksum(out.buffer(), start, out.size()),
-        Cell.checksum(out.buffer(), start, start + plain));
+        out.size() - start, plain, layer.heapBytes(), layer.firstT(), layer.lastT());
   }
 
   /** Adds later datoms, as a layer of their own. */

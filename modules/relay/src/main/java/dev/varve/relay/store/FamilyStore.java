@@ -4,13 +4,11 @@ import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.db.history.Layer;
 import dev.varve.db.history.PackedLayers;
-import dev.varve.feed.Cell;
 import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.ByteReader;
 import dev.varve.model.ByteWriter;
 import dev.varve.model.Ids;
 import dev.varve.model.Schema;
-import dev.varve.model.VarveException;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,7 +23,7 @@ import org.roaringbitmap.RoaringBitmap;
  * at a time may change each family. Reading takes no lock.
  *
  * <p>A family's layers lie in {@link Pages}. So does its directory, which is its header and the
- * runs of those pages. A table gives the directory's page and checksum. Adding a transaction
+ * runs of those pages. A table gives the directory's page and serial number. Adding a transaction
  * rewrites the last few layers and the directory, into new pages. The writer changes the table
  * before it frees the old ones, and a reader checks after each copy that the table still says the
  * same. So a reader never uses a page that was reused, and starts again instead.
@@ -34,12 +32,10 @@ public final class FamilyStore {
   /** The most heap that a family with one unique value takes. */
   static final int FAMILY_HEAP_BYTES = 2 * LongTable.ENTRY_BYTES;
 
-  private static final int MOST_DIRECTORY_BYTES = 1 << 20;
-
   /** A reader that is overtaken so often asks for the lock. */
   private static final int TRIES_WITHOUT_LOCK = 3;
 
-  /** Unwinds a read whose pages are not as its directory says. */
+  /** Unwinds a read whose pages may have been reused. */
   private static final class Changed extends RuntimeException {
     private static final long serialVersionUID = 1;
 
@@ -68,13 +64,7 @@ public final class FamilyStore {
     /** Copies the packed layers from {@code first} to before {@code end}. */
     public byte[] layers(int first, int end) {
       int start = header.start(first);
-      byte[] bytes = copy(header.family(), location, runs, start, header.start(end) - start);
-      for (int i = first, at = 0; i < end; i++) {
-        FamilyHeader.Part part = header.parts().get(i);
-        check(Cell.checksum(bytes, at, at + part.bytes()) == part.checksum());
-        at += part.bytes();
-      }
-      return bytes;
+      return copy(header.family(), location, runs, start, header.start(end) - start);
     }
 
     public FamilyRecord whole() {
@@ -90,7 +80,6 @@ public final class FamilyStore {
       int start = 0;
       for (FamilyHeader.Part part : header.parts()) {
         byte[] plain = copy(header.family(), location, runs, start, part.plainBytes());
-        check(Cell.checksum(plain, 0, plain.length) == part.plainChecksum());
         Layer layer = PackedLayers.readFirstMember(new ByteReader(plain), header.family());
         if (layer != null) {
           layers.add(layer);
@@ -105,14 +94,17 @@ public final class FamilyStore {
   private final long maxFamilies;
   private final long maxFamilyBytes;
 
-  /** For each family, its directory's page plus one and its checksum, and the t of its last use. */
+  /** For each family, its directory's page plus one and its serial, and the t of its last use. */
   private final LongTable locations = new LongTable();
 
   /** For the hash of a unique value, the family whose first member was last seen to be given it. */
   private final LongTable holders = new LongTable();
 
   private final RoaringBitmap families = new RoaringBitmap();
-  private @Nullable SharedTable shared;
+
+  /** Tells a directory from an earlier one of the same family in the same page. */
+  private int serial;
+
   private volatile int size;
   private volatile long usedBytes;
 
@@ -180,14 +172,8 @@ public final class FamilyStore {
       }
     }
     synchronized (this) {
-      try {
-        Held held = find(family);
-        return held == null ? null : reader.apply(held);
-      } catch (Changed _) {
-        // Storage has it too.
-        pages.markDamaged();
-        return null;
-      }
+      Held held = find(family);
+      return held == null ? null : reader.apply(held);
     }
   }
 
@@ -218,27 +204,23 @@ public final class FamilyStore {
     ByteWriter tail;
     byte[] absorbed;
     synchronized (this) {
-      try {
-        old = find(family);
-        if (old == null && !isBirth) {
-          return null;
-        }
-        old = old == null ? unborn(family) : old;
-        top = Layer.of(datoms, from, to);
-        if (old.header.lastT() >= top.lastT()) {
-          return old.header;
-        }
-        kept = FamilyRecord.keptBeside(old.header, top);
-        absorbed = old.layers(kept, old.header.parts().size());
-        int start = old.header.start(kept);
-        int rewritten = absorbed.length + top.heapBytes();
-        keptPages = Pages.staying(old.runs, start / Pages.PAGE_BYTES, Pages.needed(rewritten));
-        int loose = start - keptPages * Pages.PAGE_BYTES;
-        tail = new ByteWriter(loose + rewritten);
-        tail.writeRaw(copy(family, old.location, old.runs, start - loose, loose));
-      } catch (Changed _) {
-        throw damaged();
+      old = find(family);
+      if (old == null && !isBirth) {
+        return null;
       }
+      old = old == null ? unborn(family) : old;
+      top = Layer.of(datoms, from, to);
+      if (old.header.lastT() >= top.lastT()) {
+        return old.header;
+      }
+      kept = FamilyRecord.keptBeside(old.header, top);
+      absorbed = old.layers(kept, old.header.parts().size());
+      int start = old.header.start(kept);
+      int rewritten = absorbed.length + top.heapBytes();
+      keptPages = Pages.staying(old.runs, start / Pages.PAGE_BYTES, Pages.needed(rewritten));
+      int loose = start - keptPages * Pages.PAGE_BYTES;
+      tail = new ByteWriter(loose + rewritten);
+      tail.writeRaw(copy(family, old.location, old.runs, start - loose, loose));
     }
     for (Layer older : History.unpack(absorbed).layers().reversed()) {
       top = older.merge(top);
@@ -255,8 +237,8 @@ public final class FamilyStore {
   }
 
   /** See {@link Pages#reserve}. */
-  public synchronized Runnable reserve(long bytes) {
-    return pages.reserve(bytes);
+  public synchronized void reserve(long bytes) {
+    pages.reserve(bytes);
   }
 
   /** Tells whether a further family would soon push out another. */
@@ -264,24 +246,8 @@ public final class FamilyStore {
     return pages.available() <= pages.capacity() / 64 || size >= maxFamilies;
   }
 
-  /** Keeps a table told, from now on, of where each family that changes lies. */
-  synchronized void shareIn(SharedTable table) {
-    shared = table;
-  }
-
-  /** Tells that table of a family, if it is held. */
-  synchronized void share(long family) {
-    Held held = read(family, found -> found);
-    if (held != null) {
-      share(held.header, held.runs, List.of());
-    }
-  }
-
   /** No family may be changing meanwhile. */
   public synchronized void clear() {
-    if (shared != null) {
-      shared.clear();
-    }
     locations.clear();
     holders.clear();
     families.clear();
@@ -320,8 +286,8 @@ public final class FamilyStore {
     }
     pages.write(added, tail, tailBytes);
     pages.write(place, directory, directory.length);
-    long checksum = Integer.toUnsignedLong(Cell.checksum(directory, 0, directory.length));
-    locations.put(family, (place[0] + 1L) << Integer.SIZE | checksum, usedT);
+    locations.put(
+        family, (place[0] + 1L) << Integer.SIZE | Integer.toUnsignedLong(serial++), usedT);
     if (isNew) {
       families.add((int) family);
       count(1);
@@ -332,7 +298,6 @@ public final class FamilyStore {
       }
     }
     forgetValues(old.header, header.values());
-    share(header, runs, old.header.values());
     free(Pages.join(old.directory, Pages.slice(old.runs, keptPages, Integer.MAX_VALUE)));
     return true;
   }
@@ -347,28 +312,9 @@ public final class FamilyStore {
     return runs;
   }
 
-  private void share(FamilyHeader header, int[] runs, List<Long> sharedValues) {
-    if (shared != null) {
-      shared.putFamily(header, runs);
-      for (long value : header.values()) {
-        if (!sharedValues.contains(value)) {
-          shared.putHint(value, Ids.of(header.family(), 0));
-        }
-      }
-    }
-  }
-
   private void remove(long family) {
-    Held old;
-    try {
-      old = find(family);
-    } catch (Changed _) {
-      throw damaged();
-    }
+    Held old = find(family);
     if (old != null) {
-      if (shared != null) {
-        shared.remove(Key.family(family).hash());
-      }
       locations.remove(family);
       families.remove((int) family);
       count(-1);
@@ -420,15 +366,16 @@ public final class FamilyStore {
     int[] place = {(int) ((location >>> Integer.SIZE) - 1), 1};
     byte[] bytes = copy(family, location, place, 0, Pages.PAGE_BYTES);
     int length = new ByteReader(bytes).readInt();
-    check(length > Integer.BYTES && length <= MOST_DIRECTORY_BYTES);
     if (length > Pages.PAGE_BYTES) {
       place[1] = Pages.needed(length);
       bytes = copy(family, location, place, 0, length);
     }
-    check(Cell.checksum(bytes, 0, length) == (int) location);
     ByteReader in = new ByteReader(bytes, Integer.BYTES, length);
     FamilyHeader header = FamilyHeader.read(in);
-    check(header.family() == family);
+    if (header.family() != family) {
+      // The table was moving its entries, and gave a neighbour's.
+      throw new Changed();
+    }
     int[] runs = new int[in.readLength()];
     for (int i = 0; i < runs.length; i++) {
       runs[i] = in.readVarInt();
@@ -439,20 +386,9 @@ public final class FamilyStore {
   private byte[] copy(long family, long location, int[] runs, int start, int length) {
     byte[] bytes = pages.copy(runs, start, length);
     VarHandle.acquireFence();
-    if (bytes == null || locations.get(family) != location) {
+    if (locations.get(family) != location) {
       throw new Changed();
     }
     return bytes;
-  }
-
-  private static void check(boolean asWritten) {
-    if (!asWritten) {
-      throw new Changed();
-    }
-  }
-
-  private VarveException damaged() {
-    pages.markDamaged();
-    return VarveException.corrupt("a page of this relay's cache is not as it was written");
   }
 }

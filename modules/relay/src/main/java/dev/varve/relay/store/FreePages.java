@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Free pages, as runs of consecutive ones. A peer makes one system call for each run that a family
- * lies in, so neighbours are joined, and a request gets the shortest run that fits. For one thread.
+ * Free pages, as runs of consecutive ones. Each run that a family lies in costs a reader misses of
+ * the cache, so neighbours are joined, and a request gets the shortest that fits. For one thread.
  */
 final class FreePages {
   /** Nearly every write takes and frees runs that are shorter than this. */

@@ -1,10 +1,10 @@
 package dev.varve.relay.store;
 
-import dev.varve.feed.CacheFile;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.ref.Cleaner;
+import java.lang.ref.Reference;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * stretch of consecutive ones.
  */
 public final class Pages {
-  public static final int PAGE_BYTES = CacheFile.PAGE_BYTES;
+  public static final int PAGE_BYTES = 128;
 
   /** Small, since the thread that follows the feed waits while a new slab is cleared. */
   private static final int SLAB_BYTES = 1 << 20;
@@ -36,21 +36,14 @@ public final class Pages {
   private static final Cleaner CLEANER = Cleaner.create();
 
   private final Arena arena = Arena.ofShared();
-  private final @Nullable MemorySegment[] slabs;
-  private final @Nullable SharedCache file;
-  private int capacity;
+  private final MemorySegment[] slabs;
+  private final int capacity;
   private FreePages free = new FreePages();
   private int backed;
 
-  /** Takes its pages from a file if there is one, or else from private memory. */
-  public Pages(long maxBytes, @Nullable SharedCache file) {
-    this.file = file;
+  public Pages(long maxBytes) {
     CLEANER.register(this, arena::close);
-    capacity =
-        Math.clamp(
-            (maxBytes - (file == null ? 0 : file.layout.pages())) / PAGE_BYTES,
-            0,
-            Integer.MAX_VALUE);
+    capacity = Math.clamp(maxBytes / PAGE_BYTES, 0, Integer.MAX_VALUE);
     slabs = new MemorySegment[Math.ceilDiv(capacity, SLAB_PAGES)];
   }
 
@@ -115,25 +108,11 @@ public final class Pages {
     return free.take(count);
   }
 
-  /**
-   * Takes memory until so many bytes are free, or there is no more.
-   *
-   * @return a task for any thread, which spares the writer the page faults of that memory
-   */
-  Runnable reserve(long bytes) {
-    int first = Math.ceilDiv(backed, SLAB_PAGES);
+  /** Takes memory until so many bytes are free, or there is no more. */
+  void reserve(long bytes) {
     while (backed < capacity && free.size() < bytes / PAGE_BYTES) {
       grow();
     }
-    int end = Math.ceilDiv(backed, SLAB_PAGES);
-    return () -> {
-      for (int i = first; i < end; i++) {
-        MemorySegment slab = slabs[i];
-        if (slab != null && slab.isMapped()) {
-          slab.load();
-        }
-      }
-    };
   }
 
   void free(int[] runs) {
@@ -152,28 +131,14 @@ public final class Pages {
     transfer(runs, 0, bytes, length, true);
   }
 
-  /**
-   * Copies a range of the bytes that some runs hold. They may be changing meanwhile.
-   *
-   * @return null if there are no such pages, or their file has been closed
-   */
-  byte @Nullable [] copy(int[] runs, int start, int length) {
+  /** Copies a range of the bytes that some runs hold. They may be changing meanwhile. */
+  byte[] copy(int[] runs, int start, int length) {
     byte[] bytes = new byte[length];
-    try {
-      return transfer(runs, start, bytes, length, false) ? bytes : null;
-    } catch (IllegalStateException | IndexOutOfBoundsException _) {
-      return null;
-    }
+    transfer(runs, start, bytes, length, false);
+    return bytes;
   }
 
-  /** Takes note that a page which nobody was writing is not as it was written. */
-  void markDamaged() {
-    if (file != null) {
-      file.markDamaged();
-    }
-  }
-
-  private boolean transfer(int[] runs, int start, byte[] bytes, int length, boolean writes) {
+  private void transfer(int[] runs, int start, byte[] bytes, int length, boolean writes) {
     long skipped = start;
     for (int i = 0, done = 0; done < length; i += 2) {
       long at = (long) runs[i] * PAGE_BYTES + skipped;
@@ -183,9 +148,7 @@ public final class Pages {
         MemorySegment slab = slabs[(int) (at / SLAB_BYTES)];
         long within = at % SLAB_BYTES;
         int part = (int) Math.min(Math.min(length - done, end - at), SLAB_BYTES - within);
-        if (slab == null) {
-          return false;
-        } else if (writes) {
+        if (writes) {
           MemorySegment.copy(bytes, done, slab, ValueLayout.JAVA_BYTE, within, part);
         } else {
           MemorySegment.copy(slab, ValueLayout.JAVA_BYTE, within, bytes, done, part);
@@ -194,23 +157,14 @@ public final class Pages {
         done += part;
       }
     }
-    return true;
+    // The cleaner must not free a slab meanwhile.
+    Reference.reachabilityFence(this);
   }
 
-  /** Takes one more slab. If the system has none, the capacity stays where it has got to. */
   private void grow() {
     int pages = Math.min(SLAB_PAGES, capacity - backed);
-    long bytes = (long) pages * PAGE_BYTES;
-    MemorySegment slab =
-        file == null
-            ? arena.allocate(bytes)
-            : file.reserve(file.layout.pages() + (long) backed * PAGE_BYTES, bytes);
-    if (slab == null) {
-      capacity = backed;
-    } else {
-      slabs[backed / SLAB_PAGES] = slab;
-      free.add(backed, backed + pages);
-      backed += pages;
-    }
+    slabs[backed / SLAB_PAGES] = arena.allocate((long) pages * PAGE_BYTES);
+    free.add(backed, backed + pages);
+    backed += pages;
   }
 }

@@ -5,8 +5,6 @@ import dev.varve.db.LiveDb;
 import dev.varve.db.TieredDb;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
-import dev.varve.feed.FeedWriter;
-import dev.varve.feed.RelayProtocol.Status;
 import dev.varve.index.run.Runs;
 import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.BuiltIns;
@@ -15,7 +13,6 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Instants;
-import dev.varve.model.Position;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
@@ -57,22 +54,16 @@ public final class RelayDb implements LiveDb {
 
   public final NamedFamilies named = new NamedFamilies();
 
-  /** Null unless the store lies in a file that peers read. */
-  private final @Nullable SharedCache file;
-
   /** One write is most likely a late change to a closed record, which is no reason to load it. */
   private final RoaringBitmap writtenOnce = new RoaringBitmap();
 
   private final RoaringBitmap tooLarge = new RoaringBitmap();
   private RoaringBitmap wanted = new RoaringBitmap();
   private volatile int jumps;
-  private long publishedT;
 
-  public RelayDb(TieredDb tiered, FamilyStore families, @Nullable SharedCache file, Host host) {
+  public RelayDb(TieredDb tiered, FamilyStore families, Host host) {
     this.tiered = tiered;
     this.families = families;
-    this.file = file;
-    publishedT = tiered.latest().t();
     stamps = new StampCache(host.heapBytes() / 32);
     Metrics metrics = host.metrics();
     metrics.gauge(
@@ -208,20 +199,6 @@ public final class RelayDb implements LiveDb {
       if (name.t() > afterT && !families.touch(name.family(), t)) {
         named.add(name.family());
       }
-    }
-  }
-
-  /**
-   * Shows the file's readers a position. It must be called before the relay's replies show that
-   * position, and before its novelty is dropped.
-   */
-  public synchronized void publish(Position position, @Nullable FeedWriter writer, boolean warm) {
-    Db newest = tiered.latest();
-    if (file != null && newest.t() == position.t()) {
-      Status status =
-          new Status(position, newest.nextFamily() - 1, indexedT(), noveltyDatoms(), writer, warm);
-      file.news.publish(tiered, publishedT, status, file.table.epoch());
-      publishedT = newest.t();
     }
   }
 

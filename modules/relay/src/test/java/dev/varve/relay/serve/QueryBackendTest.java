@@ -28,8 +28,8 @@ class QueryBackendTest {
   private final Host host = new SimWorld(1).host("relay", Role.RELAY);
   private final TieredDb tiered = TieredDb.empty(host, DbConfig.defaults());
   private final FamilyStore store =
-      new FamilyStore(new Pages(256L * Pages.PAGE_BYTES, null), 1 << 20, 1 << 18);
-  private final RelayDb db = new RelayDb(tiered, store, null, host);
+      new FamilyStore(new Pages(256L * Pages.PAGE_BYTES), 1 << 20, 1 << 18);
+  private final RelayDb db = new RelayDb(tiered, store, host);
 
   private volatile long loading = 1;
 

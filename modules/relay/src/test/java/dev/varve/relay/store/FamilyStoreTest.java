@@ -30,7 +30,7 @@ class FamilyStoreTest {
 
   @Test
   void everyFamilyReadsAsItWasWrittenAtAnyT() {
-    FamilyStore store = new FamilyStore(new Pages(1 << 20, null), 1 << 20, 1 << 18);
+    FamilyStore store = new FamilyStore(new Pages(1 << 20), 1 << 20, 1 << 18);
     Random random = new Random(1);
     Map<Long, List<Long>> written = new HashMap<>();
     for (long t = 1; t <= 2000; t++) {
@@ -50,7 +50,7 @@ class FamilyStoreTest {
   @Test
   void theFamilyWrittenOrTouchedLongestAgoMakesRoomHoweverOftenItIsRead() {
     // Each takes a page for its directory and one for its layer. A write needs two more.
-    FamilyStore store = new FamilyStore(new Pages(32L * Pages.PAGE_BYTES, null), 1 << 20, 1 << 18);
+    FamilyStore store = new FamilyStore(new Pages(32L * Pages.PAGE_BYTES), 1 << 20, 1 << 18);
     long t = 0;
     for (long family : new long[] {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 1, 16, 17}) {
       Changes.append(store, new Datom(Ids.of(family, 0), Changes.A, "x", ++t, true));
@@ -63,7 +63,7 @@ class FamilyStoreTest {
 
   @Test
   void aLoadedFamilyIsCutByTimeAndCompressedAndLosesNothing() {
-    FamilyStore store = new FamilyStore(new Pages(1 << 22, null), 1 << 20, 1 << 20);
+    FamilyStore store = new FamilyStore(new Pages(1 << 22), 1 << 20, 1 << 20);
     for (long family = 1; family <= 60; family++) {
       List<Datom> datoms = new ArrayList<>();
       for (long t = 1; t <= family * family; t++) {
@@ -87,7 +87,7 @@ class FamilyStoreTest {
 
   @Test
   void aFamilyThatOutgrowsTheLimitIsDroppedWithItsPages() {
-    FamilyStore store = new FamilyStore(new Pages(1 << 20, null), 1 << 20, 4096);
+    FamilyStore store = new FamilyStore(new Pages(1 << 20), 1 << 20, 4096);
     long t = 1;
     while (Changes.append(store, change(1, t))) {
       t++;
@@ -100,7 +100,7 @@ class FamilyStoreTest {
   @Test
   void itsIndexStaysWithinItsHeap() {
     FamilyStore store =
-        new FamilyStore(new Pages(1 << 20, null), 10L * FamilyStore.FAMILY_HEAP_BYTES, 1 << 18);
+        new FamilyStore(new Pages(1 << 20), 10L * FamilyStore.FAMILY_HEAP_BYTES, 1 << 18);
     LongStream.rangeClosed(1, 100).forEach(family -> Changes.append(store, change(family, family)));
     assertThat(store.size()).isEqualTo(10);
   }
@@ -108,7 +108,7 @@ class FamilyStoreTest {
   /** The store is so small that a page is reused within a few writes. */
   @Test
   void readersNeverSeeAPageThatWasReused() throws Exception {
-    FamilyStore store = new FamilyStore(new Pages(32 << 10, null), 1 << 20, 4096);
+    FamilyStore store = new FamilyStore(new Pages(32 << 10), 1 << 20, 4096);
     AtomicBoolean writing = new AtomicBoolean(true);
     try (ExecutorService threads = Executors.newFixedThreadPool(3)) {
       Callable<Long> reader =

@@ -19,11 +19,9 @@ import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.runtime.Pauses;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
-import dev.varve.runtime.SharedMemory;
 import dev.varve.runtime.ThreadScoped;
 import dev.varve.runtime.Timer;
 import dev.varve.runtime.Unit;
-import dev.varve.runtime.disk.SystemSharedMemory;
 import dev.varve.runtime.net.Greeting;
 import dev.varve.runtime.net.TlsNetwork;
 import dev.varve.runtime.net.Transport;
@@ -397,11 +395,6 @@ public final class SystemHost implements TransportHost {
   @Override
   public HeapBudget.Account heap() {
     return heap;
-  }
-
-  @Override
-  public SharedMemory sharedMemory() {
-    return new SystemSharedMemory();
   }
 
   @Override
