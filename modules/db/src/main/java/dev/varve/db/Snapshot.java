@@ -544,6 +544,12 @@ public final class Snapshot implements Db {
     return Objects.requireNonNull(entityHistory(e, true));
   }
 
+  /** As {@link #historyOf(long)}, or null if that takes a fetch. */
+  public @Nullable History peek(long e) {
+    History history = entityHistory(e, false);
+    return history == null || history.heapBytes() < Hold.LARGE_BYTES ? history : historyOf(e);
+  }
+
   /**
    * Tells whether the history that holds a scan has at most so many datoms, without decoding it.
    */
@@ -562,7 +568,7 @@ public final class Snapshot implements Db {
   }
 
   /** Tells whether an entity's part of a history has to be read through {@link #decode}. */
-  public static boolean isLarge(History history, long e) {
+  private static boolean isLarge(History history, long e) {
     return history.heapBytes() >= BuildLimiter.LEAST_BYTES
         && history.bytesOf(e) >= BuildLimiter.LEAST_BYTES;
   }
@@ -571,7 +577,7 @@ public final class Snapshot implements Db {
    * Decodes what may be large, and counts it until the same thread next does. Few threads do so at
    * once, so the work must only compute.
    */
-  public <T> T decode(Supplier<T> work, ToLongFunction<T> size) {
+  public <T extends @Nullable Object> T decode(Supplier<T> work, ToLongFunction<T> size) {
     NonBlockingAttempt.beforeSlowWork();
     return source.inTurn(
         source.readMemory().decoding,

@@ -82,7 +82,7 @@ final class WholeHistory {
 
   private WholeHistory(Batches batches) {
     this.batches = batches;
-    this.at = new Attributes(batches.db.t(), batches.db.schema());
+    this.at = new Attributes(batches.db.t());
   }
 
   /**
@@ -224,11 +224,13 @@ final class WholeHistory {
       return false;
     }
     at.open(history, e);
-    Attribute attribute = at.next();
-    while (attribute != null && attribute.componentFlips().isEmpty()) {
-      attribute = at.next();
+    for (int a; (a = at.next()) != Attributes.END; ) {
+      Attribute attribute = snapshot.schema().attribute(a);
+      if (attribute != null && !attribute.componentFlips().isEmpty()) {
+        return false;
+      }
     }
-    return attribute == null;
+    return true;
   }
 
   private void noteLink(Datom row) {

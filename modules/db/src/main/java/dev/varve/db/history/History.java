@@ -13,6 +13,7 @@ import dev.varve.model.Search;
 import dev.varve.model.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -191,10 +192,13 @@ public final class History {
   /** Lists the attributes for which an entity has datoms, which need not hold at t. */
   public List<Attribute> attributesOf(long e, long t, Schema schema) {
     List<Attribute> attributes = new ArrayList<>();
-    Attributes at = new Attributes(t, schema);
+    Attributes at = new Attributes(t);
     at.open(this, e);
-    for (Attribute attribute; (attribute = at.next()) != null; ) {
-      attributes.add(attribute);
+    for (int a; (a = at.next()) != Holdings.END; ) {
+      Attribute attribute = schema.attribute(a);
+      if (attribute != null) {
+        attributes.add(attribute);
+      }
     }
     return attributes;
   }
@@ -227,6 +231,25 @@ public final class History {
       }
     }
     return null;
+  }
+
+  /** Tells whether an entity has a value of an attribute at t. */
+  public boolean holds(long e, Attribute attribute, Object value, long t) {
+    Attributes at = new Attributes(t);
+    at.open(this, e);
+    int a = at.next();
+    while (a < attribute.id()) {
+      a = at.next();
+    }
+    if (a != attribute.id()) {
+      return false;
+    }
+    if (!attribute.many()) {
+      return Values.compare(at.value(attribute), value) == 0;
+    }
+    return Collections.binarySearch(
+            at.values(attribute, 0, Integer.MAX_VALUE), value, Values::compare)
+        >= 0;
   }
 
   private Layer.@Nullable Groups groups(long e) {
@@ -332,10 +355,11 @@ public final class History {
 
   private static void addFacts(
       Layer.Groups newest, int only, long t, Schema schema, List<Datom> out) {
-    Attributes at = new Attributes(newest, t, schema);
-    for (Attribute attribute;
-        (attribute = at.next()) != null && (only == Scan.ANY || attribute.id() <= only); ) {
-      if (only == Scan.ANY || attribute.id() == only) {
+    Attributes at = new Attributes(newest, t);
+    int last = only == Scan.ANY ? Holdings.END - 1 : only;
+    for (int a; (a = at.next()) <= last; ) {
+      Attribute attribute = only == Scan.ANY || a == only ? schema.attribute(a) : null;
+      if (attribute != null) {
         at.addFacts(attribute, out);
       }
     }

@@ -9,6 +9,8 @@ import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Search;
 import dev.varve.model.ValueCodec;
+import dev.varve.model.Values;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -236,7 +238,11 @@ public final class Layer {
 
   int bytesOf(long e) {
     int place = find(e);
-    return place < 0 ? 0 : starts[place + 1] - starts[place];
+    return place < 0 ? 0 : bytesAt(place);
+  }
+
+  int bytesAt(int place) {
+    return starts[place + 1] - starts[place];
   }
 
   public int heapBytes() {
@@ -249,8 +255,7 @@ public final class Layer {
 
   /** Walks one entity's attributes. For one thread. */
   static final class Groups {
-    /** The attribute after the last. */
-    static final int END = Integer.MAX_VALUE;
+    static final int END = Holdings.END;
 
     private static final Layer UNOPENED = new Layer(new long[0], new int[1], new byte[0], 0, 0, 0);
     private static final ByteReader UNREAD = new ByteReader(UNOPENED.bytes);
@@ -339,6 +344,45 @@ public final class Layer {
       if (a == wanted) {
         changes(afterT, upToT, out);
       }
+    }
+
+    /** Applies an attribute's datoms up to t, of the older layers and this, to values in order. */
+    void applyInAll(int wanted, long t, ArrayList<Object> values) {
+      if (older != null) {
+        older.applyInAll(wanted, t, values);
+      }
+      if (a != wanted) {
+        return;
+      }
+      open();
+      values.ensureCapacity(values.size() + count);
+      in.moveTo(entriesStart);
+      while (in.position() < end && (stamp = in.readVarLong()) >>> 1 <= t) {
+        Object value = ValueCodec.read(in);
+        // A new value is nearly always the highest.
+        int place = values.size();
+        int order = 1;
+        while (place > 0 && (order = Values.compare(value, values.get(place - 1))) < 0) {
+          place--;
+        }
+        if (order == 0) {
+          values.remove(--place);
+        }
+        if ((stamp & 1) != 0) {
+          values.add(place, value);
+        }
+      }
+    }
+
+    int bytes() {
+      return end - bodyStart;
+    }
+
+    /** Returns the size of the value of the entry that was found. */
+    int valueBytes() {
+      int valueStart = in.position();
+      ValueCodec.skip(in);
+      return in.position() - valueStart;
     }
 
     /** Finds this attribute's last entry up to t, and tells whether there is one. */

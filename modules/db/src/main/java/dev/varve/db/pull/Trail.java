@@ -1,5 +1,7 @@
 package dev.varve.db.pull;
 
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,21 +22,32 @@ record Trail(
   }
 
   Trail down(long child, PullPlan childPlan, PullPlan.@Nullable Step step) {
+    if (depth == Pull.MAX_DEPTH) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "the result nests entities more than %d deep, at entity %d: limit the recursion"
+              .formatted(Pull.MAX_DEPTH, child));
+    }
     boolean seen = false;
     if (childPlan.recurses) {
       PullPlan.Step leaving = step;
       for (Trail above = this; above != null && !seen; above = above.parent) {
-        seen = above.e == child && leaving != null && leaving.selection().recursion() > 0;
+        seen = above.e == child && leaving != null && leaving.recursion > 0;
         leaving = above.via;
       }
     }
     return new Trail(child, childPlan, step, seen, this, depth + 1);
   }
 
+  /** Tells whether a selection gives nothing here, since its recursion has ended. */
+  boolean skips(PullPlan.Step step) {
+    return step.recursion > 0 && !plan.selectsId && hasExhausted(step);
+  }
+
   /** Tells whether a selection is a recursion that has reached its limit or gone round a cycle. */
   @SuppressWarnings("ReferenceEquality")
   boolean hasExhausted(PullPlan.Step step) {
-    int left = step.selection().recursion();
+    int left = step.recursion;
     for (Trail above = this;
         left > 0 && above != null && above.plan == plan;
         above = above.parent) {

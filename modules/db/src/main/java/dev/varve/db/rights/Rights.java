@@ -4,7 +4,6 @@ import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
-import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.Viewer;
@@ -91,27 +90,6 @@ public final class Rights {
   /** Tells whether the viewer sees a field's facts, other than those that are withheld. */
   public boolean reads(long e, int a) {
     return covers(grants.readers.of(a), e) || isDocOfAttribute(e, a);
-  }
-
-  /** Returns a quicker way for one thread to ask {@link #reads} of an entity's fields in turn. */
-  public FieldTest fieldTest() {
-    return new FieldTest();
-  }
-
-  /** Remembers which rules cover the last entity. */
-  public final class FieldTest {
-    private long entity = Ids.NONE;
-    private BitSet covering = grants.everywhere;
-
-    /** Does all the reading that an entity takes, so that asking of its fields only computes. */
-    public void open(long e) {
-      entity = e;
-      covering = dependsOnEntity(Scan.ANY) ? coverage.of(e) : grants.everywhere;
-    }
-
-    public boolean reads(int a) {
-      return grants.readers.of(a).intersects(covering) || isDocOfAttribute(entity, a);
-    }
   }
 
   private boolean isDocOfAttribute(long e, int a) {
