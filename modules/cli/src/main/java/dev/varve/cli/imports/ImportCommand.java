@@ -3,6 +3,7 @@ package dev.varve.cli.imports;
 import static dev.varve.audit.PassingFaults.patiently;
 
 import dev.varve.api.Basis;
+import dev.varve.cli.client.Client;
 import dev.varve.cli.client.DataFile;
 import dev.varve.cli.client.DatabaseOption;
 import dev.varve.cli.directory.ClusterDir;
@@ -55,7 +56,7 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "FILE",
-      description = "JSON, JSON lines or EDN, gzipped or not, or - for standard input.")
+      description = "JSON, JSON lines, EDN or CSV, gzipped or not, or - for standard input.")
   private List<String> files = new ArrayList<>();
 
   @Option(
@@ -77,6 +78,8 @@ public final class ImportCommand implements Callable<Integer> {
           "The format of the input. Default: edn if its name ends with .edn, or else json.")
   private @Nullable Format format;
 
+  @Mixin private final CsvOptions csv = new CsvOptions();
+
   @Mixin private final DatabaseOption database = new DatabaseOption();
 
   @Spec private @Nullable CommandSpec spec;
@@ -95,8 +98,9 @@ public final class ImportCommand implements Callable<Integer> {
       if (!inputs.isEmpty()) {
         // With no --key the name makes no key, and only tells the writer's sessions apart.
         String name = key == null ? UUID.randomUUID().toString() : key;
-        try (ImportFiles input = new ImportFiles(inputs, format, key == null)) {
-          new FileImport(host, cluster, input, name).run(anyOrder);
+        String label = inputs.size() == 1 ? inputs.getFirst().name() : inputs.size() + " files";
+        try (ImportSource input = open(inputs)) {
+          new FileImport(host, cluster, input, label, name).run(anyOrder);
         }
       }
       if (finish) {
@@ -104,6 +108,25 @@ public final class ImportCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  private ImportSource open(List<DataFile> inputs) throws IOException {
+    if (!csv.takes(inputs)) {
+      return new ImportFiles(inputs, key == null);
+    }
+    if (key == null || anyOrder) {
+      throw usage(
+          anyOrder
+              ? "CSV is checked whole and saved in order, so leave out --any-order"
+              : "CSV needs --key NAME. Give the same NAME to go on with it, and a new one for other data");
+    }
+    return csv.open(
+        inputs,
+        new Client(dirOption.get()),
+        fields -> {
+          database.putIn(fields);
+          return PATIENCE;
+        });
   }
 
   /** Returns the judge of which database an import must name. */
@@ -133,7 +156,7 @@ public final class ImportCommand implements Callable<Integer> {
         throw usage(name + " is given twice");
       }
     }
-    return files.stream().map(DataFile::new).toList();
+    return files.stream().map(name -> new DataFile(name, format)).toList();
   }
 
   private ParameterException usage(String problem) {

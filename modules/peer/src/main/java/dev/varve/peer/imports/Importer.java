@@ -306,7 +306,8 @@ public final class Importer {
     }
     VarveException refusal = loaded.refusal().toException("");
     if (!isPassing(refusal)) {
-      String place = oldest.entries().get(loaded.saved()).place() + ": ";
+      ImportEncoder.Entry refused = oldest.entries().get(loaded.saved());
+      String place = refused.item().place(refused.number(), refusal) + ": ";
       boolean changed =
           refusal instanceof ConflictException conflict
               && conflict.detail().reason() == ConflictException.Reason.KEY_REUSED;
