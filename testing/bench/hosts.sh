@@ -15,7 +15,7 @@ here=$(dirname "$(readlink -f "$0")")
 if [[ ${1:?pack or an address} == pack ]]; then
   hosts=${2:?a list of hosts} bundle=${3:?a folder} home=$here/../..
   "$home/bin/bench" --product "${4:-$home}" install "$bundle"
-  cp --remove-destination "$here"/{hosts.sh,failover.sh,flags.sh,density.py} "$bundle"
+  cp --remove-destination "$here"/{hosts.sh,failover.sh,flags.sh,density.py,usage.py} "$bundle"
   cp "$hosts" "$bundle/hosts"
   exit
 fi
@@ -177,6 +177,11 @@ report() {
   python3 "$here/density.py" report "$address" "$@"
 }
 
+watch() {
+  setsid python3 -B "$here/usage.py" record "$address" >>"$work/logs/usage.log" 2>&1 </dev/null &
+  echo $! >"$work/logs/usage.pid"
+}
+
 complete() {
   [[ -n ${VARVE_FLOOR:-} ]] || "$here/bin/bench" complete "${access[@]}" --out "$results"
 }
@@ -217,6 +222,6 @@ fi
 
 case $step in
 init | start | stop | restart | import | preload | finish | density | report | floor) "$step" "$@" ;;
-plan | drive | summarize | complete | sweep | audit) "$step" "$@" ;;
-*) refuse "The steps are init, start, import, finish, density, report, audit, restart, stop and floor." ;;
+watch | plan | drive | summarize | complete | sweep | audit) "$step" "$@" ;;
+*) refuse "The steps are init, start, watch, import, finish, density, report, audit, restart, stop and floor." ;;
 esac
