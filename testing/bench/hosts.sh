@@ -56,6 +56,29 @@ init() {
   echo "Copy $into to BUNDLE/cluster on the other hosts."
 }
 
+# Lists the relays whose lines were added after init. Only they and the peers need the new cluster file.
+enlist() {
+  local into=${1:?a folder for the copy that goes to the other hosts} name host
+  python3 -c '
+import json, sys
+cluster = json.load(open(sys.argv[1]))
+port = int(cluster["nodes"][0]["http"].rsplit(":", 1)[1])
+for host, role, *zone in (line.split() for line in open(sys.argv[2]) if line.strip()):
+    relays = [node["address"] for node in cluster["nodes"] if node["role"] == "relay"]
+    node = {"name": f"relay-{len(relays) + 1}", "role": "relay"}
+    node |= {"address": f"{host}:{port + 11}", "http": f"{host}:{port + 10}"} | {"zone": it for it in zone}
+    if role == "relay" and not any(relay.startswith(f"{host}:") for relay in relays):
+        cluster["nodes"].append(node)
+        print(node["name"], host)
+json.dump(cluster, open(sys.argv[1], "w"), indent=2)' "$cluster/cluster.json" "$hosts" >"$work/enlisted"
+  while read -r name host; do
+    "$here/bin/varve" credentials --dir "$cluster" "$name" --role relay --host "$host" >/dev/null
+  done <"$work/enlisted"
+  mkdir -p "$into"
+  cp -r "$cluster/." "$into"
+  echo "Copy $into to BUNDLE/cluster on the other hosts."
+}
+
 # Prints the name and role of each node on this host, or of those with the given names or roles.
 nodes() {
   python3 -c '
@@ -135,7 +158,7 @@ finish() {
 
 # Every host of peers makes the same plan, for so many drivers on each.
 plan() {
-  local run=${1:?a name for the run} each=${2:?drivers on a host} all=() host port
+  local run=${1:?a name for the run} each=${2:?drivers on a host} all=() ports=${VARVE_DRIVER_PORT:-8900} host port
   shift 2
   seat() {
     for host in $(with_role "$1"); do
@@ -144,10 +167,10 @@ plan() {
       done
     done
   }
-  seat writers 8900 2
+  seat writers "$ports" 2
   set -- --writers "${#all[@]}" ${VARVE_FLOOR:+--floor} "$@"
-  seat peers 9000 "$each"
-  seat remote-peers 9500 "${VARVE_REMOTE_PEERS:-$each}"
+  seat peers $((ports + 100)) "$each"
+  seat remote-peers $((ports + 600)) "${VARVE_REMOTE_PEERS:-$each}"
   "$here/bin/bench" plan "${access[@]}" --out "$results/$run" "${all[@]/#/--drivers=}" "$@"
 }
 
@@ -221,7 +244,7 @@ if [[ $step != init && ! -d $cluster ]]; then
 fi
 
 case $step in
-init | start | stop | restart | import | preload | finish | density | report | floor) "$step" "$@" ;;
+init | enlist | start | stop | restart | import | preload | finish | density | report | floor) "$step" "$@" ;;
 watch | plan | drive | summarize | complete | sweep | audit) "$step" "$@" ;;
-*) refuse "The steps are init, start, watch, import, finish, density, report, audit, restart, stop and floor." ;;
+*) refuse "The steps are init, enlist, start, watch, import, finish, density, report, audit, restart, stop and floor." ;;
 esac

@@ -7,6 +7,7 @@
 
 import collections
 import json
+import math
 import os
 import re
 import sys
@@ -93,5 +94,75 @@ def record(address: str) -> None:
             print(json.dumps(line | {"totals": totals}, separators=(",", ":")), file=out)
 
 
+def rates(file: Path, first: float, last: float) -> collections.Counter:
+    """Returns how fast each of one machine's totals grew between two moments, for each second."""
+    lines = [line for line in map(json.loads, file.read_text().splitlines()) if first - 1 <= line["at"] <= last + 1]
+    if len(lines) < 2:
+        return collections.Counter()
+    before, after = lines[0], lines[-1]
+    seconds = after["at"] - before["at"]
+    grown = {key: (total - before["totals"].get(key, 0)) / seconds for key, total in after["totals"].items()}
+    return collections.Counter(grown | {"cores": after["cores"]})
+
+
+def total(rate: collections.Counter, pattern: str) -> float:
+    return sum(amount for key, amount in rate.items() if re.match(pattern, key))
+
+
+def role_lines(role: str, machines: list[collections.Counter]) -> list[str]:
+    rate: collections.Counter = collections.Counter()
+    for machine in machines:
+        rate.update(machine)
+    jvms = total(rate, "user/|kernel/")
+    shares = {
+        "computing": total(rate, "user/"),
+        "of it compiling": total(rate, r"ran/\w+/C[12] "),
+        "of it collecting": total(rate, r"ran/\w+/(Z|G1 |GC |VM Thread)"),
+        "in the kernel": total(rate, "kernel/"),
+        "outside the JVMs": rate["busy"] - jvms,
+        "stolen": rate["stolen"],
+        "idle for the disk": rate["iowait"],
+        "idle": rate["idle"],
+    }
+
+    def spread(of) -> str:
+        ordered = sorted(map(of, machines))
+        return " / ".join(f"{ordered[math.ceil(share * len(ordered)) - 1]:.0f}" for share in (0.5, 0.9, 1))
+
+    def traffic(machine: collections.Counter, way: str) -> float:
+        return max((it for key, it in machine.items() if re.match(f"{way}/(?!lo$)", key)), default=0) / 1e6
+
+    threads = [(key[4:], ran) for key, ran in rate.most_common() if key.startswith("ran/")][:8]
+    return [
+        f"{role}: {len(machines)} machines, {rate['cores']} cores",
+        "  % of cores: " + ", ".join(f"{name} {100 * share / rate['cores']:.1f}" for name, share in shares.items()),
+        f"  half / 90% / last machine: busy % {spread(lambda it: 100 * it['busy'] / it['cores'])};"
+        f" stolen % {spread(lambda it: 100 * it['stolen'] / it['cores'])};"
+        f" % with a thread waiting for a core {spread(lambda it: 100 * it['stalled/cpu'])};"
+        f" disk busy % {spread(lambda it: 100 * it['disk/busy'])}",
+        f"  MB/s: in {spread(lambda it: traffic(it, 'in'))}; out {spread(lambda it: traffic(it, 'out'))};"
+        f" read {spread(lambda it: it['disk/read'] / 1e6)}; written {spread(lambda it: it['disk/written'] / 1e6)}",
+        "  cores running + waiting for one: "
+        + ", ".join(f"{name.split('/')[1]} {ran:.2f}+{rate['queued/' + name]:.2f}" for name, ran in threads),
+    ]
+
+
+def table(folder: Path, first: float, last: float) -> None:
+    """Groups the machines by the kind of process that ran most on each, and by their cores."""
+    roles = collections.defaultdict(list)
+    for file in sorted(folder.rglob("usage.jsonl")):
+        rate = rates(file, first, last)
+        if running := [key[5:] for key, used in rate.most_common() if key.startswith("user/") and used]:
+            roles[running[0], rate["cores"]].append(rate)
+    for (role, _), machines in sorted(roles.items()):
+        print(*role_lines(role, machines), sep="\n")
+
+
 if __name__ == "__main__":
-    record(sys.argv[2])
+    match sys.argv[1:]:
+        case ["record", address]:
+            record(address)
+        case ["table", folder, *instants] if len(instants) == 2:
+            table(Path(folder), *map(density.epoch_seconds, instants))
+        case _:
+            sys.exit(__doc__)
