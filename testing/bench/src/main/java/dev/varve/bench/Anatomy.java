@@ -12,8 +12,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds what a sample of one thread's reads mostly waited for. The clocks are read before the thread
- * sleeps and after the answer, so no wait grows by it.
+ * Finds what a sample of one thread's reads mostly waited for. The clocks are read before the
+ * thread sleeps and after the answer, so no wait grows by it.
  */
 final class Anatomy {
   private static final int ONE_IN = 8;

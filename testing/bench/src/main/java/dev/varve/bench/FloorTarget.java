@@ -84,7 +84,11 @@ final class FloorTarget implements Target {
 
   @Override
   public Map<Cost, Long> costs() {
-    return Map.of(Cost.RELAY_CALLS, servers.relays().stream().mapToLong(Pool::calls).sum(), Cost.BYTES_IN, servers.relays().stream().mapToLong(Pool::bytesIn).sum());
+    return Map.of(
+        Cost.RELAY_CALLS,
+        servers.relays().stream().mapToLong(Pool::calls).sum(),
+        Cost.BYTES_IN,
+        servers.relays().stream().mapToLong(Pool::bytesIn).sum());
   }
 
   @Override
@@ -98,7 +102,8 @@ final class FloorTarget implements Target {
       return cache.get(Math.floorMod(claim, CACHED_CLAIMS));
     }
     Link.Verb verb = !own && luck < CACHED_SHARE + CLOSED_SHARE ? Link.Verb.CLOSED : Link.Verb.OPEN;
-    byte[] facts = relay.current().call(verb, claim, ByteBuffer.allocate(8).putLong(basis.minT()).array());
+    byte[] facts =
+        relay.current().call(verb, claim, ByteBuffer.allocate(8).putLong(basis.minT()).array());
     cache.set(random.nextInt(CACHED_CLAIMS), facts);
     return facts;
   }

@@ -164,7 +164,9 @@ final class Reads {
 
   private Measure state(Claim claim, long ticks) {
     Schedule schedule = seat.load().schedule();
-    return schedule.version(claim, ticks) < schedule.closingVersion(claim) ? Measure.OPEN : Measure.CLOSED;
+    return schedule.version(claim, ticks) < schedule.closingVersion(claim)
+        ? Measure.OPEN
+        : Measure.CLOSED;
   }
 
   private Basis past(long tick, Measure moment, Dice dice) {
@@ -257,7 +259,8 @@ final class Reads {
   }
 
   private final class WholeClaim extends Read<Target.Pulled> {
-    WholeClaim(long intendedNs, Claim claim, Basis basis, Measure moment, Measure novelty, Measure state) {
+    WholeClaim(
+        long intendedNs, Claim claim, Basis basis, Measure moment, Measure novelty, Measure state) {
       super(intendedNs, claim, basis, Measure.CLAIM, moment, novelty, state);
     }
 

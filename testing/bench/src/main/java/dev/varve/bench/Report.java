@@ -226,7 +226,8 @@ record Report(
       long slowMicros = sum.waits(Measure.CLAIM).getValueAtPercentile(99);
       for (Measure measure : Measure.values()) {
         waits.put(measure, Waits.of(sum.waits(measure)));
-        slowest.put(measure, sum.waits(measure).getCountBetweenValues(slowMicros, Tally.FAILED_MICROS));
+        slowest.put(
+            measure, sum.waits(measure).getCountBetweenValues(slowMicros, Tally.FAILED_MICROS));
       }
       double seconds = to - from;
       return new Stretch(

@@ -127,7 +127,9 @@ final class Tables {
       out.format(
           " %s %.0f/%.0f;",
           measure.label().replace("whole claim,", "").strip(),
-          100 * slow.applyAsDouble(measure) / Math.max(1, measures.stream().mapToDouble(slow).sum()),
+          100
+              * slow.applyAsDouble(measure)
+              / Math.max(1, measures.stream().mapToDouble(slow).sum()),
           100 * all.applyAsDouble(measure) / Math.max(1, measures.stream().mapToDouble(all).sum()));
     }
     return out.toString();
