@@ -389,7 +389,8 @@ def machine_lines(folders: list[Path], machines: list[dict], first: int, last: i
     rows["median machine"] = [statistics.median(column) for column in zip(*rows.values(), strict=True)]
     heads = ("failed", "p50", "p99", "open", "closed", "own", "by t", "cores", "stolen", "start s")
     return [f"{'whole claims':18}" + "".join(f"{head:>9}" for head in heads)] + [
-        f"{name:18}{failed:9.0f}" + "".join(f" {cell:8.2f}" for cell in cells) for name, (failed, *cells) in rows.items()
+        f"{name:18}{failed:9.0f}" + "".join(f" {cell:8.2f}" for cell in cells)
+        for name, (failed, *cells) in rows.items()
     ]
 
 

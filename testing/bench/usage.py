@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Records what a machine spends its time on, and tabulates such records by role.
 
-  hosts.sh ADDRESS watch           on each host: records until it is killed, in $VARVE_WORK/logs/usage.jsonl
-  usage.py table FOLDER FROM TO    on copies of those files, between two instants
+hosts.sh ADDRESS watch           on each host: records until it is killed, in $VARVE_WORK/logs/usage.jsonl
+usage.py table FOLDER FROM TO    on copies of those files, between two instants
 """
 
 import collections
