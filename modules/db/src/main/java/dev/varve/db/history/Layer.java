@@ -416,6 +416,16 @@ public final class Layer {
       }
     }
 
+    /** Returns a reader at this attribute's first entry. They go on to {@link #end}. */
+    ByteReader entries() {
+      open();
+      return in.moveTo(entriesStart);
+    }
+
+    int end() {
+      return end;
+    }
+
     /** Returns a number that this attribute's retractions do not exceed. */
     int mostRetractions() {
       int[] offsets = outliers();
@@ -586,9 +596,7 @@ public final class Layer {
     }
 
     private void takeEntries(Groups group) {
-      group.open();
-      group.moveToMark(0);
-      for (ByteReader in = group.in; in.position() < group.end; ) {
+      for (ByteReader in = group.entries(); in.position() < group.end; ) {
         long stamp = in.readVarLong();
         int start = in.position();
         ValueCodec.skip(in);

@@ -12,10 +12,15 @@ import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
 import dev.varve.db.FakeStorage;
 import dev.varve.db.Ledger;
+import dev.varve.db.history.History;
+import dev.varve.db.history.Timeline;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
+import dev.varve.model.ValueCodec;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
 import java.math.BigDecimal;
@@ -151,6 +156,67 @@ class WholeHistoryTest {
       }
       assertThat(built).isEqualTo(wholes.get(toT));
     }
+  }
+
+  @Test
+  void aTimelineIsTheHistoryOfAWholeThatHasOnlyGrownAndNoneIsMadeOfAnother() {
+    int made = 0;
+    for (int seed = 0; seed < 300; seed++) {
+      made += new WholeHistoryTest().checkTimelines(new Random(seed));
+    }
+    assertThat(made).isBetween(1000, 5000);
+  }
+
+  /** Grows a whole, with a slip now and then, and counts the moments that have a timeline. */
+  private int checkTimelines(Random random) {
+    long last = FIRST;
+    History family = History.EMPTY;
+    ledger.set(FIRST, NUMBER, "C-1");
+    for (int i = 0; i < 20; i++) {
+      long old = random.nextLong(FIRST, last + 1);
+      long other = random.nextLong(FIRST, last + 3);
+      ledger.set(old, BODY, "text " + i).set(old, TAGS, (long) -i).set(old, TAGS, 1L + i);
+      switch (random.nextInt(40)) {
+        case 0 -> ledger.set(old, NOTES, other);
+        case 1 ->
+            ledger.facts(Scan.entity(old, NOTES), ledger.t()).stream()
+                .limit(1)
+                .forEach(link -> ledger.retract(old, NOTES, link.v()));
+        case 2 -> ledger.set(++last, BODY, "an orphan");
+        case 3 -> ledger.set(old, NOTES, SECOND).set(SECOND, BODY, "far " + i);
+        case 4 -> ledger.set(FRIENDS, BuiltIns.IS_COMPONENT, random.nextBoolean());
+        case 5, 6 -> ledger.set(old, FRIENDS, other);
+        case 7 -> ledger.set(old, NOTES, ++last);
+        default -> ledger.set(old, NOTES, ++last).set(last, BODY, "new");
+      }
+      ledger.commit();
+      family =
+          family.plus(
+              ledger.frames.getLast().datoms().stream()
+                  .filter(datom -> Ids.family(datom.e()) == Ids.family(FIRST))
+                  .toList());
+    }
+    Db newest = open();
+    int made = 0;
+    for (long t = 1; t <= newest.t(); t++) {
+      Db db = newest.asOf(t);
+      int a = random.nextInt(4) == 0 ? BODY : Scan.ANY;
+      long fromT = random.nextBoolean() ? 0 : random.nextLong(t + 1);
+      Timeline rows = Timeline.of(family, FIRST, a, fromT, t, db.schema());
+      if (rows != null) {
+        made++;
+        assertThat(IntStream.range(0, rows.size()).mapToObj(row -> datom(rows, row)).toList())
+            .isEqualTo(Changes.history(db, FIRST, a, true, Changes.Start.at(fromT), 999).datoms());
+      }
+    }
+    return made;
+  }
+
+  private static Datom datom(Timeline rows, int row) {
+    ByteWriter value = new ByteWriter();
+    rows.writeValue(row, value);
+    Object v = ValueCodec.read(new ByteReader(value.toArray()));
+    return new Datom(rows.e(row), rows.a(row), v, rows.t(row), rows.added(row));
   }
 
   /** Links and unlinks at will, so that wholes nest, share members and contain themselves. */

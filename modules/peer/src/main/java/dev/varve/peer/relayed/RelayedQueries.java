@@ -1,15 +1,13 @@
 package dev.varve.peer.relayed;
 
-import dev.varve.db.changes.HistoryQuery;
 import dev.varve.feed.QueryProtocol;
 import dev.varve.feed.QueryProtocol.Answered;
 import dev.varve.feed.QueryProtocol.Ask;
 import dev.varve.feed.QueryProtocol.AskHistory;
+import dev.varve.feed.QueryProtocol.HistoryRows;
 import dev.varve.feed.Timed;
-import dev.varve.model.Datom;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.flow.FifoCache;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -43,7 +41,7 @@ public final class RelayedQueries {
     return offer(ask.query().hashCode(), QueryProtocol.TIMED_QUERY, ask);
   }
 
-  public Optional<HistoryQuery.Result<List<Datom>>> history(AskHistory ask) {
+  public Optional<HistoryRows> history(AskHistory ask) {
     return offer(ask.query().entity().hashCode(), QueryProtocol.TIMED_HISTORY, ask);
   }
 

@@ -124,6 +124,7 @@ public final class FamilyLoader implements AutoCloseable {
         db.forgetOldWrites();
         new Load(db.takeWanted(), RelayDb.Reason.WRITTEN, 0).run();
         new Load(db.named.take(), RelayDb.Reason.NAMED, 0).run();
+        loadStamps();
       } else if (isLive.getAsBoolean()) {
         int jumps = db.jumps();
         if (!restored || jumps > 0) {
@@ -136,6 +137,15 @@ public final class FamilyLoader implements AutoCloseable {
       LOG.info("Cannot load families for now: {}", e.getMessage());
     } finally {
       loop.schedule(PACE.plusNanos(host.random().nextLong(PACE.toNanos())), this::step);
+    }
+  }
+
+  /** Takes a quarter of a core at most, since reads only get cheaper by it. */
+  private void loadStamps() {
+    long startNs = host.nowNs();
+    boolean hasMore = true;
+    while (hasMore && !closed && host.nowNs() - startNs < PACE.toNanos() / 2) {
+      hasMore = db.stamps.loadEarlier(db.latest());
     }
   }
 

@@ -1,21 +1,17 @@
 package dev.varve.relay.serve;
 
+import dev.varve.db.Backend;
 import dev.varve.db.Db;
-import dev.varve.db.PastHolders;
 import dev.varve.db.Snapshot;
-import dev.varve.db.changes.Changes;
 import dev.varve.db.changes.HistoryQuery;
-import dev.varve.db.history.HeapSize;
-import dev.varve.db.memory.Allowance;
 import dev.varve.feed.DataCodec;
 import dev.varve.feed.QueryProtocol;
 import dev.varve.feed.QueryProtocol.Answered;
 import dev.varve.feed.QueryProtocol.Ask;
 import dev.varve.feed.QueryProtocol.AskHistory;
 import dev.varve.feed.QueryProtocol.At;
+import dev.varve.feed.QueryProtocol.HistoryRows;
 import dev.varve.feed.Timed;
-import dev.varve.index.run.format.PackedDatoms;
-import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
@@ -28,16 +24,13 @@ import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.storage.Backoff;
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,9 +38,6 @@ import org.jspecify.annotations.Nullable;
  * on the network thread that received it. Thread-safe.
  */
 public final class QueryServer {
-  private static final int MOST_HISTORY_ROWS = 1 << 14;
-  private static final int MOST_HISTORY_BYTES = 2 << 20;
-
   /** The peer would get these too, or would have room. Any other failure is this relay's own. */
   private static final Set<ErrorCode> DECLINED = EnumSet.of(ErrorCode.INVALID, ErrorCode.TOO_LARGE);
 
@@ -76,60 +66,16 @@ public final class QueryServer {
   }
 
   private CompletableFuture<Optional<Answered>> query(Timed<Ask> call) {
-    return run(call, call.request().at(), true, value -> answer(call.request(), value));
+    return run(call, call.request().at(), true, (value, _) -> answer(call.request(), value));
   }
 
-  private CompletableFuture<Optional<HistoryQuery.Result<List<Datom>>>> history(
-      Timed<AskHistory> call) {
-    return run(call, call.request().at(), false, value -> history(call.request().query(), value));
-  }
-
-  private HistoryQuery.Result<List<Datom>> history(HistoryQuery query, Db value) {
-    Changes.Page page = query.upTo(MOST_HISTORY_ROWS + 1).page(value);
-    if (page.datoms().size() > MOST_HISTORY_ROWS) {
-      throw QueryBackend.tooLarge();
-    }
-    return new HistoryQuery.Result<>(
-        value.t(), page, stamps(page.datoms(), value), PastHolders.others(value, query.entity()));
-  }
-
-  /** Takes rows that are in the order of time. */
-  private Map<Long, List<Datom>> stamps(List<Datom> rows, Db value) {
-    Map<Long, List<Datom>> stamps = new HashMap<>();
-    long[] bytes = {HeapSize.ofDatoms(rows)};
-    UnaryOperator<List<Datom>> counted =
-        stamp -> {
-          bytes[0] += HeapSize.ofDatoms(stamp);
-          if (bytes[0] > MOST_HISTORY_BYTES) {
-            throw QueryBackend.tooLarge();
-          }
-          return stamp;
-        };
-    List<Datom> unstamped = new ArrayList<>();
-    long lastT = -1;
-    for (Datom row : rows) {
-      if (row.t() != lastT) {
-        lastT = row.t();
-        List<Datom> cached = db.stamps.get(lastT);
-        if (cached == null) {
-          unstamped.add(row);
-        } else {
-          stamps.put(lastT, counted.apply(cached));
-        }
-      }
-    }
-    try (Allowance whileFetching = value.allowance()) {
-      whileFetching.take(bytes[0]);
-      stamps.putAll(
-          Changes.stamps(
-              value,
-              unstamped,
-              (t, stamp) -> {
-                db.stamps.add(t, PackedDatoms.of(counted.apply(stamp)));
-                return stamp;
-              }));
-    }
-    return stamps;
+  private CompletableFuture<Optional<HistoryRows>> history(Timed<AskHistory> call) {
+    HistoryQuery query = call.request().query();
+    return run(
+        call,
+        call.request().at(),
+        false,
+        (value, backend) -> HistoryWriter.write(query, value, backend, db.stamps.now()));
   }
 
   private Answered answer(Ask ask, Db value) {
@@ -158,7 +104,7 @@ public final class QueryServer {
   }
 
   private <R> CompletableFuture<Optional<R>> run(
-      Timed<?> call, At at, boolean countsSteps, Function<Db, R> read) {
+      Timed<?> call, At at, boolean countsSteps, BiFunction<Db, Backend, R> read) {
     if (at.engine() != QueryProtocol.ENGINE) {
       declined.increment();
       return CompletableFuture.completedFuture(Optional.empty());
@@ -167,7 +113,10 @@ public final class QueryServer {
         .thenCompose(_ -> basis(call, at))
         .thenCompose(t -> {
           Supplier<Optional<R>> work =
-              () -> unlessDeclined(read, valueAt(t, at.namesT(), countsSteps));
+              () -> {
+                Backend backend = new QueryBackend(db, countsSteps);
+                return unlessDeclined(() -> read.apply(valueAt(backend, t, at.namesT()), backend));
+              };
           Optional<R> quick = NonBlockingAttempt.attempt(work);
           return quick != null
               ? CompletableFuture.completedFuture(quick)
@@ -176,24 +125,22 @@ public final class QueryServer {
   }
 
   private CompletableFuture<Long> basis(Timed<?> call, At at) {
-    long t = at.micros() == Position.NEVER ? at.t() : db.tiered.recentTAt(at.micros(), at.t());
+    long t = at.micros() == Position.NEVER ? at.t() : db.stamps.now().tAt(at.micros(), at.t());
     return t >= 0
         ? CompletableFuture.completedFuture(t)
         : gate.lists.admit(
             call, Gate.FETCH_BYTES, () -> db.tiered.tAt(at.micros(), at.t(), List.of()));
   }
 
-  private Db valueAt(long t, long namesT, boolean countsSteps) {
+  private Db valueAt(Backend backend, long t, long namesT) {
     Db newest = db.latest();
-    Db value =
-        new QueryBackend(db, countsSteps)
-            .value(t, newest.schema().asOf(t), newest.nextFamily() - 1);
+    Db value = backend.value(t, newest.schema().asOf(t), newest.nextFamily() - 1);
     return ((Snapshot) value).withToday((held, _) -> held.asOf(namesT));
   }
 
-  private <R> Optional<R> unlessDeclined(Function<Db, R> read, Db value) {
+  private <R> Optional<R> unlessDeclined(Supplier<R> read) {
     try {
-      R result = read.apply(value);
+      R result = read.get();
       answered.increment();
       return Optional.of(result);
     } catch (VarveException e) {

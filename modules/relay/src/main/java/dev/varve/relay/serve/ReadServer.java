@@ -123,7 +123,7 @@ public final class ReadServer {
   private CompletableFuture<Reply> gather(Timed<Read> call, Admission room, Db newest, News news) {
     Read request = call.request();
     Date date = request.date();
-    long recentT = date == null ? -1 : db.tiered.recentTAt(date.instantMicros(), date.upToT());
+    long recentT = date == null ? -1 : db.stamps.now().tAt(date.instantMicros(), date.upToT());
     CompletableFuture<Long> dated =
         date == null || recentT >= 0
             ? CompletableFuture.completedFuture(recentT)

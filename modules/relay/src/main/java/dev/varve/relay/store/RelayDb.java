@@ -64,7 +64,7 @@ public final class RelayDb implements LiveDb {
   public RelayDb(TieredDb tiered, FamilyStore families, Host host) {
     this.tiered = tiered;
     this.families = families;
-    stamps = new StampCache(host.heapBytes() / 32);
+    stamps = new StampCache(host.heapBytes() / 16, tiered.latest().t());
     Metrics metrics = host.metrics();
     metrics.gauge(
         "relay_families", "Families held outside the heap", () -> (double) families.size());
@@ -82,7 +82,7 @@ public final class RelayDb implements LiveDb {
     try {
       PackedDatoms datoms = PackedDatoms.of(frame);
       addToFamilies(datoms, tiered.latest().nextFamily());
-      stamps.add(frame.t(), datoms);
+      stamps.add(frame.t(), frame.instantMicros(), datoms);
       tiered.append(frame);
     } catch (RuntimeException | Error e) {
       // The frame will come again, and some families have it already.
@@ -95,6 +95,7 @@ public final class RelayDb implements LiveDb {
   public synchronized void adopt(Runs runs) {
     if (runs.indexedT() > tiered.latest().t()) {
       forgetFamilies();
+      stamps.startAfter(runs.indexedT());
     }
     tiered.adopt(runs);
   }

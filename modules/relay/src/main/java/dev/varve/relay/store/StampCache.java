@@ -20,11 +20,8 @@ import java.util.List;
 /**
  * The {@link Changes#stamps stamps} of the latest transactions, with none left out, so that neither
  * a date nor a history has to decode a block of the runs. It grows forwards with the feed, and
- * backwards from the runs, as far as its memory goes. Thread-safe, and reading takes no lock.
- *
- * <pre>
- * stamp = instant:signed length:varint (a:varint value)*
- * </pre>
+ * backwards from the runs, as far as its memory goes. A stamp is written as {@link
+ * dev.varve.feed.QueryProtocol.HistoryRows} has it. Thread-safe, and reading takes no lock.
  */
 public final class StampCache {
   static final int PAGE = 4096;
@@ -60,17 +57,58 @@ public final class StampCache {
     }
   }
 
-  /** Only the last page is not full. The first may begin before there were any transactions. */
-  private record Pages(long firstT, Page[] all) {
-    long endT() {
+  /** The stamps at one moment. Only the last page is not full. */
+  public static final class Pages {
+    /** The first page may begin before there were any transactions. */
+    private final long firstT;
+
+    private final Page[] all;
+
+    private Pages(long firstT, Page... all) {
+      this.firstT = firstT;
+      this.all = all;
+    }
+
+    public boolean has(long t) {
+      if (t < firstT || t >= endT()) {
+        return false;
+      }
+      int[] ends = pageOf(t).ends;
+      return ends[placeOf(t) + 1] > ends[placeOf(t)];
+    }
+
+    /** Writes a stamp that it {@link #has}. */
+    public void write(long t, ByteWriter out) {
+      Page page = pageOf(t);
+      int place = placeOf(t);
+      int length = page.ends[place + 1] - page.ends[place];
+      out.writeSigned(page.micros[place]).writeVarLong(length);
+      out.writeRaw(page.facts, page.ends[place], length);
+    }
+
+    /** Finds the last transaction up to t that is at or before an instant, or 0. Else gives -1. */
+    public long tAt(long instantMicros, long t) {
+      if (t < firstT || t >= endT()) {
+        return -1;
+      }
+      int earlier =
+          Search.first((int) (t - firstT + 1), i -> all[i / PAGE].micros[i % PAGE] > instantMicros);
+      return earlier == 0 ? -1 : Math.max(0, firstT + earlier - 1);
+    }
+
+    private Page pageOf(long t) {
+      return all[(int) ((t - firstT) / PAGE)];
+    }
+
+    private int placeOf(long t) {
+      return (int) ((t - firstT) % PAGE);
+    }
+
+    private long endT() {
       return firstT + (all.length - 1L) * PAGE + all[all.length - 1].size;
     }
 
-    long microsAt(int place) {
-      return all[place / PAGE].micros[place % PAGE];
-    }
-
-    long heapBytes() {
+    private long heapBytes() {
       return Arrays.stream(all).mapToLong(Page::heapBytes).sum();
     }
   }
@@ -82,53 +120,35 @@ public final class StampCache {
   /** Starts with none, after transaction t. */
   StampCache(long heapBytes, long t) {
     this.heapBytes = heapBytes;
-    pages = new Pages(t + 1, new Page[] {new Page()});
+    pages = new Pages(t + 1, new Page());
+  }
+
+  /** Forgets what it had. */
+  synchronized void startAfter(long t) {
+    pages = new Pages(t + 1, new Page());
   }
 
   /** Writes a stamp from its datoms. */
-  public static void write(List<Datom> stamp, ByteWriter out) {
+  public static ByteWriter write(List<Datom> stamp) {
     ByteWriter facts = new ByteWriter();
     long micros = 0;
     for (Datom datom : stamp) {
       micros = take(datom, micros, facts);
     }
-    out.writeSigned(micros).writeBytes(facts.toArray());
+    return new ByteWriter().writeSigned(micros).writeBytes(facts.toArray());
   }
 
-  /** Writes a transaction's stamp if it has that, and tells whether it has. */
-  public boolean write(long t, ByteWriter out) {
-    Pages now = pages;
-    if (t < now.firstT || t >= now.endT()) {
-      return false;
-    }
-    Page page = now.all[(int) ((t - now.firstT) / PAGE)];
-    int place = (int) ((t - now.firstT) % PAGE);
-    int length = page.ends[place + 1] - page.ends[place];
-    if (length > 0) {
-      out.writeSigned(page.micros[place]).writeVarLong(length);
-      out.writeRaw(page.facts, page.ends[place], length);
-    }
-    return length > 0;
+  public Pages now() {
+    return pages;
   }
 
-  /** Finds the last transaction up to t that is at or before an instant, or 0. Else returns -1. */
-  public long tAt(long instantMicros, long t) {
-    Pages now = pages;
-    if (t < now.firstT || t >= now.endT()) {
-      return -1;
-    }
-    int count = (int) (t - now.firstT + 1);
-    int earlier = Search.first(count, place -> now.microsAt(place) > instantMicros);
-    return earlier == 0 ? -1 : Math.max(0, now.firstT + earlier - 1);
-  }
-
-  /** Takes a committed transaction. It forgets what it had unless this is the next, or a repeat. */
+  /**
+   * Takes a committed transaction, if it is the next. One that failed to be applied comes again.
+   */
   synchronized void add(long t, long instantMicros, PackedDatoms datoms) {
     Pages now = pages;
-    if (t < now.endT()) {
+    if (t != now.endT()) {
       return;
-    } else if (t > now.endT()) {
-      now = new Pages(t, new Page[] {new Page()});
     } else if (now.all[now.all.length - 1].size == PAGE) {
       Page[] more = Arrays.copyOf(now.all, now.all.length + 1);
       more[now.all.length] = new Page();
@@ -138,8 +158,7 @@ public final class StampCache {
       }
     }
     facts.truncate(0);
-    // A transaction's own datoms come last.
-    for (int i = datoms.size() - 1; i >= 0 && datoms.e(i) >= Ids.transaction(t); i--) {
+    for (int i = 0; i < datoms.size(); i++) {
       if (isFact(datoms.a(i)) && datoms.e(i) == Ids.transaction(t)) {
         datoms.writeValue(i, facts.writeVarLong(datoms.a(i)));
       }
@@ -148,7 +167,9 @@ public final class StampCache {
     pages = now;
   }
 
-  /** Adds some transactions before those that it has, and tells whether there may be more. Blocks. */
+  /**
+   * Adds some transactions before those that it has, and tells whether there may be more. Blocks.
+   */
   public boolean loadEarlier(Db db) {
     Pages before = pages;
     long endT = before.firstT;
@@ -194,7 +215,9 @@ public final class StampCache {
     return some.all.length <= MOST_PAGES && some.heapBytes() <= heapBytes;
   }
 
-  /** Adds one of a transaction's own datoms to its facts, or else returns the instant that it is. */
+  /**
+   * Adds one of a transaction's own datoms to its facts, or else returns the instant that it is.
+   */
   private static long take(Datom datom, long micros, ByteWriter facts) {
     if (isFact(datom.a())) {
       ValueCodec.write(facts.writeVarLong(datom.a()), datom.v());
