@@ -73,7 +73,7 @@ public record Timed<Q>(long sentNs, long patienceNs, Priority priority, Q reques
   public static <Q, R> Rpc<Timed<Q>, R> of(Rpc<Q, R> rpc) {
     Codec<Q> request = rpc.request();
     return new Rpc<>(
-        rpc.name() + "At",
+        rpc.name() + "Timed",
         rpc.callers(),
         Codec.of(
             (out, timed) ->

@@ -39,7 +39,7 @@ class RelayLossTest {
   }
 
   @Test
-  void aPeerOnAStarvedMachineKeepsItsRelay() {
+  void aPeerOnAStarvedMachineReadsNoStorageAndIsSoonBackWithItsRelay() {
     Stage.play(stage -> {
       SimNetwork.Trap direct = settle(stage);
       for (int round = 0; round < 10; round++) {
@@ -47,20 +47,22 @@ class RelayLossTest {
         SimHost peer = stage.rig.host("p1");
         peer.pause();
         stage.world.schedule(STARVED.dividedBy(3), peer::resume);
-        assertThat(starve(stage, round, "r1")).isZero();
+        assertThat(starve(stage, round, "r1")).isLessThan(2);
       }
+      assertSoonBack(stage, direct);
       direct.close();
     });
   }
 
   @Test
-  void aRelayThatProvesSlowIsLeftOnlyOnce() {
+  void aRelayThatKeepsStallingIsLeftForAnotherAndThenGetsItsPeerBack() {
     Stage.play(stage -> {
       SimNetwork.Trap direct = settle(stage);
       assertThat(starve(stage, 0, "r1")).isEqualTo(1);
       for (int round = 1; round < 10; round++) {
-        assertThat(starve(stage, round, "r1")).isZero();
+        assertThat(starve(stage, round, "r1")).isLessThan(2);
       }
+      assertSoonBack(stage, direct);
       direct.close();
     });
   }
@@ -321,6 +323,12 @@ class RelayLossTest {
     stage.world.runFor(RUNNING);
     assertThat(stage.world.await(answered)).isTrue();
     return passed;
+  }
+
+  private static void assertSoonBack(Stage stage, SimNetwork.Trap direct) {
+    stage.world.runFor(Duration.ofSeconds(5));
+    assertThat(stage.rig.figure("p1", "peer_relays_passed")).isZero();
+    assertThat(direct.caught()).isZero();
   }
 
   /** One late timer makes p1 as patient as it can be. */

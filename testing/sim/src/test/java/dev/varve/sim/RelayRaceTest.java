@@ -188,6 +188,7 @@ class RelayRaceTest {
       SimNetwork.Trap storage = stage.network.drop(Stage.from("r1", "segments.read"));
       ask(stage, "p1", Basis.NEWEST, Question.history(Claims.claim(5)));
       assertThat(storage.caught()).isPositive();
+      stage.world.runFor(Duration.ofMillis(10));
       assertThat(stage.rig.figure("p1", "peer_relays_passed")).isEqualTo(1);
       storage.close();
     });

@@ -6,6 +6,7 @@ import dev.varve.feed.FeedConfig;
 import dev.varve.feed.FeedWriter;
 import dev.varve.feed.Follower;
 import dev.varve.feed.Following;
+import dev.varve.feed.RelayProtocol;
 import dev.varve.feed.RelayProtocol.Read;
 import dev.varve.feed.RelayProtocol.Reply;
 import dev.varve.feed.RelayProtocol.Wait;
@@ -18,7 +19,6 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
-import dev.varve.runtime.Refusal;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -60,7 +60,6 @@ public final class RelayFollower implements Following {
   private final FeedConfig config;
   private final long cacheBytes;
   private final Relays relays;
-  private final LagDetector lag;
   private final Direct direct;
   private final RelayedDb db;
   private final Loop loop;
@@ -81,8 +80,7 @@ public final class RelayFollower implements Following {
     cacheBytes = dbConfig.cacheBytes();
     DbConfig directConfig = dbConfig.withCacheBytes(cacheBytes - cacheBytes / RELAYED_SHARE);
     ReadMemory memory = new ReadMemory(dbConfig.readBytes(), host);
-    relays = new Relays(host, cluster, this::goal);
-    lag = new LagDetector(host, stored, relays);
+    relays = new Relays(host, cluster, stored, this::position);
     direct = new Direct(host, cluster, stored, directConfig, config, memory);
     db = new RelayedDb(host, relays, direct, cacheBytes, memory);
     loop = host.newLoop("follower");
@@ -94,7 +92,7 @@ public final class RelayFollower implements Following {
   public static RelayFollower start(
       Host host, Cluster cluster, StoredDatabase stored, DbConfig dbConfig, FeedConfig config) {
     RelayFollower follower = new RelayFollower(host, cluster, stored, dbConfig, config);
-    follower.lag.watch(() -> follower.db.state().view().position(), () -> follower.closed);
+    follower.relays.start();
     follower.loop.repeat(follower::step);
     return follower;
   }
@@ -105,20 +103,24 @@ public final class RelayFollower implements Following {
 
   /** Blocks until it has a first position, from a relay or else from storage. */
   public DatabaseInfo open() {
-    return relays.read(
-        relay -> {
-          DatabaseInfo database = relay.call(Timed.OPEN, Unit.UNIT);
-          Read poll = db.poll(new Wait(Position.start(false), 0, false));
-          while (!db.hear(poll, relay.call(Timed.READ, poll))) {
-            host.await(db.access.release(Unit.UNIT));
-          }
-          return database;
-        },
-        () -> {
-          Direct.Opened opened = direct.open();
-          db.hear(opened.follower());
-          return opened.database();
-        });
+    DatabaseInfo database =
+        relays.read(Timed.Priority.LIST, Timed.OPEN, Unit.UNIT, info -> info, this::openDirectly);
+    Read poll = db.poll(new Wait(Position.start(false), 0, false));
+    while (!relays.read(
+        Timed.Priority.LIST,
+        Timed.READ,
+        poll,
+        reply -> db.hear(poll, reply),
+        () -> openDirectly() != null)) {
+      host.await(db.access.release(Unit.UNIT));
+    }
+    return database;
+  }
+
+  private DatabaseInfo openDirectly() {
+    Direct.Opened opened = direct.open();
+    db.hear(opened.follower());
+    return opened.database();
   }
 
   @Override
@@ -140,7 +142,7 @@ public final class RelayFollower implements Following {
       refreshedNs = nowNs;
     }
     long ageNs = nowNs - db.heardNs();
-    if (ageNs <= paceNs || relays.inUse() == null) {
+    if (ageNs <= paceNs || !relays.usesRelay()) {
       return;
     }
     CompletableFuture<Refresh> next = nextRefresh;
@@ -151,7 +153,7 @@ public final class RelayFollower implements Following {
             refresh.startNs + paceNs - nowNs,
             Math.min(TimeUnit.NANOSECONDS.convert(limit), host.timeLeftNs()) / 2);
     long staleNs = nowNs - ageNs + paceNs + paceNs / 3;
-    boolean mayWait = !ReadLimiter.of(host).isShedding();
+    boolean mayWait = !relays.isShedding();
     if (mayWait && nowNs - staleNs > 0 && waitNs > 0 && !db.awaitsNewsSince(staleNs)) {
       try {
         host.awaitAtMost(Duration.ofNanos(waitNs), refresh.done);
@@ -193,16 +195,18 @@ public final class RelayFollower implements Following {
   @Override
   public void await(Position goal, Duration limit) {
     long startNs = host.nowNs();
-    int place = relays.current();
-    if (place < relays.size()
+    if (relays.usesRelay()
         && limit.compareTo(config.hold()) > 0
         && goal.isAfter(position())
         && waiterPolling.tryAcquire()) {
       try {
         boolean presented = goal.t() > ownT && goal.settledMicros() == Position.NEVER;
-        poll(place, new Wait(goal, holdMs(), true, presented), limit);
+        host.limited(
+            limit,
+            () -> new VarveException(ErrorCode.TIMEOUT, "the news came too late"),
+            () -> poll(new Wait(goal, holdMs(), true, presented)));
       } catch (VarveException e) {
-        LOG.debug("No news from {}: {}", relays.at(place).node(), e.getMessage());
+        LOG.debug("No news: {}", e.getMessage());
       } finally {
         waiterPolling.release();
       }
@@ -223,13 +227,8 @@ public final class RelayFollower implements Following {
   @Override
   public void close() {
     closed = true;
-    relays.watchdog().close();
+    relays.close();
     direct.close();
-  }
-
-  /** Returns what a relay must have reached to be worth turning to. */
-  private Position goal() {
-    return db.state().view().position().max(lag.missed());
   }
 
   private void step() {
@@ -239,12 +238,10 @@ public final class RelayFollower implements Following {
     }
     try {
       db.limitCache(direct.isOpen() ? cacheBytes / RELAYED_SHARE : cacheBytes);
-      int place = relays.current();
-      relays.probe();
-      if (place == relays.size()) {
-        followDirectly();
+      if (relays.usesRelay()) {
+        followRelay();
       } else {
-        followRelay(place);
+        followDirectly();
       }
     } catch (RuntimeException e) {
       LOG.debug("Cannot follow past {}", position(), e);
@@ -253,7 +250,7 @@ public final class RelayFollower implements Following {
   }
 
   private void followDirectly() {
-    // This loop also probes the relays, so it must not wait for storage.
+    // A relay may come back, so this must not wait for storage.
     Direct.Opened opened = direct.openWithin(config.hold());
     if (opened == null) {
       return;
@@ -264,7 +261,7 @@ public final class RelayFollower implements Following {
     host.awaitAtMost(config.pace(), db.progress().wanted());
   }
 
-  private void followRelay(int place) {
+  private void followRelay() {
     CompletableFuture<Unit> wanted = db.progress().wanted();
     long restNs = nextRefresh.isDone() ? 0 : IDLE_POLL_NS - (host.nowNs() - db.heardNs());
     if (restNs > 0 && !wanted.isDone()) {
@@ -273,42 +270,26 @@ public final class RelayFollower implements Following {
       // This unlinks the wait from the refresh, which may not come for days.
       wanted.complete(Unit.UNIT);
     } else {
-      Wait until = new Wait(justAfter(position()), restNs > 0 ? holdMs() : 0, wanted.isDone());
-      long sentNs = host.nowNs();
-      try {
-        poll(place, until, relays.watchdog().grace());
-      } catch (VarveException e) {
-        // Silence is for the watchdog to judge.
-        if (!isSilence(e, host.nowNs() - sentNs)) {
-          relays.leave(place, String.valueOf(e.getMessage()));
-        }
-      }
+      poll(new Wait(justAfter(position()), restNs > 0 ? holdMs() : 0, wanted.isDone()));
     }
     direct.closeIfIdle();
-  }
-
-  /** A call that times out while its connection is being opened fails as unavailable. */
-  private static boolean isSilence(VarveException failure, long tookNs) {
-    return failure.code() == ErrorCode.UNKNOWN_OUTCOME
-        || (failure.code() == ErrorCode.UNAVAILABLE
-            && !Refusal.caused(failure)
-            && tookNs > LONGEST_REST_NS);
   }
 
   private int holdMs() {
     return (int) config.pace().toMillis();
   }
 
-  private void poll(int place, Wait until, Duration limit) {
+  private Unit poll(Wait until) {
     polls.increment();
     Read poll = db.poll(until);
-    Reply reply = relays.poll(place, poll, limit);
-    if (!db.hear(poll, reply)) {
+    Reply reply = relays.poll(RelayProtocol.READ, poll, Duration.ofMillis(until.holdMs()));
+    if (reply != null && db.hear(poll, reply)) {
+      db.keepWritten(reply);
+      endRefresh();
+    } else if (reply != null) {
       host.awaitAtMost(config.hold(), db.access.whenHeld());
-      return;
     }
-    db.keepWritten(reply);
-    endRefresh();
+    return Unit.UNIT;
   }
 
   private synchronized void endRefresh() {

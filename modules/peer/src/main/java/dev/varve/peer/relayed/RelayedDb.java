@@ -52,6 +52,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -203,7 +205,7 @@ final class RelayedDb implements Backend {
     if (held.coversT() >= t) {
       return held.history();
     }
-    TieredDb own = relays.current() < relays.size() ? null : direct.ifReaching(t);
+    TieredDb own = relays.usesRelay() ? null : direct.ifReaching(t);
     return own == null ? null : own.peek(key, t);
   }
 
@@ -251,8 +253,7 @@ final class RelayedDb implements Backend {
     try {
       while (held.coversT() < t) {
         CompletableFuture<Held> other = underWay.putIfAbsent(key, own);
-        Held shared =
-            other == null ? null : relays.join(other, () -> upTo(t, fetchDirectly(key, t)));
+        Held shared = other == null ? null : host.await(other);
         if (shared != null && shared.coversT() > held.coversT()) {
           held = shared;
         }
@@ -277,8 +278,11 @@ final class RelayedDb implements Backend {
     // Another thread may still be making the same read once this has gone on.
     Map<Key, Held> asked = new LinkedHashMap<>(missing);
     Map<Key, History> some =
-        relays.read(
-            relay -> keepAll(ask(relay, wants(asked, t, null), t, null), asked, t),
+        ask(
+            wants(asked, t, null),
+            t,
+            null,
+            reply -> keepAll(reply, asked, t),
             () -> fetchDirectly(asked.keySet(), t));
     if (Collections.disjoint(some.keySet(), asked.keySet())) {
       throw unanswered();
@@ -302,8 +306,11 @@ final class RelayedDb implements Backend {
       return new Fetched(key, stored);
     }
     Want want = want(key, held, t, null, holderWillDo);
-    return relays.read(
-        relay -> keepOne(ask(relay, List.of(want), t, null), want, held, t),
+    return ask(
+        List.of(want),
+        t,
+        null,
+        reply -> keepOne(reply, want, held, t),
         () -> new Fetched(key, fetchDirectly(key, t)));
   }
 
@@ -331,28 +338,26 @@ final class RelayedDb implements Backend {
       return CompletableFuture.completedFuture(recent);
     }
     Date date = new Date(instantMicros, t);
-    return CompletableFuture.completedFuture(
-        relays.read(
-            relay -> askForDate(relay, date, alongside),
-            () -> await(direct.reaching(t).tAt(instantMicros, t, alongside))));
-  }
-
-  private long askForDate(Relays.Via relay, Date date, Collection<Key> alongside) {
-    long t = date.upToT();
-    Reply reply;
+    Supplier<Long> directly = () -> await(direct.reaching(t).tAt(instantMicros, t, alongside));
     if (alongside.size() == 1) {
       Key key = orLikelyHolder(alongside.iterator().next());
       Held held = cache.get(key);
       Want want = want(key, held, t, date, key.isUniqueValue(schema()));
-      reply = ask(relay, List.of(want), t, date);
-      var unused = keepOne(reply, want, held, t);
-    } else {
-      Map<Key, Held> missing = new LinkedHashMap<>();
-      alongside.forEach(key -> missing.computeIfAbsent(orLikelyHolder(key), cache::get));
-      reply = ask(relay, wants(missing, t, date), t, date);
-      var unused = keepAll(reply, missing, t);
+      Function<Reply, Long> take =
+          reply -> {
+            var unused = keepOne(reply, want, held, t);
+            return reply.dateT();
+          };
+      return CompletableFuture.completedFuture(ask(List.of(want), t, date, take, directly));
     }
-    return reply.dateT();
+    Map<Key, Held> missing = new LinkedHashMap<>();
+    alongside.forEach(key -> missing.computeIfAbsent(orLikelyHolder(key), cache::get));
+    Function<Reply, Long> take =
+        reply -> {
+          var unused = keepAll(reply, missing, t);
+          return reply.dateT();
+        };
+    return CompletableFuture.completedFuture(ask(wants(missing, t, date), t, date, take, directly));
   }
 
   private Key orLikelyHolder(Key key) {
@@ -372,7 +377,7 @@ final class RelayedDb implements Backend {
   public @Nullable Datom fetchHolding(Key value, long t, Schema schema) {
     long e = holders.get(value);
     History family = e == Ids.NONE ? null : withoutCall(Key.holding(e), t);
-    if (family == null && relays.current() < relays.size() && cache.get(value).coversT() < 0) {
+    if (family == null && relays.usesRelay() && cache.get(value).coversT() < 0) {
       Fetched sent = e == Ids.NONE ? askForHolder(value, t) : null;
       if (sent != null && sent.key.kind() == Key.Kind.VALUE) {
         Iterator<Datom> facts = sent.history.facts(value.scan(), Sieve.OPEN, t, schema);
@@ -393,7 +398,7 @@ final class RelayedDb implements Backend {
     CompletableFuture<Held> other = underWay.putIfAbsent(value, own);
     try {
       if (other != null) {
-        Held read = relays.join(other, () -> upTo(t, fetchDirectly(value, t)));
+        Held read = host.await(other);
         return read.coversT() < t ? null : new Fetched(value, read.history());
       }
       return fetchOne(value, Held.NOTHING, t, true);
@@ -413,12 +418,10 @@ final class RelayedDb implements Backend {
     Values request = new Values(fields, Arrays.stream(soon).boxed().toList(), t);
     return CompletableFuture.completedFuture(
         relays.read(
-            relay ->
-                byField(
-                    fields,
-                    relay
-                        .call(Timed.Priority.ofValues(fields.size()), Timed.VALUES, request)
-                        .datoms()),
+            Timed.Priority.ofValues(fields.size()),
+            Timed.VALUES,
+            request,
+            reply -> byField(fields, reply.datoms()),
             () -> await(direct.reaching(t).values(fields, soon, t))));
   }
 
@@ -426,9 +429,7 @@ final class RelayedDb implements Backend {
   @Override
   public Sieve sieve(Key value, long t, int candidates) {
     TieredDb own =
-        candidates >= LONG_LIST || relays.inUse() == null
-            ? direct.reaching(t)
-            : direct.ifReaching(t);
+        candidates >= LONG_LIST || !relays.usesRelay() ? direct.reaching(t) : direct.ifReaching(t);
     return own == null ? Sieve.OPEN : own.sieve(value, t, candidates);
   }
 
@@ -452,7 +453,10 @@ final class RelayedDb implements Backend {
         || (newestT > known.t && host.nowNs() - known.madeNs > ESTIMATE_LIFE_NS)) {
       long datoms =
           relays.read(
-              relay -> relay.call(Timed.ESTIMATE, scan),
+              Timed.Priority.LIST,
+              Timed.ESTIMATE,
+              scan,
+              count -> count,
               () -> direct.reaching(newestT).estimate(scan, key, newestT));
       known =
           new Estimate(
@@ -513,7 +517,12 @@ final class RelayedDb implements Backend {
   }
 
   /** Asks a relay for what follows some held histories, and takes the news from its reply. */
-  private Reply ask(Relays.Via relay, List<Want> wants, long t, @Nullable Date date) {
+  private <T> T ask(
+      List<Want> wants,
+      long t,
+      @Nullable Date date,
+      Function<Reply, T> take,
+      Supplier<T> directly) {
     Wait until = new Wait(new Position(t, Position.NEVER, false), 0, true);
     Heard heard = cache.heard(wants);
     boolean asks = askingForNews.tryAcquire();
@@ -521,16 +530,21 @@ final class RelayedDb implements Backend {
       askedNs = host.nowNs();
     }
     Read request = new Read(asks ? heard : heard.withoutNews(), until, wants, date);
-    Reply reply;
     try {
-      reply = relay.call(Timed.Priority.ofKeys(wants.size()), Timed.READ, request);
-      if (asks) {
-        hear(request, reply);
-      }
+      return relays.read(
+          Timed.Priority.ofKeys(wants.size()),
+          Timed.READ,
+          request,
+          reply -> {
+            if (asks) {
+              hear(request, reply);
+            }
+            return take.apply(reply);
+          },
+          directly);
     } finally {
       askingForNews.release(asks ? 1 : 0);
     }
-    return reply;
   }
 
   /** Caches the reply to a lone want, which comes first in it. */

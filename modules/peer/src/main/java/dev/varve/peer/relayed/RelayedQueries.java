@@ -47,10 +47,10 @@ public final class RelayedQueries {
 
   private <Q, R> Optional<R> offer(int key, Rpc<Timed<Q>, Optional<R>> rpc, Q request) {
     Declines known = declined.get(key);
-    if (relays.inUse() == null || (known != null && known.callsToKeep.getAndDecrement() > 0)) {
+    if (!relays.usesRelay() || (known != null && known.callsToKeep.getAndDecrement() > 0)) {
       return Optional.empty();
     }
-    Optional<R> reply = relays.offer(rpc, request);
+    Optional<R> reply = relays.call(Timed.Priority.LIST, rpc, request);
     if (reply == null) {
       return Optional.empty();
     } else if (reply.isEmpty()) {

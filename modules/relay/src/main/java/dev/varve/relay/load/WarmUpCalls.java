@@ -17,6 +17,7 @@ import dev.varve.relay.store.FamilyStore;
 import dev.varve.relay.store.RelayDb;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Line;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class WarmUpCalls {
     int calls = Math.min(MOST_CALLS, store.size() / FAMILIES_PER_CALL);
     long startNs = host.nowNs();
     long family = CacheChunk.TOP;
+    Line.Pool lines = host.network().lines(host, self, Line.Kind.CLAIMS);
     int made = 0;
     try {
       while (calls >= LEAST_CALLS
@@ -54,7 +56,9 @@ public final class WarmUpCalls {
           && host.nowNs() - startNs < LIMIT.toNanos()
           && (family = store.familyBelow(family)) >= 0) {
         Timed<Read> call = new Timed<>(Timed.UNKNOWN, Timed.Priority.CLAIM, readOf(family, db));
-        host.exchange(self, Timed.READ, call, LIMIT, () -> true);
+        try (Line line = lines.take()) {
+          line.call(Timed.READ, call);
+        }
         made++;
       }
     } catch (VarveException e) {
