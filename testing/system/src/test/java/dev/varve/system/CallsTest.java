@@ -51,7 +51,6 @@ class CallsTest {
             "ref.peek",
             "relay.state",
             "relay.estimateTimed",
-            "relay.file3",
             "relay.historyTimed",
             "relay.queryTimed",
             "relay.openTimed",
