@@ -15,6 +15,8 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.peer.Numbering;
+import dev.varve.peer.Peer;
+import dev.varve.peer.PeerConfig;
 import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Cluster;
@@ -89,6 +91,11 @@ public final class ImportCommand implements Callable<Integer> {
       description = "Go live: from now on instants follow the clock. This cannot be undone.")
   private boolean finish;
 
+  @Option(
+      names = "--dry-run",
+      description = "Try the whole input on the database, list its first faults, and save nothing.")
+  private boolean dryRun;
+
   @Override
   public Integer call() throws IOException {
     List<DataFile> inputs = inputs();
@@ -100,7 +107,11 @@ public final class ImportCommand implements Callable<Integer> {
         String name = key == null ? UUID.randomUUID().toString() : key;
         String label = inputs.size() == 1 ? inputs.getFirst().name() : inputs.size() + " files";
         try (ImportSource input = open(inputs)) {
-          new FileImport(host, cluster, input, label, name).run(anyOrder);
+          if (dryRun) {
+            tryOut(host, cluster, input, label, name);
+          } else {
+            new FileImport(host, cluster, input, label, name).run(anyOrder);
+          }
         }
       }
       if (finish) {
@@ -108,6 +119,19 @@ public final class ImportCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /** It reads storage itself, where each look-up through a relay would be a round trip. */
+  private void tryOut(Host host, Cluster cluster, ImportSource input, String label, String name)
+      throws IOException {
+    Cluster direct =
+        new Cluster(
+            cluster.database(),
+            cluster.nodes().stream().filter(node -> node.role() != Role.RELAY).toList());
+    try (Peer peer = Peer.start(host, direct, PeerConfig.defaults().withDatabase(database.get()));
+        ScratchStore store = new ScratchStore()) {
+      new DryRun(host, peer, store, label).run(cluster, input, name);
+    }
   }
 
   private ImportSource open(List<DataFile> inputs) throws IOException {
@@ -142,6 +166,9 @@ public final class ImportCommand implements Callable<Integer> {
   private List<DataFile> inputs() throws IOException {
     if (files.isEmpty() && (!finish || key != null)) {
       throw usage(finish ? "--key needs a FILE to import" : "Give a FILE to import, or --finish");
+    }
+    if (dryRun && (finish || anyOrder)) {
+      throw usage("--dry-run does not go with --finish or --any-order");
     }
     if (key != null && key.isBlank()) {
       throw usage("--key is empty");
