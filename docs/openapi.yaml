@@ -644,6 +644,7 @@ components:
         role: { enum: [storage, transactor, indexer, relay, peer] }
         zone: { type: string, description: The node's zone. It is "default" in a cluster without zones. }
         up: { type: boolean }
+        failing: { type: boolean, description: "Present if the node answers, but says that it cannot do its work." }
         problem: { type: string, description: Why the node is not up. }
         t: { $ref: "#/components/schemas/T" }
         indexedT: { $ref: "#/components/schemas/T" }

@@ -415,8 +415,9 @@ public class RunNode implements Callable<Integer> {
       parts.remove(server);
       keep(peer);
       if (sql != null && reads != null) {
-        keep(
-            new SqlServer(sql, tls(credentials), authenticator, reads.log(), peer, host.metrics()));
+        SqlServer port =
+            new SqlServer(sql, tls(credentials), authenticator, reads.log(), peer, host.metrics());
+        server.serveSql(keep(port)::answer);
       }
       keep(server).serve(peer);
     }

@@ -21,12 +21,6 @@ final class Protocol implements AutoCloseable {
   private static final Kept.Kind PORTALS = new Kept.Kind("portal", 16, "42P03", "34000");
   private static final String UNNAMED = "";
 
-  /** A word or sign may be one byte long, and the lexer takes no more of them than this. */
-  private static final int MAX_WORDS = 100_000;
-
-  private static final int HEAP_PER_WORD = 200;
-  private static final int HEAP_PER_BYTE = 6;
-
   private final SqlServer server;
   private final Conversation conversation;
   private final Replies out;
@@ -97,8 +91,7 @@ final class Protocol implements AutoCloseable {
 
   private boolean attempt(Message message, Runnable step) {
     try {
-      working.add(
-          HEAP_PER_BYTE * message.size() + HEAP_PER_WORD * Math.min(message.size(), MAX_WORDS));
+      working.addToParse(message.size());
       step.run();
       return true;
     } catch (RuntimeException e) {

@@ -2,6 +2,7 @@ package dev.varve.sql.wire;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Bookmark;
+import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.model.VarveException;
 import dev.varve.peer.FilteredConnection;
@@ -75,6 +76,25 @@ final class Reads {
     return request.basis(request.moment("asOf"));
   }
 
+  /** Returns the settings that a call over HTTP stands for. */
+  static Settings settingsOf(Request request) {
+    Map<String, String> given = new HashMap<>(Map.of("database", Settings.DATABASE));
+    given.put(Setting.STATEMENT_TIMEOUT.label, request.timeout().toMillis() + "ms");
+    FIELDS.forEach((setting, field) -> {
+      if (request.optional(field) != null) {
+        given.put(setting.label, request.required(field).toString());
+      }
+    });
+    return new Settings(given);
+  }
+
+  /** Notes a row for the log of reads. */
+  static void noteShown(Request request, @Nullable Object[] row) {
+    for (int i = 0; i < row.length && !request.found().hasMore(); i++) {
+      request.found().add(row[i] instanceof Integer small ? (Object) small.longValue() : row[i]);
+    }
+  }
+
   /** Returns the caller, or throws if the token is no longer accepted. */
   Caller admit() {
     gate.renewal().join();
@@ -101,9 +121,14 @@ final class Reads {
 
   /** Returns a basis under the newest rights. Null is the one that the settings ask for. */
   Session.Context at(Request request, @Nullable Bookmark chosen) {
+    return context(server.peer, settings, request, chosen);
+  }
+
+  static Session.Context context(
+      Connection peer, Settings settings, Request request, @Nullable Bookmark chosen) {
     Duration limit = Setting.timeout(settings.get(Setting.STATEMENT_TIMEOUT));
     Database db =
-        new FilteredConnection(server.peer, request.client().viewer())
+        new FilteredConnection(peer, request.client().viewer())
             .withFixedRights(chosen == null ? basisOf(request) : Basis.NEWEST.asOf(chosen))
             .within(limit);
     // A portal may go on after the settings have changed.
@@ -120,7 +145,7 @@ final class Reads {
         name ->
             switch (name.toLowerCase(Locale.ROOT)) {
               case T -> Long.toString(db.t());
-              case CURRENT_DB -> server.peer.info().id().toString();
+              case CURRENT_DB -> peer.info().id().toString();
               default -> Objects.requireNonNull(then.get(Setting.named(name)));
             });
   }

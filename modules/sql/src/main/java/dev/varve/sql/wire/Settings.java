@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection's settings. As in PostgreSQL, a change lasts only if its transaction commits. */
 final class Settings {
-  private static final String DATABASE = "varve";
+  static final String DATABASE = "varve";
 
   /** In the options, a backslash makes the next character part of the word. */
   private static final Pattern OPTION =
