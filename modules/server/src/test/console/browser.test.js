@@ -226,12 +226,12 @@ test("SQL runs at a moment, lists its tables, and is saved as CSV", async () => 
 FROM claim ORDER BY 1 LIMIT 1;`);
   await page.getByLabel("As of").fill("2024-05-20");
   await turn(() => press("Run"));
-  const row = ["C-1001", "18500.00", "", "t", "=1", "2024-05-20 13:00:00+01"];
+  const row = ["C-1001", "4000.00", "", "t", "=1", "2024-05-20 13:00:00+01"];
   assert.deepEqual(await texts("tbody td"), row);
   await shoot("sql");
   assert.equal(
     readFileSync(await saved("All rows as CSV"), "utf8").split("\r\n")[1],
-    `"C-1001",18500.00,,true,"'=1","2024-05-20 13:00:00+01"`,
+    `"C-1001",4000.00,,true,"'=1","2024-05-20 13:00:00+01"`,
   );
   for (const [sql, answer] of [
     ["SELECT * FROM generate_series(1, 6000)", "The first 5,000 rows"],

@@ -1,5 +1,7 @@
 package dev.varve.sql.wire;
 
+import dev.varve.api.Bookmark;
+import dev.varve.api.Connection;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.peer.FilteredConnection;
@@ -23,13 +25,17 @@ import org.jspecify.annotations.Nullable;
 /** One query of the console's SQL page. Its answer is a stream of rows of PostgreSQL's texts. */
 final class ConsoleQuery {
   private final Request request;
+  private final Connection peer;
+  private final Settings settings;
   private final Session session = Engine.open();
   private final Session.Context context;
   private List<Session.Column> columns = List.of();
 
-  private ConsoleQuery(SqlServer server, Request request) {
+  private ConsoleQuery(Connection peer, Request request) {
     this.request = request;
-    this.context = Reads.context(server.peer, Reads.settingsOf(request), request, null);
+    this.peer = peer;
+    this.settings = Reads.settingsOf(request);
+    this.context = Reads.context(peer, settings, request, null);
   }
 
   static Lines answer(SqlServer server, Request request) {
@@ -44,7 +50,7 @@ final class ConsoleQuery {
       if (parts.size() > 1 || parts.getFirst().command() != null) {
         throw VarveException.invalid("give one query, with no SET: the page chooses the moment");
       }
-      return new ConsoleQuery(server, request).lines(parts.getFirst().sql(), limit);
+      return new ConsoleQuery(server.peer, request).lines(parts.getFirst().sql(), limit);
     } catch (SqlException e) {
       throw new VarveException(codeOf(e.state()), String.valueOf(e.getMessage()), e);
     } finally {
@@ -85,7 +91,9 @@ final class ConsoleQuery {
             () -> {
               Session.Prepared query = session.prepare(context, sql, List.of());
               columns = query.columns();
-              return query.run(context, List.of());
+              // The run has only the time that is left.
+              Bookmark basis = context.db().bookmark();
+              return query.run(Reads.context(peer, settings, request, basis), List.of());
             },
             Thread.ofPlatform().daemon().name("sql")::start);
     boolean isAbandoned = false;

@@ -112,7 +112,7 @@ final class Portal implements AutoCloseable {
     Session.Context again =
         run(
             new Session.Context(
-                now.db(), old.user(), old.zone(), old.start(), old.limit(), old.setting()));
+                now.db(), old.user(), old.zone(), old.start(), now.limit(), old.setting()));
     for (long i = 0; i < sent && rows != null; i++) {
       @Nullable Object[] row = next(outlet);
       if (row != null) {

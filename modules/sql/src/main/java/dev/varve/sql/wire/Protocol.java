@@ -73,6 +73,7 @@ final class Protocol implements AutoCloseable {
   }
 
   void ready() {
+    reads.endStatement();
     char status = transaction.settle();
     settings.report(out);
     out.add('Z', body -> body.writeByte(status));
@@ -237,10 +238,12 @@ final class Protocol implements AutoCloseable {
       }
       portal.isObeyed = true;
       obey(command, portal);
+      reads.endStatement();
       return;
     }
     long startNs = System.nanoTime();
     Request request = portal.begin(reads);
+    reads.endStatement();
     long rows = logged(request, () -> portal.fetch(request, reads, limit, conversation));
     if (limit != 0 && rows == limit) {
       out.add('s');

@@ -54,6 +54,7 @@ final class Reads {
   private final String authorization;
   private @Nullable Bookmark transaction;
   private @Nullable Long lastT;
+  private @Nullable Long beganNs;
 
   Reads(SqlServer server, Settings settings, String authorization) {
     this.server = server;
@@ -109,7 +110,13 @@ final class Reads {
         fields.put(field, typed(settings.get(setting)));
       }
     });
-    return new Request(ROUTE, fields, admit(), System.nanoTime(), null);
+    beganNs = beganNs == null ? System.nanoTime() : beganNs;
+    return new Request(ROUTE, fields, admit(), beganNs, null);
+  }
+
+  /** As in PostgreSQL, the steps up to an execution or a Sync share one time limit. */
+  void endStatement() {
+    beganNs = null;
   }
 
   /** Returns the transaction's basis under the newest rights. The first to ask chooses it. */
@@ -126,11 +133,16 @@ final class Reads {
 
   static Session.Context context(
       Connection peer, Settings settings, Request request, @Nullable Bookmark chosen) {
-    Duration limit = Setting.timeout(settings.get(Setting.STATEMENT_TIMEOUT));
-    Database db =
+    Database fixed =
         new FilteredConnection(peer, request.client().viewer())
-            .withFixedRights(chosen == null ? basisOf(request) : Basis.NEWEST.asOf(chosen))
-            .within(limit);
+            .withFixedRights(chosen == null ? basisOf(request) : Basis.NEWEST.asOf(chosen));
+    Duration limit =
+        Setting.timeout(settings.get(Setting.STATEMENT_TIMEOUT))
+            .minus(request.elapsedMicros(), ChronoUnit.MICROS);
+    if (!limit.isPositive()) {
+      throw SqlException.timeout();
+    }
+    Database db = fixed.within(limit);
     // A portal may go on after the settings have changed.
     Map<Setting, String> then = new EnumMap<>(Setting.class);
     for (Setting setting : Setting.values()) {

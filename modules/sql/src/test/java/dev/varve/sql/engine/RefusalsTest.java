@@ -151,6 +151,18 @@ class RefusalsTest {
     }
   }
 
+  /** Left to itself, H2 would weigh 5,040 orders of these tables, and then overflow its stack. */
+  @Test
+  void planningEndsAtTheLimitToo() {
+    String sql =
+        "SELECT 1 FROM db a, db b, db c, db d, db e, db f, db g WHERE a._id = b._id"
+            + " AND a._id <> 1".repeat(15_000);
+    var query = new Engine(new Memory(1L << 30)).prepare(context(), sql, List.of());
+    limit = Duration.ofSeconds(1);
+    assertThat(catchThrowableOfType(SqlException.class, () -> query.run(context(), List.of())))
+        .hasMessageContaining("statement timeout");
+  }
+
   @Test
   void anotherThreadCanCancelIt() {
     var outcome = CompletableFuture.supplyAsync(() -> refusal("SELECT count(*)" + MANY + ", db"));

@@ -235,6 +235,17 @@ class ProtocolTest {
   }
 
   @Test
+  void aStatementsStepsShareItsTimeLimit() throws Exception {
+    try (RawClient client = raw()) {
+      client.query("SELECT 1; SET statement_timeout = 300");
+      client.bind("late", "SELECT 1");
+      Thread.sleep(1000);
+      assertThat(client.send('E', "late", 0).send('S').replies()).contains("E57014");
+      assertThat(client.query("SET statement_timeout = 0; SELECT 1")).contains("[1]");
+    }
+  }
+
+  @Test
   void aLongAnswerAndALongPipelineComeWhole() throws Exception {
     try (RawClient client = raw()) {
       assertThat(client.query("SELECT c0.number FROM " + String.join(", ", aliases(9))))
