@@ -99,7 +99,7 @@ final class ReadRow {
 
   /** Adds what a reply showed, unless that is nothing. */
   static Reply withFound(Reply row, Found found) {
-    String hashes = " " + String.join(" ", found.hashes()) + " ";
+    String hashes = " " + found.hashes();
     return row.withOptional("found", hashes.isBlank() ? null : hashes)
         .withOptional("foundMore", found.hasMore() ? true : null);
   }
