@@ -38,7 +38,7 @@ export async function sqlPage(params) {
       ),
     ),
   );
-  const form = editor("sql", "SQL", params.q ?? example, params.at);
+  const form = editor("sql", "Query", params.q ?? example, params.at);
   return [h("h1", {}, "SQL"), h("div", { class: "beside" }, h("div", {}, form, answer), aside)];
 }
 

@@ -235,7 +235,7 @@ FROM claim ORDER BY 1 LIMIT 1;`);
   );
   for (const [sql, answer] of [
     ["SELECT * FROM generate_series(1, 6000)", "The first 5,000 rows"],
-    ["DELETE FROM claim", "read-only"],
+    ["DELETE FROM claim", "only reads"],
     ["SET varve.as_of = 1; SELECT 1", "give one query"],
   ]) {
     await page.locator("#q").fill(sql);
