@@ -155,18 +155,18 @@ public final class Calls {
   }
 
   private static Response failure(Call call, Throwable thrown) {
-      VarveException e = VarveException.from(thrown);
-      if ((e.code() == ErrorCode.INTERNAL || e.code() == ErrorCode.CORRUPT)
-          && !Thread.currentThread().isInterrupted()) {
-        LOG.error("{} failed", call.route.path(), e);
-      }
-      Request request = call.request();
-      if (request != null && call.route.kind() == Route.Kind.READ) {
-        request.found().addMessage(e.getMessage());
-      }
-      ErrorCode code = outside(e.code(), call.route.kind());
-      return Response.error(
-          call.replyFormat, code == e.code() ? e : new VarveException(code, e.getMessage()));
+    VarveException e = VarveException.from(thrown);
+    if ((e.code() == ErrorCode.INTERNAL || e.code() == ErrorCode.CORRUPT)
+        && !Thread.currentThread().isInterrupted()) {
+      LOG.error("{} failed", call.route.path(), e);
+    }
+    Request request = call.request();
+    if (request != null && call.route.kind() == Route.Kind.READ) {
+      request.found().addMessage(e.getMessage());
+    }
+    ErrorCode code = outside(e.code(), call.route.kind());
+    return Response.error(
+        call.replyFormat, code == e.code() ? e : new VarveException(code, e.getMessage()));
   }
 
   /** Sends all parts but the last. The next is made only once the one before has gone. */

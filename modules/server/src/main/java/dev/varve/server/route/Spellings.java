@@ -29,7 +29,9 @@ public final class Spellings {
       return text.toLowerCase(Locale.ROOT);
     }
     try {
-      return text.startsWith(":", 13) && INSTANT.matcher(text).matches() ? Instants.format(Instants.parse(text)) : text;
+      return text.startsWith(":", 13) && INSTANT.matcher(text).matches()
+          ? Instants.format(Instants.parse(text))
+          : text;
     } catch (VarveException _) {
       return text;
     }
