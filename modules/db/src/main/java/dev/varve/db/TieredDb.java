@@ -1,6 +1,5 @@
 package dev.varve.db;
 
-import com.carrotsearch.hppc.LongArrayList;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.varve.db.history.Field;
@@ -8,7 +7,6 @@ import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.db.history.Sieve;
 import dev.varve.db.memory.ReadMemory;
-import dev.varve.db.novelty.Chunk;
 import dev.varve.db.novelty.Links;
 import dev.varve.db.novelty.Novelty;
 import dev.varve.db.novelty.RecentInstants;
@@ -28,7 +26,6 @@ import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Unit;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -328,11 +325,6 @@ public final class TieredDb implements LiveDb, Backend {
     return readMemory;
   }
 
-  /** Returns the instants in ({@code afterT}, {@code upToT}], or none unless all are recent. */
-  public long[] instants(long afterT, long upToT) {
-    return instants.between(afterT, upToT);
-  }
-
   /** Returns the newest runs, which reach {@link #indexedT} at least. */
   public Runs runs() {
     return runs.get();
@@ -350,22 +342,6 @@ public final class TieredDb implements LiveDb, Backend {
    */
   public @Nullable History caughtUp(Key key, History history, long coversT) {
     return cache.caughtUp(key, history, coversT);
-  }
-
-  /**
-   * Lists the hashes of the keys in some {@link Key#topic topics} that changed in ({@code afterT},
-   * {@code upToT}], or returns null if there are too many or novelty does not hold that stretch.
-   */
-  public long @Nullable [] changedKeys(BitSet topics, long afterT, long upToT, int limit) {
-    Novelty novelty = tiers.novelty();
-    if (afterT < upToT && (!novelty.holds(afterT + 1) || novelty.datoms(afterT, upToT) > limit)) {
-      return null;
-    }
-    LongArrayList hashes = new LongArrayList();
-    for (Chunk chunk : novelty.chunks()) {
-      chunk.forEachHash(topics, afterT, upToT, hashes::add);
-    }
-    return hashes.toArray();
   }
 
   public Tiers tiers() {

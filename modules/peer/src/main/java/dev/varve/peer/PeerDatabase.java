@@ -14,6 +14,7 @@ import dev.varve.db.Db;
 import dev.varve.db.Lookups;
 import dev.varve.db.Snapshot;
 import dev.varve.db.ViewDb;
+import dev.varve.db.history.Key;
 import dev.varve.db.memory.Allowance;
 import dev.varve.db.pull.Pull;
 import dev.varve.db.pull.PullPattern;
@@ -36,6 +37,9 @@ import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
+import dev.varve.peer.relayed.EntityRead;
+import dev.varve.peer.relayed.RelayFollower;
+import dev.varve.peer.relayed.RelayedDb;
 import dev.varve.peer.relayed.RelayedQueries;
 import dev.varve.query.ast.Source;
 import dev.varve.runtime.Host;
@@ -73,7 +77,7 @@ final class PeerDatabase implements Database {
       Bases bases,
       Patterns patterns,
       Queries queries,
-      @Nullable RelayedQueries relayed,
+      @Nullable RelayFollower relayed,
       TxRules rules,
       LongFunction<Frame> saved,
       Viewers viewers,
@@ -305,18 +309,52 @@ final class PeerDatabase implements Database {
 
   @Override
   public @Nullable Map<Keyword, Object> pull(Object pattern, Object entity) {
-    return time.request(() -> {
+    return time.read(() -> {
       requireReadable();
       PullPattern parsed = shared.patterns().parse(pattern);
+      RelayFollower relayed = shared.relayed();
+      if (relayed != null && !isView() && whole(cut.uncut()).isSaved()) {
+        return pullRelayed(relayed.db(), parsed, entity);
+      }
       List<Scan> lookups = cut.isKnown() ? List.of() : Lookups.scans(origin.db(), List.of(entity));
       long e = filtered(cut.db(shared.host(), lookups)).resolve(entity);
       return Pull.pull(present("pull"), parsed, e);
     });
   }
 
+  /** One call brings the date, the entity and those that it names, as far as rights need them. */
+  @SuppressWarnings("ReferenceEquality")
+  private @Nullable Map<Keyword, Object> pullRelayed(
+      RelayedDb relayed, PullPattern pattern, Object entity) {
+    Rights rights = rights();
+    long micros = cut.unknownMicros();
+    Db later = cut.soFar();
+    Key value = Lookups.value(later, entity);
+    long e = entity instanceof Long ? later.resolve(entity) : Ids.NONE;
+    if (value == null && e == Ids.NONE) {
+      Db db = db();
+      return Pull.pull(db, pattern, db.resolve(entity));
+    }
+    EntityRead read =
+        relayed.start(
+            value != null ? value : Key.holding(e),
+            rights != null ? rights.t() : later.t(),
+            micros,
+            rights != null);
+    cut.foundAt(Math.min(read.t(), later.t()));
+    Db db = rights == null ? cut.soFar() : rights.filter(cut.soFar());
+    // The name may have meant something else on the date, or not have been unique.
+    if (value != null
+        && rights == null
+        && (db.schema() == later.schema() || value.equals(Lookups.value(db, entity)))) {
+      e = read.holder(value, db.t(), db.schema());
+    }
+    return read.pull(db, rights, pattern, e != Ids.NONE ? e : db.resolve(entity));
+  }
+
   @Override
   public <R extends Record> @Nullable R pull(Class<R> type, Object entity) {
-    return time.request(() -> {
+    return time.read(() -> {
       Map<Keyword, Object> pulled = pull(patternOf(type), entity);
       return pulled == null ? null : Records.read(type, pulled, schema(), schema());
     });
@@ -355,7 +393,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public List<@Nullable Map<Keyword, Object>> pullMany(Object pattern, List<?> entities) {
-    return time.request(() -> {
+    return time.read(() -> {
       requireReadable();
       PullPattern parsed = shared.patterns().parse(pattern);
       boolean prefetches = entities.size() > 1 || !cut.isKnown();
@@ -374,7 +412,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public @Nullable Entity entity(Object entity) {
-    return time.request(() -> {
+    return time.read(() -> {
       Db db = present("read an entity");
       long e = db.resolve(entity);
       return e == Ids.NONE || !db.exists(e)
@@ -385,21 +423,21 @@ final class PeerDatabase implements Database {
 
   @Override
   public Iterable<Fact> datoms(Index index, Object... components) {
-    return time.request(() -> {
+    return time.read(() -> {
       return facts(Scans.of(visible(), index, components));
     });
   }
 
   @Override
   public Iterable<Fact> indexRange(Object attribute, @Nullable Object start, @Nullable Object end) {
-    return time.request(() -> {
+    return time.read(() -> {
       return facts(Scans.range(visible(), attribute, start, end));
     });
   }
 
   @Override
   public HistoryRequest.Page history(HistoryRequest request) {
-    return time.request(() -> {
+    return time.read(() -> {
       long afterT = numbering().checked(request.fromT() - 1, shared.numbersFrom());
       if (request.cursor() == null) {
         reached(afterT);
@@ -410,7 +448,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public Diff diff(Object entity, Database earlier) {
-    return time.request(() -> {
+    return time.read(() -> {
       long fromT = numbering().checked(((PeerDatabase) earlier).number());
       if (fromT > t()) {
         throw VarveException.invalid(
@@ -428,13 +466,13 @@ final class PeerDatabase implements Database {
   @Override
   public QueryResult query(Query query) {
     return new TimeLimit(shared.host(), query.timeout())
-        .request(() -> shared.queries().run(fixed(), withFixedSources(query)));
+        .read(() -> shared.queries().run(fixed(), withFixedSources(query)));
   }
 
   @Override
   public QueryResult stream(Query query) {
     return new TimeLimit(shared.host(), query.timeout())
-        .request(() -> shared.queries().stream(fixed(), withFixedSources(query)));
+        .read(() -> shared.queries().stream(fixed(), withFixedSources(query)));
   }
 
   @Override
@@ -502,8 +540,11 @@ final class PeerDatabase implements Database {
   /** Returns the relays, if there are any and this value shows all that was saved up to some t. */
   @Nullable RelayedQueries relays() {
     requireReadable();
-    return !isFiltered() && cut.uncut() instanceof Snapshot whole && whole.isSaved()
-        ? shared.relayed()
+    return shared.relayed() != null
+            && !isFiltered()
+            && cut.uncut() instanceof Snapshot whole
+            && whole.isSaved()
+        ? shared.relayed().queries()
         : null;
   }
 
@@ -626,7 +667,7 @@ final class PeerDatabase implements Database {
   private Db unchecked() {
     return cut.isKnown()
         ? cut.db(shared.host(), List.of())
-        : time.request(() -> cut.db(shared.host(), List.of()));
+        : time.read(() -> cut.db(shared.host(), List.of()));
   }
 
   /** Returns what holds, which a history view does not say. */

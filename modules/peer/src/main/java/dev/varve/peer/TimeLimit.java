@@ -28,10 +28,6 @@ record TimeLimit(Host host, Duration limit) {
     return new TimeLimit(host, Basis.DEFAULT_TIMEOUT);
   }
 
-  <T extends @Nullable Object> T request(Supplier<T> work) {
-    return read(work);
-  }
-
   /** Makes a read. One that is part of another has that one's deadline. */
   <T extends @Nullable Object> T read(Supplier<T> work) {
     admit(host);

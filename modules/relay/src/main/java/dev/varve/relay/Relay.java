@@ -40,7 +40,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -169,23 +168,20 @@ public final class Relay implements AutoCloseable {
     t = () -> follower.position().t();
 
     Gate gate = new Gate(host, db, follower, loader::isWarm);
-    ReadServer reads = new ReadServer(host, db, follower, loader, gate);
+    ReadServer reads = new ReadServer(host, db, follower, gate);
     ListServer lists = new ListServer(host, db, gate);
     DatabaseInfo database = root.root().database();
     Network network = host.network();
-    Function<Timed<RelayProtocol.Read>, CompletableFuture<RelayProtocol.Reply>> read =
-        call -> {
-          RelayProtocol.Read request = call.request();
-          // A peer that has just started has heard nothing, and lags nobody.
-          if (request.wants().isEmpty() && request.heard().wantsNews() && request.heard().t() > 0) {
-            feed.notePeerLag(follower.position().t() - request.heard().t());
-          }
-          return reads.read(call);
-        };
-    gate.serve(Timed.READ, read);
+    gate.serve(Timed.READ, reads::read);
     network.serve(
-        RelayProtocol.READ,
-        (_, poll) -> read.apply(new Timed<>(Timed.UNKNOWN, Timed.Priority.CLAIM, poll)));
+        RelayProtocol.NEWS,
+        (_, poll) -> {
+          // A peer that has just started has heard nothing, and lags nobody.
+          if (poll.heardT() > 0) {
+            feed.notePeerLag(follower.position().t() - poll.heardT());
+          }
+          return reads.poll(poll);
+        });
     QueryServer.serve(host, db, gate);
     gate.serve(Timed.VALUES, lists::values);
     gate.serve(

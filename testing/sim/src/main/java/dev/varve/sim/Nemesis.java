@@ -39,10 +39,10 @@ final class Nemesis {
           "segments.put",
           "segments.delete",
           "segments.read",
-          "relay.fetch",
-          "relay.fetchTimed",
+          "relay.news",
+          "relay.layersTimed",
           "relay.queryTimed",
-          "relay.valuesTimed",
+          "relay.fieldsTimed",
           "relay.historyTimed",
           // Twice, since it carries both Java's writes and those that came over HTTP.
           "tx.send",

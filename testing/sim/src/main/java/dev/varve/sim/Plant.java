@@ -37,8 +37,8 @@ public enum Plant {
   IGNORING_STORED_REFUSALS,
   /** A keeper counts no missing copy, and waits for its next pass to repair one. */
   RECOVERED_TOO_SOON,
-  /** A peer keeps a cached history current although its relay says that the key has changed. */
-  IGNORING_CHANGED_KEYS,
+  /** A peer answers from a cached history that stops short of the read's t. */
+  TRUSTING_A_SHORT_HISTORY,
   /** A relay stores a family as it was fetched, without the transactions that came since. */
   STORING_A_LATE_FETCH,
   /** A relay starts from a file or a copy, without the transactions that came since. */
@@ -164,12 +164,12 @@ public enum Plant {
                   "Shortfall.size",
                   (code, _) -> code.pop().iconst_0()),
               new Patch("dev.varve.segments.Balancer", "Shortfall.doubt", (code, _) -> code.pop()));
-      case IGNORING_CHANGED_KEYS ->
+      case TRUSTING_A_SHORT_HISTORY ->
           List.of(
               new Patch(
-                  "dev.varve.peer.relayed.PeerCache",
-                  "FifoCache.peek",
-                  (code, _) -> code.pop2().aconst_null()));
+                  "dev.varve.peer.relayed.RelayedDb",
+                  "RelayedDb.isShared",
+                  (code, _) -> code.pop().iconst_1()));
       case STORING_A_LATE_FETCH ->
           List.of(
               new Patch(

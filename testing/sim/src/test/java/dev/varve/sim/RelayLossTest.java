@@ -198,7 +198,7 @@ class RelayLossTest {
       settle(stage).close();
       try (var _ =
           stage.network.drop(
-              Stage.from("p1", RelayProtocol.READ.name()).and(m -> m.to().equals("r1")))) {
+              Stage.from("p1", RelayProtocol.NEWS.name()).and(m -> m.to().equals("r1")))) {
         stage.world.runFor(Duration.ofMillis(100));
         stage.trial.write("p1", Claims.setReserve(0, 5));
         assertThat(stage.answers("p1", Basis.NEWEST)).isTrue();
@@ -245,7 +245,7 @@ class RelayLossTest {
             relay
                 .network()
                 .serve(
-                    RelayProtocol.READ,
+                    RelayProtocol.NEWS,
                     (caller, _) -> {
                       polled.compareAndSet(false, caller.name().equals("p1"));
                       return failToConnect(relay);

@@ -6,8 +6,6 @@ import dev.varve.api.Basis;
 import dev.varve.api.Database;
 import dev.varve.feed.QueryProtocol;
 import dev.varve.feed.RelayLoad;
-import dev.varve.feed.RelayProtocol.Heard;
-import dev.varve.feed.RelayProtocol.Read;
 import dev.varve.feed.Timed;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
@@ -17,7 +15,6 @@ import dev.varve.runtime.Role;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.storage.Backoff;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -125,29 +122,6 @@ class RelayOverloadTest {
           assertThat(stage.rig.figure("r1", "relay_expired")).isEqualTo(1);
           stall.storage.close();
         });
-  }
-
-  @Test
-  void fewOfAPeersCallsAskForTheNewsAtOnce() {
-    whileStorageStalls(stall -> {
-      List<Heard> asked = new ArrayList<>();
-      stall.stage.network.watch(
-          Timed.READ.name(),
-          (message, request, _) -> {
-            if (message.from().equals("p1")
-                && !message.reply()
-                && request instanceof Timed<?>(_, long _, _, Read read)) {
-              asked.add(read.heard());
-            }
-          });
-      List<CompletableFuture<?>> reads = stall.start(100, RelayOverloadTest::single);
-      assertThat(asked).hasSize(100);
-      assertThat(asked.stream().filter(Heard::wantsNews)).hasSize(1);
-      assertThat(asked.stream().filter(heard -> heard.schemaT() <= stall.stage.rig.ledger.shownT()))
-          .as("those that a change to the schema would be sent to")
-          .hasSize(1);
-      stall.finish(reads);
-    });
   }
 
   @ParameterizedTest

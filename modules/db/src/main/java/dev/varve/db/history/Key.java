@@ -20,9 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Names a set of datoms that is linked, fetched and cached as one.
  *
  * <p>Novelty and the cache know a key by its hash alone, which can be taken from a frame without
- * decoding it. Whoever follows a hash checks what it finds, so a collision costs only time. Relays
- * tell peers which keys changed by these hashes, so a change to them needs a new name for that
- * call.
+ * decoding it. Whoever follows a hash checks what it finds, so a collision costs only time.
  *
  * @param id the family, the slice, the entity, the attribute or the entity referred to
  */

@@ -1,5 +1,6 @@
 package dev.varve.peer.relayed;
 
+import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
 import dev.varve.db.memory.ReadMemory;
 import dev.varve.feed.FeedConfig;
@@ -7,9 +8,8 @@ import dev.varve.feed.FeedWriter;
 import dev.varve.feed.Follower;
 import dev.varve.feed.Following;
 import dev.varve.feed.RelayProtocol;
-import dev.varve.feed.RelayProtocol.Read;
-import dev.varve.feed.RelayProtocol.Reply;
-import dev.varve.feed.RelayProtocol.Wait;
+import dev.varve.feed.RelayProtocol.News;
+import dev.varve.feed.RelayProtocol.Poll;
 import dev.varve.feed.Timed;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.DatabaseInfo;
@@ -31,9 +31,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a peer that reads through relays up to date. Reads bring the news with their replies, so it
- * polls only for a read of the newest basis that finds none recent, for one who waits for a
- * position, and after a second without any.
+ * Keeps a peer that reads through relays up to date. Every reply has a head, so it polls only for a
+ * read of the newest basis that finds none recent, for one who waits for a position, and once a
+ * second for the status.
  */
 public final class RelayFollower implements Following {
   private static final Logger LOG = LoggerFactory.getLogger(RelayFollower.class);
@@ -48,7 +48,7 @@ public final class RelayFollower implements Following {
 
   private static final long IDLE_POLL_NS = Duration.ofSeconds(1).toNanos();
 
-  /** The loop also looks after the choice of relay. */
+  /** The loop also notices when no relay is in use. */
   private static final long LONGEST_REST_NS = Duration.ofMillis(500).toNanos();
 
   private static final int MOST_POLLING_WAITERS = 4;
@@ -62,6 +62,7 @@ public final class RelayFollower implements Following {
   private final Relays relays;
   private final Direct direct;
   private final RelayedDb db;
+  private final RelayedQueries queries;
   private final Loop loop;
   private final LongAdder polls;
 
@@ -70,6 +71,7 @@ public final class RelayFollower implements Following {
 
   private volatile CompletableFuture<Refresh> nextRefresh = new CompletableFuture<>();
   private volatile long refreshedNs;
+  private volatile long polledNs;
   private volatile long ownT;
   private volatile boolean closed;
 
@@ -83,9 +85,11 @@ public final class RelayFollower implements Following {
     relays = new Relays(host, cluster, stored, this::position);
     direct = new Direct(host, cluster, stored, directConfig, config, memory);
     db = new RelayedDb(host, relays, direct, cacheBytes, memory);
+    queries = new RelayedQueries(relays);
     loop = host.newLoop("follower");
     polls = host.metrics().counter("peer_news_polls", "Calls that asked relays only for the news");
     refreshedNs = host.nowNs();
+    polledNs = refreshedNs;
   }
 
   /** Starts following. Its view is at t = 0 until {@link #open} has returned. */
@@ -97,41 +101,37 @@ public final class RelayFollower implements Following {
     return follower;
   }
 
+  public RelayedDb db() {
+    return db;
+  }
+
   public RelayedQueries queries() {
-    return new RelayedQueries(relays);
+    return queries;
   }
 
   /** Blocks until it has a first position, from a relay or else from storage. */
   public DatabaseInfo open() {
     DatabaseInfo database =
         relays.read(Timed.Priority.LIST, Timed.OPEN, Unit.UNIT, info -> info, this::openDirectly);
-    Read poll = db.poll(new Wait(Position.start(false), 0, false));
-    while (!relays.read(
-        Timed.Priority.LIST,
-        Timed.READ,
-        poll,
-        reply -> db.hear(poll, reply),
-        () -> openDirectly() != null)) {
-      host.await(db.access.release(Unit.UNIT));
-    }
-    return database;
+    host.await(db.newest.access.release(Unit.UNIT));
+    return poll(Position.start(false), 0, false, false) ? database : openDirectly();
   }
 
   private DatabaseInfo openDirectly() {
     Direct.Opened opened = direct.open();
-    db.hear(opened.follower());
+    db.newest.hear(opened.follower());
     return opened.database();
   }
 
   @Override
   public Follower.View view() {
-    return db.state().view();
+    return db.newest.view();
   }
 
   /**
    * News that is a pace old is asked for again, and a reader waits for that once it is a third
-   * older. A relay that is silent holds up readers only for the first pace, and one that was asked
-   * in time not at all. Nor do they wait while the peer is shedding reads.
+   * older. A relay that is silent holds up readers only for the first pace. They do not wait while
+   * the peer is shedding reads.
    */
   @Override
   public void refresh(Duration limit) {
@@ -141,7 +141,7 @@ public final class RelayFollower implements Following {
     if (nowNs - refreshedNs > READ_GRAIN_NS) {
       refreshedNs = nowNs;
     }
-    long ageNs = nowNs - db.heardNs();
+    long ageNs = nowNs - db.newest.heardNs();
     if (ageNs <= paceNs || !relays.usesRelay()) {
       return;
     }
@@ -152,9 +152,7 @@ public final class RelayFollower implements Following {
         Math.min(
             refresh.startNs + paceNs - nowNs,
             Math.min(TimeUnit.NANOSECONDS.convert(limit), host.timeLeftNs()) / 2);
-    long staleNs = nowNs - ageNs + paceNs + paceNs / 3;
-    boolean mayWait = !relays.isShedding();
-    if (mayWait && nowNs - staleNs > 0 && waitNs > 0 && !db.awaitsNewsSince(staleNs)) {
+    if (ageNs > paceNs + paceNs / 3 && waitNs > 0 && !relays.isShedding()) {
       try {
         host.awaitAtMost(Duration.ofNanos(waitNs), refresh.done);
       } catch (VarveException e) {
@@ -170,12 +168,12 @@ public final class RelayFollower implements Following {
 
   @Override
   public @Nullable FeedWriter writer() {
-    return db.state().status().writer();
+    return db.newest.status().writer();
   }
 
   @Override
   public CompletableFuture<Position> when(Predicate<Position> goal) {
-    return db.progress().when(goal);
+    return db.newest.progress.when(goal);
   }
 
   /** It is fetched ahead only for a peer that is being read. */
@@ -203,25 +201,25 @@ public final class RelayFollower implements Following {
         boolean presented = goal.t() > ownT && goal.settledMicros() == Position.NEVER;
         host.limited(
             limit,
-            () -> new VarveException(ErrorCode.TIMEOUT, "the news came too late"),
-            () -> poll(new Wait(goal, holdMs(), true, presented)));
+            () -> new VarveException(ErrorCode.TIMEOUT, "the relay is silent"),
+            () -> poll(goal, holdMs(), true, presented));
       } catch (VarveException e) {
         LOG.debug("No news: {}", e.getMessage());
       } finally {
         waiterPolling.release();
       }
     }
-    db.progress().await(host, goal, limit.minusNanos(host.nowNs() - startNs));
+    db.newest.progress.await(host, goal, limit.minusNanos(host.nowNs() - startNs));
   }
 
   @Override
   public long indexedT() {
-    return db.state().status().indexedT();
+    return db.newest.status().indexedT();
   }
 
   @Override
   public long noveltyDatoms() {
-    return db.state().status().noveltyDatoms();
+    return db.newest.status().noveltyDatoms();
   }
 
   @Override
@@ -257,20 +255,20 @@ public final class RelayFollower implements Following {
     }
     Follower own = opened.follower();
     own.await(justAfter(position()), config.hold());
-    db.hear(own);
-    host.awaitAtMost(config.pace(), db.progress().wanted());
+    db.newest.hear(own);
+    host.awaitAtMost(config.pace(), db.newest.progress.wanted());
   }
 
   private void followRelay() {
-    CompletableFuture<Unit> wanted = db.progress().wanted();
-    long restNs = nextRefresh.isDone() ? 0 : IDLE_POLL_NS - (host.nowNs() - db.heardNs());
+    CompletableFuture<Unit> wanted = db.newest.progress.wanted();
+    long restNs = nextRefresh.isDone() ? 0 : IDLE_POLL_NS - (host.nowNs() - polledNs);
     if (restNs > 0 && !wanted.isDone()) {
       CompletableFuture<?> woken = CompletableFuture.anyOf(wanted, nextRefresh);
       host.awaitAtMost(Duration.ofNanos(Math.min(restNs, LONGEST_REST_NS)), woken);
       // This unlinks the wait from the refresh, which may not come for days.
       wanted.complete(Unit.UNIT);
     } else {
-      poll(new Wait(justAfter(position()), restNs > 0 ? holdMs() : 0, wanted.isDone()));
+      poll(justAfter(position()), restNs > 0 ? holdMs() : 0, wanted.isDone(), false);
     }
     direct.closeIfIdle();
   }
@@ -279,17 +277,24 @@ public final class RelayFollower implements Following {
     return (int) config.pace().toMillis();
   }
 
-  private Unit poll(Wait until) {
+  /** Asks for the news once, and tells whether it came and could be taken. See {@link Poll}. */
+  private boolean poll(Position goal, int holdMs, boolean urgent, boolean bringsWritten) {
     polls.increment();
-    Read poll = db.poll(until);
-    Reply reply = relays.poll(RelayProtocol.READ, poll, Duration.ofMillis(until.holdMs()));
-    if (reply != null && db.hear(poll, reply)) {
-      db.keepWritten(reply);
-      endRefresh();
-    } else if (reply != null) {
-      host.awaitAtMost(config.hold(), db.access.whenHeld());
+    Db held = view().db();
+    Poll poll = new Poll(held.t(), held.schema().t(), goal, holdMs, urgent, bringsWritten);
+    News news = relays.poll(RelayProtocol.NEWS, poll, Duration.ofMillis(holdMs));
+    if (news == null) {
+      return false;
     }
-    return Unit.UNIT;
+    // These come first, since others may read at the new position at once.
+    db.keepWritten(news);
+    if (!db.newest.hear(news)) {
+      host.awaitAtMost(config.hold(), db.newest.access.whenHeld());
+      return false;
+    }
+    polledNs = host.nowNs();
+    endRefresh();
+    return true;
   }
 
   private synchronized void endRefresh() {

@@ -3,9 +3,7 @@ package dev.varve.relay.load;
 import dev.varve.db.Db;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
-import dev.varve.feed.RelayProtocol.Heard;
 import dev.varve.feed.RelayProtocol.Read;
-import dev.varve.feed.RelayProtocol.Wait;
 import dev.varve.feed.RelayProtocol.Want;
 import dev.varve.feed.Timed;
 import dev.varve.model.Datom;
@@ -19,7 +17,6 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Line;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,20 +67,16 @@ public final class WarmUpCalls {
   /** Asks for every other family by a unique value, if it has one. */
   private static Read readOf(long family, RelayDb db) {
     Db newest = db.latest();
-    Want want = new Want(Key.family(family), -1);
+    Want want = new Want(Key.family(family), -1, false);
     long e = Ids.of(family, 0);
     History first = family % 2 == 0 ? db.families.read(family, e) : null;
     if (first != null) {
       for (Datom fact : first.facts(e, Scan.ANY, newest.t(), newest.schema())) {
         if (newest.schema().attributeOf(fact.a()).isUnique()) {
-          want = new Want(Key.value(fact.a(), fact.v()), -1, fact.t(), true);
+          want = new Want(Key.value(fact.a(), fact.v()), -1, true);
         }
       }
     }
-    BitSet topics = new BitSet();
-    topics.set(Key.family(family).topic());
-    Heard heard = new Heard(Math.max(db.indexedT(), newest.t() - 1), newest.schema().t(), topics);
-    Wait now = new Wait(new Position(heard.t(), Position.NEVER, false), 0, true);
-    return new Read(heard, now, List.of(want), null);
+    return new Read(db.indexedT(), Position.NEVER, false, List.of(want));
   }
 }

@@ -4,12 +4,14 @@ import dev.varve.db.Db;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.feed.RelayProtocol.Found;
+import dev.varve.feed.RelayProtocol.Hint;
 import dev.varve.feed.RelayProtocol.Want;
 import dev.varve.feed.Timed;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Schema;
 import dev.varve.relay.store.FamilyHeader;
+import dev.varve.relay.store.FamilyStore;
 import dev.varve.relay.store.NamedFamilies;
 import dev.varve.relay.store.RelayDb;
 import dev.varve.runtime.Unit;
@@ -29,14 +31,17 @@ import org.jspecify.annotations.Nullable;
  * Gathers the histories for one reply, as of the relay's t or later.
  *
  * <p>A lone key also brings what will most likely be read next: the family that holds a unique
- * value, and the small families that a family refers to. A claim then costs its peer one call, not
- * three. These are ordinary histories, so a wrong guess costs only time.
+ * value, and the families that a family refers to. A claim then costs its peer one call, not three.
+ * These are ordinary histories, so a wrong guess costs only time.
  */
 final class Multiget {
   /** No history is added to a reply that has reached this size. */
   private static final int REPLY_BYTES = 2 << 20;
 
   private static final int MOST_GUESSED_BYTES = 1 << 20;
+
+  /** In place of a t up to which layers are needed. */
+  static final long ALL = -1;
 
   private static final int MOST_WRITTEN_DATOMS = 1024;
   private static final int MOST_WRITTEN_FAMILIES = 8;
@@ -53,8 +58,8 @@ final class Multiget {
   private int rounds;
   private boolean readsFamily;
 
-  /** What was last added from outside the store. */
-  private History unpacked = History.EMPTY;
+  /** All of a lone want's history, if it came from outside the store. */
+  private History wanted = History.EMPTY;
 
   /** Takes the room in which it fetches what was asked for. */
   Multiget(RelayDb db, Db newest, Gate gate, Admission room, Timed<?> call) {
@@ -79,16 +84,20 @@ final class Multiget {
   /**
    * Does not block. The future is already complete if memory had everything.
    *
-   * @param dateT the transaction of the request's date, or -1 if that is not known
+   * @param firstT how far a history that the peer holds nothing of is needed, or {@link #ALL}. One
+   *     that is wanted again is likely to be wanted once more, so all the rest of it is sent
    */
-  CompletableFuture<List<Found>> gather(List<Want> wants, long dateT) {
-    return wants.size() == 1 && addFromStore(wants.getFirst(), dateT)
+  CompletableFuture<List<Found>> gather(List<Want> wants, long firstT) {
+    return wants.size() == 1 && addFromStore(wants.getFirst(), firstT)
         ? CompletableFuture.completedFuture(found)
-        : gather(wants);
+        : gatherEach(wants, firstT);
   }
 
-  /** Returns the held families that a recent, small transaction wrote, and those that they name. */
-  List<Found> writtenBy(long writerT) {
+  /**
+   * Returns the held families that a recent, small transaction wrote, and those that they name.
+   * Adds the unique values by which the former are found to some hints.
+   */
+  List<Found> writtenBy(long writerT, List<Hint> hints) {
     Frame frame = db.tiered.tiers().novelty().frame(writerT);
     if (frame == null || frame.datomCount() > MOST_WRITTEN_DATOMS) {
       return found;
@@ -99,44 +108,77 @@ final class Multiget {
         written.add(Ids.family(at.e()));
       }
     }
-    if (written.size() <= MOST_WRITTEN_FAMILIES) {
-      written.forEach(family -> addWithNamed(family, -1, Want.ALL, MOST_WRITTEN_BYTES - bytes));
+    for (long family : written.size() <= MOST_WRITTEN_FAMILIES ? written : List.<Long>of()) {
+      FamilyHeader header = addWithNamed(family, -1, ALL, MOST_WRITTEN_BYTES - bytes);
+      if (header != null) {
+        header.values().forEach(value -> hints.add(new Hint(value, family)));
+      }
     }
     return found;
   }
 
   /** Answers a lone want with a held family and those that it names, and tells whether it could. */
-  private boolean addFromStore(Want want, long dateT) {
-    long upToT = want.upToT() == Want.DATE ? dateT : want.upToT();
+  private boolean addFromStore(Want want, long firstT) {
     if (want.holderWillDo()) {
-      return addWithNamed(db.families.likelyHolder(want.key()), -1, upToT, MOST_GUESSED_BYTES);
+      long holder = db.families.likelyHolder(want.key());
+      return addWithNamed(holder, -1, firstT, MOST_GUESSED_BYTES) != null;
     }
     return want.key().kind() == Key.Kind.FAMILY
-        && addWithNamed(want.key().id(), want.heldT(), upToT, Long.MAX_VALUE);
+        && addWithNamed(want.key().id(), want.heldT(), upTo(want, firstT), Long.MAX_VALUE) != null;
   }
 
-  /** A peer that holds part of a family was sent what that part names. */
-  private boolean addWithNamed(long family, long heldT, long upToT, long mostBytes) {
+  private static long upTo(Want want, long firstT) {
+    return want.heldT() < 0 ? firstT : ALL;
+  }
+
+  /** Returns the family's header, or null if it was not added. */
+  private @Nullable FamilyHeader addWithNamed(long family, long heldT, long upToT, long mostBytes) {
     FamilyHeader header = addHeld(family, heldT, upToT, mostBytes);
     if (header == null) {
-      return false;
+      return null;
     }
     readsFamily = true;
+    long coversT = found.getLast().coversT();
     for (FamilyHeader.Name name : header.names()) {
-      if (name.t() <= heldT || name.t() > header.coverage(upToT, t)) {
-        continue;
-      }
-      if (db.families.touch(name.family(), t)) {
-        addHeld(name.family(), -1, Want.ALL, NamedFamilies.MOST_BYTES);
-      } else {
-        db.named.add(name.family());
-        addIfAtHand(Key.family(name.family()));
+      if (name.t() <= coversT) {
+        if (!db.families.touch(name.family(), t)) {
+          db.named.add(name.family());
+        }
+        addNamed(name.family());
       }
     }
-    return true;
+    return header;
   }
 
-  /** Copies a family's layers as they are. Returns null if it is not held, or is larger. */
+  /**
+   * Adds a small family whole. Of a larger one it says only since when it has not changed, which is
+   * enough for a peer that has it. Storage is not waited for: a family that is not in memory is on
+   * its way by the time that it is asked for.
+   */
+  private void addNamed(long family) {
+    Found stored =
+        db.families.read(
+            family,
+            held ->
+                held.header.unpackedBytes() <= NamedFamilies.MOST_BYTES
+                    ? layersOf(held, -1, ALL)
+                    : layersOf(held, Long.MAX_VALUE, ALL));
+    if (stored != null) {
+      found.add(stored);
+      return;
+    }
+    Key key = Key.family(family);
+    History held = db.tiered.peek(key, t);
+    if (held == null) {
+      CompletableFuture<Map<Key, History>> loading = gate.load(gate.guesses, call, List.of(key), t);
+      held = loading.state() == Future.State.SUCCESS ? loading.resultNow().get(key) : null;
+    }
+    if (held != null) {
+      add(key, held.heapBytes() <= NamedFamilies.MOST_BYTES ? -1 : held.lastT(), held);
+    }
+  }
+
+  /** Adds a family from the store. Returns null if it is not held, or is larger. */
   private @Nullable FamilyHeader addHeld(long family, long heldT, long upToT, long mostBytes) {
     return db.families.read(
         family,
@@ -145,23 +187,29 @@ final class Multiget {
           if (header.unpackedBytes() > mostBytes) {
             return null;
           }
-          int first = header.partsEndedBy(heldT);
-          int end = Math.max(first, header.partsBegunBy(upToT));
-          long afterT = first == 0 ? -1 : header.parts().get(first - 1).lastT();
-          long coversT = Math.max(afterT, header.coverage(upToT, t));
-          found.add(new Found(Key.family(family), afterT, coversT, held.layers(first, end)));
-          bytes += header.unpackedBytes(end) - header.unpackedBytes(first);
+          found.add(layersOf(held, heldT, upToT));
+          bytes += header.unpackedBytes() - header.unpackedBytes(header.partsEndedBy(heldT));
           return header;
         });
   }
 
-  private CompletableFuture<List<Found>> gather(List<Want> wants) {
+  /** Copies, as they are, the layers that end after one t and begin by another. */
+  private Found layersOf(FamilyStore.Held held, long heldT, long upToT) {
+    FamilyHeader header = held.header;
+    int first = header.partsEndedBy(heldT);
+    int end = Math.max(first, header.partsBegunBy(upToT));
+    long afterT = first == 0 ? -1 : header.parts().get(first - 1).lastT();
+    long coversT = Math.max(afterT, header.coverage(upToT, t));
+    return new Found(Key.family(header.family()), afterT, coversT, held.layers(first, end));
+  }
+
+  private CompletableFuture<List<Found>> gatherEach(List<Want> wants, long firstT) {
     Map<Key, Want> missing = new LinkedHashMap<>();
     for (int i = 0; i < wants.size() && bytes < REPLY_BYTES; i++) {
       Want want = wants.get(i);
       if (want.key().kind() == Key.Kind.FAMILY) {
         readsFamily = true;
-        if (addHeld(want.key().id(), want.heldT(), want.upToT(), Long.MAX_VALUE) != null) {
+        if (addHeld(want.key().id(), want.heldT(), upTo(want, firstT), Long.MAX_VALUE) != null) {
           continue;
         }
       }
@@ -169,15 +217,20 @@ final class Multiget {
       if (held == null) {
         missing.put(want.key(), want);
       } else {
-        add(want, held);
+        add(want.key(), want.heldT(), held);
+        wanted = held;
       }
     }
     CompletableFuture<?> asked =
         missing.isEmpty() || bytes >= REPLY_BYTES
             ? Unit.done()
             : fetch(missing.keySet())
-                .thenAccept(loaded -> missing.forEach((key, want) -> add(want, loaded.get(key))));
-    return (wants.size() == 1 ? asked.thenCompose(_ -> addSequels(wants.getFirst().key())) : asked)
+                .thenAccept(loaded ->
+                    missing.forEach((key, want) -> {
+                      wanted = loaded.getOrDefault(key, History.EMPTY);
+                      add(key, want.heldT(), loaded.get(key));
+                    }));
+    return (wants.size() == 1 ? asked.thenCompose(_ -> addSequels(wants.getFirst())) : asked)
         .thenApply(_ -> found);
   }
 
@@ -187,18 +240,22 @@ final class Multiget {
     return loading;
   }
 
-  private CompletableFuture<Unit> addSequels(Key key) {
+  private CompletableFuture<Unit> addSequels(Want want) {
+    Key key = want.key();
     if (key.kind() == Key.Kind.FAMILY) {
-      addNamed(key.id(), unpacked);
+      addNamedBy(key.id(), wanted);
     }
-    long e = key.isUniqueValue(schema) ? unpacked.lastEntity(t) : Ids.NONE;
+    long e =
+        want.holderWillDo() || (want.heldT() < 0 && key.isUniqueValue(schema))
+            ? wanted.lastEntity(t)
+            : Ids.NONE;
     if (!Ids.isOrdinary(e)) {
       return Unit.done();
     }
     readsFamily = true;
     Key holder = Key.holding(e);
     if (db.families.mayHold(holder.id())) {
-      addWithNamed(holder.id(), -1, Want.ALL, MOST_GUESSED_BYTES);
+      addWithNamed(holder.id(), -1, ALL, MOST_GUESSED_BYTES);
       return Unit.done();
     }
     History held = db.tiered.peek(holder, t);
@@ -208,15 +265,15 @@ final class Multiget {
         .thenApply(loaded -> {
           History family = Objects.requireNonNull(loaded.get(holder));
           if (family.heapBytes() <= MOST_GUESSED_BYTES) {
-            add(new Want(holder, -1), family);
-            addNamed(holder.id(), family);
+            add(holder, -1, family);
+            addNamedBy(holder.id(), family);
           }
           return Unit.UNIT;
         });
   }
 
-  /** Adds the first few small families that one from outside the store refers to. */
-  private void addNamed(long family, History history) {
+  /** Adds the first few families that one from outside the store refers to. */
+  private void addNamedBy(long family, History history) {
     if (history.heapBytes() > MOST_GUESSED_BYTES) {
       return;
     }
@@ -229,37 +286,15 @@ final class Multiget {
           }
           return named.size() < FamilyHeader.MOST_NAMES;
         });
-    for (long other : named) {
-      if (db.families.mayHold(other)) {
-        addHeld(other, -1, Want.ALL, NamedFamilies.MOST_BYTES);
-      } else {
-        addIfAtHand(Key.family(other));
-      }
-    }
-  }
-
-  /**
-   * The peer may have it already, so storage is not waited for. One that is not in memory is on its
-   * way by the time that it is asked for.
-   */
-  private void addIfAtHand(Key key) {
-    History held = db.tiered.peek(key, t);
-    if (held == null) {
-      CompletableFuture<Map<Key, History>> loading = gate.load(gate.guesses, call, List.of(key), t);
-      held = loading.state() == Future.State.SUCCESS ? loading.resultNow().get(key) : null;
-    }
-    if (held != null && held.heapBytes() <= NamedFamilies.MOST_BYTES) {
-      add(new Want(key, -1), held);
-    }
+    named.forEach(this::addNamed);
   }
 
   /** Leaves out the layers that the peer holds. A history may have grown past t, and says so. */
-  private void add(Want want, @Nullable History history) {
+  private void add(Key key, long heldT, @Nullable History history) {
     if (history != null && bytes < REPLY_BYTES) {
-      History later = history.layersAfter(want.heldT());
-      long afterT = history.layersUpTo(want.heldT()).lastT();
-      found.add(new Found(want.key(), afterT, Math.max(t, history.lastT()), later.pack()));
-      unpacked = later;
+      History later = history.layersAfter(heldT);
+      long afterT = history.layersUpTo(heldT).lastT();
+      found.add(new Found(key, afterT, Math.max(t, history.lastT()), later.pack()));
       bytes += later.heapBytes();
     }
   }

@@ -2,16 +2,15 @@ package dev.varve.relay.serve;
 
 import dev.varve.db.Db;
 import dev.varve.feed.Follower;
-import dev.varve.feed.RelayProtocol.Date;
 import dev.varve.feed.RelayProtocol.Found;
-import dev.varve.feed.RelayProtocol.Heard;
+import dev.varve.feed.RelayProtocol.Hint;
 import dev.varve.feed.RelayProtocol.News;
+import dev.varve.feed.RelayProtocol.Poll;
 import dev.varve.feed.RelayProtocol.Read;
 import dev.varve.feed.RelayProtocol.Reply;
 import dev.varve.feed.RelayProtocol.Status;
-import dev.varve.feed.RelayProtocol.Wait;
 import dev.varve.feed.Timed;
-import dev.varve.relay.load.FamilyLoader;
+import dev.varve.model.Position;
 import dev.varve.relay.store.RelayDb;
 import dev.varve.runtime.Host;
 import java.time.Duration;
@@ -29,25 +28,19 @@ public final class ReadServer {
   /** A request for up to so many keys is quick enough to start on a network thread. */
   private static final int FEW_KEYS = 8;
 
-  /** A peer that is further behind has to ask anew about every key that it has cached. */
-  private static final int MOST_DATOMS_IN_NEWS = 1 << 19;
-
-  private static final int MOST_INSTANTS = 1 << 17;
   private static final int MOST_COUNTED_ROUNDS = 3;
   private static final long MOST_HOLD_MS = 1000;
 
   private final RelayDb db;
   private final Follower follower;
-  private final FamilyLoader loader;
   private final SchemaLog schemaLog;
   private final Gate gate;
   private final List<LongAdder> byRounds = new ArrayList<>();
   private final LongAdder reads;
 
-  public ReadServer(Host host, RelayDb db, Follower follower, FamilyLoader loader, Gate gate) {
+  public ReadServer(Host host, RelayDb db, Follower follower, Gate gate) {
     this.db = db;
     this.follower = follower;
-    this.loader = loader;
     this.gate = gate;
     this.schemaLog = new SchemaLog(host);
     this.reads =
@@ -63,78 +56,56 @@ public final class ReadServer {
 
   public CompletableFuture<Reply> read(Timed<Read> call) {
     reads.increment();
-    Wait until = call.request().until();
-    if (!isPoll(call.request())) {
-      return gate.reach(until.goal().t()).thenCompose(view -> answer(call, view));
-    }
-    Duration hold = Duration.ofMillis(Math.min(until.holdMs(), MOST_HOLD_MS));
-    if (hold.isZero() && !until.urgent()) {
-      return answer(call, follower.view());
-    }
-    return follower
-        .within(until.goal(), hold, until.urgent())
-        .thenCompose(_ -> answer(call, follower.view()));
+    return gate.reach(call.request().t())
+        .thenCompose(view ->
+            call.request().wants().size() <= FEW_KEYS
+                ? gather(call, gate.claims, view.db())
+                : gate.lists
+                    .spawn(call, Gate.TASK_BYTES, () -> gather(call, gate.lists, view.db()))
+                    .thenCompose(reply -> reply));
   }
 
-  private static boolean isPoll(Read request) {
-    return request.wants().isEmpty() && request.date() == null;
+  public CompletableFuture<News> poll(Poll poll) {
+    reads.increment();
+    Duration hold = Duration.ofMillis(Math.min(poll.holdMs(), MOST_HOLD_MS));
+    return hold.isZero() && !poll.urgent()
+        ? news(poll)
+        : follower.within(poll.goal(), hold, poll.urgent()).thenCompose(_ -> news(poll));
   }
 
-  private CompletableFuture<Reply> answer(Timed<Read> call, Follower.View view) {
-    Read request = call.request();
-    Heard heard = request.heard();
-    long t = view.db().t();
-    long[] changed = db.tiered.changedKeys(heard.topics(), heard.t(), t, MOST_DATOMS_IN_NEWS);
-    Status status =
-        new Status(
-            view.position(),
-            view.db().nextFamily() - 1,
-            db.indexedT(),
-            db.noveltyDatoms(),
-            follower.writer(),
-            loader.isWarm());
+  private CompletableFuture<News> news(Poll poll) {
+    Follower.View view = follower.view();
+    Status status = new Status(db.indexedT(), db.noveltyDatoms(), follower.writer());
+    List<Hint> hints = new ArrayList<>();
+    Timed<Poll> call = new Timed<>(Timed.UNKNOWN, Timed.Priority.CLAIM, poll);
+    List<Found> written =
+        poll.bringsWritten() && poll.goal().t() <= view.db().t()
+            ? new Multiget(db, view.db(), gate, gate.guesses, call)
+                .writtenBy(poll.goal().t(), hints)
+            : List.of();
     return schemaLog
-        .after(heard.schemaT(), view.db())
-        .thenCompose(schema -> {
-          News news =
-              new News(
-                  status,
-                  schema,
-                  changed,
-                  t - heard.t() > MOST_INSTANTS ? new long[0] : db.tiered.instants(heard.t(), t));
-          if (isPoll(request)) {
-            Wait until = request.until();
-            List<Found> written =
-                until.bringsWritten() && until.goal().t() <= t
-                    ? new Multiget(db, view.db(), gate, gate.guesses, call)
-                        .writtenBy(until.goal().t())
-                    : List.of();
-            return CompletableFuture.completedFuture(new Reply(news, written, -1));
-          }
-          return request.wants().size() <= FEW_KEYS
-              ? gather(call, gate.claims, view.db(), news)
-              : gate.lists
-                  .spawn(call, Gate.TASK_BYTES, () -> gather(call, gate.lists, view.db(), news))
-                  .thenCompose(reply -> reply);
-        });
+        .after(poll.schemaT(), view.db())
+        .thenApply(schema -> new News(db.head(view), status, schema, written, hints));
   }
 
   /** Looks up the date beside the histories, so that a cold one costs no further round trip. */
-  private CompletableFuture<Reply> gather(Timed<Read> call, Admission room, Db newest, News news) {
-    Read request = call.request();
-    Date date = request.date();
-    long recentT = date == null ? -1 : db.stamps.now().tAt(date.instantMicros(), date.upToT());
+  private CompletableFuture<Reply> gather(Timed<Read> call, Admission room, Db newest) {
+    Read read = call.request();
+    boolean isDated = read.micros() != Position.NEVER;
+    long recentT = isDated ? db.stamps.now().tAt(read.micros(), read.t()) : -1;
     CompletableFuture<Long> dated =
-        date == null || recentT >= 0
+        !isDated || recentT >= 0
             ? CompletableFuture.completedFuture(recentT)
             : room.admit(
-                call,
-                Gate.FETCH_BYTES,
-                () -> db.tiered.tAt(date.instantMicros(), date.upToT(), List.of()));
+                call, Gate.FETCH_BYTES, () -> db.tiered.tAt(read.micros(), read.t(), List.of()));
     int dateRounds = dated.isDone() ? 0 : 1;
+    long firstT =
+        !isDated || read.judged()
+            ? read.t()
+            : dated.state() == Future.State.SUCCESS ? dated.resultNow() : Multiget.ALL;
     Multiget multiget = new Multiget(db, newest, gate, room, call);
     return multiget
-        .gather(request.wants(), dated.state() == Future.State.SUCCESS ? dated.resultNow() : -1)
+        .gather(read.wants(), firstT)
         .thenCombine(
             dated,
             (found, dateT) -> {
@@ -143,7 +114,7 @@ public final class ReadServer {
                     .get(Math.clamp(multiget.rounds(), dateRounds, MOST_COUNTED_ROUNDS))
                     .increment();
               }
-              return new Reply(news, found, dateT);
+              return new Reply(db.head(follower.view()), dateT, found);
             });
   }
 }

@@ -5,6 +5,8 @@ import dev.varve.db.LiveDb;
 import dev.varve.db.TieredDb;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
+import dev.varve.feed.Follower;
+import dev.varve.feed.Head;
 import dev.varve.index.run.Runs;
 import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.BuiltIns;
@@ -61,10 +63,14 @@ public final class RelayDb implements LiveDb {
   private RoaringBitmap wanted = new RoaringBitmap();
   private volatile int jumps;
 
+  /** As in {@link Head}. It is raised before the transaction is published. */
+  private volatile long sharedT;
+
   public RelayDb(TieredDb tiered, FamilyStore families, Host host) {
     this.tiered = tiered;
     this.families = families;
     stamps = new StampCache(host.heapBytes() / 16, tiered.latest().t());
+    sharedT = tiered.latest().t();
     Metrics metrics = host.metrics();
     metrics.gauge(
         "relay_families", "Families held outside the heap", () -> (double) families.size());
@@ -81,6 +87,9 @@ public final class RelayDb implements LiveDb {
   public synchronized void append(Frame frame) {
     try {
       PackedDatoms datoms = PackedDatoms.of(frame);
+      if (Ids.family(datoms.e(0)) == Ids.SCHEMA_FAMILY) {
+        sharedT = frame.t();
+      }
       addToFamilies(datoms, tiered.latest().nextFamily());
       stamps.add(frame.t(), frame.instantMicros(), datoms);
       tiered.append(frame);
@@ -96,6 +105,7 @@ public final class RelayDb implements LiveDb {
     if (runs.indexedT() > tiered.latest().t()) {
       forgetFamilies();
       stamps.startAfter(runs.indexedT());
+      sharedT = runs.indexedT();
     }
     tiered.adopt(runs);
   }
@@ -113,6 +123,12 @@ public final class RelayDb implements LiveDb {
   @Override
   public long noveltyBytes() {
     return tiered.noveltyBytes();
+  }
+
+  /** Returns the head for a reply, given a view of this database. */
+  public Head head(Follower.View view) {
+    Db db = view.db();
+    return new Head(view.position(), db.nextFamily() - 1, db.schema().t(), sharedT);
   }
 
   /** Counts the times that the store has been emptied. */

@@ -1,0 +1,118 @@
+package dev.varve.peer.relayed;
+
+import dev.varve.db.TieredDb;
+import dev.varve.db.history.History;
+import dev.varve.db.history.Key;
+import dev.varve.db.memory.Hold;
+import dev.varve.db.memory.ReadMemory;
+import dev.varve.feed.RelayProtocol.Found;
+import dev.varve.feed.RelayProtocol.Read;
+import dev.varve.feed.RelayProtocol.Reply;
+import dev.varve.feed.RelayProtocol.Want;
+import dev.varve.feed.Timed;
+import dev.varve.index.run.Runs;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.peer.relayed.PeerCache.Held;
+import dev.varve.runtime.Host;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+
+/**
+ * Gets what a peer's cache lacks: by one call on the reading thread, which says how far the peer
+ * holds each history, or else from storage. Thread-safe.
+ */
+final class Fetcher {
+  /**
+   * What one call brought.
+   *
+   * @param t the transaction of its date, or else its own t
+   * @param histories at least one that was asked for, or its likely holder. A lone one comes first
+   */
+  record Fetched(long t, List<Held> histories) {
+    Held first() {
+      return histories.getFirst();
+    }
+  }
+
+  private final Host host;
+  private final Relays relays;
+  private final Direct direct;
+  private final Newest newest;
+  private final PeerCache cache;
+  private final ReadMemory memory;
+
+  Fetcher(
+      Host host, Relays relays, Direct direct, Newest newest, PeerCache cache, ReadMemory memory) {
+    this.host = host;
+    this.relays = relays;
+    this.direct = direct;
+    this.newest = newest;
+    this.cache = cache;
+    this.memory = memory;
+  }
+
+  /**
+   * Brings some histories up to t, or to a date before it. See {@link Read} and {@link Want}.
+   *
+   * @param held what the peer has of each
+   */
+  Fetched fetch(Map<Key, Held> held, boolean holderWillDo, long t, long micros, boolean judged) {
+    List<Want> wants = new ArrayList<>(held.size());
+    for (Held each : held.values()) {
+      wants.add(new Want(each.key(), each.coversT(), holderWillDo));
+    }
+    Read read = new Read(t, micros, judged, wants);
+    return relays.read(
+        Timed.Priority.ofKeys(wants.size()),
+        Timed.READ,
+        read,
+        reply -> take(read, held, reply),
+        () -> fromStorage(read));
+  }
+
+  private Fetched take(Read read, Map<Key, Held> held, Reply reply) {
+    newest.hear(reply.head());
+    long t = read.micros() == Position.NEVER ? read.t() : reply.dateT();
+    long neededT = read.judged() ? read.t() : t;
+    List<Held> histories = new ArrayList<>(reply.found().size());
+    for (Found found : reply.found()) {
+      Held before = held.get(found.key());
+      Held joined = before != null ? cache.extend(before, found) : cache.offer(found);
+      if (joined != null && joined.coversT() >= neededT) {
+        histories.add(joined);
+      }
+    }
+    if (t < 0 || !answers(read, held, histories)) {
+      throw VarveException.corrupt("a relay's reply has nothing of what was asked for");
+    }
+    return new Fetched(t, histories);
+  }
+
+  private static boolean answers(Read read, Map<Key, Held> held, List<Held> histories) {
+    return histories.isEmpty()
+        ? held.isEmpty()
+        : read.wants().getFirst().holderWillDo() || held.containsKey(histories.getFirst().key());
+  }
+
+  private Fetched fromStorage(Read read) {
+    TieredDb own = direct.reaching(read.t());
+    List<Key> keys = read.wants().stream().map(Want::key).toList();
+    long t =
+        read.micros() == Position.NEVER
+            ? read.t()
+            : host.await(own.tAt(read.micros(), read.t(), keys));
+    List<Held> histories = new ArrayList<>();
+    try (Hold room = memory.hold()) {
+      BiPredicate<Key, History> taker =
+          (key, history) -> {
+            histories.add(new Held(key, history, read.t()));
+            return room.offer(history) && room.bytes() < Runs.BATCH_BYTES;
+          };
+      host.await(own.load(keys, read.t(), taker));
+    }
+    return new Fetched(t, histories);
+  }
+}
