@@ -251,7 +251,7 @@
       <dependency>
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
-        <version>1.6.0-1</version>
+        <version>1.5.7-9</version>
       </dependency>
       <dependency>
         <groupId>at.yawk.lz4</groupId>
