@@ -114,7 +114,12 @@ public final class RelayFollower implements Following {
     DatabaseInfo database =
         relays.read(Timed.Priority.LIST, Timed.OPEN, Unit.UNIT, info -> info, this::openDirectly);
     host.await(db.newest.access.release(Unit.UNIT));
-    return poll(Position.start(false), 0, false, false) ? database : openDirectly();
+    if (!relays.usesRelay()) {
+      return openDirectly();
+    } else if (!poll(Position.start(false), 0, false, false)) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, "the relay has sent no news");
+    }
+    return database;
   }
 
   private DatabaseInfo openDirectly() {
