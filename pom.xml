@@ -311,8 +311,8 @@
       </dependency>
       <dependency>
         <groupId>com.h2database</groupId>
-        <artifactId>h2-mvstore</artifactId>
-        <version>2.4.240</version>
+        <artifactId>h2</artifactId>
+        <version>2.5.252</version>
       </dependency>
       <dependency>
         <groupId>software.amazon.awssdk</groupId>

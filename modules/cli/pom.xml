@@ -40,7 +40,7 @@
     </dependency>
     <dependency>
       <groupId>com.h2database</groupId>
-      <artifactId>h2-mvstore</artifactId>
+      <artifactId>h2</artifactId>
     </dependency>
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
