@@ -237,7 +237,7 @@ public final class Snapshot implements Db {
     if (field != null) {
       return field;
     }
-    History history = historyOf(e);
+    History history = Objects.requireNonNull(entityHistory(e, a, true));
     if (!history.isGiant()) {
       return isLarge(history, e)
           ? decode(() -> history.facts(e, a, t, schema), HeapSize::ofDatoms)
@@ -375,12 +375,14 @@ public final class Snapshot implements Db {
   }
 
   @Override
-  public CompletableFuture<Db> pinned(List<Scan> scans, int[] soon, Allowance allowance) {
+  public CompletableFuture<Db> pinned(List<Scan> scans, Supplier<int[]> soon, Allowance allowance) {
     Snapshot pinning = pinning(allowance);
     List<Scan> missing = pinning.missing(scans);
     return missing.isEmpty()
         ? CompletableFuture.completedFuture(pinning)
-        : pinning.hold(missing, soon, Fields.spanManyFamilies(scans)).thenApply(unused -> pinning);
+        : pinning
+            .hold(missing, soon.get(), Fields.spanManyFamilies(scans))
+            .thenApply(unused -> pinning);
   }
 
   @Override
@@ -541,12 +543,12 @@ public final class Snapshot implements Db {
 
   /** Returns the history that holds an entity, which may be giant. */
   public History historyOf(long e) {
-    return Objects.requireNonNull(entityHistory(e, true));
+    return Objects.requireNonNull(entityHistory(e, Scan.ANY, true));
   }
 
   /** As {@link #historyOf(long)}, or null if that takes a fetch. */
   public @Nullable History peek(long e) {
-    History history = entityHistory(e, false);
+    History history = entityHistory(e, Scan.ANY, false);
     return history == null || history.heapBytes() < Hold.LARGE_BYTES ? history : historyOf(e);
   }
 
@@ -596,7 +598,7 @@ public final class Snapshot implements Db {
   }
 
   boolean isInMemory(long e) {
-    return entityHistory(e, false) != null;
+    return entityHistory(e, Scan.ANY, false) != null;
   }
 
   private List<Scan> missing(List<Scan> scans) {
@@ -682,7 +684,7 @@ public final class Snapshot implements Db {
   /** Returns a history that holds a scan, a giant one if none does, or null if it may not fetch. */
   private @Nullable History historyOf(Scan scan, boolean fetch) {
     if (isOneEntity(scan)) {
-      return entityHistory(scan.firstE(), fetch);
+      return entityHistory(scan.firstE(), scan.a(), fetch);
     }
     if (scan.firstE() > scan.lastE()
         || (scan.a() != Scan.ANY
@@ -695,7 +697,7 @@ public final class Snapshot implements Db {
     return key == null ? History.GIANT : historyOf(key, fetch);
   }
 
-  private @Nullable History entityHistory(long e, boolean fetch) {
+  private @Nullable History entityHistory(long e, int a, boolean fetch) {
     History recent = pins == null ? null : pins.recent(e);
     if (recent != null) {
       return recent;
@@ -703,7 +705,7 @@ public final class Snapshot implements Db {
     if (!isId(e)) {
       return History.EMPTY;
     }
-    History alone = t == baseT ? source.peekEntity(e) : null;
+    History alone = t == baseT ? source.peekEntity(e, a) : null;
     if (alone != null) {
       return alone;
     }

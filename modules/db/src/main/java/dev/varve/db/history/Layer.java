@@ -93,24 +93,10 @@ public final class Layer {
     return new Layer(entities, starts, bytes, datoms, firstT, lastT);
   }
 
-  /**
-   * As {@link #read}, for its first entity alone, or null if that is not the one wanted. The counts
-   * and times are still those of the whole layer.
-   */
-  static @Nullable Layer readFirst(ByteReader head, IntFunction<byte[]> body, long wanted) {
-    int count = head.readLength();
-    int datoms = head.readVarInt();
-    long firstT = head.readVarLong();
-    long lastT = head.readVarLong();
-    if (head.readVarLong() != wanted) {
-      return null;
-    }
-    int length = head.readVarInt();
-    for (int i = 2; i < 2 * count; i++) {
-      head.readVarLong();
-    }
-    return new Layer(
-        new long[] {wanted}, new int[] {0, length}, body.apply(length), datoms, firstT, lastT);
+  /** Takes one entity's bytes out of a layer that has these times. */
+  public static Layer ofEntity(long e, byte[] bytes, long firstT, long lastT) {
+    int mostDatoms = bytes.length / 2;
+    return new Layer(new long[] {e}, new int[] {0, bytes.length}, bytes, mostDatoms, firstT, lastT);
   }
 
   void writeHead(ByteWriter out) {

@@ -69,7 +69,7 @@ public final class WarmUpCalls {
     Db newest = db.latest();
     Want want = new Want(Key.family(family), -1, false);
     long e = Ids.of(family, 0);
-    History first = family % 2 == 0 ? db.families.read(family, e) : null;
+    History first = family % 2 == 0 ? db.families.firstMember(family, Scan.ANY) : null;
     if (first != null) {
       for (Datom fact : first.facts(e, Scan.ANY, newest.t(), newest.schema())) {
         if (newest.schema().attributeOf(fact.a()).isUnique()) {

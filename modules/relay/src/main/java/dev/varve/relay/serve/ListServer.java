@@ -8,6 +8,7 @@ import dev.varve.feed.RelayProtocol.Values;
 import dev.varve.feed.Timed;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
+import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.relay.store.RelayDb;
 import dev.varve.runtime.Host;
@@ -52,7 +53,10 @@ public final class ListServer {
       if (field.e() != lastE
           && (Ids.member(lastE) == 0 || Ids.family(lastE) != Ids.family(field.e()))) {
         lastE = field.e();
-        entity = db.families.read(Ids.family(lastE), lastE);
+        entity =
+            Ids.member(lastE) == 0
+                ? db.families.firstMember(Ids.family(lastE), Scan.ANY)
+                : db.families.read(Ids.family(lastE));
       }
       if (entity == null) {
         absent.add(field);

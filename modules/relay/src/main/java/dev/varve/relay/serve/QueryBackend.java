@@ -37,7 +37,10 @@ final class QueryBackend implements Backend {
   private final TieredDb tiered;
   private final boolean countsSteps;
   private final LongObjectHashMap<History> families = new LongObjectHashMap<>();
+
+  /** By twice the entity plus the attribute, which is less than a family's size. */
   private final LongObjectHashMap<History> firstMembers = new LongObjectHashMap<>();
+
   private long copiedBytes;
 
   /** Takes whether the reader bounds its own work. If not, it is refused all that is giant. */
@@ -48,8 +51,13 @@ final class QueryBackend implements Backend {
   }
 
   @Override
-  public @Nullable History peekEntity(long e) {
-    return Ids.member(e) == 0 && Ids.isOrdinary(e) ? held(firstMembers, Ids.family(e), e) : null;
+  public @Nullable History peekEntity(long e, int a) {
+    if (Ids.member(e) != 0 || !Ids.isOrdinary(e)) {
+      return null;
+    }
+    long key = 2 * e + a;
+    History copy = firstMembers.get(key);
+    return copy != null ? copy : keep(firstMembers, key, db.families.firstMember(Ids.family(e), a));
   }
 
   @Override
@@ -67,23 +75,22 @@ final class QueryBackend implements Backend {
   @Override
   public @Nullable Datom knownHolding(Key value, long t, Schema schema) {
     long e = Ids.of(db.families.likelyHolder(value), 0);
-    History first = peekEntity(e);
+    History first = peekEntity(e, (int) value.id());
     return first == null ? null : first.holding(e, value, t, schema);
   }
 
   private @Nullable History held(Key key) {
-    return key.kind() == Key.Kind.FAMILY ? held(families, key.id(), Ids.NONE) : null;
-  }
-
-  private @Nullable History held(LongObjectHashMap<History> copies, long family, long e) {
-    History copy = copies.get(family);
-    return copy != null ? copy : keep(copies, family, db.families.read(family, e));
+    if (key.kind() != Key.Kind.FAMILY) {
+      return null;
+    }
+    History copy = families.get(key.id());
+    return copy != null ? copy : keep(families, key.id(), db.families.read(key.id()));
   }
 
   private @Nullable History keep(
-      LongObjectHashMap<History> copies, long family, @Nullable History copy) {
+      LongObjectHashMap<History> copies, long key, @Nullable History copy) {
     if (copy != null) {
-      copies.put(family, copy);
+      copies.put(key, copy);
       copiedBytes += copy.heapBytes();
       if (copiedBytes > MOST_BYTES) {
         throw tooLarge();

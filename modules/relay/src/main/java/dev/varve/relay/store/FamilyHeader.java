@@ -7,6 +7,7 @@ import dev.varve.model.ByteReader;
 import dev.varve.model.ByteWriter;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
+import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +18,8 @@ import java.util.List;
  *
  * <pre>
  * header = family:varint count:varint part* count:varint name* count:varint value:i64*
- * part   = bytes:varint plain:varint unpacked:varint firstT:varint (lastT - firstT):varint
+ * part   = bytes:varint firstEnd:varint firstBytes:varint firstHas:i64 unpacked:varint
+ *          firstT:varint (lastT - firstT):varint
  * name   = family:varint t:varint
  * </pre>
  *
@@ -34,9 +36,22 @@ public record FamilyHeader(long family, List<Part> parts, List<Name> names, List
   /**
    * One of the {@link PackedLayers}.
    *
-   * @param plainBytes how many of its bytes hold its head and the first member
+   * @param firstEnd where the first member ends in it, which takes {@code firstBytes}
+   * @param firstHas the {@link #bit bits} of the attributes that the first member has in it
    */
-  public record Part(int bytes, int plainBytes, int unpackedBytes, long firstT, long lastT) {}
+  public record Part(
+      int bytes,
+      int firstEnd,
+      int firstBytes,
+      long firstHas,
+      int unpackedBytes,
+      long firstT,
+      long lastT) {
+    /** Attributes may share one. */
+    static long bit(int a) {
+      return a == Scan.ANY ? -1 : 1L << a;
+    }
+  }
 
   /** Another family, and the transaction that first referred to it. */
   public record Name(long family, long t) {}
@@ -50,11 +65,13 @@ public record FamilyHeader(long family, List<Part> parts, List<Name> names, List
     Part[] parts = new Part[in.readLength()];
     for (int i = 0; i < parts.length; i++) {
       int bytes = in.readVarInt();
-      int plain = in.readVarInt();
+      int firstEnd = in.readVarInt();
+      int firstBytes = in.readVarInt();
+      long firstHas = in.readLong();
       int unpacked = in.readVarInt();
       long firstT = in.readVarLong();
       long lastT = firstT + in.readVarLong();
-      parts[i] = new Part(bytes, plain, unpacked, firstT, lastT);
+      parts[i] = new Part(bytes, firstEnd, firstBytes, firstHas, unpacked, firstT, lastT);
     }
     Name[] names = new Name[in.readLength()];
     for (int i = 0; i < names.length; i++) {
@@ -71,7 +88,8 @@ public record FamilyHeader(long family, List<Part> parts, List<Name> names, List
   void write(ByteWriter out) {
     out.writeVarLong(family).writeVarLong(parts.size());
     for (Part part : parts) {
-      out.writeVarLong(part.bytes).writeVarLong(part.plainBytes).writeVarLong(part.unpackedBytes);
+      out.writeVarLong(part.bytes).writeVarLong(part.firstEnd).writeVarLong(part.firstBytes);
+      out.writeLong(part.firstHas).writeVarLong(part.unpackedBytes);
       out.writeVarLong(part.firstT).writeVarLong(part.lastT - part.firstT);
     }
     out.writeVarLong(names.size());

@@ -1,5 +1,6 @@
 package dev.varve.relay.store;
 
+import dev.varve.db.history.Attributes;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Layer;
 import dev.varve.db.history.PackedLayers;
@@ -31,6 +32,7 @@ public record FamilyRecord(FamilyHeader header, byte[] layers) {
 
   /** Packs a family's whole history, which must not be empty. */
   public static FamilyRecord of(PackedDatoms datoms, Schema schema) {
+    long family = Ids.family(datoms.e(0));
     int size = datoms.size();
     int bytes = datoms.valueBytes(0, size) + BYTES_PER_DATOM * size;
     long[] times = new long[Math.ceilDiv(size, DATOMS_PER_SAMPLE)];
@@ -46,11 +48,11 @@ public record FamilyRecord(FamilyHeader header, byte[] layers) {
       long upToT = done < bytes ? times[(int) (done * times.length / bytes)] : Long.MAX_VALUE;
       Layer layer = upToT > afterT ? Layer.between(datoms, 0, size, afterT, upToT) : null;
       if (layer != null) {
-        parts.add(pack(layer, out));
+        parts.add(pack(family, layer, out));
       }
       afterT = upToT;
     }
-    FamilyHeader empty = FamilyHeader.empty(Ids.family(datoms.e(0)));
+    FamilyHeader empty = FamilyHeader.empty(family);
     return new FamilyRecord(empty.with(parts, datoms, 0, size, schema), out.toArray());
   }
 
@@ -73,11 +75,23 @@ public record FamilyRecord(FamilyHeader header, byte[] layers) {
     return kept;
   }
 
-  static FamilyHeader.Part pack(Layer layer, ByteWriter out) {
+  static FamilyHeader.Part pack(long family, Layer layer, ByteWriter out) {
+    Attributes first = new Attributes(Long.MAX_VALUE);
+    first.open(History.of(List.of(layer)), Ids.of(family, 0));
+    long firstHas = 0;
+    for (int a; (a = first.next()) != Attributes.END; ) {
+      firstHas |= FamilyHeader.Part.bit(a);
+    }
     int start = out.size();
-    int plain = PackedLayers.write(layer, out);
+    int firstEnd = PackedLayers.write(layer, out);
     return new FamilyHeader.Part(
-        out.size() - start, plain, layer.heapBytes(), layer.firstT(), layer.lastT());
+        out.size() - start,
+        firstEnd,
+        first.entityBytes(),
+        firstHas,
+        layer.heapBytes(),
+        layer.firstT(),
+        layer.lastT());
   }
 
   /** Adds later datoms, as a layer of their own. */
@@ -88,7 +102,7 @@ public record FamilyRecord(FamilyHeader header, byte[] layers) {
     PackedDatoms later = PackedDatoms.of(history.changes(Scan.all(Index.EAVT), -1, Long.MAX_VALUE));
     ByteWriter out = new ByteWriter().writeRaw(layers);
     List<FamilyHeader.Part> parts = new ArrayList<>(header.parts());
-    parts.add(pack(Layer.of(later, 0, later.size()), out));
+    parts.add(pack(header.family(), Layer.of(later, 0, later.size()), out));
     return new FamilyRecord(header.with(parts, later, 0, later.size(), schema), out.toArray());
   }
 

@@ -3,7 +3,6 @@ package dev.varve.relay.store;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.db.history.Layer;
-import dev.varve.db.history.PackedLayers;
 import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.ByteReader;
 import dev.varve.model.ByteWriter;
@@ -75,14 +74,15 @@ public final class FamilyStore {
       return runs.length / 2;
     }
 
-    private History firstMember() {
+    private History firstMember(int a) {
+      long family = header.family();
       List<Layer> layers = new ArrayList<>(header.parts().size());
       int start = 0;
       for (FamilyHeader.Part part : header.parts()) {
-        byte[] plain = copy(header.family(), location, runs, start, part.plainBytes());
-        Layer layer = PackedLayers.readFirstMember(new ByteReader(plain), header.family());
-        if (layer != null) {
-          layers.add(layer);
+        if ((part.firstHas() & FamilyHeader.Part.bit(a)) != 0) {
+          int from = start + part.firstEnd() - part.firstBytes();
+          byte[] bytes = copy(family, location, runs, from, part.firstBytes());
+          layers.add(Layer.ofEntity(Ids.of(family, 0), bytes, part.firstT(), part.lastT()));
         }
         start += part.bytes();
       }
@@ -183,9 +183,12 @@ public final class FamilyStore {
     return whole == null ? null : History.unpack(whole.layers());
   }
 
-  /** As {@link #read(long)}. For a first member it has no others, and is much quicker. */
-  public @Nullable History read(long family, long e) {
-    return Ids.member(e) == 0 ? read(family, Held::firstMember) : read(family);
+  /**
+   * Returns a history with all of a first member's attribute, or of {@code Scan.ANY}, or null if it
+   * is not held. That is much quicker than its family's.
+   */
+  public @Nullable History firstMember(long family, int a) {
+    return read(family, held -> held.firstMember(a));
   }
 
   /**
@@ -226,7 +229,7 @@ public final class FamilyStore {
       top = older.merge(top);
     }
     List<FamilyHeader.Part> parts = new ArrayList<>(old.header.parts().subList(0, kept));
-    parts.add(FamilyRecord.pack(top, tail));
+    parts.add(FamilyRecord.pack(family, top, tail));
     FamilyHeader header = old.header.with(parts, datoms, from, to, schema);
     return replace(old, header, keptPages, tail.buffer(), header.lastT()) ? header : null;
   }

@@ -15,13 +15,11 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Instants;
-import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
 import java.time.Instant;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -134,19 +132,6 @@ public final class RelayDb implements LiveDb {
   /** Counts the times that the store has been emptied. */
   public int jumps() {
     return jumps;
-  }
-
-  /** Returns a key's history up to t at least, or null if that takes a fetch. */
-  @Nullable History peek(Key key, long t) {
-    History held = key.kind() == Key.Kind.FAMILY ? families.read(key.id()) : null;
-    return held != null ? held : tiered.peek(key, t);
-  }
-
-  /** As {@link dev.varve.db.Backend#knownHolding}, for the first member of a held family. */
-  @Nullable Datom knownHolding(Key value, long t, Schema schema) {
-    long e = Ids.of(families.likelyHolder(value), 0);
-    History first = families.read(Ids.family(e), e);
-    return first == null ? null : first.holding(e, value, t, schema);
   }
 
   /** Returns, and forgets, the families that are being written while they are absent. */
