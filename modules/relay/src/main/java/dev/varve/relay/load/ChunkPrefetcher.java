@@ -69,7 +69,6 @@ final class ChunkPrefetcher implements AutoCloseable {
   }
 
   private Ready ready(CacheChunk chunk) {
-    store.reserve(2L * CHUNKS_AHEAD * chunk.records().length);
     List<Runnable> puts = new ArrayList<>();
     chunk.forEach((family, usedT) -> puts.add(() -> store.put(family, usedT)));
     return new Ready(chunk, puts);

@@ -239,11 +239,6 @@ public final class FamilyStore {
     return replace(unborn(whole.header().family()), whole.header(), 0, whole.layers(), t);
   }
 
-  /** See {@link Pages#reserve}. */
-  public synchronized void reserve(long bytes) {
-    pages.reserve(bytes);
-  }
-
   /** Tells whether a further family would soon push out another. */
   public synchronized boolean isNearlyFull() {
     return pages.available() <= pages.capacity() / 64 || size >= maxFamilies;

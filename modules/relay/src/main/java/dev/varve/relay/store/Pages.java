@@ -1,6 +1,6 @@
 package dev.varve.relay.store;
 
-import java.lang.foreign.Arena;
+import dev.varve.linux.HugePages;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.ref.Cleaner;
@@ -19,32 +19,24 @@ import org.jspecify.annotations.Nullable;
 public final class Pages {
   public static final int PAGE_BYTES = 128;
 
-  /** Small, since the thread that follows the feed waits while a new slab is cleared. */
-  private static final int SLAB_BYTES = 1 << 20;
-
-  private static final int SLAB_PAGES = SLAB_BYTES / PAGE_BYTES;
-
   /** Up to one page in so many is left free, so that families need not be split. */
   private static final int MOST_WASTE = 32;
 
   /** A run that stays is over so many times as long as all that follows it. */
   private static final int RUN_GROWTH = 2;
 
-  /**
-   * An automatic arena would count against the limit on direct buffers, which is the heap's size.
-   */
   private static final Cleaner CLEANER = Cleaner.create();
 
-  private final Arena arena = Arena.ofShared();
-  private final MemorySegment[] slabs;
+  private final MemorySegment memory;
   private final int capacity;
   private FreePages free = new FreePages();
-  private int backed;
 
   public Pages(long maxBytes) {
-    CLEANER.register(this, arena::close);
     capacity = Math.clamp(maxBytes / PAGE_BYTES, 0, Integer.MAX_VALUE);
-    slabs = new MemorySegment[Math.ceilDiv(capacity, SLAB_PAGES)];
+    MemorySegment mapped = HugePages.map(Math.max(1, (long) capacity * PAGE_BYTES));
+    memory = mapped;
+    CLEANER.register(this, () -> HugePages.free(mapped));
+    free.add(0, capacity);
   }
 
   static int needed(int bytes) {
@@ -90,7 +82,7 @@ public final class Pages {
   }
 
   int available() {
-    return capacity - backed + free.size();
+    return free.size();
   }
 
   /**
@@ -99,20 +91,9 @@ public final class Pages {
    * @param maySplit whether several runs will do, once freeing more would waste too much
    */
   int @Nullable [] allocate(int count, boolean maySplit) {
-    while (!free.hasRun(count)) {
-      if (backed == capacity) {
-        return maySplit && free.size() >= count + capacity / MOST_WASTE ? free.take(count) : null;
-      }
-      grow();
-    }
-    return free.take(count);
-  }
-
-  /** Takes memory until so many bytes are free, or there is no more. */
-  void reserve(long bytes) {
-    while (backed < capacity && free.size() < bytes / PAGE_BYTES) {
-      grow();
-    }
+    return free.hasRun(count) || (maySplit && free.size() >= count + capacity / MOST_WASTE)
+        ? free.take(count)
+        : null;
   }
 
   void free(int[] runs) {
@@ -123,7 +104,7 @@ public final class Pages {
 
   void freeAll() {
     free = new FreePages();
-    free.add(0, backed);
+    free.add(0, capacity);
   }
 
   /** Fills some runs with the first bytes of an array. */
@@ -144,27 +125,15 @@ public final class Pages {
       long at = (long) runs[i] * PAGE_BYTES + skipped;
       long end = ((long) runs[i] + runs[i + 1]) * PAGE_BYTES;
       skipped = Math.max(0, at - end);
-      while (at < end && done < length) {
-        MemorySegment slab = slabs[(int) (at / SLAB_BYTES)];
-        long within = at % SLAB_BYTES;
-        int part = (int) Math.min(Math.min(length - done, end - at), SLAB_BYTES - within);
-        if (writes) {
-          MemorySegment.copy(bytes, done, slab, ValueLayout.JAVA_BYTE, within, part);
-        } else {
-          MemorySegment.copy(slab, ValueLayout.JAVA_BYTE, within, bytes, done, part);
-        }
-        at += part;
-        done += part;
+      int part = Math.clamp(end - at, 0, length - done);
+      if (part > 0 && writes) {
+        MemorySegment.copy(bytes, done, memory, ValueLayout.JAVA_BYTE, at, part);
+      } else if (part > 0) {
+        MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, at, bytes, done, part);
       }
+      done += part;
     }
-    // The cleaner must not free a slab meanwhile.
+    // The cleaner must not free the memory meanwhile.
     Reference.reachabilityFence(this);
-  }
-
-  private void grow() {
-    int pages = Math.min(SLAB_PAGES, capacity - backed);
-    slabs[backed / SLAB_PAGES] = arena.allocate((long) pages * PAGE_BYTES);
-    free.add(backed, backed + pages);
-    backed += pages;
   }
 }
