@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Readies a cache's chunks ahead of the one thread that puts them in a store. Other threads wait
- * for the source, decode the families and take the page faults of the store's new memory.
+ * for the source and decode the families.
  */
 final class ChunkPrefetcher implements AutoCloseable {
   private static final int CHUNKS_AHEAD = 16;

@@ -178,7 +178,7 @@ public final class FamilyStore {
   }
 
   /** Returns a copy of a family's history, or null if it is not held. */
-  @Nullable History read(long family) {
+  public @Nullable History read(long family) {
     FamilyRecord whole = read(family, Held::whole);
     return whole == null ? null : History.unpack(whole.layers());
   }
