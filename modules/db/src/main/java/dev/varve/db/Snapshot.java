@@ -269,7 +269,8 @@ public final class Snapshot implements Db {
         .iterator();
   }
 
-  private List<Attribute> maybeUsedByGiant(long e) {
+  /** Rules out the attributes that an entity with a giant history has never had. */
+  public List<Attribute> maybeUsedByGiant(long e) {
     return scanner()
         .maybeUsed(
             e, schema.attributes(), baseT, speculative.select(Scan.entity(e, Scan.ANY), baseT));

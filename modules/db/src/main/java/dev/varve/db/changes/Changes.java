@@ -170,7 +170,10 @@ public final class Changes {
       return WholeHistory.read(batches, Map.of(e, Periods.ALWAYS), listeners);
     }
     L heard = listeners.get();
-    batches.db.history(Scan.entity(e, a), heard.firstT() - 1).forEachRemaining(heard);
+    for (Scan part : WholeHistory.parts(batches, Scan.entity(e, a))) {
+      Iterator<Datom> rows = batches.db.history(part, heard.firstT() - 1);
+      (part.a() == Scan.ANY ? rows : WholeHistory.whileWanted(rows, heard)).forEachRemaining(heard);
+    }
     return heard;
   }
 

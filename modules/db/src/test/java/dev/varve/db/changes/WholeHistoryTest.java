@@ -118,8 +118,27 @@ class WholeHistoryTest {
         .containsExactly(3L, "another");
   }
 
+  @Test
+  void aPageOrADiffOfAMuchRevisedEntityCostsWhatItReturns() {
+    for (int i = 0; i < 2000; i++) {
+      ledger.set(FIRST, BODY, "text " + i).set(FIRST, AMOUNT, BigDecimal.valueOf(i)).commit();
+    }
+    Db db = open(new DbConfig(1 << 24, 1 << 20, 100, 1 << 10, 1 << 14, 1 << 24));
+
+    for (boolean components : List.of(false, true)) {
+      for (long fromT : List.of(0L, 1000L)) {
+        Changes.Start start = Changes.Start.at(fromT);
+        assertThat(Changes.history(db, FIRST, Scan.ANY, components, start, 20).datoms())
+            .hasSize(20)
+            .allMatch(row -> row.t() >= fromT && row.t() <= fromT + 7);
+      }
+    }
+    assertThat(Changes.diff(db.asOf(1000), db.asOf(1010), FIRST)).hasSize(4);
+    assertThat(storage.scanned).hasValueLessThan(500);
+  }
+
   static IntStream seeds() {
-    return IntStream.range(0, 40);
+    return IntStream.range(0, 90);
   }
 
   @ParameterizedTest
@@ -130,10 +149,10 @@ class WholeHistoryTest {
       commitAtRandom(random);
     }
     // With little memory, what is read ahead of a page ends within the history.
-    Db db =
-        seed % 2 == 0
-            ? open()
-            : open(new DbConfig(1 << 24, 1 << 20, 1 << 14, 1 << 10, 1 << 14, 8000));
+    // In a third of the seeds, nearly every entity is a giant.
+    int mostDatoms = seed % 3 == 2 ? 4 : 1 << 14;
+    long readBytes = seed % 2 == 0 ? DbConfig.defaults().readBytes() : 8000;
+    Db db = open(new DbConfig(1 << 24, 1 << 20, mostDatoms, 1 << 10, 1 << 14, readBytes));
 
     for (int i = 0; i < ENTITIES; i++) {
       long root = entity(i);
