@@ -13,13 +13,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The calls by which a peer has a relay run a short query or history. A relay either answers just
- * as the peer would, or declines with an empty reply. It never reports a query's own error: the
- * peer finds that by running the query itself.
+ * as the peer would, or declines. It never reports a query's own error: the peer finds that by
+ * running the query itself.
  */
 public final class QueryProtocol {
   /**
@@ -95,13 +94,16 @@ public final class QueryProtocol {
       Changes.@Nullable Start next,
       List<Long> otherHolders) {}
 
-  public static final Rpc<Timed<Ask>, Optional<Answered>> TIMED_QUERY =
+  /** The answer is null if the call is declined. */
+  public record Outcome<R>(Head head, @Nullable R answer) {}
+
+  public static final Rpc<Timed<Ask>, Outcome<Answered>> TIMED_QUERY =
       declinable(
           "relay.query",
           Codec.of(QueryProtocol::writeAsk, QueryProtocol::readAsk),
           Codec.of(QueryProtocol::writeAnswered, QueryProtocol::readAnswered));
 
-  public static final Rpc<Timed<AskHistory>, Optional<HistoryRows>> TIMED_HISTORY =
+  public static final Rpc<Timed<AskHistory>, Outcome<HistoryRows>> TIMED_HISTORY =
       declinable(
           "relay.history",
           Codec.of(QueryProtocol::writeAskHistory, QueryProtocol::readAskHistory),
@@ -109,19 +111,22 @@ public final class QueryProtocol {
 
   private QueryProtocol() {}
 
-  private static <Q, R> Rpc<Timed<Q>, Optional<R>> declinable(
+  private static <Q, R> Rpc<Timed<Q>, Outcome<R>> declinable(
       String name, Codec<Q> request, Codec<R> reply) {
     return Timed.of(
-        new Rpc<Q, Optional<R>>(
+        new Rpc<Q, Outcome<R>>(
             name,
             EnumSet.allOf(Role.class),
             request,
             Codec.of(
-                (out, answer) -> {
-                  writeFlag(out, answer.isPresent());
-                  answer.ifPresent(given -> reply.write(out, given));
+                (out, outcome) -> {
+                  outcome.head.write(out);
+                  writeFlag(out, outcome.answer != null);
+                  if (outcome.answer != null) {
+                    reply.write(out, outcome.answer);
+                  }
                 },
-                in -> readFlag(in) ? Optional.of(reply.read(in)) : Optional.empty())));
+                in -> new Outcome<>(Head.read(in), readFlag(in) ? reply.read(in) : null))));
   }
 
   private static void writeAt(ByteWriter out, At at) {

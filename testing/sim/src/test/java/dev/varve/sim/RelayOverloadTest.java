@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Database;
+import dev.varve.feed.Head;
 import dev.varve.feed.QueryProtocol;
 import dev.varve.feed.RelayLoad;
 import dev.varve.feed.Timed;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Instants;
+import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimNetwork;
@@ -17,7 +19,6 @@ import dev.varve.storage.Backoff;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -146,7 +147,9 @@ class RelayOverloadTest {
                       if (fails) {
                         throw new VarveException(ErrorCode.UNAVAILABLE, "storage does not answer");
                       }
-                      return CompletableFuture.completedFuture(Optional.empty());
+                      return CompletableFuture.completedFuture(
+                          new QueryProtocol.Outcome<>(
+                              new Head(Position.start(false), 0, 0, 0), null));
                     });
           }
 

@@ -354,13 +354,14 @@ class EitherPlaceTest {
             at, libraries, query, DataCodec.arguments(List.of()), 0, 10, 1 << 20, false);
     Host peer = hosts.get(Role.PEER);
     return peer.await(
-            peer.network()
-                .call(
-                    new Address("relay", 1),
-                    QueryProtocol.TIMED_QUERY,
-                    new Timed<>(Timed.UNKNOWN, Timed.Priority.LIST, ask),
-                    Duration.ofSeconds(1)))
-        .isPresent();
+                peer.network()
+                    .call(
+                        new Address("relay", 1),
+                        QueryProtocol.TIMED_QUERY,
+                        new Timed<>(Timed.UNKNOWN, Timed.Priority.LIST, ask),
+                        Duration.ofSeconds(1)))
+            .answer()
+        != null;
   }
 
   /** Reads on both peers at a random basis, and returns the one outcome. */

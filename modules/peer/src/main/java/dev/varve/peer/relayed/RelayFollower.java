@@ -85,7 +85,7 @@ public final class RelayFollower implements Following {
     relays = new Relays(host, cluster, stored, this::position);
     direct = new Direct(host, cluster, stored, directConfig, config, memory);
     db = new RelayedDb(host, relays, direct, cacheBytes, memory);
-    queries = new RelayedQueries(relays);
+    queries = new RelayedQueries(relays, db.newest);
     loop = host.newLoop("follower");
     polls = host.metrics().counter("peer_news_polls", "Calls that asked relays only for the news");
     refreshedNs = host.nowNs();

@@ -5,6 +5,7 @@ import dev.varve.feed.QueryProtocol.Answered;
 import dev.varve.feed.QueryProtocol.Ask;
 import dev.varve.feed.QueryProtocol.AskHistory;
 import dev.varve.feed.QueryProtocol.HistoryRows;
+import dev.varve.feed.QueryProtocol.Outcome;
 import dev.varve.feed.Timed;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.flow.FifoCache;
@@ -28,12 +29,14 @@ public final class RelayedQueries {
   }
 
   private final Relays relays;
+  private final Newest newest;
 
   /** By hash, since a collision only changes where a query runs. */
   private final FifoCache<Integer, Declines> declined =
       new FifoCache<>(MOST_REMEMBERED, each -> 1, (key, each) -> {});
 
-  RelayedQueries(Relays relays) {
+  RelayedQueries(Relays relays, Newest newest) {
+    this.newest = newest;
     this.relays = relays;
   }
 
@@ -45,21 +48,23 @@ public final class RelayedQueries {
     return offer(ask.query().entity().hashCode(), QueryProtocol.TIMED_HISTORY, ask);
   }
 
-  private <Q, R> Optional<R> offer(int key, Rpc<Timed<Q>, Optional<R>> rpc, Q request) {
+  private <Q, R> Optional<R> offer(int key, Rpc<Timed<Q>, Outcome<R>> rpc, Q request) {
     Declines known = declined.get(key);
     if (!relays.usesRelay() || (known != null && known.callsToKeep.getAndDecrement() > 0)) {
       return Optional.empty();
     }
-    Optional<R> reply = relays.call(Timed.Priority.LIST, rpc, request);
+    Outcome<R> reply = relays.call(Timed.Priority.LIST, rpc, request);
     if (reply == null) {
       return Optional.empty();
-    } else if (reply.isEmpty()) {
+    }
+    newest.hear(reply.head());
+    if (reply.answer() == null) {
       Declines now = known == null ? new Declines() : known;
       now.callsToKeep.set((1 << Math.min(now.count.getAndIncrement(), MOST_DOUBLINGS)) - 1);
       declined.merge(key, now, (old, newer) -> newer);
     } else if (known != null) {
       declined.remove(key);
     }
-    return reply;
+    return Optional.ofNullable(reply.answer());
   }
 }

@@ -5,12 +5,14 @@ import dev.varve.db.Db;
 import dev.varve.db.Snapshot;
 import dev.varve.db.changes.HistoryQuery;
 import dev.varve.feed.DataCodec;
+import dev.varve.feed.Head;
 import dev.varve.feed.QueryProtocol;
 import dev.varve.feed.QueryProtocol.Answered;
 import dev.varve.feed.QueryProtocol.Ask;
 import dev.varve.feed.QueryProtocol.AskHistory;
 import dev.varve.feed.QueryProtocol.At;
 import dev.varve.feed.QueryProtocol.HistoryRows;
+import dev.varve.feed.QueryProtocol.Outcome;
 import dev.varve.feed.Timed;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
@@ -25,7 +27,6 @@ import dev.varve.storage.Backoff;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -65,11 +66,11 @@ public final class QueryServer {
     gate.serve(QueryProtocol.TIMED_HISTORY, server::history);
   }
 
-  private CompletableFuture<Optional<Answered>> query(Timed<Ask> call) {
+  private CompletableFuture<Outcome<Answered>> query(Timed<Ask> call) {
     return run(call, call.request().at(), true, (value, _) -> answer(call.request(), value));
   }
 
-  private CompletableFuture<Optional<HistoryRows>> history(Timed<AskHistory> call) {
+  private CompletableFuture<Outcome<HistoryRows>> history(Timed<AskHistory> call) {
     HistoryQuery query = call.request().query();
     return run(
         call,
@@ -103,24 +104,28 @@ public final class QueryServer {
         DataCodec.answer(answer.toList()));
   }
 
-  private <R> CompletableFuture<Optional<R>> run(
+  private <R> CompletableFuture<Outcome<R>> run(
       Timed<?> call, At at, boolean countsSteps, BiFunction<Db, Backend, R> read) {
-    if (at.engine() != QueryProtocol.ENGINE) {
-      declined.increment();
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
     return gate.reach(at.t())
-        .thenCompose(_ -> basis(call, at))
-        .thenCompose(t -> {
-          Supplier<Optional<R>> work =
-              () -> {
-                Backend backend = new QueryBackend(db, countsSteps);
-                return unlessDeclined(() -> read.apply(valueAt(backend, t, at.namesT()), backend));
-              };
-          Optional<R> quick = NonBlockingAttempt.attempt(work);
-          return quick != null
-              ? CompletableFuture.completedFuture(quick)
-              : gate.lists.spawn(call, QueryBackend.QUICK_BYTES, work::get);
+        .thenCompose(view -> {
+          Head head = db.head(view);
+          if (at.engine() != QueryProtocol.ENGINE) {
+            declined.increment();
+            return CompletableFuture.completedFuture(new Outcome<R>(head, null));
+          }
+          return basis(call, at)
+              .thenCompose(t -> {
+                Supplier<Outcome<R>> work =
+                    () -> {
+                      Backend backend = new QueryBackend(db, countsSteps);
+                      Db value = valueAt(backend, t, at.namesT());
+                      return new Outcome<>(head, unlessDeclined(() -> read.apply(value, backend)));
+                    };
+                Outcome<R> quick = NonBlockingAttempt.attempt(work);
+                return quick != null
+                    ? CompletableFuture.completedFuture(quick)
+                    : gate.lists.spawn(call, QueryBackend.QUICK_BYTES, work::get);
+              });
         });
   }
 
@@ -138,17 +143,17 @@ public final class QueryServer {
     return ((Snapshot) value).withToday((held, _) -> held.asOf(namesT));
   }
 
-  private <R> Optional<R> unlessDeclined(Supplier<R> read) {
+  private <R> @Nullable R unlessDeclined(Supplier<R> read) {
     try {
       R result = read.get();
       answered.increment();
-      return Optional.of(result);
+      return result;
     } catch (VarveException e) {
       if (!DECLINED.contains(e.code())) {
         throw e;
       }
       declined.increment();
-      return Optional.empty();
+      return null;
     }
   }
 }
