@@ -269,6 +269,18 @@ final class Protocol implements AutoCloseable {
         out.complete(begin.tag());
       }
       case Command.End end -> out.complete(transaction.end(end.commit(), out));
+      case Command.Savepoint(String name) -> {
+        transaction.save(name);
+        out.complete("SAVEPOINT");
+      }
+      case Command.Release(String name) -> {
+        transaction.release(name);
+        out.complete("RELEASE");
+      }
+      case Command.RollbackTo(String name) -> {
+        transaction.rollBackTo(name);
+        out.complete("ROLLBACK");
+      }
       case Command.SetModes _ -> out.complete("SET");
       case Command.Set set -> {
         transaction.set(Setting.named(set.name()), set.value(), set.local());

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ final class Reads {
           Setting.AT_LEAST, "minT",
           Setting.DB, "db",
           Setting.TIME_ZONE, "timeZone");
+  private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
   private static final Route ROUTE =
       new Route(
           "SQL",
@@ -70,7 +72,7 @@ final class Reads {
   }
 
   private static Object typed(String text) {
-    return text.matches("[0-9]{1,18}") ? (Object) Long.valueOf(text) : text;
+    return NUMBER.matcher(text).matches() ? (Object) Long.valueOf(text) : text;
   }
 
   private static Basis basisOf(Request request) {

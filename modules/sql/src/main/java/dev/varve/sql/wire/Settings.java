@@ -74,6 +74,17 @@ final class Settings {
     (isLocal ? local : uncommitted).put(setting, value);
   }
 
+  /** Returns what puts back the transaction's changes as they are now. */
+  Runnable save() {
+    Map<Setting, String> lasting = new EnumMap<>(uncommitted);
+    Map<Setting, String> passing = new EnumMap<>(local);
+    return () -> {
+      endTransaction(false);
+      uncommitted.putAll(lasting);
+      local.putAll(passing);
+    };
+  }
+
   void endTransaction(boolean commit) {
     if (commit) {
       committed.putAll(uncommitted);

@@ -61,6 +61,8 @@ class RefusalsTest {
         "SELECT 'abc'::varchar(2)",
         "SELECT '1 day 2 hours'::interval day",
         "SELECT to_char(now(), 'Month')",
+        "SELECT to_date('2024-01-02', 'YYYY-DD-MM')",
+        "SELECT to_timestamp('2024-01-02 03:04:05.6-04', 'YYYY-MM-DD HH24:MI:SS.US')",
         "SELECT last_value(_id) OVER (ORDER BY doc) FROM db",
         "SELECT DISTINCT now() - now()");
     refuses("22023", "SELECT now() AT TIME ZONE 'EST'", "SELECT now() AT TIME ZONE '+05'");
