@@ -13,8 +13,9 @@ import org.h2.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs queries. A prepared one keeps only its text, and its syntax while memory lasts: each run translates it anew, for its own
- * database and arguments, and makes its whole answer before it gives the first row.
+ * Runs queries. A prepared one keeps only its text, and its syntax while memory lasts: each run
+ * translates it anew, for its own database and arguments, and makes its whole answer before it
+ * gives the first row.
  */
 public final class Engine implements Session {
   private static final Memory SHARED = new Memory(Runtime.getRuntime().maxMemory() / 4);

@@ -42,7 +42,8 @@ public final class H2 {
   private static final ScopedValue<Run> RUN = ScopedValue.newInstance();
 
   static {
-    // H2 would hash each number and text into a cache that all callers share, at a twelfth of a scan.
+    // H2 would hash each number and text into a cache that all callers share, at a twelfth of a
+    // scan.
     System.setProperty("h2.objectCache", "false");
   }
 

@@ -41,7 +41,9 @@ final class Transaction {
   /** Throws if the transaction has failed, unless the command undoes that. Null is a query. */
   void admit(@Nullable Command command) {
     if (state == State.FAILED
-        && !(command instanceof Command.End || command instanceof Command.RollbackTo || command instanceof Command.Empty)) {
+        && !(command instanceof Command.End
+            || command instanceof Command.RollbackTo
+            || command instanceof Command.Empty)) {
       throw new SqlException(
           "25P02",
           "current transaction is aborted, commands ignored until end of transaction block");
