@@ -178,7 +178,7 @@ public final class Found {
   }
 
   private static int hash(long number, long factor) {
-    return (int) ((number + 1) * factor >>> Integer.SIZE);
+    return (int) (((number + 1) * factor) >>> Integer.SIZE);
   }
 
   private static int nonZero(int hash) {
