@@ -72,13 +72,13 @@ public final class WalkCost implements Function<Boolean, double[]> {
 
   @Override
   public double[] apply(Boolean cold) {
-    int reads = cold ? 200 : READS;
+    int reads = cold ? 60 : READS / 4;
     long bytes = -THREADS.getCurrentThreadAllocatedBytes();
     long ns = cold ? 0 : -THREADS.getCurrentThreadCpuTime();
     for (int i = 0; i < reads; i++) {
       for (int at = 0; cold && at < JUNK.length; at += 8) JUNK[at]++;
       ns -= cold ? THREADS.getCurrentThreadCpuTime() : 0;
-      sink = read(i);
+      sink = read(i * 4);
       ns += cold ? THREADS.getCurrentThreadCpuTime() : 0;
     }
     ns += cold ? 0 : THREADS.getCurrentThreadCpuTime();
@@ -100,8 +100,9 @@ public final class WalkCost implements Function<Boolean, double[]> {
     long compiling = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
     long all = process.getProcessCpuTime(), start = System.nanoTime(), inCalls = 0, late = 0, bytes = 0;
     int reads = 160 * seconds;
+    long gapNs = 6_250_000L / Integer.getInteger("haste", 1);
     for (int i = 0; i < reads; i++) {
-      LockSupport.parkNanos(start + i * 6_250_000L - System.nanoTime());
+      LockSupport.parkNanos(start + i * gapNs - System.nanoTime());
       long before = THREADS.getCurrentThreadAllocatedBytes(), ns = THREADS.getCurrentThreadCpuTime();
       sink = read(i % READS);
       ns = THREADS.getCurrentThreadCpuTime() - ns;
@@ -128,7 +129,7 @@ public final class WalkCost implements Function<Boolean, double[]> {
       }
     }
     for (boolean cold : new boolean[] {false, true}) {
-      int rounds = cold ? 5 : Integer.getInteger("rounds", 25);
+      int rounds = cold ? 12 : Integer.getInteger("rounds", 60);
       double[][] micros = new double[builds.size()][rounds];
       double[] bytes = new double[builds.size()];
       for (int round = 0; round < rounds; round++) {
@@ -141,7 +142,7 @@ public final class WalkCost implements Function<Boolean, double[]> {
       System.out.print(cold ? "cold" : "hot ");
       for (int i = 0; i < builds.size(); i++) {
         Arrays.sort(micros[i]);
-        System.out.printf(" | %.1f us, %.0f B", micros[i][rounds / 2], bytes[i]);
+        System.out.printf(" | %.1f us, %.0f B", micros[i][rounds / 4], bytes[i]);
       }
       System.out.println();
     }

@@ -357,7 +357,7 @@ public final class HistoryCache {
       case VALUE ->
           runs.get()
               .mayHoldValue((int) key.id(), Objects.requireNonNull(key.value()), afterT, upToT);
-      case SLICE, ENTITY, REFS -> true;
+      case SLICE, ENTITY, REFS, OWNERS -> true;
     };
   }
 

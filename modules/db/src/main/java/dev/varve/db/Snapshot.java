@@ -28,6 +28,7 @@ import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.runtime.Outlined;
 import dev.varve.runtime.Unit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -545,6 +546,34 @@ public final class Snapshot implements Db {
   /** Returns the history that holds an entity, which may be giant. */
   public History historyOf(long e) {
     return Objects.requireNonNull(entityHistory(e, Scan.ANY, true));
+  }
+
+  /**
+   * Returns a family's history if that shows every owner of its members, and otherwise a giant one.
+   * See {@link Enclosures}.
+   */
+  public History enclosed(long family) {
+    if (t != baseT) {
+      return History.GIANT;
+    }
+    History owners = source.peek(Key.owners(family), t);
+    if (owners == null) {
+      prefetchEnclosed(List.of(family));
+      owners = Objects.requireNonNull(historyOf(Key.owners(family), true));
+    }
+    return owners.isGiant() ? owners : Objects.requireNonNull(historyOf(Key.family(family), true));
+  }
+
+  /** Fetches together what {@link #enclosed} reads for some distinct families. */
+  public void prefetchEnclosed(Collection<Long> families) {
+    List<Key> missing = new ArrayList<>();
+    for (long family : t == baseT ? families : List.<Long>of()) {
+      missing.addAll(List.of(Key.family(family), Key.owners(family)));
+    }
+    missing.removeIf(key -> source.peek(key, t) != null);
+    if (!missing.isEmpty()) {
+      Outlined.run(() -> source.await(source.load(missing, t)));
+    }
   }
 
   /** As {@link #historyOf(long)}, or null if that takes a fetch. */

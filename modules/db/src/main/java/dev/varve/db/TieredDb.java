@@ -26,6 +26,7 @@ import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Unit;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,7 @@ public final class TieredDb implements LiveDb, Backend {
   public final Scanner scanner;
   private final Sieves sieves;
   private final Fields fields;
+  private final Enclosures enclosures;
 
   private final ReadMemory readMemory;
   private final RecentInstants instants = new RecentInstants();
@@ -121,6 +123,7 @@ public final class TieredDb implements LiveDb, Backend {
     this.readMemory = readMemory;
     sieves = new Sieves(this, config, metrics);
     fields = new Fields(this::tiers, runs, config, metrics);
+    enclosures = new Enclosures(this::tiers, runs, config.maxLookupDatoms());
 
     heap = host.heap();
     heap.cache(CACHES, config.cacheBytes() + config.viewBytes(), this::resize);
@@ -161,6 +164,7 @@ public final class TieredDb implements LiveDb, Backend {
       novelty = novelty.under(schema, config.chunkLinks());
       links.read(frame, schema, novelty.linked());
     }
+    enclosures.append(frame.t(), links.breached, now.schema(), schema);
     instants.append(frame.t(), frame.instantMicros());
     tiers =
         now.appended(schema, links.lastFamily, novelty.append(frame, links, config.chunkLinks()));
@@ -175,6 +179,9 @@ public final class TieredDb implements LiveDb, Backend {
       Tiers now = tiers;
       if (newer.indexedT() <= now.indexedT()) {
         return;
+      }
+      if (newer.indexedT() > now.t()) {
+        enclosures.forget(newer.indexedT());
       }
       tiers = newer.indexedT() > now.t() ? now.jumped(newer) : now.indexed(newer);
       if (sweeping) {
@@ -245,13 +252,32 @@ public final class TieredDb implements LiveDb, Backend {
 
   @Override
   public @Nullable History peek(Key key, long t) {
-    return cache.peek(key, t);
+    return key.kind() == Key.Kind.OWNERS ? enclosures.peek(key.id()) : cache.peek(key, t);
   }
 
   @Override
   public CompletableFuture<Unit> load(
       Collection<Key> keys, long t, BiPredicate<Key, History> taker) {
-    return cache.load(keys, t, taker);
+    List<Key> owners = new ArrayList<>(0);
+    List<Key> others = new ArrayList<>(keys.size());
+    keys.forEach(key -> (key.kind() == Key.Kind.OWNERS ? owners : others).add(key));
+    if (owners.isEmpty()) {
+      return cache.load(keys, t, taker);
+    }
+    // The taker hears of one at a time, so the search only runs beside the fetch.
+    CompletableFuture<Unit> searched = enclosures.search(owners);
+    boolean[] wantsMore = {true};
+    return cache
+        .load(others, t, (key, history) -> wantsMore[0] = taker.test(key, history))
+        .thenCombine(
+            searched,
+            (unused, unused2) -> {
+              for (int i = 0; i < owners.size() && wantsMore[0]; i++) {
+                History known = enclosures.peek(owners.get(i).id());
+                wantsMore[0] = taker.test(owners.get(i), known == null ? History.GIANT : known);
+              }
+              return Unit.UNIT;
+            });
   }
 
   @Override
@@ -263,7 +289,7 @@ public final class TieredDb implements LiveDb, Backend {
     }
     long sweptT = Math.min(t, now.sweptT());
     // Whoever reads those keys next joins this fetch, and hears of its failure.
-    var unused = cache.load(alongside, t, (unused2, unused3) -> true);
+    var unused = load(alongside, t, (unused2, unused3) -> true);
     return runs.read(newest -> newest.tAt(instantMicros))
         .thenApply(found -> Math.min(found, sweptT));
   }

@@ -15,6 +15,9 @@ public final class Attributes implements Holdings {
   /** A longer list is sorted, and not kept in order as it is read. */
   private static final int SHORT_LIST_BYTES = 8 << 10;
 
+  /** What an entry with a ref takes, from which a list's length is guessed. */
+  private static final int LEAST_REF_BYTES = 7;
+
   private final long t;
 
   /** The first of a chain of walkers, of which an entity uses one for each layer that has it. */
@@ -93,11 +96,19 @@ public final class Attributes implements Holdings {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality")
   public List<Object> values(Attribute attribute, int offset, int limit) {
     int wanted = (int) Math.min((long) offset + limit, Integer.MAX_VALUE);
-    ArrayList<Object> values = new ArrayList<>();
-    if (listBytes() <= SHORT_LIST_BYTES) {
-      Objects.requireNonNull(newest).applyInAll(a, t, values);
+    int bytes = listBytes();
+    List<Object> values = new ArrayList<>(Math.min(bytes, SHORT_LIST_BYTES) / LEAST_REF_BYTES + 1);
+    if (bytes <= SHORT_LIST_BYTES) {
+      for (Layer.Groups groups = oldest;
+          groups != null;
+          groups = groups == newest ? null : groups.newer) {
+        if (groups.a == a) {
+          groups.applyTo(values, t);
+        }
+      }
     } else {
       firstFacts(wanted).forEach(fact -> values.add(fact.v()));
     }

@@ -13,6 +13,7 @@ import dev.varve.model.Search;
 import dev.varve.model.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -181,6 +182,15 @@ public final class History {
     return datoms;
   }
 
+  /** Counts the entities, each once for every layer that has it. */
+  public int entities() {
+    int entities = 0;
+    for (Layer layer : layers) {
+      entities += layer.entities.length;
+    }
+    return entities;
+  }
+
   public int heapBytes() {
     int bytes = 0;
     for (Layer layer : layers) {
@@ -296,6 +306,22 @@ public final class History {
     int[] places = placesOf(scan.firstE());
     for (Layer.Groups newest; (newest = nextEntity(places, scan.lastE(), Sieve.OPEN)) != null; ) {
       addChanges(newest, scan.a(), afterT, upToT, out);
+    }
+    return out;
+  }
+
+  /** Returns the datoms of some attributes up to t. Only those of one field are in any order. */
+  public List<Datom> changes(BitSet attributes, long upToT) {
+    List<Datom> out = new ArrayList<>();
+    Layer.Groups at = new Layer.Groups(null);
+    for (Layer layer : layers) {
+      for (int place = 0; place < layer.entities.length; place++) {
+        for (at.open(layer, place).next(); at.a != Layer.Groups.END; at.next()) {
+          if (attributes.get(at.a)) {
+            at.changes(-1, upToT, out);
+          }
+        }
+      }
     }
     return out;
   }

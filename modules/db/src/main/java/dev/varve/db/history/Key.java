@@ -34,7 +34,9 @@ public record Key(Kind kind, long id, @Nullable Object value, long hash) {
     /** The datoms of one attribute with one value. */
     VALUE,
     /** The refs to one entity, through any attribute. */
-    REFS
+    REFS,
+    /** See {@link #owners}. */
+    OWNERS
   }
 
   private static final int SLICE_BITS = 10;
@@ -42,7 +44,7 @@ public record Key(Kind kind, long id, @Nullable Object value, long hash) {
 
   /** In the order of their numbers on the wire. */
   private static final List<Kind> KINDS =
-      List.of(Kind.FAMILY, Kind.SLICE, Kind.ENTITY, Kind.VALUE, Kind.REFS);
+      List.of(Kind.FAMILY, Kind.SLICE, Kind.ENTITY, Kind.VALUE, Kind.REFS, Kind.OWNERS);
 
   public static Key family(long family) {
     return new Key(Kind.FAMILY, family, null, hash(Kind.FAMILY, family));
@@ -72,6 +74,14 @@ public record Key(Kind kind, long id, @Nullable Object value, long hash) {
 
   public static Key refs(long target) {
     return new Key(Kind.REFS, target, null, hash(Kind.REFS, target));
+  }
+
+  /**
+   * Returns a key whose history is empty only if no entity of another family has ever referred to a
+   * member of this one by an attribute that has been a component's. Otherwise it is giant.
+   */
+  public static Key owners(long family) {
+    return new Key(Kind.OWNERS, family, null, hash(Kind.OWNERS, family));
   }
 
   /** Reads what {@link #write} wrote. */
@@ -139,7 +149,7 @@ public record Key(Kind kind, long id, @Nullable Object value, long hash) {
 
   /** Tells whether every change to this key is listed under its own hash. */
   public boolean hasOwnLinks() {
-    return link() == hash;
+    return kind != Kind.OWNERS && link() == hash;
   }
 
   /** Tells whether an attribute's values can be keys: it is indexed, or a ref. */
@@ -166,7 +176,7 @@ public record Key(Kind kind, long id, @Nullable Object value, long hash) {
 
   public boolean mayHoldBuiltIns() {
     return switch (kind) {
-      case FAMILY -> id == Ids.SCHEMA_FAMILY;
+      case FAMILY, OWNERS -> id == Ids.SCHEMA_FAMILY;
       case SLICE -> id == 0;
       case VALUE -> BuiltIns.shapesSchema((int) id);
       case ENTITY, REFS -> id < Ids.FIRST_USER_MEMBER;
@@ -180,6 +190,7 @@ public record Key(Kind kind, long id, @Nullable Object value, long hash) {
       case ENTITY -> Scan.entity(id, Scan.ANY);
       case VALUE -> Scan.value((int) id, Objects.requireNonNull(value));
       case REFS -> Scan.refsTo(id, Scan.ANY);
+      case OWNERS -> Scan.refsBetween(Ids.of(id, 0), Ids.of(id + 1, 0) - 1);
     };
   }
 

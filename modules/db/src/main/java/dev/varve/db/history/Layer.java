@@ -10,7 +10,6 @@ import dev.varve.model.Ids;
 import dev.varve.model.Search;
 import dev.varve.model.ValueCodec;
 import dev.varve.model.Values;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -202,7 +201,9 @@ public final class Layer {
 
   /** Opens the entity at a place, in front of the same entity in older layers. */
   Groups groups(int place, @Nullable Groups older) {
-    return new Groups(older).open(this, place);
+    Groups groups = new Groups(older).open(this, place);
+    groups.next();
+    return groups;
   }
 
   /**
@@ -274,7 +275,7 @@ public final class Layer {
       this.older = older;
     }
 
-    /** Moves to the first attribute of the entity at a place. */
+    /** Moves to before the first attribute of the entity at a place. */
     @SuppressWarnings("ReferenceEquality")
     Groups open(Layer opened, int place) {
       if (layer != opened) {
@@ -284,7 +285,7 @@ public final class Layer {
       e = layer.entities[place];
       end = layer.starts[place];
       entityEnd = layer.starts[place + 1];
-      next();
+      a = -1;
       return this;
     }
 
@@ -302,12 +303,17 @@ public final class Layer {
         a = (bytes[at] & 0x7F) | (bytes[at + 1] << 7);
         bodyStart = at + 3;
       } else {
-        a = in.moveTo(at).readVarInt();
-        head = in.readVarInt();
-        bodyStart = in.position();
+        head = readLongHead();
       }
       revised = (head & 1) != 0;
       end = bodyStart + (head >>> 1);
+    }
+
+    private int readLongHead() {
+      a = in.moveTo(start).readVarInt();
+      int head = in.readVarInt();
+      bodyStart = in.position();
+      return head;
     }
 
     /** Moves this and the older layers past an attribute, and returns the next that any has. */
@@ -332,18 +338,9 @@ public final class Layer {
       }
     }
 
-    /** Applies an attribute's datoms up to t, of the older layers and this, to values in order. */
-    void applyInAll(int wanted, long t, ArrayList<Object> values) {
-      if (older != null) {
-        older.applyInAll(wanted, t, values);
-      }
-      if (a != wanted) {
-        return;
-      }
-      open();
-      values.ensureCapacity(values.size() + count);
-      in.moveTo(entriesStart);
-      while (in.position() < end && (stamp = in.readVarLong()) >>> 1 <= t) {
+    /** Applies this attribute's datoms up to t to some values, which stay in order. */
+    void applyTo(List<Object> values, long t) {
+      for (entries(); in.position() < end && (stamp = in.readVarLong()) >>> 1 <= t; ) {
         Object value = ValueCodec.read(in);
         // A new value is nearly always the highest.
         int place = values.size();

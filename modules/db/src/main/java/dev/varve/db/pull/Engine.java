@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Fetches from a database value for one pull, and reads for it what is not in layers. */
 final class Engine {
   /** Fewer nested entities than this are likely to be shared, and are better cached whole. */
-  private static final int LONG_LIST = 64;
+  static final int LONG_LIST = 64;
 
   final Allowance allowance;
 
@@ -64,14 +64,14 @@ final class Engine {
     List<Scan> scans = new ArrayList<>();
     for (Hole hole : holes) {
       Trail trail = hole.trail;
-      PullPlan plan = trail.plan();
-      boolean isRoot = trail.parent() == null;
+      PullPlan plan = trail.plan;
+      boolean isRoot = trail.parent == null;
       if (plan.readsFacts && !plan.wildcard && (isRoot || holes.size() >= LONG_LIST)) {
         for (int a : plan.selected) {
-          scans.add(Scan.entity(trail.e(), a));
+          scans.add(Scan.entity(trail.e, a));
         }
       } else if (plan.readsFacts || isRoot) {
-        scans.add(Scan.entity(trail.e(), Scan.ANY));
+        scans.add(Scan.entity(trail.e, Scan.ANY));
       }
       scans.addAll(refScans(trail));
     }
@@ -80,9 +80,9 @@ final class Engine {
 
   private static List<Scan> refScans(Trail trail) {
     List<Scan> scans = new ArrayList<>();
-    for (Step step : trail.plan().steps) {
+    for (Step step : trail.plan.steps) {
       if (step.reverse && !trail.skips(step)) {
-        scans.add(Scan.refsTo(trail.e(), Objects.requireNonNull(step.attribute).id()));
+        scans.add(Scan.refsTo(trail.e, Objects.requireNonNull(step.attribute).id()));
       }
     }
     return scans;

@@ -18,6 +18,7 @@ import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ final class Walker {
   private static final int ROW_BYTES = 60;
   private static final int PAIR_BYTES = 8;
   private static final int SHARED_ROWS = 32;
+  private static final BitSet UNUSED = new BitSet();
 
   /** The allowance hears of the result in steps of this size. */
   private static final int STEP_BYTES = 64 << 10;
@@ -48,6 +50,7 @@ final class Walker {
   private final Schema schema;
   private final long t;
   private final @Nullable Rights rights;
+  private final BitSet shownEverywhere;
   private final Allowance allowance;
 
   /** Serves until something takes the {@link #engine}, which then does all. */
@@ -80,6 +83,7 @@ final class Walker {
     this.schema = schema;
     this.t = t;
     this.rights = rights;
+    this.shownEverywhere = rights == null ? UNUSED : rights.readEverywhere();
     this.allowance = allowance;
   }
 
@@ -132,7 +136,7 @@ final class Walker {
     if (e == Ids.NONE) {
       return null;
     }
-    Trail trail = Trail.root(e, plan);
+    Trail trail = new Trail(null, e, plan);
     charge(ROW_BYTES);
     History history = plan.readsRefs && !engine().hasRefs(trail) ? null : peek(e);
     if (history == null) {
@@ -145,8 +149,8 @@ final class Walker {
   }
 
   private @Nullable Row read(Trail trail, History history) {
-    Attributes cursor = cursor(trail.depth());
-    cursor.open(history, trail.e());
+    Attributes cursor = cursor(trail.depth);
+    cursor.open(history, trail.e);
     return row(trail, history, holdings(trail, history, cursor));
   }
 
@@ -164,16 +168,16 @@ final class Walker {
 
   /** Returns the way to read an entity, which is nearly always the cursor that is open on it. */
   private Holdings holdings(Trail trail, History history, Attributes cursor) {
-    if (history.isGiant() || (rights != null && rights.mayWithhold(trail.e()))) {
-      return engine().apart(trail.e(), trail.plan());
+    if (history.isGiant() || (rights != null && rights.mayWithhold(trail.e))) {
+      return engine().apart(trail.e, trail.plan);
     }
     return cursor.entityBytes() < BuildLimiter.LEAST_BYTES ? cursor : new Large(cursor);
   }
 
   /** Builds an entity's row. Returns null only for a root that has no facts. */
   private @Nullable Row row(Trail trail, History history, Holdings facts) {
-    PullPlan plan = trail.plan();
-    long e = trail.e();
+    PullPlan plan = trail.plan;
+    long e = trail.e;
     int base = top;
     int first = base + plan.steps.length;
     if (first + 2 > stack.length) {
@@ -184,10 +188,11 @@ final class Walker {
     }
     if (plan.wildcard) {
       stack[top++] = PullPattern.ID;
-      stack[top++] = e;
+      stack[top++] = trail.e;
     }
 
-    boolean exists = trail.parent() != null;
+    boolean exists = trail.parent != null;
+    BitSet shown = shownEverywhere;
     Step[] forward = plan.forward;
     int next = 0;
     // The loop stays at an attribute for as long as a step is left that selects it.
@@ -198,9 +203,10 @@ final class Walker {
       Step step = forward[next].a == a ? forward[next++] : null;
       Attribute attribute =
           step != null ? step.attribute : plan.wildcard ? schema.attribute(a) : null;
-      if (attribute == null
-          || (step != null && trail.skips(step))
-          || (rights != null && !rights.reads(e, a))) {
+      if (attribute == null || (step != null && trail.skips(step))) {
+        continue;
+      }
+      if (rights != null && !shown.get(a) && !(shown = rights.readOf(e, a)).get(a)) {
         continue;
       }
       Options options = step == null ? Options.NONE : step.options;
@@ -258,7 +264,7 @@ final class Walker {
     PullPlan plan = step == null ? null : step.nested;
     if (plan == null) {
       if (step != null && step.recursion > 0) {
-        plan = parent.hasExhausted(step) ? null : parent.plan();
+        plan = parent.hasExhausted(step) ? null : parent.plan;
       } else if ((step == null || !step.reverse)
           && attribute.component()
           && !parent.isInsideWhole(e)) {
@@ -268,11 +274,11 @@ final class Walker {
     if (plan == null) {
       return new Row(null, PullPattern.ID, id);
     }
-    Trail trail = parent.down(e, plan, step);
+    Trail trail = parent.down(id, plan, step);
     if (plan.readsRefs && !engine().hasRefs(trail)) {
       return hole(trail);
     }
-    boolean isKin = Ids.family(e) == Ids.family(parent.e());
+    boolean isKin = Ids.family(e) == Ids.family(parent.e);
     int slot = BitMixer.mixPhi(e + plan.mark) & (SHARED_ROWS - 1);
     Shared known = isKin ? null : shared[slot];
     Row row;
@@ -280,13 +286,9 @@ final class Walker {
       charge(known.bytes);
       row = known.row;
     } else {
-      Attributes cursor = cursor(trail.depth());
-      History history = isKin ? near : plan.readsFacts ? peek(e) : History.EMPTY;
-      // This goes round again only for a part that the parent's history lacks.
-      while (history != null && !cursor.open(history, e) && isKin && plan.readsFacts) {
-        isKin = false;
-        history = peek(e);
-      }
+      Attributes cursor = cursor(trail.depth);
+      isKin = isKin && cursor.open(near, e);
+      History history = isKin ? near : elsewhere(trail, cursor);
       if (history == null) {
         return hole(trail);
       }
@@ -297,6 +299,15 @@ final class Walker {
       }
     }
     return row.pairs.length == 0 ? null : row;
+  }
+
+  /** Opens a cursor on an entity that its parent's history lacks, unless that takes a fetch. */
+  private @Nullable History elsewhere(Trail trail, Attributes cursor) {
+    History history = trail.plan.readsFacts ? peek(trail.e) : History.EMPTY;
+    if (history != null) {
+      cursor.open(history, trail.e);
+    }
+    return history;
   }
 
   /** Turns a list of stored values into one of results, or returns null if none is left. */
@@ -311,7 +322,11 @@ final class Walker {
         charge(PAIR_BYTES + HeapSize.ofValue(value));
       } else {
         if (rights != null && i % Batches.SIZE == 0) {
-          judgeAhead(rights, values, i, attribute, step);
+          judgeAhead(
+              rights,
+              values.subList(i, Math.min(values.size(), i + Batches.SIZE)),
+              attribute,
+              step);
         }
         value = nested((Long) value, attribute, step, trail, history);
       }
@@ -331,21 +346,25 @@ final class Walker {
 
   /** Fetches together what it takes to judge the next batch of a list's entities. */
   private static void judgeAhead(
-      Rights rights, List<Object> refs, int from, Attribute attribute, @Nullable Step step) {
-    if (refs.size() > 1 && (attribute.component() || (step != null && step.nested != null))) {
-      rights.prefetch(
-          refs.subList(from, Math.min(refs.size(), from + Batches.SIZE)).stream()
-              .map(Long.class::cast)
-              .toList());
+      Rights rights, List<Object> refs, Attribute attribute, @Nullable Step step) {
+    PullPlan plan = step == null ? null : step.nested;
+    boolean isJudged = plan == null ? attribute.component() : plan.wildcard;
+    for (int i = 0; plan != null && i < plan.selected.length; i++) {
+      isJudged |= rights.dependsOnEntity(plan.selected[i]);
+    }
+    if (isJudged
+        && refs.size() > 1
+        && !rights.hasJudged((Long) refs.getFirst(), (Long) refs.getLast())) {
+      rights.prefetch(refs.stream().map(Long.class::cast).toList());
     }
   }
 
   /** Returns what a step gives that reads none of its entity's facts. */
   private @Nullable Object unstored(Step step, Trail trail, History history) {
     if (step.attribute == null) {
-      return step.options.complete(step.name.equals(PullPattern.ID) ? trail.e() : null);
+      return step.options.complete(step.name.equals(PullPattern.ID) ? trail.e : null);
     }
-    List<Object> referrers = engine().referrers(trail.e(), step);
+    List<Object> referrers = engine().referrers(trail.e, step);
     int holesBefore = holes.size();
     Object value;
     if (step.attribute.component()) {
@@ -371,7 +390,7 @@ final class Walker {
     for (Object entity : entities) {
       Trail trail = above.down((Long) entity, Objects.requireNonNull(step.nested), step);
       charge(ROW_BYTES);
-      Row row = row(trail, History.GIANT, Engine.listed(columns.facts(trail.e())));
+      Row row = row(trail, History.GIANT, Engine.listed(columns.facts(trail.e)));
       if (row != null && !row.isEmpty()) {
         rows.add(row);
       }
@@ -415,7 +434,7 @@ final class Walker {
   }
 
   private Hole hole(Trail trail) {
-    holes.add(new Hole(trail));
+    holes.add(new Hole(trail.kept()));
     return holes.getLast();
   }
 
@@ -424,9 +443,10 @@ final class Walker {
       List<Hole> batch =
           List.copyOf(holes.subList(next, Math.min(holes.size(), next + Batches.SIZE)));
       next += batch.size();
-      if (source != null && engine == null) {
+      // Of a long list, the engine fetches only the values that are read.
+      if (source != null && engine == null && batch.size() < Engine.LONG_LIST) {
         long[] entities = new long[batch.size()];
-        Arrays.setAll(entities, i -> batch.get(i).trail.e());
+        Arrays.setAll(entities, i -> batch.get(i).trail.e);
         source.fetch(entities);
       } else {
         engine().fetch(batch);
@@ -438,11 +458,11 @@ final class Walker {
   }
 
   private History fetched(Trail trail) {
-    if (!trail.plan().readsFacts) {
+    if (!trail.plan.readsFacts) {
       return History.EMPTY;
     }
-    History history = source != null && engine == null ? source.peek(trail.e()) : null;
-    return history != null ? history : engine().historyOf(trail.e(), trail.plan());
+    History history = source != null && engine == null ? source.peek(trail.e) : null;
+    return history != null ? history : engine().historyOf(trail.e, trail.plan);
   }
 
   /**
