@@ -293,7 +293,7 @@ class FilteredViewTest {
           world
               .network()
               .hold(call -> call.from().equals("app") && call.rpc().startsWith("segments."))) {
-        world.runFor(Basis.DEFAULT_TIMEOUT.dividedBy(6));
+        world.runFor(Basis.DEFAULT_TIMEOUT.dividedBy(3));
       }
     }
     assertThat(host.await(first).v()).isEqualTo("last");

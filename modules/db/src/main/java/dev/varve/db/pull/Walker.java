@@ -206,8 +206,11 @@ final class Walker {
       if (attribute == null || (step != null && trail.skips(step))) {
         continue;
       }
-      if (rights != null && !shown.get(a) && !(shown = rights.readOf(e, a)).get(a)) {
-        continue;
+      if (rights != null && !shown.get(a)) {
+        shown = rights.readOf(e, a);
+        if (!shown.get(a)) {
+          continue;
+        }
       }
       Options options = step == null ? Options.NONE : step.options;
       int holesBefore = holes.size();
