@@ -335,7 +335,7 @@ class FilteredViewTest {
             call.reply() && call.to().equals("admin") && call.rpc().matches("(feed|log)\\..*"));
   }
 
-  private static Cluster.Node node(String name, Role role) {
+  static Cluster.Node node(String name, Role role) {
     Address address = new Address(name, 1);
     return new Cluster.Node(
         name, role, address, address, role == Role.STORAGE, role == Role.STORAGE);

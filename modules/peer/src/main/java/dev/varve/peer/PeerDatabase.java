@@ -340,7 +340,7 @@ final class PeerDatabase implements Database {
             value != null ? value : Key.holding(e),
             rights != null ? rights.t() : later.t(),
             micros,
-            rights != null);
+            rights != null && rights.followsRecords());
     cut.foundAt(Math.min(read.t(), later.t()));
     Db db = rights == null ? cut.soFar() : rights.filter(cut.soFar());
     // The name may have meant something else on the date, or not have been unique.

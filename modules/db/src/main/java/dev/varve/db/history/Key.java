@@ -149,7 +149,7 @@ public record Key(Kind kind, long id, @Nullable Object value, long hash) {
 
   /** Tells whether every change to this key is listed under its own hash. */
   public boolean hasOwnLinks() {
-    return kind != Kind.OWNERS && link() == hash;
+    return link() == hash;
   }
 
   /** Tells whether an attribute's values can be keys: it is indexed, or a ref. */

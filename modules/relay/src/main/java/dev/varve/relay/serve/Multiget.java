@@ -93,6 +93,24 @@ final class Multiget {
         : gatherEach(wants, firstT);
   }
 
+  /** Adds the {@link Key#owners} of each family so far, as {@link #addNamed} does a family. */
+  void addOwners() {
+    List<Key> unknown = new ArrayList<>(0);
+    for (Found family : List.copyOf(found)) {
+      if (family.key().kind() == Key.Kind.FAMILY) {
+        Key owners = Key.owners(family.key().id());
+        History known = db.tiered.peek(owners, t);
+        add(owners, -1, known);
+        if (known == null) {
+          unknown.add(owners);
+        }
+      }
+    }
+    if (!unknown.isEmpty()) {
+      var _ = gate.load(gate.guesses, call, unknown, t);
+    }
+  }
+
   /**
    * Returns the held families that a recent, small transaction wrote, and those that they name.
    * Adds the unique values by which the former are found to some hints.

@@ -109,6 +109,9 @@ public final class ReadServer {
         .thenCombine(
             dated,
             (found, dateT) -> {
+              if (read.judged()) {
+                multiget.addOwners();
+              }
               if (multiget.readsFamily()) {
                 byRounds
                     .get(Math.clamp(multiget.rounds(), dateRounds, MOST_COUNTED_ROUNDS))
