@@ -2,11 +2,11 @@ package dev.varve.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.varve.audit.backup.AccessCopies;
-import dev.varve.audit.backup.BackedUpAccess;
 import dev.varve.audit.backup.Backup;
-import dev.varve.audit.backup.BackupPieces;
 import dev.varve.audit.restore.RestorePoint;
+import dev.varve.audit.source.AccessCopies;
+import dev.varve.audit.source.BackedUpAccess;
+import dev.varve.audit.source.BackupPieces;
 import dev.varve.audit.source.BackupSource;
 import dev.varve.audit.store.MemoryStore;
 import dev.varve.audit.store.ObjectStore;

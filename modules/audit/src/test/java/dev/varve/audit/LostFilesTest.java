@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.audit.backup.Backup;
-import dev.varve.audit.backup.BackupManifest;
-import dev.varve.audit.backup.BackupPieces;
 import dev.varve.audit.backup.BackupTest;
-import dev.varve.audit.backup.UnlistedLog;
 import dev.varve.audit.restore.Restore;
 import dev.varve.audit.restore.RestorePoint;
+import dev.varve.audit.source.BackupManifest;
+import dev.varve.audit.source.BackupPieces;
 import dev.varve.audit.source.BackupSource;
 import dev.varve.audit.source.SalvagedSource;
 import dev.varve.audit.source.StoppedSource;
+import dev.varve.audit.source.UnlistedLog;
 import dev.varve.audit.store.FolderStore;
 import dev.varve.audit.store.MemoryStore;
 import dev.varve.audit.verify.Verifier;

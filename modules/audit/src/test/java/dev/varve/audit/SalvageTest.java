@@ -2,10 +2,10 @@ package dev.varve.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.varve.audit.backup.BackedUpAccess;
 import dev.varve.audit.backup.Backup;
 import dev.varve.audit.backup.BackupTest;
 import dev.varve.audit.restore.RestorePoint;
+import dev.varve.audit.source.BackedUpAccess;
 import dev.varve.audit.source.BackupSource;
 import dev.varve.audit.source.DatabaseSource;
 import dev.varve.audit.source.LogChain;

@@ -2,10 +2,12 @@ package dev.varve.quorum;
 
 import dev.varve.model.Frame;
 import dev.varve.quorum.admin.GroupAdmin;
+import dev.varve.quorum.admin.LogStatus;
 import dev.varve.quorum.client.GrowthGuard;
 import dev.varve.quorum.client.QuorumCall;
 import dev.varve.quorum.client.QuorumLog;
 import dev.varve.quorum.client.QuorumRefs;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;

@@ -7,7 +7,7 @@ import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.quorum.admin.GroupAdmin;
-import dev.varve.quorum.member.LogNode;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;

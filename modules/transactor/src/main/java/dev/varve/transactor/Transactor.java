@@ -35,6 +35,7 @@ import dev.varve.transactor.pipeline.RefusalGuard;
 import dev.varve.transactor.pipeline.Retries;
 import dev.varve.transactor.pipeline.SlowAnswers;
 import dev.varve.transactor.pipeline.Tickets;
+import dev.varve.transactor.pipeline.TransactorConfig;
 import dev.varve.transactor.pipeline.WriterTerm;
 import dev.varve.transactor.refusals.RefusalFilters;
 import dev.varve.transactor.refusals.Refusals;

@@ -29,6 +29,7 @@ import dev.varve.simhost.SimWorld;
 import dev.varve.storage.SegmentReader;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.RevokedTokens;
+import dev.varve.transactor.pipeline.TransactorConfig;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.List;

@@ -11,7 +11,7 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
 import dev.varve.segments.SegmentConfig;
-import dev.varve.transactor.TransactorConfig;
+import dev.varve.transactor.pipeline.TransactorConfig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

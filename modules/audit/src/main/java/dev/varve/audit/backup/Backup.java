@@ -3,9 +3,16 @@ package dev.varve.audit.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.varve.audit.Turns;
+import dev.varve.audit.source.AccessCopies;
+import dev.varve.audit.source.BackedUpAccess;
+import dev.varve.audit.source.BackupContents;
+import dev.varve.audit.source.BackupManifest;
+import dev.varve.audit.source.BackupPieces;
 import dev.varve.audit.source.BackupSource;
+import dev.varve.audit.source.BackupTail;
 import dev.varve.audit.source.DatabaseSource;
 import dev.varve.audit.source.SalvagedSource;
+import dev.varve.audit.source.UnlistedLog;
 import dev.varve.audit.store.ObjectStore;
 import dev.varve.audit.verify.Findings;
 import dev.varve.audit.verify.Verifier;
@@ -315,7 +322,7 @@ public final class Backup {
     present.addAll(newLog);
     List<SegmentId> wanted = new ArrayList<>(segmentsOf(refused.tables()));
     wanted.addAll(source.segmentsOf(catalog));
-    copier.copy(wanted, present, checked, PieceCopier.AT_ONCE);
+    copier.copy(wanted, present, checked, DatabaseSource.AT_ONCE);
     return new BackupTail(BackupContents.of(catalog))
         .withRef(BackupContents.PREFIXED, new byte[0])
         .withRef(PieceCopier.CURSOR, copier.cursor())
@@ -439,7 +446,7 @@ public final class Backup {
   private void copyTable(KeyTable table, Consumer<String> unread) {
     urgent.forEach(
         table.segments(),
-        PieceCopier.AT_ONCE,
+        DatabaseSource.AT_ONCE,
         id -> {
           List<Block> blocks;
           try {

@@ -1,5 +1,7 @@
 package dev.varve.audit.backup;
 
+import dev.varve.audit.source.BackupContents;
+import dev.varve.audit.source.BackupManifest;
 import dev.varve.audit.source.DatabaseSource;
 import dev.varve.audit.store.ObjectStore;
 import dev.varve.model.DatabaseInfo;

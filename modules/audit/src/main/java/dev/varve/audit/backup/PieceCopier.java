@@ -2,6 +2,8 @@ package dev.varve.audit.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.varve.audit.source.BackupContents;
+import dev.varve.audit.source.BackupPieces;
 import dev.varve.audit.source.DatabaseSource;
 import dev.varve.audit.verify.Findings;
 import dev.varve.segments.SegmentFolder;
@@ -23,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * Gives a backup a sound copy of some segments, and remembers what it has done. Its calls block.
  */
 public final class PieceCopier {
-  public static final int AT_ONCE = 8;
-
   /** How many old pieces each backup rereads, so that rot is found before a restore finds it. */
   private static final int SAMPLED = 32;
 

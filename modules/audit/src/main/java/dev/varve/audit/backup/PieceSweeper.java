@@ -1,5 +1,6 @@
 package dev.varve.audit.backup;
 
+import dev.varve.audit.source.BackupPieces;
 import dev.varve.audit.source.DatabaseSource;
 import dev.varve.audit.source.LogChain;
 import dev.varve.model.ErrorCode;
@@ -38,7 +39,7 @@ final class PieceSweeper {
         && unnamed.removeIf(neverNamed.and(id -> lastT(id) > use.oldestT()))) {
       unnamed.removeIf(neverNamed.and(id -> id.job().holdsRefusals()));
     }
-    source.forEach(List.copyOf(unnamed), PieceCopier.AT_ONCE, pieces::delete);
+    source.forEach(List.copyOf(unnamed), DatabaseSource.AT_ONCE, pieces::delete);
   }
 
   /** Returns 0 for a piece that is damaged, or is not of the log. */

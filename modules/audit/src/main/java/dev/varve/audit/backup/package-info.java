@@ -1,4 +1,4 @@
-/** Makes backups, keeps them up to date and reads them. */
+/** Makes backups, and keeps them up to date. */
 @NullMarked
 package dev.varve.audit.backup;
 

@@ -1,6 +1,6 @@
 package dev.varve.audit.restore;
 
-import dev.varve.audit.backup.BackupContents;
+import dev.varve.audit.source.BackupContents;
 import dev.varve.audit.source.BackupSource;
 import dev.varve.audit.verify.Findings;
 import dev.varve.audit.verify.Verifier;
@@ -15,8 +15,8 @@ import dev.varve.model.IdRanges;
 import dev.varve.model.Instants;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
-import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.QuorumClient;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;

@@ -2,12 +2,6 @@ package dev.varve.audit.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.varve.audit.backup.AccessCopies;
-import dev.varve.audit.backup.BackedUpAccess;
-import dev.varve.audit.backup.BackupContents;
-import dev.varve.audit.backup.BackupManifest;
-import dev.varve.audit.backup.BackupPieces;
-import dev.varve.audit.backup.UnlistedLog;
 import dev.varve.audit.store.ObjectStore;
 import dev.varve.audit.store.PatientStore;
 import dev.varve.index.log.Stretch;

@@ -1,7 +1,5 @@
 package dev.varve.audit.source;
 
-import dev.varve.audit.backup.BackedUpAccess;
-import dev.varve.audit.backup.PieceCopier;
 import dev.varve.index.log.StretchWriter;
 import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.refusal.RefusalRefs;
@@ -40,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 /** Somewhere that a whole database is stored. Thread-safe. Its methods block. */
 public abstract sealed class DatabaseSource
     permits RunningSource, StoppedSource, SalvagedSource, BackupSource {
+  /** How many segments are read at once. */
+  public static final int AT_ONCE = 8;
+
   /** One place that has files. A method throws if the place cannot be reached. */
   public interface Holder {
     String name();
@@ -212,7 +213,7 @@ public abstract sealed class DatabaseSource
   /** Reads some segments, and says what is wrong if one has no sound copy. */
   Optional<String> damageIn(Supplier<List<SegmentId>> ids) {
     try {
-      forEach(ids.get(), PieceCopier.AT_ONCE, this::readAll);
+      forEach(ids.get(), AT_ONCE, this::readAll);
       return Optional.empty();
     } catch (VarveException e) {
       if (e.code() != ErrorCode.CORRUPT) {

@@ -1,7 +1,6 @@
 package dev.varve.audit.source;
 
 import dev.varve.audit.HashedFile;
-import dev.varve.audit.backup.BackedUpAccess;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.root.Root;
 import dev.varve.model.DatabaseInfo;

@@ -1,16 +1,15 @@
 package dev.varve.audit.source;
 
-import dev.varve.audit.verify.ZoneCheck;
 import dev.varve.model.Batch;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.peer.write.WriterClient;
-import dev.varve.quorum.LogConfig;
-import dev.varve.quorum.LogStatus;
 import dev.varve.quorum.QuorumClient;
-import dev.varve.quorum.admin.Holdings;
+import dev.varve.quorum.admin.LogStatus;
+import dev.varve.quorum.journal.Holdings;
 import dev.varve.quorum.journal.LogFiles;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;

@@ -1,7 +1,5 @@
 package dev.varve.audit.source;
 
-import dev.varve.audit.backup.BackedUpAccess;
-import dev.varve.audit.backup.UnlistedLog;
 import dev.varve.index.log.Stretch;
 import dev.varve.index.log.StretchWriter;
 import dev.varve.index.refusal.KeyTable;

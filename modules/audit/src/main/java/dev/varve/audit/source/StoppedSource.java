@@ -1,6 +1,5 @@
 package dev.varve.audit.source;
 
-import dev.varve.audit.verify.ZoneCheck;
 import dev.varve.index.log.LogBlock;
 import dev.varve.index.root.Catalog;
 import dev.varve.model.DatabaseInfo;

@@ -1,4 +1,4 @@
-/** The places where a whole database is stored, behind one interface. */
+/** The places where a whole database is stored, behind one interface, and the files of a backup. */
 @NullMarked
 package dev.varve.audit.source;
 

@@ -1,8 +1,8 @@
 package dev.varve.audit.verify;
 
 import dev.varve.model.VarveException;
-import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.QuorumClient;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;

@@ -2,12 +2,13 @@ package dev.varve.audit.verify;
 
 import dev.varve.audit.source.DatabaseSource;
 import dev.varve.audit.source.RunningSource;
+import dev.varve.audit.source.ZoneCheck;
 import dev.varve.index.root.Catalog;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.quorum.LogConfig;
-import dev.varve.quorum.LogStatus;
 import dev.varve.quorum.QuorumClient;
+import dev.varve.quorum.admin.LogStatus;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.audit.Rig;
 import dev.varve.audit.restore.Restore;
 import dev.varve.audit.restore.RestorePoint;
+import dev.varve.audit.source.BackupManifest;
+import dev.varve.audit.source.BackupPieces;
 import dev.varve.audit.source.BackupSource;
 import dev.varve.audit.store.EncryptedStore;
 import dev.varve.audit.store.MemoryStore;

@@ -10,6 +10,8 @@ import dev.varve.api.Transaction;
 import dev.varve.audit.Rig;
 import dev.varve.audit.restore.Restore;
 import dev.varve.audit.restore.RestorePoint;
+import dev.varve.audit.source.BackupManifest;
+import dev.varve.audit.source.BackupPieces;
 import dev.varve.audit.source.BackupSource;
 import dev.varve.audit.source.DatabaseSource;
 import dev.varve.audit.source.RunningSource;

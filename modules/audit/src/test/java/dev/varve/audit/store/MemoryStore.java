@@ -1,6 +1,6 @@
 package dev.varve.audit.store;
 
-import dev.varve.audit.backup.BackupPieces;
+import dev.varve.audit.source.BackupPieces;
 import dev.varve.runtime.Host;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package dev.varve.cli.backup;
 
 import dev.varve.audit.PassingFaults;
-import dev.varve.audit.backup.BackedUpAccess;
 import dev.varve.audit.restore.Restore;
 import dev.varve.audit.restore.RestorePoint;
+import dev.varve.audit.source.BackedUpAccess;
 import dev.varve.audit.source.BackupSource;
 import dev.varve.cli.access.AccessSync;
 import dev.varve.cli.client.Client;

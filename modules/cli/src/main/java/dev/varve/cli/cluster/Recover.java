@@ -11,7 +11,7 @@ import dev.varve.cli.output.Console;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.quorum.LogStatus;
+import dev.varve.quorum.admin.LogStatus;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;

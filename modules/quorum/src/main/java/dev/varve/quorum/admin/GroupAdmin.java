@@ -2,12 +2,13 @@ package dev.varve.quorum.admin;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.quorum.LogStatus;
-import dev.varve.quorum.LogStatus.State;
+import dev.varve.quorum.admin.LogStatus.State;
 import dev.varve.quorum.client.QuorumCall;
 import dev.varve.quorum.client.QuorumCall.Electorate;
+import dev.varve.quorum.member.Outsiders;
 import dev.varve.quorum.member.RestartRule;
 import dev.varve.quorum.member.Standing;
+import dev.varve.quorum.protocol.GroupHistory;
 import dev.varve.quorum.protocol.Protocol;
 import dev.varve.quorum.protocol.Protocol.Report;
 import dev.varve.quorum.protocol.Registers;
@@ -362,13 +363,14 @@ public final class GroupAdmin {
   /** Clients that find it in their cluster file then need not wait for it to start. */
   public void noteListing(Member node) {
     while (true) {
-      RefReader.Ref last = host.await(refs.read(Outsiders.REF));
+      RefReader.Ref last = host.await(refs.read(Protocol.LISTED_NODES));
       List<Member> listed =
           Stream.concat(Outsiders.listedIn(last).nodes().stream(), Stream.of(node))
               .distinct()
               .toList();
       if (host.await(
-          refs.compareAndSet(Outsiders.REF, last.version(), new Outsiders(listed).encode()))) {
+          refs.compareAndSet(
+              Protocol.LISTED_NODES, last.version(), new Outsiders(listed).encode()))) {
         return;
       }
     }

@@ -2,7 +2,7 @@ package dev.varve.quorum.client;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.quorum.protocol.Protocol;
 import dev.varve.quorum.protocol.Stamp;
 import dev.varve.quorum.protocol.Stamp.Stamped;

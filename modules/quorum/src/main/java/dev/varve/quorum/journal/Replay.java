@@ -1,12 +1,12 @@
 package dev.varve.quorum.journal;
 
 import dev.varve.model.VarveException;
-import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.journal.Entry.Logged;
 import dev.varve.quorum.journal.Entry.State;
 import dev.varve.quorum.journal.Entry.Stored;
 import dev.varve.quorum.journal.JournalFormat.Found;
 import dev.varve.quorum.protocol.Damage;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.quorum.protocol.LogRecord;
 import dev.varve.quorum.protocol.Mark;
 import dev.varve.quorum.protocol.Registers;

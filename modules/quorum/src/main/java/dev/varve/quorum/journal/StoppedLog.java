@@ -4,7 +4,6 @@ import dev.varve.model.Batch;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
-import dev.varve.quorum.admin.Holdings;
 import dev.varve.quorum.protocol.Damage;
 import dev.varve.quorum.protocol.LogRecord;
 import dev.varve.quorum.protocol.Mark;

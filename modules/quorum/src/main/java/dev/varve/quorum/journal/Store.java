@@ -1,7 +1,7 @@
 package dev.varve.quorum.journal;
 
-import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.protocol.Damage;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.quorum.protocol.LogRecord;
 import dev.varve.quorum.protocol.Mark;
 import dev.varve.quorum.protocol.Protocol;

@@ -3,12 +3,12 @@ package dev.varve.quorum.member;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
-import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.journal.Chain;
 import dev.varve.quorum.journal.LogReader;
 import dev.varve.quorum.journal.StateScrubber;
 import dev.varve.quorum.journal.Store;
 import dev.varve.quorum.protocol.Damage;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.quorum.protocol.LogRecord;
 import dev.varve.quorum.protocol.Mark;
 import dev.varve.quorum.protocol.Protocol;
@@ -50,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  * One life of a member, from reading its disk until that disk fails it. Every method runs on one
  * loop, so a check and the change that it guards are a single step.
  */
-final class Acceptor {
+public final class Acceptor {
   /** How far instants may creep past the last committed one while the clocks are behind it. */
   private static final long CREEP_MICROS = 1000;
 
@@ -83,7 +83,7 @@ final class Acceptor {
       new PriorityQueue<>(Comparator.comparing(e -> e.append.record().mark(), Mark.ORDER));
   private long earlyBytes;
 
-  Acceptor(
+  public Acceptor(
       Host host,
       Executor loop,
       LogConfig config,
@@ -105,27 +105,27 @@ final class Acceptor {
             new Parts(host, loop, config, view, store, standing, clock), this::poll, this::copied);
   }
 
-  Store store() {
+  public Store store() {
     return store;
   }
 
-  Standing standing() {
+  public Standing standing() {
     return standing;
   }
 
-  MedianClock clock() {
+  public MedianClock clock() {
     return clock;
   }
 
-  Gossip gossip() {
+  public Gossip gossip() {
     return gossip;
   }
 
-  LogReader reader() {
+  public LogReader reader() {
     return reader;
   }
 
-  void tick() {
+  public void tick() {
     lease.tick(host.nowNs());
     gossip.tick(!early.isEmpty());
     if (!store.hasFailed()) {
@@ -142,14 +142,14 @@ final class Acceptor {
   /**
    * Tells whether this log ends in transactions that only a new epoch can commit, and nobody tries.
    */
-  boolean isStranded() {
+  public boolean isStranded() {
     return standing.isVoting()
         && chain.mark().t() > chain.committed().t()
         && store.promised() > chain.mark().epoch()
         && writer() == null;
   }
 
-  CompletableFuture<Vote> promise(Promise request) {
+  public CompletableFuture<Vote> promise(Promise request) {
     Claim claim = request.claim();
     if (!standing.isVoting() || claim.epoch() <= store.promised()) {
       return CompletableFuture.completedFuture(vote(Verdict.FENCED));
@@ -164,15 +164,15 @@ final class Acceptor {
   }
 
   /** Answers without waiting for the disk, so that a slow disk does not look like a lost writer. */
-  Vote beat(Beat beat) {
+  public Vote beat(Beat beat) {
     return vote(hear(beat) ? Verdict.GRANTED : Verdict.FENCED);
   }
 
-  void release(Claim claim) {
+  public void release(Claim claim) {
     lease.release(claim, host.nowNs());
   }
 
-  void suspect(Protocol.Suspect call) {
+  public void suspect(Protocol.Suspect call) {
     switch (call.suspicion()) {
       case GONE -> lease.shorten(call.writer(), host.nowNs());
       case UNREACHABLE -> lease.revoke(call.writer(), host.nowNs());
@@ -186,7 +186,7 @@ final class Acceptor {
     }
   }
 
-  CompletableFuture<Vote> append(Append append) {
+  public CompletableFuture<Vote> append(Append append) {
     append.record().verify();
     hear(append.beat());
     requireRoom();
@@ -276,7 +276,7 @@ final class Acceptor {
   }
 
   /** What was sealed before a recovery may have been lost, and its numbers given again. */
-  CompletableFuture<Vote> trim(Network.Caller caller, long t) {
+  public CompletableFuture<Vote> trim(Network.Caller caller, long t) {
     if (caller.hasMissed(store.group().era())) {
       return CompletableFuture.completedFuture(vote(Verdict.FENCED));
     }
@@ -285,7 +285,7 @@ final class Acceptor {
     return onceDurable(vote(Verdict.GRANTED));
   }
 
-  CompletableFuture<RefVote> ref(RefCall call) {
+  public CompletableFuture<RefVote> ref(RefCall call) {
     requireRoom();
     String name = call.name();
     Register before = store.refs().get(name);
@@ -313,7 +313,7 @@ final class Acceptor {
             standing.stamp(), granted, store.refs().get(name), reads ? accepted : Value.ABSENT));
   }
 
-  TailProtocol.Peeked peek(String name) {
+  public TailProtocol.Peeked peek(String name) {
     if (store.damage().isFormer()) {
       return new TailProtocol.Peeked(store.group(), null, false);
     }
@@ -326,7 +326,7 @@ final class Acceptor {
         set && standing.isVoting() && register.isSettled() && gossip.isCurrent(name));
   }
 
-  TailProtocol.Glanced glance(TailProtocol.Glance asked) {
+  public TailProtocol.Glanced glance(TailProtocol.Glance asked) {
     // Its answer would count toward those of every member.
     requireKnownGroup();
     if (store.damage().isFormer()) {
@@ -340,14 +340,14 @@ final class Acceptor {
         standing.isVoting() && gossip.isCurrent(asked.name()) && gossip.hearsVoters());
   }
 
-  RefCopy copyRef(String name) {
+  public RefCopy copyRef(String name) {
     Registers refs = store.refs();
     Register register = refs.get(name);
     return new RefCopy(
         register, refs.value(register.acceptedId()), refs.value(register.chosenId()));
   }
 
-  CompletableFuture<Report> poll(Stamp asker) {
+  public CompletableFuture<Report> poll(Stamp asker) {
     standing.absorb(asker);
     if (store.hangs()) {
       return CompletableFuture.failedFuture(waitingForDisk());
@@ -372,13 +372,13 @@ final class Acceptor {
     }
   }
 
-  CompletableFuture<Unit> found(long incarnation) {
+  public CompletableFuture<Unit> found(long incarnation) {
     standing.found(incarnation);
     return onceDurable(Unit.UNIT);
   }
 
   /** Its ballot is below any proposer's, so it never displaces a later list. */
-  CompletableFuture<Value> takeFirstAccess(Value first) {
+  public CompletableFuture<Value> takeFirstAccess(Value first) {
     Register held = store.refs().get(AccessList.REF);
     if (held.acceptedId() == 0) {
       store.put(
@@ -389,7 +389,7 @@ final class Acceptor {
     return onceDurable(copyRef(AccessList.REF).chosen());
   }
 
-  Report report() {
+  public Report report() {
     CompletableFuture<VarveException> failed = store.journal().failed();
     String hang = store.hangs() ? waitingForDisk().getMessage() : null;
     boolean hidden = store.damage().isFormer();

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
  * promised a later epoch, so one wins an epoch as any writer would, and lets it go at once. It is
  * called on the acceptor's loop.
  */
-final class Caretaker {
+public final class Caretaker {
   private static final Logger LOG = LoggerFactory.getLogger(Caretaker.class);
 
   /** Lets a standby go first. Members add to it at random, so that they are seldom rivals. */
@@ -24,12 +24,12 @@ final class Caretaker {
   private long dueNs;
   private volatile boolean working;
 
-  Caretaker(Host host, LogStore log) {
+  public Caretaker(Host host, LogStore log) {
     this.host = host;
     this.log = log;
   }
 
-  void tick(boolean needed) {
+  public void tick(boolean needed) {
     if (!needed || working) {
       waiting = false;
     } else if (!waiting) {

@@ -1,8 +1,8 @@
 package dev.varve.quorum.member;
 
-import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.journal.Chain;
 import dev.varve.quorum.journal.Store;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.quorum.protocol.LogRecord;
 import dev.varve.quorum.protocol.Mark;
 import dev.varve.quorum.protocol.Protocol;

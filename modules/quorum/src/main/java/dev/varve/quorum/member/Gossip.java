@@ -1,8 +1,8 @@
 package dev.varve.quorum.member;
 
-import dev.varve.quorum.LogConfig;
-import dev.varve.quorum.admin.GroupHistory;
 import dev.varve.quorum.journal.Store;
+import dev.varve.quorum.protocol.GroupHistory;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.quorum.protocol.Mark;
 import dev.varve.quorum.protocol.Protocol;
 import dev.varve.quorum.protocol.Protocol.Report;
@@ -26,7 +26,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Polls every member, this one included, and acts on what the reports show together. */
-final class Gossip {
+public final class Gossip {
   private static final int TICKS_BETWEEN_POLLS = 4;
   private static final int TICKS_UNTIL_SILENT = 8;
   private static final int TICKS_BETWEEN_LOOKS = 100;
@@ -94,7 +94,7 @@ final class Gossip {
   }
 
   /** Says so if this member votes and has long heard no quorum. Any thread may ask. */
-  @Nullable String trouble() {
+  public @Nullable String trouble() {
     return lonelyTicks > TICKS_UNTIL_CUT_OFF ? "it hears from no quorum of the log group" : null;
   }
 
@@ -158,7 +158,7 @@ final class Gossip {
   }
 
   /** Returns the highest t up to which another member has durably trimmed its log. */
-  long trimmedElsewhereT() {
+  public long trimmedElsewhereT() {
     return trimmedElsewhereT;
   }
 

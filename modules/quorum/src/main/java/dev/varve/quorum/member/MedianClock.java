@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** The members' wall clocks, each carried forward from its last report by this node's timer. */
-final class MedianClock {
+public final class MedianClock {
   private static final long MAX_ROUND_TRIP_NS = Duration.ofSeconds(1).toNanos();
   private static final long SILENT_AFTER_NS = Duration.ofSeconds(2).toNanos();
 
@@ -32,7 +32,7 @@ final class MedianClock {
   }
 
   /** Takes over from the same process's last one, since a member that is down gives no more. */
-  void inherit(MedianClock last) {
+  public void inherit(MedianClock last) {
     samples.putAll(last.samples);
   }
 

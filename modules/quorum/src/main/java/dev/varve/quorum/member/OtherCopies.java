@@ -2,8 +2,8 @@ package dev.varve.quorum.member;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.journal.Replay;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.quorum.protocol.Protocol;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Host;
@@ -18,9 +18,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Finds out whether a node that cannot read its journal may hold the only copy of the log. */
-final class OtherCopies {
+public final class OtherCopies {
   /** Asks a node that cannot open its journal for the last group that it can read there. */
-  static final Rpc<Unit, Group> LEGIBLE_GROUP =
+  public static final Rpc<Unit, Group> LEGIBLE_GROUP =
       Rpc.restricted("log.legible-group", Unit.class, Group.class, Role.STORAGE);
 
   private final Host host;
@@ -29,7 +29,7 @@ final class OtherCopies {
   private final Set<String> witnesses = ConcurrentHashMap.newKeySet();
   private volatile boolean hasRead;
 
-  OtherCopies(Host host, GroupView view, LogConfig config) {
+  public OtherCopies(Host host, GroupView view, LogConfig config) {
     this.host = host;
     this.view = view;
     this.config = config;
@@ -39,7 +39,7 @@ final class OtherCopies {
    * Tells whether the log is known to be kept elsewhere. If the journal may name a later group than
    * can be read, this asks the other nodes, and their answers count at a later call.
    */
-  boolean exist(Replay.Membership read) {
+  public boolean exist(Replay.Membership read) {
     view.learn(read.group());
     hasRead = read.isRead();
     if (read.isLatest()) {
@@ -55,7 +55,7 @@ final class OtherCopies {
     return !Group.isMajority(group.members(), silent) && !Group.isMajority(group.next(), silent);
   }
 
-  Group legibleGroup() {
+  public Group legibleGroup() {
     if (!hasRead) {
       throw new VarveException(ErrorCode.UNAVAILABLE, host.name() + " has not read its journal");
     }

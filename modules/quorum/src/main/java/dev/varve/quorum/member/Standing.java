@@ -2,7 +2,6 @@ package dev.varve.quorum.member;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.quorum.admin.Outsiders;
 import dev.varve.quorum.journal.Journal;
 import dev.varve.quorum.journal.Replay;
 import dev.varve.quorum.journal.Store;
@@ -59,9 +58,9 @@ public final class Standing {
   private static final Duration EXPLAIN_EVERY = Duration.ofSeconds(30);
 
   /** A voting incarnation, and what it had synced when its journal failed. */
-  record Seat(long incarnation, Journal.Reach synced) {
+  public record Seat(long incarnation, Journal.Reach synced) {
     /** Tells whether a disk still holds all that this incarnation has voted for. */
-    boolean isKeptBy(Replay.Result disk) {
+    public boolean isKeptBy(Replay.Result disk) {
       return disk.damage().equals(Damage.NONE)
           && disk.states() >= synced.states()
           && !synced.mark().isAfter(disk.chain().mark());
@@ -122,7 +121,7 @@ public final class Standing {
   /**
    * Returns what lets this incarnation go on once its journal is opened again, if anything does.
    */
-  @Nullable Seat seat() {
+  public @Nullable Seat seat() {
     if (!recovered || seated.state() != Future.State.SUCCESS) {
       return null;
     }
@@ -130,7 +129,7 @@ public final class Standing {
     return synced == null ? resumed : new Seat(incarnation, synced);
   }
 
-  boolean isVoting() {
+  public boolean isVoting() {
     return recovered && store.group().includes(host.name()) && !store.hasFailed();
   }
 
@@ -300,13 +299,13 @@ public final class Standing {
     }
   }
 
-  void welcome(Stamp seen) {
+  public void welcome(Stamp seen) {
     if (seen.incarnationOf(host.name()) == incarnation) {
       joinsAt = seen.group().generation() + 1;
     }
   }
 
-  void waive(String node) {
+  public void waive(String node) {
     if (!store.group().includes(node)) {
       store.learnIncarnations(Map.of(node, LEFT));
     } else if (isCatchingUp()) {

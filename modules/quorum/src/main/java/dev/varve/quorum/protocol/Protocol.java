@@ -1,8 +1,6 @@
 package dev.varve.quorum.protocol;
 
 import dev.varve.model.codec.Codec;
-import dev.varve.quorum.admin.GroupHistory;
-import dev.varve.quorum.admin.Outsiders;
 import dev.varve.quorum.protocol.Registers.Ballot;
 import dev.varve.quorum.protocol.Registers.Register;
 import dev.varve.quorum.protocol.Registers.Value;
@@ -19,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that an acceptor answers, besides those of {@link TailProtocol}. */
 public final class Protocol {
+  /** The ref in which an operator's command names each node before any cluster file does. */
+  public static final String LISTED_NODES = "varve/listed-nodes";
+
   public static final Rpc<Unit, Report> PROBE = Rpc.open("log.probe", Unit.class, Report.class);
   public static final Rpc<Promise, Vote> PROMISE =
       Rpc.restricted("log.promise", Promise.class, Vote.class, Role.TRANSACTOR, Role.STORAGE);
@@ -71,7 +72,7 @@ public final class Protocol {
     return ref.equals(GROUP_REF)
         || ref.equals(CHANGED_REF)
         || ref.equals(GroupHistory.REF)
-        || ref.equals(Outsiders.REF)
+        || ref.equals(LISTED_NODES)
         || ref.equals(AccessList.REF)
         || ref.equals(AccessList.CRL_REF);
   }

@@ -2,7 +2,6 @@ package dev.varve.transactor.pipeline;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.transactor.TransactorConfig;
 
 /**
  * Decides which requests enter the pipeline, and when. Thread-safe.

@@ -13,7 +13,6 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.access.RevokedTokens;
-import dev.varve.transactor.TransactorConfig;
 import dev.varve.tx.Verdicts;
 import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.tx.rules.Draft;

@@ -7,7 +7,6 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.LogWriter;
-import dev.varve.transactor.TransactorConfig;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;

@@ -8,7 +8,6 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Timer;
 import dev.varve.runtime.Unit;
-import dev.varve.transactor.TransactorConfig;
 import dev.varve.transactor.failover.SlowWriterDetector;
 import dev.varve.tx.Author;
 import dev.varve.tx.Verdicts;

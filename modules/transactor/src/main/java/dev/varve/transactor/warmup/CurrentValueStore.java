@@ -9,7 +9,7 @@ import dev.varve.runtime.Contents;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
-import dev.varve.transactor.TransactorConfig;
+import dev.varve.transactor.pipeline.TransactorConfig;
 import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.tx.cache.CurrentValueFile;
 import dev.varve.tx.cache.Replay;

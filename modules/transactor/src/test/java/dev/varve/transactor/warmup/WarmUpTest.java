@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.runtime.Disk;
 import dev.varve.transactor.DistantSegments;
 import dev.varve.transactor.Rig;
-import dev.varve.transactor.TransactorConfig;
+import dev.varve.transactor.pipeline.TransactorConfig;
 import dev.varve.tx.protocol.TxProtocol;
 import java.io.IOException;
 import java.io.UncheckedIOException;

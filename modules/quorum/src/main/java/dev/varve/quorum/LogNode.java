@@ -1,16 +1,19 @@
-package dev.varve.quorum.member;
+package dev.varve.quorum;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.quorum.LogConfig;
-import dev.varve.quorum.QuorumClient;
-import dev.varve.quorum.admin.Outsiders;
 import dev.varve.quorum.journal.GivenUp;
 import dev.varve.quorum.journal.Journal;
 import dev.varve.quorum.journal.LogFiles;
 import dev.varve.quorum.journal.LoneMarker;
 import dev.varve.quorum.journal.Replay;
 import dev.varve.quorum.journal.Store;
+import dev.varve.quorum.member.Acceptor;
+import dev.varve.quorum.member.Caretaker;
+import dev.varve.quorum.member.OtherCopies;
+import dev.varve.quorum.member.Outsiders;
+import dev.varve.quorum.member.Standing;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.quorum.protocol.Mark;
 import dev.varve.quorum.protocol.Protocol;
 import dev.varve.quorum.protocol.Registers;

@@ -1,4 +1,4 @@
-package dev.varve.audit.backup;
+package dev.varve.audit.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -96,14 +96,14 @@ public final class AccessCopies {
   }
 
   /** Reads a manifest's file again, so that the next manifest gets a new one if need be. */
-  void recheck(BackupContents listed) {
+  public void recheck(BackupContents listed) {
     if (!nameIn(listed).isEmpty()) {
       read(nameIn(listed));
     }
   }
 
   /** Sees that a file has some revocations, and returns contents that have and name them. */
-  BackupTail save(BackedUpAccess access, BackupTail tail, RandomGenerator secrets) {
+  public BackupTail save(BackedUpAccess access, BackupTail tail, RandomGenerator secrets) {
     BackedUpAccess all = with(access);
     if (BackedUpAccess.NONE.covers(all)) {
       return all.putInto(tail);
@@ -118,7 +118,7 @@ public final class AccessCopies {
   }
 
   /** Deletes the files but that of a manifest which {@link #save} has just made. */
-  void keepOnlyThatOf(BackupContents published) {
+  public void keepOnlyThatOf(BackupContents published) {
     for (String name : Stream.concat(sound.keySet().stream(), damaged.stream()).toList()) {
       if (!name.equals(nameIn(published))) {
         store.delete(name);

@@ -1,7 +1,5 @@
-package dev.varve.audit.backup;
+package dev.varve.audit.source;
 
-import dev.varve.audit.source.DatabaseSource;
-import dev.varve.audit.source.LogChain;
 import dev.varve.index.log.SealedLog;
 import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.root.Catalog;
@@ -35,7 +33,7 @@ public record BackupContents(
   /**
    * This ref says that a recovered database's later pieces all have its identity in their names.
    */
-  static final String PREFIXED = "prefixed-pieces";
+  public static final String PREFIXED = "prefixed-pieces";
 
   /** This ref has the reason why some of the cluster's refused keys could not be copied, if any. */
   public static final String UNREAD_REFUSALS = "unread-refusals";
@@ -44,7 +42,7 @@ public record BackupContents(
   public static final String TELLS_OF_RIGHTS = "access-tells-of-rights";
 
   /** Returns what a catalog alone holds. */
-  static BackupContents of(Catalog catalog) {
+  public static BackupContents of(Catalog catalog) {
     return new BackupContents(
         Map.of(Catalog.REF, catalog.encode()), catalog.log(), catalog.root().indexed(), List.of());
   }

@@ -1,4 +1,4 @@
-package dev.varve.quorum;
+package dev.varve.quorum.protocol;
 
 import java.time.Duration;
 

@@ -1,4 +1,4 @@
-package dev.varve.audit.backup;
+package dev.varve.audit.source;
 
 import dev.varve.audit.store.ObjectStore;
 import dev.varve.model.DatabaseInfo;
@@ -115,20 +115,20 @@ public final class BackupPieces implements SegmentReader {
    *     0.5.0
    * @param others the databases that have pieces there, and are neither this nor an ancestor
    */
-  record Listing(
+  public record Listing(
       Set<SegmentId> own, Set<SegmentId> inherited, Set<SegmentId> unprefixed, Set<UUID> others) {
-    List<SegmentId> readable() {
+    public List<SegmentId> readable() {
       return Stream.concat(own.stream(), inherited.stream()).distinct().toList();
     }
 
     /** Returns its own, and those of its ancestors' that are known to be of the same history. */
-    Set<SegmentId> ownOr(Predicate<SegmentId> shared) {
+    public Set<SegmentId> ownOr(Predicate<SegmentId> shared) {
       return Stream.concat(own.stream(), inherited.stream().filter(shared))
           .collect(Collectors.toCollection(LinkedHashSet::new));
     }
   }
 
-  Listing listing() {
+  public Listing listing() {
     Listing found =
         new Listing(new LinkedHashSet<>(), new LinkedHashSet<>(), new HashSet<>(), new TreeSet<>());
     for (String name : store.list(FOLDER)) {
@@ -153,14 +153,14 @@ public final class BackupPieces implements SegmentReader {
   }
 
   /** Deletes what interrupted puts left behind, so none may be under way. */
-  void deleteDrafts() {
+  public void deleteDrafts() {
     store.list(FOLDER).stream()
         .filter(name -> name.endsWith(".tmp"))
         .forEach(name -> store.delete(FOLDER + "/" + name));
   }
 
   /** Stores a piece, unless a sound one has its name. */
-  CompletableFuture<Unit> put(SegmentId id, List<Block> blocks) {
+  public CompletableFuture<Unit> put(SegmentId id, List<Block> blocks) {
     forget(id);
     sound.remove(id);
     byte[] file = new SegmentFile(database, id).encode(blocks);
@@ -172,18 +172,18 @@ public final class BackupPieces implements SegmentReader {
   }
 
   /** Fetches the file anew. */
-  boolean isSound(SegmentId id) {
+  public boolean isSound(SegmentId id) {
     return inspect(List.of(id)).stream().anyMatch(copy -> copy.hash() != null);
   }
 
-  void delete(SegmentId id) {
+  public void delete(SegmentId id) {
     forget(id);
     sound.remove(id);
     paths(id).forEach(store::delete);
   }
 
   /** Fetches these files anew, and checks every byte. Those that are absent are left out. */
-  List<SegmentFolder.Copy> inspect(List<SegmentId> ids) {
+  public List<SegmentFolder.Copy> inspect(List<SegmentId> ids) {
     List<SegmentFolder.Copy> copies = new ArrayList<>();
     for (SegmentId id : ids) {
       try {

@@ -1,4 +1,4 @@
-package dev.varve.quorum;
+package dev.varve.quorum.admin;
 
 import dev.varve.storage.tail.Group;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.varve.audit.verify;
+package dev.varve.audit.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

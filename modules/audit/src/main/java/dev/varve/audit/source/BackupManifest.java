@@ -1,4 +1,4 @@
-package dev.varve.audit.backup;
+package dev.varve.audit.source;
 
 import dev.varve.audit.HashedFile;
 import dev.varve.audit.store.EncryptedStore;
@@ -71,7 +71,7 @@ public record BackupManifest(
   public static final String OLD_COPY = "latest-manifest";
 
   /** The file of versions 1 and 2, which counts as generation 0. */
-  static final String OLD_FILE = "manifest";
+  public static final String OLD_FILE = "manifest";
 
   private static final int MAGIC = 0x5642414B;
   private static final int VERSION = 4;
@@ -79,11 +79,11 @@ public record BackupManifest(
   private static final int MOST_LOOKS = 10;
   private static final Codec<BackupManifest> CODEC = Codec.of(BackupManifest.class);
 
-  static String name(long generation) {
+  public static String name(long generation) {
     return generation == 0 ? OLD_FILE : name(FOLDER, generation);
   }
 
-  static String name(String folder, long generation) {
+  public static String name(String folder, long generation) {
     return String.format(Locale.ROOT, "%s/%012d", folder, generation);
   }
 
@@ -101,7 +101,7 @@ public record BackupManifest(
   }
 
   /** Returns null if there is none. */
-  static @Nullable BackupManifest newest(ObjectStore store) {
+  public static @Nullable BackupManifest newest(ObjectStore store) {
     return newest(store, _ -> {});
   }
 
@@ -164,7 +164,7 @@ public record BackupManifest(
   }
 
   /** Returns null if there is none. */
-  static @Nullable BackupManifest read(ObjectStore store, long generation) {
+  public static @Nullable BackupManifest read(ObjectStore store, long generation) {
     BackupManifest manifest = read(store, name(generation));
     if (manifest != null && manifest.generation != generation) {
       throw HashedFile.damaged(name(generation));
@@ -190,11 +190,11 @@ public record BackupManifest(
   }
 
   /** Returns false if its generation is taken. */
-  boolean write(ObjectStore store) {
+  public boolean write(ObjectStore store) {
     return store.putIfAbsent(name(generation), encode());
   }
 
-  void writeCopy(ObjectStore store) {
+  public void writeCopy(ObjectStore store) {
     store.putIfAbsent(name(COPIES, generation), encode());
   }
 
@@ -206,7 +206,7 @@ public record BackupManifest(
     return new HashedFile(version, CODEC.encode(this)).encode(MAGIC);
   }
 
-  Set<SegmentId.Job> jobs() {
+  public Set<SegmentId.Job> jobs() {
     return contents == null ? Set.of() : contents.jobs();
   }
 }

@@ -1,7 +1,8 @@
-package dev.varve.quorum.admin;
+package dev.varve.quorum.member;
 
 import dev.varve.model.codec.Codec;
 import dev.varve.quorum.journal.Store;
+import dev.varve.quorum.protocol.Protocol;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.segment.Keepers;
 import dev.varve.storage.tail.Group.Member;
@@ -21,19 +22,18 @@ import java.util.stream.Stream;
  */
 public record Outsiders(List<Member> nodes) {
 
-  /** The ref in which an operator's command names each node before any cluster file does. */
-  public static final String REF = "varve/listed-nodes";
-
   private static final Codec<Outsiders> CODEC = Codec.of(Outsiders.class);
 
-  static Outsiders listedIn(RefReader.Ref ref) {
+  public static Outsiders listedIn(RefReader.Ref ref) {
     return ref.version() == 0 ? new Outsiders(List.of()) : CODEC.decode(ref.bytes());
   }
 
   /** Returns those that a member's cluster file or disk names. */
   public static Outsiders knownTo(GroupView view, Store store) {
     Map<String, Member> known = new LinkedHashMap<>();
-    listedIn(store.refs().accepted(REF)).nodes.forEach(node -> known.put(node.name(), node));
+    listedIn(store.refs().accepted(Protocol.LISTED_NODES))
+        .nodes
+        .forEach(node -> known.put(node.name(), node));
     RefReader.Ref keepers = store.refs().accepted(Keepers.REF);
     if (keepers.version() > 0) {
       Keepers.of(view.cluster(), keepers)
@@ -55,7 +55,7 @@ public record Outsiders(List<Member> nodes) {
             .toList());
   }
 
-  byte[] encode() {
+  public byte[] encode() {
     return CODEC.encode(this);
   }
 }

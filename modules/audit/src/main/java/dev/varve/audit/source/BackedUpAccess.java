@@ -1,4 +1,4 @@
-package dev.varve.audit.backup;
+package dev.varve.audit.source;
 
 import dev.varve.storage.RefReader;
 import dev.varve.storage.access.AccessList;
@@ -21,7 +21,7 @@ public record BackedUpAccess(AccessList list, List<String> replacements) {
   public static final BackedUpAccess NONE = new BackedUpAccess(AccessList.EMPTY, List.of());
 
   private static final Predicate<String> PROVIDER = Pattern.compile("[?&]issuer=").asPredicate();
-  static final Predicate<String> READMISSION = Pattern.compile("[?&]since=").asPredicate();
+  public static final Predicate<String> READMISSION = Pattern.compile("[?&]since=").asPredicate();
 
   /**
    * A provider's line is kept as revoked under this hash, which binds its name and revokes none.
@@ -33,7 +33,7 @@ public record BackedUpAccess(AccessList list, List<String> replacements) {
     return of(AccessList.of(refs.apply(AccessList.REF)), refs.apply(AccessList.REPLACEMENTS_REF));
   }
 
-  static BackedUpAccess of(AccessList all, RefReader.Ref replacements) {
+  public static BackedUpAccess of(AccessList all, RefReader.Ref replacements) {
     Stream<String> providers =
         all.tokens().stream().filter(PROVIDER).map(line -> line.replaceFirst(" \\w+$", NO_HASH));
     return new BackedUpAccess(

@@ -1,6 +1,5 @@
-package dev.varve.audit.backup;
+package dev.varve.audit.source;
 
-import dev.varve.audit.source.DatabaseSource;
 import dev.varve.index.log.SealedLog;
 import dev.varve.index.log.StretchWriter;
 import dev.varve.index.refusal.KeyTable;
@@ -26,13 +25,13 @@ import java.util.stream.Stream;
  * @param sealedKeys the refused keys that were only in refs, and that the contents are known to
  *     have
  */
-record BackupTail(BackupContents contents, Set<RefusedKey> sealedKeys) {
-  BackupTail(BackupContents contents) {
+public record BackupTail(BackupContents contents, Set<RefusedKey> sealedKeys) {
+  public BackupTail(BackupContents contents) {
     this(contents, Set.of());
   }
 
   /** Adds the transactions that {@code replay} hands over, which reach {@code end}. */
-  BackupTail plusLog(
+  public BackupTail plusLog(
       Function<Frontier, StretchWriter> writer, Position end, Consumer<Consumer<Frame>> replay) {
     SealedLog log = contents.log();
     if (end.t() > log.lastT()) {
@@ -49,7 +48,7 @@ record BackupTail(BackupContents contents, Set<RefusedKey> sealedKeys) {
   }
 
   /** Adds the later stretches of the same history, one of which must start where this ends. */
-  BackupTail plusStretchesOf(BackupContents other) {
+  public BackupTail plusStretchesOf(BackupContents other) {
     SealedLog own = contents.log();
     SealedLog log =
         other.log().lastT() <= own.lastT()
@@ -67,7 +66,7 @@ record BackupTail(BackupContents contents, Set<RefusedKey> sealedKeys) {
   }
 
   /** Adds refused keys, whose tables have been copied. */
-  BackupTail plusRefusals(
+  public BackupTail plusRefusals(
       DatabaseSource source, BackupPieces pieces, RefusalRefs.Snapshot refused) {
     Set<KeyTable> tables = new LinkedHashSet<>(contents.refusals());
     tables.addAll(refused.tables());
@@ -86,7 +85,7 @@ record BackupTail(BackupContents contents, Set<RefusedKey> sealedKeys) {
   }
 
   /** Adds tables that every later manifest is to keep. */
-  BackupTail inheriting(List<KeyTable> tables) {
+  public BackupTail inheriting(List<KeyTable> tables) {
     List<KeyTable> all =
         Stream.concat(contents.refusals().stream(), tables.stream()).distinct().toList();
     return new BackupTail(
@@ -96,7 +95,7 @@ record BackupTail(BackupContents contents, Set<RefusedKey> sealedKeys) {
             BackupContents.Inherited.CODEC.encode(new BackupContents.Inherited(tables)));
   }
 
-  BackupTail withRef(String name, byte[] value) {
+  public BackupTail withRef(String name, byte[] value) {
     Map<String, byte[]> refs = new TreeMap<>(contents.refs());
     refs.put(name, value);
     return new BackupTail(

@@ -1,4 +1,4 @@
-package dev.varve.transactor;
+package dev.varve.transactor.pipeline;
 
 import dev.varve.db.DbConfig;
 import dev.varve.feed.FeedConfig;
@@ -63,7 +63,7 @@ public record TransactorConfig(
         RefusalConfig.forHeap(heap));
   }
 
-  FeedConfig standbyFeed() {
+  public FeedConfig standbyFeed() {
     return feed.forStandby(importNoveltyBytes);
   }
 

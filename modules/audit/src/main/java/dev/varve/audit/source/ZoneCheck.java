@@ -1,4 +1,4 @@
-package dev.varve.audit.verify;
+package dev.varve.audit.source;
 
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;

@@ -1,9 +1,8 @@
-package dev.varve.quorum.admin;
+package dev.varve.quorum.protocol;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.Codec;
-import dev.varve.quorum.protocol.Protocol;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.Group.Member;
@@ -48,7 +47,7 @@ public record GroupHistory(List<Members> lists) {
    *
    * @param lastChange the value of {@link Protocol#GROUP_REF}
    */
-  static GroupHistory of(
+  public static GroupHistory of(
       Group founding, RefReader.Ref saved, RefReader.Ref lastChange, Group present) {
     SortedMap<Long, List<String>> lists = new TreeMap<>(Map.of(0L, names(founding.members())));
     if (saved.version() > 0) {
@@ -66,7 +65,7 @@ public record GroupHistory(List<Members> lists) {
             .toList());
   }
 
-  static List<String> names(List<Member> members) {
+  public static List<String> names(List<Member> members) {
     return members.stream().map(Member::name).toList();
   }
 
@@ -80,7 +79,7 @@ public record GroupHistory(List<Members> lists) {
    *
    * @param isCurrent tells whether a member has the present group on its disk
    */
-  void checkMayBecome(List<String> next, Predicate<String> isCurrent) {
+  public void checkMayBecome(List<String> next, Predicate<String> isCurrent) {
     if (next.size() > present().size()) {
       checkMayGrowTo(next.size());
     }
@@ -130,7 +129,7 @@ public record GroupHistory(List<Members> lists) {
   }
 
   /** Says what to do if the group has grown as only earlier releases let it. */
-  Optional<String> overgrowth() {
+  public Optional<String> overgrowth() {
     int size = present().size();
     boolean overgrown =
         size > (founders() < FEWEST_TO_GROW ? founders() : Math.max(founders(), MOST))
@@ -152,7 +151,7 @@ public record GroupHistory(List<Members> lists) {
     return lists.getLast().names;
   }
 
-  byte[] encode() {
+  public byte[] encode() {
     return CODEC.encode(this);
   }
 }

@@ -1,6 +1,5 @@
-package dev.varve.audit.backup;
+package dev.varve.audit.source;
 
-import dev.varve.audit.source.LogChain;
 import dev.varve.audit.store.ObjectStore;
 import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.refusal.RefusalJobs;
@@ -34,7 +33,7 @@ public record UnlistedLog(LogChain chain, List<KeyTable> refusals, @Nullable Str
    * Throws if a database that is new to a backup has lost some of the log there, which may be the
    * only copy. Blocks.
    */
-  static void requireNoneLost(
+  public static void requireNoneLost(
       BackupContents listed, DatabaseInfo database, Host host, BackupPieces pieces) {
     UUID owner = listed.catalog().root().database().id();
     if (owner.equals(database.id())) {
@@ -55,7 +54,7 @@ public record UnlistedLog(LogChain chain, List<KeyTable> refusals, @Nullable Str
   }
 
   /** No transaction shows that an import has ended, so an empty file among the pieces does. */
-  static void markLive(BackupContents contents, ObjectStore store) {
+  public static void markLive(BackupContents contents, ObjectStore store) {
     store.putIfAbsent(liveMark(contents), new byte[0]);
   }
 

@@ -1,9 +1,8 @@
-package dev.varve.quorum.admin;
+package dev.varve.quorum.journal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.quorum.Rig;
-import dev.varve.quorum.journal.StoppedLog;
 import dev.varve.quorum.protocol.Protocol;
 import dev.varve.quorum.protocol.Registers.Ballot;
 import dev.varve.quorum.protocol.Registers.Value;

@@ -1,7 +1,6 @@
-package dev.varve.quorum.admin;
+package dev.varve.quorum.journal;
 
 import dev.varve.model.VarveException;
-import dev.varve.quorum.journal.Chain;
 import dev.varve.quorum.protocol.Mark;
 import dev.varve.quorum.protocol.Protocol;
 import dev.varve.quorum.protocol.Protocol.RefCopy;
