@@ -56,7 +56,7 @@ final class ReadQueue {
 
   ReadQueue(Host host) {
     this.host = host;
-    overload = new Overload(host.nowNs());
+    overload = new Overload();
     refusals = host.metrics().counter("peer_reads_shed", "Reads refused at once as overload");
     host.metrics().gauge("peer_reads_queued", "Reads that wait for a turn to fetch", this::waiting);
     host.metrics()
@@ -154,7 +154,7 @@ final class ReadQueue {
       CompletableFuture<Unit> wait;
       synchronized (ReadQueue.this) {
         boolean isNew = nowNs - beganNs < BEGUN_NS;
-        if ((!overload.admits(nowNs, held(), waiting()) && isNew)
+        if ((!overload.admits(nowNs, held() + waiting()) && isNew)
             || (lane.isJammed && lane.held == lane.turns)) {
           refusals.increment();
           throw VarveException.shed(
@@ -203,7 +203,7 @@ final class ReadQueue {
         lane.answeredNs = isAnswered ? nowNs : lane.answeredNs;
         // Calls that get no answer from the relays go on to storage, so only that can jam.
         lane.isJammed = lane == storage && nowNs - lane.answeredNs > FAIR_TRY_NS;
-        overload.ended(nowNs, isAnswered ? nowNs - sinceNs : -1);
+        overload.ended(nowNs, isAnswered ? nowNs - sinceNs : -1, held());
         next = lane.waiting.pollFirst();
         if (next == null) {
           return;

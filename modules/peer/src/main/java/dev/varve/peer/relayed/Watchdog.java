@@ -86,7 +86,7 @@ final class Watchdog {
       calls = List.copyOf(watched);
       passedNs = Math.max((atNs - tickedNs) / SLOWEST, (atNs - tickedNs) - (nowNs - atNs));
       tickedNs = nowNs;
-      clockNs = clockNs + passedNs;
+      clockNs += passedNs;
     }
     boolean soon = false;
     try {
