@@ -29,6 +29,7 @@ overloaded machine. The [manual](../docs/internals/architecture.md) describes Va
 | [Taking over only when needed](takeovers.md) | Three ways to replace a live writer, and the evidence that a standby now needs |
 | [Warming up](warm-up.md) | What a new transactor fetches, and what is left in a commit's tail |
 | [Imports that guess nothing](explicit-imports.md) | Keys as the only identity, the check before saving, and the spool |
+| [CSV, and a dry run](csv.md) | Merging one file for each table, what is never guessed, and trying an import over the real database |
 | [Keeping refusals for good](refusals-for-good.md) | Refused keys in tables of segments, and erasing replies by deleting their keys |
 | [The type `date`](date-type.md) | Adding a value type without changing past answers, and what older nodes do with it |
 | [Refusals without their words](refusals-without-words.md) | Why a copy gets only `refused-before`, and why chains went |

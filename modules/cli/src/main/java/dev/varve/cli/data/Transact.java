@@ -90,6 +90,9 @@ public final class Transact implements Callable<Integer> {
     Client client = new Client(options.dir.get());
     List<DataFile> inputs = files.stream().map(options::file).toList();
     List<Item> items = csv.takes(inputs) ? readCsv(inputs, client) : read(inputs);
+    if (items.isEmpty()) {
+      throw VarveException.invalid("the input has no transactions");
+    }
     for (Item item : items) {
       item.fields().putIfAbsent("user", user);
       item.fields().putIfAbsent("reason", reason);

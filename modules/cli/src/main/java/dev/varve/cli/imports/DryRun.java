@@ -56,6 +56,7 @@ final class DryRun {
   }
 
   private final Host host;
+  private final ScratchStore store;
   private final String label;
   private final TxRules rules;
   private final long realT;
@@ -75,6 +76,7 @@ final class DryRun {
   DryRun(Host host, Peer peer, ScratchStore store, String label) {
     Db real = WholeDb.of(peer, Basis.NEWEST.synced().within(Duration.ofSeconds(30)));
     this.host = host;
+    this.store = store;
     this.label = label;
     rules = new TxRules(null, IdRanges.ALL, host, unused -> {});
     realT = real.t();
@@ -87,7 +89,11 @@ final class DryRun {
     long savedBefore = 0;
     try {
       savedBefore =
-          Importer.check(host, cluster, Import.of(name, () -> made(files)), this::attempt);
+          Importer.check(
+              host,
+              cluster,
+              Import.of(name, () -> made(files)),
+              (item, request) -> store.reading(() -> attempt(item, request)));
       files.reportChanges();
     } catch (CancellationException e) {
       // All that could be listed have been found.

@@ -28,6 +28,18 @@ final class ScratchStore implements Closeable {
     return store.openMap(name, new MVMap.Builder<K, V>().keyType(keys).valueType(values));
   }
 
+  /**
+   * Runs what may keep a cursor open while it writes, and so still needs pages that were replaced.
+   */
+  void reading(Runnable work) {
+    MVStore.TxCounter version = store.registerVersionUsage();
+    try {
+      work.run();
+    } finally {
+      store.deregisterVersionUsage(version);
+    }
+  }
+
   @Override
   public void close() {
     store.closeImmediately();
