@@ -70,6 +70,11 @@ public interface Host extends AutoCloseable {
   /** Runs a long computation that may block, on a thread that the system can preempt. */
   <T> CompletableFuture<T> spawnHeavy(String name, Callable<T> task);
 
+  /**
+   * Asks that this platform thread, whose tasks are brief, need not wait for a core as it wakes.
+   */
+  default void favorThisThread() {}
+
   /** Runs an action after a delay. The action must not block. */
   Timer schedule(Duration delay, Runnable action);
 

@@ -11,6 +11,7 @@ import dev.varve.cli.directory.PidFile;
 import dev.varve.cli.directory.RevocationList;
 import dev.varve.cli.output.Logging;
 import dev.varve.linux.DirectoryDisk;
+import dev.varve.linux.TimeSlice;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.node.KeyFiles;
@@ -329,7 +330,10 @@ public class RunNode implements Callable<Integer> {
     TokenFile tokenFile = tokens != null ? new TokenFile(tokens) : beside.tokens();
 
     Revocations revoked = Revocations.awaitingCluster(file);
-    Host host = keep(SystemHost.start(self, cluster, listen, disk, credentials, revoked, era));
+    Host host =
+        keep(
+            SystemHost.start(self, cluster, listen, disk, credentials, revoked, era)
+                .favoringBy(TimeSlice::shorten));
     host.metrics()
         .gauge(
             "keeper_list_format",

@@ -121,19 +121,22 @@ public final class Pages {
 
   private void transfer(int[] runs, int start, byte[] bytes, int length, boolean writes) {
     long skipped = start;
-    for (int i = 0, done = 0; done < length; i += 2) {
-      long at = (long) runs[i] * PAGE_BYTES + skipped;
-      long end = ((long) runs[i] + runs[i + 1]) * PAGE_BYTES;
-      skipped = Math.max(0, at - end);
-      int part = Math.clamp(end - at, 0, length - done);
-      if (part > 0 && writes) {
-        MemorySegment.copy(bytes, done, memory, ValueLayout.JAVA_BYTE, at, part);
-      } else if (part > 0) {
-        MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, at, bytes, done, part);
+    try {
+      for (int i = 0, done = 0; done < length; i += 2) {
+        long at = (long) runs[i] * PAGE_BYTES + skipped;
+        long end = ((long) runs[i] + runs[i + 1]) * PAGE_BYTES;
+        skipped = Math.max(0, at - end);
+        int part = Math.clamp(end - at, 0, length - done);
+        if (part > 0 && writes) {
+          MemorySegment.copy(bytes, done, memory, ValueLayout.JAVA_BYTE, at, part);
+        } else if (part > 0) {
+          MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, at, bytes, done, part);
+        }
+        done += part;
       }
-      done += part;
+    } finally {
+      // The cleaner must not free the memory meanwhile.
+      Reference.reachabilityFence(this);
     }
-    // The cleaner must not free the memory meanwhile.
-    Reference.reachabilityFence(this);
   }
 }

@@ -49,10 +49,13 @@ final class Listener implements AutoCloseable {
     boolean isRelay = credentials.holder().role() == Role.RELAY;
     // A relay's loops leave a core to the collector, the compiler and the feed.
     int threads = isRelay ? Math.max(1, host.cores() / 2) : Math.clamp(host.cores() / 2, 2, 4);
-    loops = new NetworkLoops(threads, host.name() + "-network");
+    loops = new NetworkLoops(threads, host.name() + "-network", () -> {});
     claimLoops =
         isRelay
-            ? new NetworkLoops(Math.max(1, host.cores() - 1 - threads), host.name() + "-claims")
+            ? new NetworkLoops(
+                Math.max(1, host.cores() - 1 - threads),
+                host.name() + "-claims",
+                host::favorThisThread)
             : null;
     Inbound.Shared node =
         new Inbound.Shared(

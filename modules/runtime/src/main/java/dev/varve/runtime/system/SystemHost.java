@@ -104,6 +104,7 @@ public final class SystemHost implements TransportHost {
   private final Map<Thread, CompletableFuture<?>> awaited = new ConcurrentHashMap<>();
   private final LongAdder limitedWaits = new LongAdder();
   private volatile boolean closed;
+  private volatile Runnable favor = () -> {};
 
   public SystemHost(
       String name,
@@ -298,6 +299,17 @@ public final class SystemHost implements TransportHost {
           Thread.currentThread().setName(name + "-" + taskName);
           return task.call();
         });
+  }
+
+  /** Says how to {@link #favorThisThread favor a thread}, which Java 21 has no call for. */
+  public SystemHost favoringBy(Runnable way) {
+    favor = way;
+    return this;
+  }
+
+  @Override
+  public void favorThisThread() {
+    favor.run();
   }
 
   @Override
