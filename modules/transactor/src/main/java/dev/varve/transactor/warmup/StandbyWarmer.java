@@ -48,8 +48,13 @@ import java.util.function.BooleanSupplier;
 final class StandbyWarmer implements LiveDb {
   private static final int MOST_AT_ONCE = 64;
 
-  /** More teach nothing new, and playing all of an import would cost as much as writing it. */
+  /** Playing all of an import would cost as much as writing it. */
   private static final int MOST_IN_A_SECOND = 4000;
+
+  /** So many plays have the rules compiled. A few a second then keep up with a changing load. */
+  private static final int PLAYS_TO_COMPILE = 50_000;
+
+  private static final int IN_A_SECOND_ONCE_COMPILED = 200;
 
   /** A larger transaction is a bulk load, which says little about what comes next. */
   private static final int MOST_DATOMS = 1000;
@@ -98,7 +103,8 @@ final class StandbyWarmer implements LiveDb {
       secondNs = nowNs;
       inSecond = 0;
     }
-    return inSecond++ < MOST_IN_A_SECOND;
+    return inSecond++
+        < (played.sum() < PLAYS_TO_COMPILE ? MOST_IN_A_SECOND : IN_A_SECOND_ONCE_COMPILED);
   }
 
   static boolean isWorthPlaying(Frame frame) {
