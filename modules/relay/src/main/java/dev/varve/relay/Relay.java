@@ -52,8 +52,8 @@ import org.slf4j.LoggerFactory;
 public final class Relay implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
 
-  /** Batches a few transactions together without a wait that anyone would notice. */
-  private static final Duration PACE = Duration.ofMillis(1);
+  /** Shorter than an append, so that a request is out when one commits: own writes wait for it. */
+  private static final Duration PACE = Duration.ofNanos(250_000);
 
   /** A family that takes more is read by slice, through the heap's cache. */
   private static final int FAMILY_BYTES_PER_DATOM = 16;
