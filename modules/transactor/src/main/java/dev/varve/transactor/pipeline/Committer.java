@@ -7,6 +7,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.LogWriter;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -16,13 +17,19 @@ import java.util.function.Consumer;
 /**
  * The last stage: appends groups to the log, and then answers and publishes, in order.
  *
- * <p>It never waits to fill a group. Groups grow only while every append slot is taken. It also
- * renews the lease, so that a long transaction in the stage before does not cause a failover.
+ * <p>It never waits to fill a group. Groups grow only while every append slot is taken. Near members
+ * get one slot, since each append wakes ten threads, and a second would only queue for their disks.
+ * It also renews the lease, so that a long transaction in the stage before does not cause a
+ * failover.
  */
 public final class Committer implements AutoCloseable {
   /** Encoding more takes longer than waking a thread, and would hold up the serial stage. */
   private static final int LONG_GROUP_BYTES = 32 << 10;
 
+  /** There is a further slot for each such time that the quickest appends take. */
+  private static final long NS_PER_SLOT = Duration.ofMillis(1).toNanos();
+
+  private final Host host;
   private final LogWriter writer;
   private final FeedServer feed;
   private final TransactorConfig config;
@@ -36,6 +43,7 @@ public final class Committer implements AutoCloseable {
   private Position sent;
   private boolean appendedSinceRenewal;
   private int inFlight;
+  private long quickestNs = Long.MAX_VALUE / 2;
   private volatile Position committed;
 
   public Committer(
@@ -45,6 +53,7 @@ public final class Committer implements AutoCloseable {
       FeedServer feed,
       TransactorConfig config,
       Consumer<Throwable> fail) {
+    this.host = host;
     this.writer = writer;
     this.feed = feed;
     this.config = config;
@@ -103,7 +112,7 @@ public final class Committer implements AutoCloseable {
   }
 
   private void send() {
-    while (inFlight < config.appendsInFlight() && !waiting.isEmpty()) {
+    while (!waiting.isEmpty() && inFlight < slotsFor(waiting.element())) {
       Group group = waiting.remove();
       if (group.end.isAfter(sent)) {
         occupySlot(confirmed(group, append(group)));
@@ -113,17 +122,26 @@ public final class Committer implements AutoCloseable {
     }
   }
 
+  private long slotsFor(Group group) {
+    return group.bytes > LONG_GROUP_BYTES
+        ? config.appendsInFlight()
+        : Math.min(config.appendsInFlight(), 1 + quickestNs / NS_PER_SLOT);
+  }
+
   private CompletableFuture<Unit> append(Group group) {
+    long startNs = host.nowNs();
     Batch batch = new Batch(group.frames, group.end);
     sent = group.end;
     appendedSinceRenewal = true;
     appends.increment();
     lastCommit =
-        lastCommit.thenCombineAsync(writer.append(batch), (_, _) -> finish(batch, group), loop);
+        lastCommit.thenCombineAsync(writer.append(batch), (_, _) -> finish(batch, group, startNs), loop);
     return lastCommit;
   }
 
-  private Unit finish(Batch batch, Group group) {
+  private Unit finish(Batch batch, Group group, long startNs) {
+    // It creeps up, to follow members that have moved away.
+    quickestNs = Math.min(host.nowNs() - startNs, quickestNs + NS_PER_SLOT / 100);
     committed = batch.end();
     group.onCommit.forEach(Runnable::run);
     feed.publish(batch);

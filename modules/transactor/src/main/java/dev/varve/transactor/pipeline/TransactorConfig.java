@@ -17,7 +17,7 @@ import java.time.Duration;
  * @param saveAfter the fewest transactions after which the current values are written to disk
  *     again, or 0 if the transactor has no disk
  * @param groupBytes the size at which a group of transactions is closed
- * @param appendsInFlight how many groups may be on their way to storage
+ * @param appendsInFlight the most groups that may be on their way to storage
  * @param watermarkEvery how often the settled instant follows the clock, and the lease is renewed
  * @param acquireEvery how often a standby tries to become the writer
  * @param rootEvery how often the writer looks for a newer root
