@@ -17,10 +17,10 @@ import java.util.function.Consumer;
 /**
  * The last stage: appends groups to the log, and then answers and publishes, in order.
  *
- * <p>It never waits to fill a group. Groups grow only while every append slot is taken. Near members
- * get one slot, since each append wakes ten threads, and a second would only queue for their disks.
- * It also renews the lease, so that a long transaction in the stage before does not cause a
- * failover.
+ * <p>It never waits to fill a group. Groups grow only while every append slot is taken. Near
+ * members get one slot, since each append wakes ten threads, and a second would only queue for
+ * their disks. It also renews the lease, so that a long transaction in the stage before does not
+ * cause a failover.
  */
 public final class Committer implements AutoCloseable {
   /** Encoding more takes longer than waking a thread, and would hold up the serial stage. */
@@ -135,7 +135,8 @@ public final class Committer implements AutoCloseable {
     appendedSinceRenewal = true;
     appends.increment();
     lastCommit =
-        lastCommit.thenCombineAsync(writer.append(batch), (_, _) -> finish(batch, group, startNs), loop);
+        lastCommit.thenCombineAsync(
+            writer.append(batch), (_, _) -> finish(batch, group, startNs), loop);
     return lastCommit;
   }
 

@@ -12,7 +12,6 @@ import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
 import dev.varve.storage.LogWriter;
-import dev.varve.transactor.TransactorConfig;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

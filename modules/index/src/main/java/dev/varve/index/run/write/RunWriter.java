@@ -101,7 +101,8 @@ public final class RunWriter {
             frames.getFirst().instantMicros(),
             frames.getLast().instantMicros());
     RunOutput output = new RunOutput(host, store, config, job, span.datoms(), Throttle.NONE);
-    return new RunBuilder(output, schemaAfter, sorted, counts, flushMemory, span.datoms() < LEAST_UNCOMPRESSED)
+    return new RunBuilder(
+            output, schemaAfter, sorted, counts, flushMemory, span.datoms() < LEAST_UNCOMPRESSED)
         .build(job, span, fullText.among(counts.keySet(), schemaAfter, List.of()), host.cores());
   }
 
