@@ -89,6 +89,7 @@ overloaded machine. The [manual](../docs/internals/architecture.md) describes Va
 | [SQL's engine](sql-engine.md) | Why a type checker stands in front of H2, H2's wrong answers, and counting its memory |
 | [The SQL port](sql-port.md) | Which port, rights between two fetches, and settings that are refused |
 | [SQL, tried from its manual](sql-tried.md) | A model with two references, two wrong answers, and statements that ended a peer |
+| [SQL's speed](sql-speed.md) | Three missed aims with their causes, and statements that overran their limit |
 | [An entity is a type of its own](entity-type.md) | Why the checker was written anew, what it costs, and the size that it missed |
 | [The entity type, compared](entity-type-compared.md) | A reference written from the manual, and each change from 0.6.0 by kind |
 | [Types in queries](query-types.md) | Typing a query before it runs. Superseded |
@@ -127,6 +128,7 @@ overloaded machine. The [manual](../docs/internals/architecture.md) describes Va
 | [Outside the journal](memo.md) | What a storage node remembers when its refs are lost or put back |
 | [Schema rights](schema-rights.md) | Why the transactor checks an admin's token itself, and only when it is needed |
 | [The read log](read-log.md) | Where to record who read what, and what that costs a read |
+| [What the log of reads costs](read-log-cost.md) | Hashes that cost more than the sync, the floor under it, and a ring that was not kept |
 | [Backup and restore](backup.md) | What to copy, and why a restored database is a new one |
 | [Backups in object stores](object-store-backup.md) | A chain of manifests that fences writers, and shipping the log apart from the indexes |
 | [The peer on Java 21](java-21.md) | Three ways to read the relay's file, and a deadlock that only 21 has |

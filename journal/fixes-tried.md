@@ -112,9 +112,7 @@ A full CI on 0009610b, at load averages of up to 250, failed two lanes. In `Zone
 | --- | --- |
 | C348 | A party with 200,000 revisions makes each claim that names it take 5 to 27 ms, and its history's first page 300 |
 | C349 | A scan under a policy with a condition is 40 to 75 times slower than without |
-| C351 | Spark 3.5 cannot read an extract's `db_tx` if the schema was imported with no date |
-| C353 | The console's Find denies `TRUE`, `1,200.50` and `2024-3-1`, and shows raw Datalog for `-35`. Cluster calls failing nodes down. An export's advice on a withheld fact does not help |
-| | A SQL `IN` of 45,000 constants overruns its time limit by 3 s. A few valid statements are refused under a misleading SQLSTATE |
+| | A few valid SQL statements are refused under a misleading SQLSTATE |
 
 ## Leads
 

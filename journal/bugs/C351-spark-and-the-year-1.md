@@ -8,4 +8,4 @@ Found by a model that loaded extracts into other tools.
 
 **Fix.** Every footer has `org.apache.spark.version`. That covers a user's old dates too, and needs no setting in Spark.
 
-**Tests.** `ColumnTypesTest` has the footer. Spark 3.5 itself was run by hand, and is not in the build.
+**Tests.** `ColumnTypesTest` has the footer. Spark 3.5.5 refused an older extract, and read the years 1 and 1500 rightly from a new one. It is not in the build.
