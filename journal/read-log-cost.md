@@ -22,7 +22,7 @@ Six peers of one cluster were read in turn, a second at a time, by 8 connections
 
 **The wrong guess was that the sync and its threads were the cost.** For a large claim it was the hashes. Each number became a text, was tried against three patterns, and went into a set of strings.
 In another such run, a set of ints and a glance before each pattern took a large claim from 968 to 567 µs, with the first change included. Hashing numbers as numbers, and storing base64 in place of base 36, took it on to 461.
-Hashing fell from 35% of the profile to 11% by that last step. `fdatasync` was not timed by itself in a peer, and saves about 4 µs a sync in the table below.
+Hashing fell from 35% of the profile to 11% by that last step. `fdatasync` was not timed by itself in a peer, and saves at most 4 µs a sync by the table below.
 
 The virtual thread cost two wakings for each read. Now the log's writer passes the reply to its network thread, and the path that told a ready reply from a late one is gone. Its gain is within the noise.
 
