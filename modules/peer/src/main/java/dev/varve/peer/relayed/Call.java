@@ -109,7 +109,7 @@ final class Call<Q, R> extends Exchange {
     R reply = exchange(kind == Timed.Priority.CLAIM ? to.claims : to.lists, rpc, stamp(to, nowNs));
     if (reply != null) {
       long endNs = host.nowNs();
-      to.replied(endNs);
+      to.replied(nowNs, endNs);
       turn.answered(endNs);
       relays.budget.earn();
     }
@@ -226,10 +226,10 @@ final class Call<Q, R> extends Exchange {
         storage.start().thenRun(this::cut);
       }
     } else if (to != null && used != null) {
-      if (to.hasAnsweredSince(startNs + RelayLink.LATE_NS)) {
+      if (to.hasAnsweredOneSentAfter(startNs + RelayLink.LATE_NS)) {
         turn.overtaken(nowNs);
-      } else if (nowNs - startNs > RelayLink.LATE_NS) {
-        to.expect(startNs, startNs);
+      } else {
+        to.expect(nowNs, nowNs);
       }
       hedgeIfDue(to, used, nowNs);
     }

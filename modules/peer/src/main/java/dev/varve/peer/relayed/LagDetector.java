@@ -49,8 +49,8 @@ final class LagDetector {
     return position.get().max(missed);
   }
 
-  /** Is for the watchdog's thread. */
-  void check(RelayLink used) {
+  /** Takes note of the peer's position. This and {@link #check} are for the watchdog's thread. */
+  void follow() {
     long nowNs = host.nowNs();
     Position now = position.get();
     if (now.isAfter(lastSeen)) {
@@ -63,6 +63,12 @@ final class LagDetector {
         missed = START;
       }
     }
+  }
+
+  /** Asks the log, or a relay that is thought to keep up, if either is due. */
+  void check(RelayLink used) {
+    long nowNs = host.nowNs();
+    Position now = lastSeen;
     Position end = logged;
     long lagNs =
         now.live() ? 1000 * (lead(now, used.repliedNs()) - leadMicros) : used.repliedNs() - movedNs;

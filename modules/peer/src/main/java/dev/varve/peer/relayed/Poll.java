@@ -33,7 +33,7 @@ final class Poll extends Exchange {
       to.expect(startNs, dueNs);
       R reply = exchange(to.claims, rpc, request);
       if (reply != null) {
-        to.replied(relays.host.nowNs());
+        to.replied(startNs, relays.host.nowNs());
         to.setMute(false);
       }
       return reply;

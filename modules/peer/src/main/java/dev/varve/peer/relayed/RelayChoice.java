@@ -115,6 +115,7 @@ final class RelayChoice {
     for (RelayLink link : order) {
       soon |= link.pingIfLate(host.nowNs());
     }
+    lag.follow();
     RelayLink used = inUse;
     boolean inTrouble = used == null || !used.isUsable();
     troubleNs = !inTrouble ? -1 : troubleNs < 0 ? clockNs : troubleNs;

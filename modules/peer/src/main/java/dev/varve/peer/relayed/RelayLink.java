@@ -67,7 +67,10 @@ final class RelayLink {
   private volatile long leadNs;
 
   private volatile long roundTripNs;
-  private volatile long heardNs;
+
+  /** When the latest call or question that it has answered was sent. */
+  private volatile long answeredSentNs;
+
   private volatile long repliedNs;
   private volatile boolean owes;
   private volatile long owedSinceNs;
@@ -87,8 +90,8 @@ final class RelayLink {
     this.distance = distance;
     claims = host.network().lines(host, address, Line.Kind.CLAIMS);
     lists = host.network().lines(host, address, Line.Kind.LISTS);
-    heardNs = host.nowNs();
-    repliedNs = heardNs;
+    repliedNs = host.nowNs();
+    answeredSentNs = repliedNs;
   }
 
   State state() {
@@ -124,9 +127,9 @@ final class RelayLink {
   }
 
   /** Notes the reply to a call or a poll. */
-  void replied(long nowNs) {
+  void replied(long sentNs, long nowNs) {
     repliedNs = nowNs;
-    heard(nowNs);
+    heard(sentNs);
   }
 
   /** Learns what it can from a failure. */
@@ -134,7 +137,7 @@ final class RelayLink {
     if (Refusal.caused(failure) || rpc.isNotServed(failure)) {
       gone = true;
     } else if (failure.code() == ErrorCode.NOT_READY) {
-      heard(host.nowNs());
+      heard(answeredSentNs);
       behind = true;
     }
     if (!isUsable()) {
@@ -151,8 +154,8 @@ final class RelayLink {
     watchedMuteUntil = mute ? watchdog.clockNs() + REST_NS : 0;
   }
 
-  boolean hasAnsweredSince(long sinceNs) {
-    return heardNs - sinceNs > 0;
+  boolean hasAnsweredOneSentAfter(long sinceNs) {
+    return answeredSentNs - sinceNs > 0;
   }
 
   long repliedNs() {
@@ -231,11 +234,14 @@ final class RelayLink {
     load = answer;
     watchedAnswered = Math.max(watchedAnswered, watchedNs);
     gone = false;
-    heard(nowNs);
+    heard(sentNs);
   }
 
-  private void heard(long nowNs) {
-    heardNs = nowNs;
+  private void heard(long sentNs) {
+    // An update that is lost in a race only delays the next.
+    if (sentNs - answeredSentNs > 0) {
+      answeredSentNs = sentNs;
+    }
     owes = false;
     watchedSilentAt = NEVER;
   }

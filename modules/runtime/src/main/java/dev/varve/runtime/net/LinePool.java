@@ -85,19 +85,24 @@ final class LinePool implements Line.Pool {
   }
 
   private synchronized void giveBack(Connection connection) {
-    connection.nextIdle = idle;
-    idle = connection;
-    // The idle ones most likely share its fate.
-    if (closed || connection.spent) {
-      dropIdle();
+    if (closed || connection.isCut || !connection.isSound) {
+      drop(connection);
+    } else {
+      connection.nextIdle = idle;
+      idle = connection;
     }
   }
 
-  private void dropIdle() {
+  /** The idle connections most likely share the fate of one that broke. */
+  private synchronized void dropIdle() {
     for (; idle != null; idle = idle.nextIdle) {
-      all.remove(idle);
-      idle.channel.close();
+      drop(idle);
     }
+  }
+
+  private void drop(Connection connection) {
+    all.remove(connection);
+    connection.channel.close();
   }
 
   private void openIfDue() {
@@ -110,7 +115,7 @@ final class LinePool implements Line.Pool {
   private Connection open() throws IOException {
     try (Connection fresh = add(new TlsChannel(connector, address, kind, CONNECT_TIMEOUT))) {
       fresh.channel.openBlocking();
-      fresh.spent = false;
+      fresh.isSound = true;
       return fresh;
     }
   }
@@ -140,8 +145,10 @@ final class LinePool implements Line.Pool {
     private long calls;
     private @Nullable Connection nextIdle;
 
-    /** Whether it may carry no more calls. */
-    private boolean spent = true;
+    /** Whether it may carry another call. */
+    private boolean isSound;
+
+    private volatile boolean isCut;
 
     Connection(TlsChannel channel) {
       this.channel = channel;
@@ -153,13 +160,15 @@ final class LinePool implements Line.Pool {
       scratch.truncate(0);
       rpc.request().write(TlsChannel.startRequest(scratch, id, rpc.name()), request);
       TlsNetwork.requireSendable(scratch.size());
-      spent = true;
+      isSound = false;
       ByteReader reply;
       try {
         reply = new ByteReader(channel.exchange(scratch));
       } catch (IOException e) {
         if (Thread.currentThread().isInterrupted()) {
           throw new VarveException(ErrorCode.TIMEOUT, "the wait was interrupted", e);
+        } else if (!isCut) {
+          dropIdle();
         }
         return null;
       }
@@ -169,18 +178,18 @@ final class LinePool implements Line.Pool {
       if (scratch.size() > MOST_SCRATCH_BYTES) {
         scratch = new ByteWriter();
       }
-      spent = calls > MOST_CALLS || channel.carriedBytes() > MOST_BYTES;
+      isSound = calls < MOST_CALLS && channel.carriedBytes() < MOST_BYTES;
       return dispatcher.reply(rpc, reply);
     }
 
     @Override
     public void cut() {
+      isCut = true;
       channel.hangUp();
     }
 
     @Override
     public void close() {
-      spent |= channel.isAborted();
       giveBack(this);
     }
   }

@@ -296,10 +296,6 @@ final class TlsChannel implements AutoCloseable {
     }
   }
 
-  boolean isAborted() {
-    return aborted;
-  }
-
   @Override
   public synchronized void close() {
     if (closed) {
