@@ -25,7 +25,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  */
 public final class PackedLayers {
   /** A smaller layer is soon merged and rewritten, and saves too little to pay for that. */
-  private static final int LEAST_COMPRESSED_BYTES = 2560;
+  public static final int LEAST_COMPRESSED_BYTES = 2560;
 
   private static final int LEVEL = 1;
 

@@ -67,7 +67,10 @@ public record FamilyRecord(FamilyHeader header, byte[] layers) {
     int kept = header.parts().size();
     for (long merged = later.heapBytes(); kept > 0; kept--) {
       int older = header.parts().get(kept - 1).unpackedBytes();
-      if (!Layer.absorbs(merged, older) || older >= fullBytes(header.unpackedBytes(kept - 1))) {
+      // Compressing is much of a write's cost, so it is done again only for a layer that doubles.
+      boolean absorbs =
+          older < PackedLayers.LEAST_COMPRESSED_BYTES ? Layer.absorbs(merged, older) : older <= merged;
+      if (!absorbs || older >= fullBytes(header.unpackedBytes(kept - 1))) {
         break;
       }
       merged += older;
