@@ -165,7 +165,8 @@ final class QueryBackend implements Backend {
 
   @Override
   public long estimate(Scan scan, @Nullable Key key, long t) {
-    return tiered.estimate(scan, key, t);
+    History held = key == null || scan.soleValue() == null ? null : tiered.peek(key, t);
+    return held != null && !held.isGiant() ? held.datoms() : tiered.estimate(scan, key, t);
   }
 
   @Override

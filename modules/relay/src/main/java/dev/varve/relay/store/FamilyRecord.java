@@ -69,7 +69,9 @@ public record FamilyRecord(FamilyHeader header, byte[] layers) {
       int older = header.parts().get(kept - 1).unpackedBytes();
       // Compressing is much of a write's cost, so it is done again only for a layer that doubles.
       boolean absorbs =
-          older < PackedLayers.LEAST_COMPRESSED_BYTES ? Layer.absorbs(merged, older) : older <= merged;
+          older < PackedLayers.LEAST_COMPRESSED_BYTES
+              ? Layer.absorbs(merged, older)
+              : older <= merged;
       if (!absorbs || older >= fullBytes(header.unpackedBytes(kept - 1))) {
         break;
       }
