@@ -117,6 +117,9 @@ public final class StampCache {
   private final ByteWriter facts = new ByteWriter();
   private volatile Pages pages;
 
+  /** Whether it has dropped a page, which is then not worth loading again. */
+  private volatile boolean hasFilled;
+
   /** Starts with none, after transaction t. */
   StampCache(long heapBytes, long t) {
     this.heapBytes = heapBytes;
@@ -125,6 +128,7 @@ public final class StampCache {
 
   /** Forgets what it had. */
   synchronized void startAfter(long t) {
+    hasFilled = false;
     pages = new Pages(t + 1, new Page());
   }
 
@@ -154,6 +158,7 @@ public final class StampCache {
       more[now.all.length] = new Page();
       now = new Pages(now.firstT, more);
       while (now.all.length > 2 && !fits(now)) {
+        hasFilled = true;
         now = new Pages(now.firstT + PAGE, Arrays.copyOfRange(now.all, 1, now.all.length));
       }
     }
@@ -173,7 +178,7 @@ public final class StampCache {
   public boolean loadEarlier(Db db) {
     Pages before = pages;
     long endT = before.firstT;
-    if (endT <= 1 || endT - 1 > db.t() || !fits(before)) {
+    if (endT <= 1 || endT - 1 > db.t() || hasFilled || !fits(before)) {
       return false;
     }
     long firstT = Math.max(1, endT - PAGE);

@@ -70,6 +70,18 @@ class StampCacheTest {
     assertThat(cache.now().tAt(micros(9), 4)).isEqualTo(4);
   }
 
+  @Test
+  void itDoesNotLoadAgainWhatItHadToDrop() {
+    TieredDb db = TieredDb.empty(new SimWorld(1).host("r", Role.RELAY), DbConfig.defaults());
+    StampCache cache = new StampCache(1 << 20, 0);
+    for (long t = 1; t <= LAST_T; t++) {
+      db.append(frame(t));
+      add(cache, t);
+    }
+
+    assertThat(cache.loadEarlier(db.latest())).isFalse();
+  }
+
   private static void assertRight(StampCache cache, long t, long lastT) {
     StampCache.Pages now = cache.now();
     assertThat(now.tAt(micros(t) + 9, t)).isEqualTo(t);
