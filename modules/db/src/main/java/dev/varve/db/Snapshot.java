@@ -245,6 +245,14 @@ public final class Snapshot implements Db {
           : history.facts(e, a, t, schema);
     }
     Attribute only = schema.attribute(a);
+    if (only != null && !only.everMany() && t == baseT && Ids.isOrdinary(e)) {
+      // A relay answers this too, and keeps what it found, so a party's name takes no scanner.
+      Field wanted = new Field(e, a);
+      field = source.await(valuesUnlessLarge(List.of(wanted), new int[0])).get(wanted);
+      if (field != null) {
+        return field;
+      }
+    }
     List<Attribute> attributes =
         a == Scan.ANY ? schema.attributes() : only == null ? List.of() : List.of(only);
     List<Datom> unsaved = speculative.select(Scan.entity(e, a), baseT);
