@@ -39,8 +39,17 @@ public final class ByteReader {
     return (long) ByteWriter.LONGS.get(bytes, skip(8));
   }
 
-  /** The loop has no fixed count, or the compiler would unroll it in each of its many callers. */
   public long readVarLong() {
+    int at = position;
+    if (at < end && bytes[at] >= 0) {
+      position = at + 1;
+      return bytes[at];
+    }
+    return readByteByByte();
+  }
+
+  /** The loop has no fixed count, or the compiler would unroll it in each of its many callers. */
+  private long readByteByByte() {
     long value = 0;
     int at = position;
     int shift = 0;

@@ -9,7 +9,6 @@ import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
-import dev.varve.model.Search;
 import dev.varve.model.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -83,7 +82,8 @@ public final class History {
     if (layers.length == 0 || later.layers.length == 0 || count > MOST_UNMERGED) {
       return plus(later);
     }
-    Layer[] all = Arrays.copyOf(layers, count);
+    Layer[] all = new Layer[count];
+    System.arraycopy(layers, 0, all, 0, layers.length);
     System.arraycopy(later.layers, 0, all, layers.length, later.layers.length);
     return new History(all);
   }
@@ -101,16 +101,26 @@ public final class History {
 
   /** Returns the layers that end at or before t. */
   public History layersUpTo(long t) {
-    return of(layers().subList(0, countUpTo(t)));
+    return between(0, countUpTo(t));
   }
 
   /** Returns the layers that end after t. The first may begin before it. */
   public History layersAfter(long t) {
-    return isGiant() || t < 0 ? this : of(layers().subList(countUpTo(t), layers.length));
+    return isGiant() || t < 0 ? this : between(countUpTo(t), layers.length);
   }
 
   private int countUpTo(long t) {
-    return Search.first(layers.length, i -> layers[i].lastT > t);
+    int count = layers.length;
+    while (count > 0 && layers[count - 1].lastT > t) {
+      count--;
+    }
+    return count;
+  }
+
+  private History between(int from, int to) {
+    Layer[] some = new Layer[to - from];
+    System.arraycopy(layers, from, some, 0, some.length);
+    return new History(some);
   }
 
   /** Reads {@link PackedLayers} that lie one after another, or the mark of a giant. */
@@ -120,7 +130,7 @@ public final class History {
     }
     List<Layer> layers = new ArrayList<>();
     for (ByteReader in = new ByteReader(packed); in.remaining() > 0; ) {
-      layers.add(PackedLayers.read(in));
+      layers.add(Layer.read(in));
     }
     return of(layers);
   }
@@ -161,10 +171,10 @@ public final class History {
     if (whole == layers.length) {
       return this;
     }
-    History before = layersUpTo(t);
+    History before = between(0, whole);
     return layers[whole].firstT > t
         ? before
-        : before.plus(of(List.of(layers[whole])).changes(Scan.all(Index.EAVT), -1, t));
+        : before.plus(between(whole, whole + 1).changes(Scan.all(Index.EAVT), -1, t));
   }
 
   /** Speeds up a walk through every entity that follows at once. */

@@ -13,7 +13,6 @@ import dev.varve.model.Values;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,8 +74,8 @@ public final class Layer {
         lastT);
   }
 
-  /** Reads a layer, from its head and then so many bytes of its body. */
-  static Layer read(ByteReader head, IntFunction<byte[]> body) {
+  /** Reads one of {@link PackedLayers}. */
+  static Layer read(ByteReader head) {
     long[] entities = new long[head.readLength()];
     int datoms = head.readVarInt();
     long firstT = head.readVarLong();
@@ -88,7 +87,7 @@ public final class Layer {
       entities[i] = e;
       starts[i + 1] = starts[i] + head.readVarInt();
     }
-    byte[] bytes = body.apply(starts[entities.length]);
+    byte[] bytes = PackedLayers.body(head, starts[entities.length]);
     return new Layer(entities, starts, bytes, datoms, firstT, lastT);
   }
 
@@ -370,8 +369,28 @@ public final class Layer {
 
     /** Finds this attribute's last entry up to t, and tells whether there is one. */
     boolean seekLast(long t) {
-      stamp = in.moveTo(revised ? open() : bodyStart).readVarLong();
-      return stamp >>> 1 <= t || (revised && seekEarlier(t));
+      if (revised) {
+        return seekRevision(t);
+      }
+      // Every value has a stamp of several bytes, and the reader's checks of each cost a pull 3%.
+      byte[] bytes = in.buffer();
+      int at = bodyStart;
+      long read = 0;
+      int shift = 0;
+      byte next;
+      do {
+        next = bytes[at++];
+        read |= (next & 0x7FL) << shift;
+        shift += 7;
+      } while (next < 0);
+      in.moveTo(at);
+      stamp = read;
+      return read >>> 1 <= t;
+    }
+
+    private boolean seekRevision(long t) {
+      stamp = in.moveTo(open()).readVarLong();
+      return stamp >>> 1 <= t || seekEarlier(t);
     }
 
     /** Returns the value of the entry that was found, or null if that is a retraction. */

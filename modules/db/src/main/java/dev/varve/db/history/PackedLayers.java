@@ -60,10 +60,6 @@ public final class PackedLayers {
     return out.size() - rest - start;
   }
 
-  public static Layer read(ByteReader in) {
-    return Layer.read(in, length -> body(in, length));
-  }
-
   private static int compress(byte[] body, int from, byte[] into) {
     ZstdCompressCtx idle = COMPRESSORS.poll();
     ZstdCompressCtx context = idle != null ? idle : new ZstdCompressCtx().setLevel(LEVEL);
@@ -74,7 +70,7 @@ public final class PackedLayers {
     }
   }
 
-  private static byte[] body(ByteReader in, int length) {
+  static byte[] body(ByteReader in, int length) {
     int plain = in.readVarInt();
     int stored = in.readVarInt();
     if (stored == 0) {

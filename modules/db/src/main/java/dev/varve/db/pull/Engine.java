@@ -65,7 +65,7 @@ final class Engine {
     for (Hole hole : holes) {
       Trail trail = hole.trail;
       PullPlan plan = trail.plan;
-      boolean isRoot = trail.parent == null;
+      boolean isRoot = trail.depth == 0;
       if (plan.readsFacts && !plan.wildcard && (isRoot || holes.size() >= LONG_LIST)) {
         for (int a : plan.selected) {
           scans.add(Scan.entity(trail.e, a));

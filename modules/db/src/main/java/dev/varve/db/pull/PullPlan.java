@@ -18,13 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A pull pattern whose names have been resolved against one database value. */
 final class PullPlan {
-  private static final Step PAST_THE_LAST =
-      new Step(
-          new PullPattern.Selection("", PullPattern.ID, PullPattern.Options.NONE, null, 0),
-          null,
-          false,
-          null,
-          -1);
+  private static final PullPattern.Selection NO_SELECTION =
+      new PullPattern.Selection("", PullPattern.ID, PullPattern.Options.NONE, null, 0);
 
   /** What a component gets when the pattern says nothing about it. */
   static final PullPlan EVERYTHING = new PullPlan(true, new Step[0], Schema.BUILT_IN);
@@ -35,6 +30,9 @@ final class PullPlan {
   final boolean wildcard;
   final Step[] steps;
   final RowShape shape;
+
+  /** Reads no attribute, and leads to this plan. */
+  final Step toRoot = new Step(NO_SELECTION, null, false, this, -1);
 
   /** The steps that read an attribute forwards, by its id, and then one that reads none. */
   final Step[] forward;
@@ -130,7 +128,7 @@ final class PullPlan {
     selected = read.stream().mapToInt(Integer::intValue).toArray();
     lastAttribute = wildcard ? Holdings.END - 1 : read.isEmpty() ? -1 : read.last();
     forward = Arrays.copyOf(steps, steps.length + 1);
-    forward[steps.length] = PAST_THE_LAST;
+    forward[steps.length] = toRoot;
     Arrays.sort(forward, Comparator.comparingInt(step -> step.a));
     shape = new RowShape(List.copyOf(keys), List.copyOf(names), wildcard);
     keysMayRepeat =

@@ -9,12 +9,16 @@ import org.jspecify.annotations.Nullable;
  * unless it is {@link #kept}. For one thread.
  */
 final class Trail {
-  final @Nullable Trail parent;
+  /** Null for the start of a pull, which is above its roots and is no entity. */
+  private final @Nullable Trail parent;
+
+  /** 0 for a root. */
   final int depth;
+
   Long e;
   PullPlan plan;
 
-  /** The selection that led here, or null for the root and under a wildcard. */
+  /** The selection that led here, or null under a wildcard. */
   private PullPlan.@Nullable Step via;
 
   /** Whether the plan recurses, and a recursion has left this entity further up. */
@@ -24,7 +28,7 @@ final class Trail {
 
   Trail(@Nullable Trail parent, Long e, PullPlan plan) {
     this.parent = parent;
-    this.depth = parent == null ? 0 : parent.depth + 1;
+    this.depth = parent == null ? -1 : parent.depth + 1;
     this.e = e;
     this.plan = plan;
   }

@@ -58,6 +58,7 @@ final class Walker {
 
   private @Nullable Engine engine;
 
+  private final Trail start = new Trail(null, Ids.NONE, PullPlan.EVERYTHING);
   private final List<Hole> holes = new ArrayList<>();
 
   /** A claim names the same few people again and again, and each is read once. */
@@ -94,10 +95,12 @@ final class Walker {
 
   @Nullable Row pull(PullPattern pattern, long e) {
     Object tree = root(e, plan(pattern));
-    fillHoles(0);
-    Row row = holes.isEmpty() ? (Row) tree : Hole.finishRow(tree);
+    if (!holes.isEmpty()) {
+      fillHoles(0);
+      tree = Hole.finishRow(tree);
+    }
     take();
-    return row;
+    return (Row) tree;
   }
 
   List<@Nullable Map<Keyword, Object>> pullMany(PullPattern pattern, long[] entities) {
@@ -133,25 +136,7 @@ final class Walker {
 
   /** Returns a row or a hole, or null if the entity has no facts. */
   private @Nullable Object root(long e, PullPlan plan) {
-    if (e == Ids.NONE) {
-      return null;
-    }
-    Trail trail = new Trail(null, e, plan);
-    charge(ROW_BYTES);
-    History history = plan.readsRefs && !engine().hasRefs(trail) ? null : peek(e);
-    if (history == null) {
-      return hole(trail);
-    }
-    if (plan.descends && Ids.member(e) == 0) {
-      history.prefetch();
-    }
-    return read(trail, history);
-  }
-
-  private @Nullable Row read(Trail trail, History history) {
-    Attributes cursor = cursor(trail.depth);
-    cursor.open(history, trail.e);
-    return row(trail, history, holdings(trail, history, cursor));
+    return e == Ids.NONE ? null : nested(e, false, plan.toRoot, start, History.EMPTY);
   }
 
   private Attributes cursor(int depth) {
@@ -191,19 +176,16 @@ final class Walker {
       stack[top++] = trail.e;
     }
 
-    boolean exists = trail.parent != null;
+    boolean exists = trail.depth > 0;
     BitSet shown = shownEverywhere;
     Step[] forward = plan.forward;
     int next = 0;
-    // The loop stays at an attribute for as long as a step is left that selects it.
-    for (int a = -1; forward[next].a == a || (a = facts.next()) <= plan.lastAttribute; ) {
+    for (int a; (a = facts.next()) <= plan.lastAttribute; ) {
       while (forward[next].a < a) {
         next++;
       }
-      Step step = forward[next].a == a ? forward[next++] : null;
-      Attribute attribute =
-          step != null ? step.attribute : plan.wildcard ? schema.attribute(a) : null;
-      if (attribute == null || (step != null && trail.skips(step))) {
+      Attribute attribute = plan.wildcard || forward[next].a == a ? schema.attribute(a) : null;
+      if (attribute == null) {
         continue;
       }
       if (rights != null && !shown.get(a)) {
@@ -212,29 +194,25 @@ final class Walker {
           continue;
         }
       }
-      Options options = step == null ? Options.NONE : step.options;
-      int holesBefore = holes.size();
-      Object value;
-      if (attribute.many()) {
-        List<Object> values = facts.values(attribute, options.offset(), options.limit());
-        exists |= !values.isEmpty();
-        value = list(values, attribute, step, trail, history);
-      } else if ((value = facts.value(attribute)) != null) {
-        exists = true;
-        if (attribute.isRef()) {
-          value = nested((Long) value, attribute, step, trail, history);
-        } else {
+      if (forward[next].a != a && !attribute.many() && !attribute.isRef()) {
+        Object value = facts.value(attribute);
+        if (value != null) {
+          exists = true;
           charge(PAIR_BYTES + HeapSize.ofValue(value));
+          push(attribute.ident(), value);
         }
+        continue;
       }
-      if (holes.size() != holesBefore) {
-        value = unfinished(value, options);
-      }
-      if (step != null) {
-        stack[base + step.place] = value;
-      } else if (value != null) {
-        push(attribute.ident(), value);
-      }
+      do {
+        Step step = forward[next].a == a ? forward[next++] : null;
+        Object value = field(facts, attribute, step, trail, history);
+        exists |= value != null;
+        if (step != null) {
+          stack[base + step.place] = value;
+        } else if (value != null) {
+          push(attribute.ident(), value);
+        }
+      } while (forward[next].a == a);
     }
 
     for (Step step : plan.steps) {
@@ -254,23 +232,45 @@ final class Walker {
     return exists || engine().db().exists(e) ? new Row(plan.shape, pairs) : null;
   }
 
+  /** Reads and follows an entity's current attribute, for a step or else for the wildcard. */
+  private @Nullable Object field(
+      Holdings facts, Attribute attribute, @Nullable Step step, Trail trail, History history) {
+    if (step != null && trail.skips(step)) {
+      return null;
+    }
+    Options options = step == null ? Options.NONE : step.options;
+    int holesBefore = holes.size();
+    Object value;
+    if (attribute.many()) {
+      List<Object> values = facts.values(attribute, options.offset(), options.limit());
+      value = list(values, attribute, step, trail, history);
+    } else {
+      value = facts.value(attribute);
+      if (value != null && attribute.isRef()) {
+        value = nested((Long) value, attribute.component(), step, trail, history);
+      } else if (value != null) {
+        charge(PAIR_BYTES + HeapSize.ofValue(value));
+      }
+    }
+    return holes.size() == holesBefore ? value : unfinished(value, options);
+  }
+
   /**
    * Returns the row or the hole at the other end of a ref, or null if it matches nothing.
    *
+   * @param isPart whether the ref's attribute is a component's
    * @param near the parent's history. If that has the entity at all, it has all of it
    */
   @SuppressWarnings("ReferenceEquality")
   private @Nullable Object nested(
-      Long id, Attribute attribute, @Nullable Step step, Trail parent, History near) {
+      Long id, boolean isPart, @Nullable Step step, Trail parent, History near) {
     long e = id;
     charge(ROW_BYTES);
     PullPlan plan = step == null ? null : step.nested;
     if (plan == null) {
       if (step != null && step.recursion > 0) {
         plan = parent.hasExhausted(step) ? null : parent.plan;
-      } else if ((step == null || !step.reverse)
-          && attribute.component()
-          && !parent.isInsideWhole(e)) {
+      } else if (isPart && (step == null || !step.reverse) && !parent.isInsideWhole(e)) {
         plan = PullPlan.EVERYTHING;
       }
     }
@@ -283,7 +283,7 @@ final class Walker {
     }
     boolean isKin = Ids.family(e) == Ids.family(parent.e);
     int slot = BitMixer.mixPhi(e + plan.mark) & (SHARED_ROWS - 1);
-    Shared known = isKin ? null : shared[slot];
+    Shared known = isKin || trail.depth == 0 ? null : shared[slot];
     Row row;
     if (known != null && known.e == e && known.plan == plan) {
       charge(known.bytes);
@@ -296,7 +296,10 @@ final class Walker {
         return hole(trail);
       }
       long bytesBefore = usedBytes;
-      row = Objects.requireNonNull(row(trail, history, holdings(trail, history, cursor)));
+      row = row(trail, history, holdings(trail, history, cursor));
+      if (row == null || trail.depth == 0) {
+        return row;
+      }
       if (plan.isFlat && !isKin) {
         shared[slot] = new Shared(e, plan, row, usedBytes - bytesBefore);
       }
@@ -306,8 +309,11 @@ final class Walker {
 
   /** Opens a cursor on an entity that its parent's history lacks, unless that takes a fetch. */
   private @Nullable History elsewhere(Trail trail, Attributes cursor) {
-    History history = trail.plan.readsFacts ? peek(trail.e) : History.EMPTY;
+    History history = trail.plan.readsFacts || trail.depth == 0 ? peek(trail.e) : History.EMPTY;
     if (history != null) {
+      if (trail.depth == 0 && trail.plan.descends && Ids.member(trail.e) == 0) {
+        history.prefetch();
+      }
       cursor.open(history, trail.e);
     }
     return history;
@@ -331,7 +337,7 @@ final class Walker {
               attribute,
               step);
         }
-        value = nested((Long) value, attribute, step, trail, history);
+        value = nested((Long) value, attribute.component(), step, trail, history);
       }
       if (value != null) {
         values.set(kept++, value);
@@ -374,7 +380,7 @@ final class Walker {
       value =
           referrers.isEmpty()
               ? null
-              : nested((Long) referrers.getFirst(), step.attribute, step, trail, history);
+              : nested((Long) referrers.getFirst(), true, step, trail, history);
     } else {
       Columns columns = Columns.of(engine().db(), step.nested, referrers);
       value =
@@ -455,7 +461,10 @@ final class Walker {
         engine().fetch(batch);
       }
       for (Hole hole : batch) {
-        hole.row = read(hole.trail, fetched(hole.trail));
+        History history = fetched(hole.trail);
+        Attributes cursor = cursor(hole.trail.depth);
+        cursor.open(history, hole.trail.e);
+        hole.row = row(hole.trail, history, holdings(hole.trail, history, cursor));
       }
     }
   }
