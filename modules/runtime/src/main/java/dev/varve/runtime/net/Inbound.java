@@ -9,6 +9,7 @@ import dev.varve.runtime.Dispatcher;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Network;
 import dev.varve.runtime.Revocations;
+import dev.varve.runtime.Role;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -42,7 +43,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
   /**
    * What all the connections to one node have in common.
    *
-   * @param claimLoops take over the connections that are for claims alone, if there are any
+   * @param briefLoops take over transactors' connections and those for claims, if there are any
    */
   record Shared(
       Greeting greeting,
@@ -50,7 +51,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
       Dispatcher dispatcher,
       Refusals refusals,
       UnsentReplies unsent,
-      @Nullable EventLoopGroup claimLoops,
+      @Nullable EventLoopGroup briefLoops,
       LongAdder sentBytes,
       LongAdder receivedBytes) {}
 
@@ -166,7 +167,8 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
             holder.isPreviousRelease(),
             new IsRevoked(node.revoked, serial));
     LOG.debug("{} connected from {}", caller, channel.remoteAddress());
-    EventLoopGroup loops = Greeting.isForClaims(theirs) ? node.claimLoops : null;
+    boolean isBrief = Greeting.isForClaims(theirs) || holder.role() == Role.TRANSACTOR;
+    EventLoopGroup loops = isBrief ? node.briefLoops : null;
     if (loops == null) {
       sendFirst(own);
     } else {

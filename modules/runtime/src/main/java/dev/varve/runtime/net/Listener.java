@@ -25,14 +25,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the connections to a node's address, and serves them on Netty's loops. A relay answers most
- * reads on those. So its claims have loops of their own, which no list or handshake holds up.
+ * reads on those. So its claims have loops of their own, which no list or handshake holds up. So have a
+ * storage node's appends, which would otherwise wait while an indexer's segment is read.
  */
 final class Listener implements AutoCloseable {
   private static final WriteBufferWaterMark UNSENT_REPLIES =
       new WriteBufferWaterMark(4 << 20, 8 << 20);
 
   private final EventLoopGroup loops;
-  private final @Nullable EventLoopGroup claimLoops;
+  private final @Nullable EventLoopGroup briefLoops;
 
   Listener(
       TransportHost host,
@@ -50,13 +51,12 @@ final class Listener implements AutoCloseable {
     // A relay's loops leave a core to the collector, the compiler and the feed.
     int threads = isRelay ? Math.max(1, host.cores() / 2) : Math.clamp(host.cores() / 2, 2, 4);
     loops = new NetworkLoops(threads, host.name() + "-network", () -> {});
-    claimLoops =
-        isRelay
-            ? new NetworkLoops(
-                Math.max(1, host.cores() - 1 - threads),
-                host.name() + "-claims",
-                host::favorThisThread)
-            : null;
+    briefLoops =
+        switch (credentials.holder().role()) {
+          case RELAY -> briefLoops(host, Math.max(1, host.cores() - 1 - threads), "-claims");
+          case STORAGE -> briefLoops(host, 2, "-appends");
+          default -> null;
+        };
     Inbound.Shared node =
         new Inbound.Shared(
             greeting,
@@ -64,7 +64,7 @@ final class Listener implements AutoCloseable {
             dispatcher,
             new Inbound.Refusals(host.metrics()),
             new UnsentReplies(Runtime.getRuntime().maxMemory() / 4, System::nanoTime),
-            claimLoops,
+            briefLoops,
             Wire.sentBytes(host.metrics()),
             Wire.receivedBytes(host.metrics()));
     ChannelFuture bound =
@@ -91,11 +91,15 @@ final class Listener implements AutoCloseable {
     }
   }
 
+  private static EventLoopGroup briefLoops(TransportHost host, int count, String name) {
+    return new NetworkLoops(count, host.name() + name, host::favorThisThread);
+  }
+
   @Override
   public void close() {
     stop(loops);
-    if (claimLoops != null) {
-      stop(claimLoops);
+    if (briefLoops != null) {
+      stop(briefLoops);
     }
   }
 
