@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the connections to a node's address, and serves them on Netty's loops. A relay answers most
- * reads on those. So its claims have loops of their own, which no list or handshake holds up. So have a
- * storage node's appends, which would otherwise wait while an indexer's segment is read.
+ * reads on those. So its claims have loops of their own, which no list or handshake holds up. So
+ * have a storage node's appends, which would otherwise wait while an indexer's segment is read.
  */
 final class Listener implements AutoCloseable {
   private static final WriteBufferWaterMark UNSENT_REPLIES =

@@ -448,7 +448,8 @@ public final class TxRules {
       Db db, @Nullable Reading reading, Plan plan, Stamp stamp, RecentChanges recent) {
     if (stands(plan, reading, recent) && !hasGivenUp(reading)) {
       return Optional.of(
-          requireNonNull(plan.draft).apply(db.t() + 1, db.nextFamily(), db.schema(), stamp, recent));
+          requireNonNull(plan.draft)
+              .apply(db.t() + 1, db.nextFamily(), db.schema(), stamp, recent));
     }
     plan.notes.advance(db.t(), recent);
     Judged judged = judge(reads(db, reading, plan), plan, stamp, recent);
