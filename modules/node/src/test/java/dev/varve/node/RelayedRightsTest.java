@@ -5,6 +5,7 @@ import static dev.varve.node.Office.ANN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Connection;
+import dev.varve.api.Query;
 import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
 import dev.varve.runtime.Cluster;
@@ -51,6 +52,15 @@ class RelayedRightsTest {
 
     office.write(ADMIN, "[:db/add $south :claim/medical-notes $hail]");
     assertThat(claim()).contains("Roof").doesNotContain("Hail");
+  }
+
+  @Test
+  void aQueryFindsThatAPartHasGainedAnOwnerElsewhere() {
+    Query body = Query.of("[:find [?v ...] :in $ ?e :where [?e :note/body ?v]]", office.id("hail"));
+    assertThat(office.varve.as(ANN).db().query(body)).containsExactly("Hail");
+
+    office.write(ADMIN, "[:db/add $south :claim/medical-notes $hail]");
+    assertThat(office.varve.as(ANN).db().query(body)).isEmpty();
   }
 
   private String claim() {

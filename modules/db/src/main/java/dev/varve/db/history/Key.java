@@ -170,8 +170,9 @@ public record Key(Kind kind, long id, @Nullable Object value, long hash) {
     return HeapSize.ofValue(value);
   }
 
+  /** Tells whether it names datoms by their values, and so of any entities. */
   public boolean isLookup() {
-    return kind == Kind.VALUE || kind == Kind.REFS;
+    return kind == Kind.VALUE || kind == Kind.REFS || kind == Kind.OWNERS;
   }
 
   public boolean mayHoldBuiltIns() {
