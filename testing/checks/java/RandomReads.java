@@ -317,7 +317,33 @@ public final class RandomReads {
   private Read read(Taken taken, Object entity, Random random) {
     Database db = taken.db();
     long t = taken.t();
-    int kind = random.nextInt(12);
+    int kind = random.nextInt(16);
+    if (kind == 12 && entity instanceof Long e) {
+      long since = random.nextBoolean() ? 0 : past(t, random);
+      List<String> rows = new ArrayList<>();
+      (since == 0 ? db : db.since(since)).datoms(Index.EAVT, e).forEach(fact -> rows.add(fact.t() + " " + row(fact)));
+      return new Read("datoms since " + since, sorted(rows.stream()), model -> model.datoms(e, since), t, taken.newestT());
+    }
+    if (kind == 13) {
+      List<ReadAnswers.Entry> pattern = pattern(random, "claim", 0);
+      String status = "s" + random.nextInt(6);
+      String query = "[:find ?c (pull ?c %s) :in $ ?s :where [?c :claim/status ?s]]".formatted(ReadAnswers.Entry.text(pattern));
+      return new Read(
+          "list " + query + status,
+          sorted(((Collection<?>) db.query(query, status)).stream()),
+          model -> sorted(model.holders("claim/status", status).stream().map(e -> Arrays.asList(e, model.pull(pattern, e)))),
+          t,
+          taken.newestT());
+    }
+    if (kind == 14) {
+      List<String> party = List.of("party/code", "P-" + random.nextInt(ReadWrites.PARTIES));
+      int depth = 1 + random.nextInt(5);
+      List<Object> names = new ArrayList<>();
+      for (Map<?, ?> one = db.pull("[[:party/name :default \"none\"] {:party/parent %d}]".formatted(depth), party); one != null; one = (Map<?, ?>) one.get("party/parent")) {
+        names.add(one.get("party/name"));
+      }
+      return new Read("recursion " + depth + party, names, model -> model.resolve(party) == null ? List.of() : model.lineage(model.resolve(party), depth), t, taken.newestT());
+    }
     if (kind < 5) {
       List<ReadAnswers.Entry> pattern = patternFor(entity, random);
       String text = ReadAnswers.Entry.text(pattern);

@@ -116,6 +116,26 @@ record ReadAnswers(ReadFacts facts, ReadFacts.Sight sight, long t) {
         after.stream().filter(fact -> !before.contains(fact)).map(fact -> prefix + fact + " true"));
   }
 
+  List<String> datoms(long e, long since) {
+    return facts.attributes(e).stream()
+        .flatMap(a -> seen(facts.history(e, a)))
+        .filter(fact -> fact.t() > since)
+        .map(fact -> fact.t() + " " + e + " " + fact.a() + " " + fact.v() + " true")
+        .sorted()
+        .toList();
+  }
+
+  /** Returns the names of a party and of those above it, to a depth or until one comes twice. */
+  List<Object> lineage(long party, int depth) {
+    List<Object> names = new ArrayList<>();
+    Set<Long> met = new HashSet<>();
+    for (Long e = party; e != null && names.size() <= depth; ) {
+      names.add(values(e, "party/name").stream().findAny().orElse("none"));
+      e = met.add(e) ? (Long) values(e, "party/parent").stream().findAny().orElse(null) : null;
+    }
+    return names;
+  }
+
   List<String> diff(long e, long from) {
     ReadAnswers then = at(from);
     return changes(then.factsOf(then.family(e, true), null), factsOf(family(e, true), null), "").sorted().toList();

@@ -20,6 +20,7 @@ final class ReadWrites {
 
   private final ReadFacts facts;
   private final Random random;
+  private final int shape;
   private final String adminToken;
 
   /** The policy as it will be if the transaction that was made last is saved. */
@@ -28,6 +29,7 @@ final class ReadWrites {
   ReadWrites(ReadFacts facts, long seed, String adminToken) {
     this.facts = facts;
     this.random = new Random(seed);
+    this.shape = Math.floorMod(seed, 3);
     this.adminToken = adminToken;
     this.policy = facts.policies.lastEntry().getValue();
   }
@@ -146,11 +148,12 @@ final class ReadWrites {
     return mayRestrict ? restriction(note) : List.of();
   }
 
-  /** Makes a giant of the first claim. */
+  /** By the seed, the first claim stays small, gets 300 long notes, or gets 6,000 short ones. */
   private List<?> grown() {
     long giant = claims.getFirst();
-    int count = facts.history(giant, "claim/notes").size() < 300 ? 30 : 1;
-    return List.of(Map.of("db/id", giant, "claim/notes", random.ints(count).mapToObj(_ -> note(count > 1 ? 16_000 : 9)).toList()));
+    int most = List.of(0, 300, 6000).get(shape);
+    int count = facts.history(giant, "claim/notes").size() < most ? most / 10 : 1;
+    return List.of(Map.of("db/id", giant, "claim/notes", random.ints(count).mapToObj(_ -> note(count == 30 ? 16_000 : 9)).toList()));
   }
 
   private List<?> restriction(long note) {
