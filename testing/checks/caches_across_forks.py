@@ -58,7 +58,9 @@ def revive(running: Site) -> None:
             running.start(name)
 
 
-def read_all(running: Site, peer: str, words: dict[int, str], db: str | None, claims: int = CLAIMS) -> tuple[int, list[Any]]:
+def read_all(
+    running: Site, peer: str, words: dict[int, str], db: str | None, claims: int = CLAIMS
+) -> tuple[int, list[Any]]:
     """Returns how many reads were answered, and the wrong answers."""
     answered, wrong = 0, []
     for n in range(claims):

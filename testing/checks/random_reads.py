@@ -47,7 +47,9 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--calm", type=float, default=8, help="seconds between faults")
     parser.add_argument("--index-after", default="1500")
+    parser.add_argument("--racing", action="store_true", help="many more reads and writes, of one shape")
     options = parser.parse_args()
+    program = "RacingReads" if options.racing else "RandomReads"
     chance = random.Random(options.seed)
     flags = {"relay-1": ("--cache", "2m"), "indexer": ("--index-after", options.index_after)}
     with site(relays=2, flags=flags, heaps={"relay": "256m"}) as running:
@@ -59,7 +61,7 @@ def main() -> None:
         for name in "app-1", "app-2":
             cli("credentials", "--dir", folder, name, "--host", "127.0.0.1")
         command = [jdk() / "bin/java", "--enable-native-access=ALL-UNNAMED", "-Xmx1g"]
-        command += ["-cp", with_varve(compiled("RandomReads", folder.parent)), "RandomReads"]
+        command += ["-cp", with_varve(compiled(program, folder.parent)), program]
         command += [folder, options.seconds, options.seed, running.urls["peer-1"]]
         with subprocess.Popen(list(map(str, command))) as reads:
             try:
