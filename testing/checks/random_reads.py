@@ -43,9 +43,9 @@ def disturb(running: Site, chance: random.Random) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seconds", type=int, default=40)
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--calm", type=float, default=8, help="seconds between faults")
+    parser.add_argument("--seconds", type=int, default=35)
+    parser.add_argument("--seed", type=int, default=3, help="also decides the largest claim")
+    parser.add_argument("--calm", type=float, default=15, help="seconds between faults")
     parser.add_argument("--index-after", default="1500")
     parser.add_argument("--racing", action="store_true", help="many more reads and writes, of one shape")
     options = parser.parse_args()

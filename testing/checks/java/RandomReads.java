@@ -23,7 +23,12 @@ import java.util.stream.Stream;
  */
 public final class RandomReads {
   static final Set<ErrorCode> PASSING =
-      EnumSet.of(ErrorCode.TIMEOUT, ErrorCode.UNAVAILABLE, ErrorCode.NOT_READY, ErrorCode.OVERLOADED, ErrorCode.UNKNOWN_OUTCOME);
+      EnumSet.of(
+          ErrorCode.TIMEOUT,
+          ErrorCode.UNAVAILABLE,
+          ErrorCode.NOT_READY,
+          ErrorCode.OVERLOADED,
+          ErrorCode.UNKNOWN_OUTCOME);
 
   /** Each has a token of this name. */
   private static final Map<String, List<String>> CALLERS =
@@ -51,29 +56,41 @@ public final class RandomReads {
   private record Taken(Database db, String caller, long t, long newestT, String how) {}
 
   /** A read's answer, what the model gives for it, and the newest t that its peer must have had. */
-  private record Read(String what, Object got, Function<ReadAnswers, Object> model, long t, long newestT) {}
+  private record Read(
+      String what, Object got, Function<ReadAnswers, Object> model, long t, long newestT) {}
 
   private final ReadFacts facts = new ReadFacts();
   private final ReadWriteLock lock = new ReentrantReadWriteLock(true);
   private final Lock writing = new ReentrantLock(true);
   private final Map<String, Integer> counts = new ConcurrentSkipListMap<>();
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final List<Connection> peers = new ArrayList<>();
   private final Path folder;
   private final String url;
   private final ReadWrites writes;
   private final long endNs;
+  private boolean hasRights;
 
-  private RandomReads(Path folder, long seconds, long seed, String url) throws IOException {
+  private RandomReads(Path folder, long seconds, long seed, String url) throws Exception {
     this.folder = folder;
     this.url = url;
     for (long cache : List.of(96L << 20, 1L << 20)) {
-      peers.add(Varve.connect(folder.resolve("cluster.json"), folder.resolve("credentials/app-" + (peers.size() + 1) + ".pem"), PeerConfig.defaults().withCacheBytes(cache)));
+      peers.add(
+          Varve.connect(
+              folder.resolve("cluster.json"),
+              folder.resolve("credentials/app-" + (peers.size() + 1) + ".pem"),
+              PeerConfig.defaults().withCacheBytes(cache)));
     }
     writes = new ReadWrites(facts, seed, Files.readString(folder.resolve("token")).strip());
     write(peers.getFirst(), ReadWrites.schema());
-    while (facts.t() < 200) {
+    while (facts.t() < 150) {
       write(peers.getFirst(), writes.next(false));
+    }
+    // With an odd seed, rights hold from the first read. Otherwise they come to warm caches.
+    hasRights = seed % 2 == 1 && enableRights(peers.getFirst());
+    while (facts.t() < 250) {
+      write(peers.getFirst(), writes.next(hasRights));
     }
     endNs = System.nanoTime() + seconds * 1_000_000_000;
   }
@@ -84,7 +101,8 @@ public final class RandomReads {
     RandomReads run = new RandomReads(Path.of(args[0]), seconds, seed, args[3]);
     System.out.println("started");
     ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
-    List<Future<?>> work = new ArrayList<>(List.of(threads.submit(() -> run.keepWriting(seconds, new Random(seed)))));
+    List<Future<?>> work =
+        new ArrayList<>(List.of(threads.submit(() -> run.keepWriting(seconds, new Random(seed)))));
     for (int i = 1; i <= 3; i++) {
       Random random = new Random(31 * seed + i);
       work.add(threads.submit(() -> run.keepReading(random)));
@@ -98,7 +116,10 @@ public final class RandomReads {
       System.exit(2);
     }
     for (Connection peer : run.peers) {
-      run.counts.merge("calls to relays", peer.metrics().getOrDefault("varve_peer_relay_calls_total", 0.0).intValue(), Integer::sum);
+      run.counts.merge(
+          "calls to relays",
+          peer.metrics().getOrDefault("varve_peer_relay_calls_total", 0.0).intValue(),
+          Integer::sum);
     }
     System.out.println(run.facts.t() + " transactions; " + run.counts);
     System.exit(run.counts.containsKey("WRONG") ? 1 : 0);
@@ -109,7 +130,6 @@ public final class RandomReads {
   }
 
   private Void keepWriting(long seconds, Random random) throws Exception {
-    boolean hasRights = false;
     while (leftS() >= 0) {
       Connection peer = peers.get(random.nextInt(2));
       if (!hasRights && leftS() < seconds * 3 / 4) {
@@ -142,7 +162,11 @@ public final class RandomReads {
   private boolean enableRights(Connection peer) throws Exception {
     writing.lock();
     try {
-      int status = new ProcessBuilder("bin/varve", "rights", "enable", "--dir", folder.toString()).inheritIO().start().waitFor();
+      int status =
+          new ProcessBuilder("bin/varve", "rights", "enable", "--dir", folder.toString())
+              .inheritIO()
+              .start()
+              .waitFor();
       learn(peer, patiently(() -> peer.db(Basis.NEWEST.synced())).t());
       return status == 0;
     } finally {
@@ -196,24 +220,35 @@ public final class RandomReads {
     while (leftS() >= 0) {
       Object entity = locked(() -> entity(random));
       for (int again = random.nextInt(5); again >= 0; again--) {
-        String caller = random.nextInt(4) == 0 ? null : any(CALLERS.keySet().stream().sorted().toList(), random);
+        String caller =
+            random.nextInt(4) == 0
+                ? null
+                : any(CALLERS.keySet().stream().sorted().toList(), random);
         String asked = entity + " for " + caller;
         try {
           if (random.nextInt(5) == 0) {
-            judge(overHttp(caller, entity, random), caller == null ? List.of("admin") : CALLERS.get(caller), asked);
+            judge(
+                overHttp(caller, entity, random),
+                caller == null ? List.of("admin") : CALLERS.get(caller),
+                asked);
             continue;
           }
-          Taken taken = kept.isEmpty() || random.nextInt(6) > 0 ? take(caller, random) : any(kept, random);
+          Taken taken =
+              kept.isEmpty() || random.nextInt(6) > 0 ? take(caller, random) : any(kept, random);
           if (random.nextInt(10) == 0) {
             kept.addFirst(taken);
             kept.subList(Math.min(kept.size(), 8), kept.size()).clear();
             continue; // So that its first read comes after later writes.
           }
           asked = entity + " for " + taken.caller() + " on " + taken.how();
-          judge(read(taken, entity, random), taken.caller() == null ? null : CALLERS.get(taken.caller()), asked);
+          judge(
+              read(taken, entity, random),
+              taken.caller() == null ? null : CALLERS.get(taken.caller()),
+              asked);
         } catch (VarveException e) {
           // Rights that have shifted end a cursor or a result.
-          boolean isShift = e.code() == ErrorCode.INVALID && e.getMessage().matches("(?s).*(rights|policy).*");
+          boolean isShift =
+              e.code() == ErrorCode.INVALID && e.getMessage().matches("(?s).*(rights|policy).*");
           if (PASSING.contains(e.code()) || isShift) {
             count("failed: " + e.code().label());
           } else {
@@ -241,7 +276,9 @@ public final class RandomReads {
     return Math.max(1, newest - (long) (newest * Math.pow(random.nextDouble(), 2)));
   }
 
-  /** Returns the first or the last instant that stands for a transaction, if one has followed it. */
+  /**
+   * Returns the first or the last instant that stands for a transaction, if one has followed it.
+   */
   private Instant dateOf(long t, Random random) {
     return locked(() ->
         random.nextBoolean()
@@ -252,7 +289,8 @@ public final class RandomReads {
   private Taken take(String caller, Random random) {
     int index = random.nextInt(2);
     Connection plain = peers.get(index);
-    Connection peer = caller == null ? plain : plain.as(new Viewer(caller, CALLERS.get(caller), false));
+    Connection peer =
+        caller == null ? plain : plain.as(new Viewer(caller, CALLERS.get(caller), false));
     long known = locked(facts::t);
     int kind = random.nextInt(9);
     Database db =
@@ -286,31 +324,54 @@ public final class RandomReads {
     }
     String names =
         switch (space) {
-          case "claim" -> "db/id claim/number claim/status claim/tags claim/notes claim/medical claim/lead claim/extras claim/party";
+          case "claim" ->
+              "db/id claim/number claim/status claim/tags claim/notes claim/medical claim/lead claim/extras claim/party";
           case "owner" -> "db/id claim/number claim/status claim/party";
-          case "note" -> "db/id note/body note/body note/parts note/author claim/_notes claim/_extras";
+          case "note" ->
+              "db/id note/body note/body note/parts note/author claim/_notes claim/_extras";
           default -> "db/id party/name party/region party/parent claim/_party note/_author";
         };
-    for (String name : random.ints(random.nextInt(5) + (pattern.isEmpty() ? 1 : 0)).mapToObj(_ -> any(List.of(names.split(" ")), random)).distinct().toList()) {
+    for (String name :
+        random
+            .ints(random.nextInt(5) + (pattern.isEmpty() ? 1 : 0))
+            .mapToObj(_ -> any(List.of(names.split(" ")), random))
+            .distinct()
+            .toList()) {
       boolean isRef = ReadFacts.isRef(name.replace("/_", "/"));
-      boolean isPaged = (ReadFacts.MANY.contains(name) && random.nextInt(3) == 0) || name.matches(".*/_(party|author)");
-      String target = name.matches(".*/_(notes|extras)") ? "owner" : name.contains("/_") ? name.replaceAll("/.*", "") : name.matches(".*/(party|author|parent)") ? "party" : "note";
+      boolean isPaged =
+          (ReadFacts.MANY.contains(name) && random.nextInt(3) == 0)
+              || name.matches(".*/_(party|author)");
+      String target =
+          name.matches(".*/_(notes|extras)")
+              ? "owner"
+              : name.contains("/_")
+                  ? name.replaceAll("/.*", "")
+                  : name.matches(".*/(party|author|parent)") ? "party" : "note";
       pattern.add(
           new ReadAnswers.Entry(
               name,
-              isRef && depth < 2 && random.nextInt(4) > 0 ? pattern(random, target, depth + 1) : null,
+              isRef && depth < 2 && random.nextInt(4) > 0
+                  ? pattern(random, target, depth + 1)
+                  : null,
               isPaged ? random.nextInt(3) : 0,
               isPaged ? 1 + random.nextInt(4) : 0,
-              !pattern.isEmpty() && pattern.getFirst().name().equals("*") || random.nextInt(8) > 0 ? null : "as/n" + pattern.size(),
+              !pattern.isEmpty() && pattern.getFirst().name().equals("*") || random.nextInt(8) > 0
+                  ? null
+                  : "as/n" + pattern.size(),
               name.matches(".*/(body|name|status)") && random.nextInt(4) == 0 ? "none" : null));
     }
     return pattern;
   }
 
   private List<ReadAnswers.Entry> patternFor(Object entity, Random random) {
-    String space = entity instanceof List<?> ref ? ((String) ref.getFirst()).replaceAll("/.*", "") : locked(() -> writes.claims.contains(entity)) ? "claim" : "note";
+    String space =
+        entity instanceof List<?> ref
+            ? ((String) ref.getFirst()).replaceAll("/.*", "")
+            : locked(() -> writes.claims.contains(entity)) ? "claim" : "note";
     return space.equals("claim") && random.nextBoolean()
-        ? List.of(ReadAnswers.Entry.of("*"), ReadAnswers.Entry.of("claim/party", ReadAnswers.Entry.of("party/name")))
+        ? List.of(
+            ReadAnswers.Entry.of("*"),
+            ReadAnswers.Entry.of("claim/party", ReadAnswers.Entry.of("party/name")))
         : pattern(random, space, 0);
   }
 
@@ -321,17 +382,29 @@ public final class RandomReads {
     if (kind == 12 && entity instanceof Long e) {
       long since = random.nextBoolean() ? 0 : past(t, random);
       List<String> rows = new ArrayList<>();
-      (since == 0 ? db : db.since(since)).datoms(Index.EAVT, e).forEach(fact -> rows.add(fact.t() + " " + row(fact)));
-      return new Read("datoms since " + since, sorted(rows.stream()), model -> model.datoms(e, since), t, taken.newestT());
+      (since == 0 ? db : db.since(since))
+          .datoms(Index.EAVT, e)
+          .forEach(fact -> rows.add(fact.t() + " " + row(fact)));
+      return new Read(
+          "datoms since " + since,
+          sorted(rows.stream()),
+          model -> model.datoms(e, since),
+          t,
+          taken.newestT());
     }
     if (kind == 13) {
       List<ReadAnswers.Entry> pattern = pattern(random, "claim", 0);
       String status = "s" + random.nextInt(6);
-      String query = "[:find ?c (pull ?c %s) :in $ ?s :where [?c :claim/status ?s]]".formatted(ReadAnswers.Entry.text(pattern));
+      String query =
+          "[:find ?c (pull ?c %s) :in $ ?s :where [?c :claim/status ?s]]"
+              .formatted(ReadAnswers.Entry.text(pattern));
       return new Read(
           "list " + query + status,
           sorted(((Collection<?>) db.query(query, status)).stream()),
-          model -> sorted(model.holders("claim/status", status).stream().map(e -> Arrays.asList(e, model.pull(pattern, e)))),
+          model ->
+              sorted(
+                  model.holders("claim/status", status).stream()
+                      .map(e -> Arrays.asList(e, model.pull(pattern, e)))),
           t,
           taken.newestT());
     }
@@ -339,59 +412,118 @@ public final class RandomReads {
       List<String> party = List.of("party/code", "P-" + random.nextInt(ReadWrites.PARTIES));
       int depth = 1 + random.nextInt(5);
       List<Object> names = new ArrayList<>();
-      for (Map<?, ?> one = db.pull("[[:party/name :default \"none\"] {:party/parent %d}]".formatted(depth), party); one != null; one = (Map<?, ?>) one.get("party/parent")) {
+      for (Map<?, ?> one =
+              db.pull(
+                  "[[:party/name :default \"none\"] {:party/parent %d}]".formatted(depth), party);
+          one != null;
+          one = (Map<?, ?>) one.get("party/parent")) {
         names.add(one.get("party/name"));
       }
-      return new Read("recursion " + depth + party, names, model -> model.resolve(party) == null ? List.of() : model.lineage(model.resolve(party), depth), t, taken.newestT());
+      return new Read(
+          "recursion " + depth + party,
+          names,
+          model ->
+              model.resolve(party) == null ? List.of() : model.lineage(model.resolve(party), depth),
+          t,
+          taken.newestT());
     }
     if (kind < 5) {
       List<ReadAnswers.Entry> pattern = patternFor(entity, random);
       String text = ReadAnswers.Entry.text(pattern);
-      return new Read("pull " + text, plain(db.pull(text, entity)), model -> model.pull(pattern, entity), t, taken.newestT());
+      return new Read(
+          "pull " + text,
+          plain(db.pull(text, entity)),
+          model -> model.pull(pattern, entity),
+          t,
+          taken.newestT());
     }
     if (kind == 5) {
       List<ReadAnswers.Entry> pattern = patternFor(entity, random);
       List<Object> several = locked(() -> List.of(entity, entity(random), entity(random)));
       String text = ReadAnswers.Entry.text(pattern);
-      return new Read("pullMany " + text + several, plain(db.pullMany(text, several)), model -> several.stream().map(one -> model.pull(pattern, one)).toList(), t, taken.newestT());
+      return new Read(
+          "pullMany " + text + several,
+          plain(db.pullMany(text, several)),
+          model -> several.stream().map(one -> model.pull(pattern, one)).toList(),
+          t,
+          taken.newestT());
     }
     if (kind == 6) {
-      return new Read("record", db.pull(Claim.class, entity), model -> claim(model, entity), t, taken.newestT());
+      return new Read(
+          "record",
+          db.pull(Claim.class, entity),
+          model -> claim(model, entity),
+          t,
+          taken.newestT());
     }
     if (kind < 9) {
       int which = random.nextInt(3);
-      String argument = List.of("s" + random.nextInt(6), "C-" + random.nextInt(ReadWrites.NUMBERS), "P-" + random.nextInt(ReadWrites.PARTIES)).get(which);
-      return new Read("query " + which + " " + argument, sorted(((Collection<?>) db.query(QUERIES.get(which), argument)).stream()), model -> query(model, which, argument), t, taken.newestT());
+      String argument =
+          List.of(
+                  "s" + random.nextInt(6),
+                  "C-" + random.nextInt(ReadWrites.NUMBERS),
+                  "P-" + random.nextInt(ReadWrites.PARTIES))
+              .get(which);
+      return new Read(
+          "query " + which + " " + argument,
+          sorted(((Collection<?>) db.query(QUERIES.get(which), argument)).stream()),
+          model -> query(model, which, argument),
+          t,
+          taken.newestT());
     }
     if (kind == 9 && entity instanceof Long e) {
       long from = past(t, random);
-      return new Read("diff from " + from, sorted(db.diff(e, db.asOf(from)).stream().map(change -> row(change.fact()))), model -> model.diff(e, from), t, taken.newestT());
+      return new Read(
+          "diff from " + from,
+          sorted(db.diff(e, db.asOf(from)).stream().map(change -> row(change.fact()))),
+          model -> model.diff(e, from),
+          t,
+          taken.newestT());
     }
     return history(db, entity, random, t, taken.newestT());
   }
 
   private Read history(Database db, Object entity, Random random, long t, long newestT) {
     boolean components = random.nextInt(4) > 0;
-    String only = random.nextInt(5) > 0 ? null : any(List.of("note/body", "claim/amount", "claim/notes"), random);
+    String only =
+        random.nextInt(5) > 0
+            ? null
+            : any(List.of("note/body", "claim/amount", "claim/notes"), random);
     long from = random.nextBoolean() ? 0 : past(t, random);
     int limit = any(List.of(7, 40, Integer.MAX_VALUE), random);
     List<String> rows = new ArrayList<>();
     HistoryRequest.Page page = null;
     int pages = 0;
     do {
-      page = db.history(new HistoryRequest(entity, only, components, from, ++pages > 4 ? Integer.MAX_VALUE : limit, page == null ? null : page.next()));
-      page.changes().forEach(change -> rows.add("%06d %s %s".formatted(change.fact().t(), change.provenance().instant(), row(change.fact()))));
+      page =
+          db.history(
+              new HistoryRequest(
+                  entity,
+                  only,
+                  components,
+                  from,
+                  ++pages > 4 ? Integer.MAX_VALUE : limit,
+                  page == null ? null : page.next()));
+      page.changes()
+          .forEach(change ->
+              rows.add(
+                  "%06d %s %s"
+                      .formatted(
+                          change.fact().t(), change.provenance().instant(), row(change.fact()))));
     } while (page.next() != null);
     List<String> steps = rows.stream().map(row -> row.substring(0, 6)).toList();
     if (!steps.equals(sorted(steps.stream()))) {
       wrong("a history of " + entity + " is not oldest first");
     }
     return new Read(
-        "history of %s from %d, components %s, in %d pages".formatted(only, from, components, pages),
+        "history of %s from %d, components %s, in %d pages"
+            .formatted(only, from, components, pages),
         List.of(page.otherHolders(), sorted(rows.stream())),
         model -> {
           Long e = model.subject(entity);
-          return List.of(model.otherHolders(entity), e == null ? List.of() : model.history(e, components, only, from));
+          return List.of(
+              model.otherHolders(entity),
+              e == null ? List.of() : model.history(e, components, only, from));
         },
         t,
         newestT);
@@ -402,7 +534,9 @@ public final class RandomReads {
     long known = locked(facts::t);
     long past = past(known - 1, random);
     int kind = random.nextInt(4);
-    Map<String, Object> body = new HashMap<>(Map.of("entity", entity, "pattern", ReadAnswers.Entry.text(pattern), "minT", known));
+    Map<String, Object> body =
+        new HashMap<>(
+            Map.of("entity", entity, "pattern", ReadAnswers.Entry.text(pattern), "minT", known));
     if (kind > 1) {
       body.put("asOf", kind == 2 ? past : dateOf(past, random).toString());
     }
@@ -410,23 +544,35 @@ public final class RandomReads {
     Format.JSON.write(body, bytes);
     HttpResponse<byte[]> reply;
     try {
-      String token = Files.readString(folder.resolve(caller == null ? "token" : caller + ".token")).strip();
+      String token =
+          Files.readString(folder.resolve(caller == null ? "token" : caller + ".token")).strip();
       reply =
           http.send(
-              HttpRequest.newBuilder(URI.create(url + "/v1/pull")).header("Authorization", "Bearer " + token).timeout(Duration.ofSeconds(20)).POST(HttpRequest.BodyPublishers.ofByteArray(bytes.toByteArray())).build(),
+              HttpRequest.newBuilder(URI.create(url + "/v1/pull"))
+                  .header("Authorization", "Bearer " + token)
+                  .timeout(Duration.ofSeconds(20))
+                  .POST(HttpRequest.BodyPublishers.ofByteArray(bytes.toByteArray()))
+                  .build(),
               HttpResponse.BodyHandlers.ofByteArray());
     } catch (IOException | InterruptedException e) {
       throw new VarveException(ErrorCode.UNAVAILABLE, e.toString());
     }
     Map<?, ?> fields = (Map<?, ?>) Format.JSON.read(reply.body()).getFirst();
     if (reply.statusCode() != 200) {
-      throw new VarveException(reply.statusCode() > 502 ? ErrorCode.UNAVAILABLE : ErrorCode.INTERNAL, body + " gave " + fields);
+      throw new VarveException(
+          reply.statusCode() > 502 ? ErrorCode.UNAVAILABLE : ErrorCode.INTERNAL,
+          body + " gave " + fields);
     }
     long t = (Long) fields.get("t");
     if (kind > 1 ? t != past : t < known) {
       wrong(body + " was answered as of " + t);
     }
-    return new Read("http " + body, plain(fields.get("result")), model -> model.pull(pattern, entity), t, Math.max(t, known));
+    return new Read(
+        "http " + body,
+        plain(fields.get("result")),
+        model -> model.pull(pattern, entity),
+        t,
+        Math.max(t, known));
   }
 
   private static Claim claim(ReadAnswers model, Object entity) {
@@ -437,8 +583,12 @@ public final class RandomReads {
     return new Claim(
         e,
         text(model, e, "claim/number"),
-        model.values(e, "claim/notes").stream().map(note -> new Note((Long) note, text(model, note, "note/body"))).toList(),
-        model.values(e, "claim/party").stream().map(party -> new Party((Long) party, text(model, party, "party/name"))).findAny());
+        model.values(e, "claim/notes").stream()
+            .map(note -> new Note((Long) note, text(model, note, "note/body")))
+            .toList(),
+        model.values(e, "claim/party").stream()
+            .map(party -> new Party((Long) party, text(model, party, "party/name")))
+            .findAny());
   }
 
   private static Optional<String> text(ReadAnswers model, Object e, String a) {
@@ -447,14 +597,20 @@ public final class RandomReads {
 
   private static List<String> query(ReadAnswers model, int which, String argument) {
     List<Object> rows = new ArrayList<>();
-    for (long found : model.holders(List.of("claim/status", "claim/number", "party/code").get(which), argument)) {
+    for (long found :
+        model.holders(List.of("claim/status", "claim/number", "party/code").get(which), argument)) {
       if (which == 1) {
-        model.values(found, "claim/notes").forEach(note -> model.values((Long) note, "note/body").forEach(v -> rows.add(List.of(note, v))));
+        model
+            .values(found, "claim/notes")
+            .forEach(note ->
+                model.values((Long) note, "note/body").forEach(v -> rows.add(List.of(note, v))));
         continue;
       }
       for (long claim : which == 0 ? List.of(found) : model.holders("claim/party", found)) {
         for (Object number : model.values(claim, "claim/number")) {
-          model.values(found, which == 0 ? "claim/amount" : "party/name").forEach(v -> rows.add(List.of(number, v)));
+          model
+              .values(found, which == 0 ? "claim/amount" : "party/name")
+              .forEach(v -> rows.add(List.of(number, v)));
         }
       }
     }
@@ -466,13 +622,20 @@ public final class RandomReads {
   }
 
   private static String row(Fact fact) {
-    return fact.e() + " " + ReadFacts.canonical(fact.a().text()) + " " + fact.v() + " " + fact.added();
+    return fact.e()
+        + " "
+        + ReadFacts.canonical(fact.a().text())
+        + " "
+        + fact.v()
+        + " "
+        + fact.added();
   }
 
   private static Object plain(Object value) {
     if (value instanceof Map<?, ?> map) {
       Map<String, Object> sorted = new TreeMap<>();
-      map.forEach((key, one) -> sorted.put(key instanceof Keyword word ? word.text() : (String) key, plain(one)));
+      map.forEach((key, one) ->
+          sorted.put(key instanceof Keyword word ? word.text() : (String) key, plain(one)));
       return sorted;
     }
     return value instanceof List<?> list ? list.stream().map(RandomReads::plain).toList() : value;
@@ -495,6 +658,9 @@ public final class RandomReads {
           if (groups != null && expected != null && model.sight().restricts()) {
             count("under a policy");
           }
+          if (model.sight().metWithheld) {
+            count("with a withheld fact");
+          }
           return;
         }
         first = r == read.newestT() ? expected : first;
@@ -503,7 +669,9 @@ public final class RandomReads {
     String got = String.valueOf(read.got()).replaceAll("(x[a-z]{6})[a-z]+", "$1");
     String wanted = String.valueOf(first).replaceAll("(x[a-z]{6})[a-z]+", "$1");
     int start = Math.max(0, Arrays.mismatch(got.toCharArray(), wanted.toCharArray()) - 100);
-    wrong("%s: %s, with rights up to %d%n    got    %.350s%n    wanted %.350s".formatted(asked, read.what(), r - 1, got.substring(start), wanted.substring(start)));
+    wrong(
+        "%s: %s, with rights up to %d%n    got    %.350s%n    wanted %.350s"
+            .formatted(asked, read.what(), r - 1, got.substring(start), wanted.substring(start)));
   }
 
   private ReadAnswers model(List<String> groups, long r, long t) {

@@ -4,7 +4,8 @@ import java.util.stream.Stream;
 /** The manual's answers to reads as of t, as plain lists and sorted maps. */
 record ReadAnswers(ReadFacts facts, ReadFacts.Sight sight, long t) {
   /** An entry of a pull's pattern. */
-  record Entry(String name, List<Entry> pattern, int offset, int limit, String as, String otherwise) {
+  record Entry(
+      String name, List<Entry> pattern, int offset, int limit, String as, String otherwise) {
     static Entry of(String name, Entry... pattern) {
       return new Entry(name, pattern.length == 0 ? null : List.of(pattern), 0, 0, null, null);
     }
@@ -20,7 +21,8 @@ record ReadAnswers(ReadFacts facts, ReadFacts.Sight sight, long t) {
               + (limit > 0 ? " :limit " + limit : "")
               + (as == null ? "" : " :as :" + as)
               + (otherwise == null ? "" : " :default \"" + otherwise + "\"");
-      String key = name.equals("*") ? name : options.isEmpty() ? ":" + name : "[:" + name + options + "]";
+      String key =
+          name.equals("*") ? name : options.isEmpty() ? ":" + name : "[:" + name + options + "]";
       return pattern == null ? key : "{" + key + " " + text(pattern) + "}";
     }
   }
@@ -51,7 +53,9 @@ record ReadAnswers(ReadFacts facts, ReadFacts.Sight sight, long t) {
 
   Object pull(List<Entry> pattern, Object entity) {
     Long e = resolve(entity);
-    return e == null || facts.attributes(e).stream().allMatch(a -> values(e, a).isEmpty()) ? null : select(pattern, e);
+    return e == null || facts.attributes(e).stream().allMatch(a -> values(e, a).isEmpty())
+        ? null
+        : select(pattern, e);
   }
 
   private Map<String, Object> select(List<Entry> pattern, long e) {
@@ -59,12 +63,16 @@ record ReadAnswers(ReadFacts facts, ReadFacts.Sight sight, long t) {
     if (pattern.getFirst().name().equals("*")) {
       map.put("db/id", e);
       for (String a : facts.attributes(e)) {
-        if (pattern.stream().noneMatch(entry -> entry.as() == null && ReadFacts.canonical(entry.name()).equals(a))) {
+        if (pattern.stream()
+            .noneMatch(
+                entry -> entry.as() == null && ReadFacts.canonical(entry.name()).equals(a))) {
           put(map, Entry.of(facts.name(a, t)), e);
         }
       }
     }
-    pattern.stream().filter(entry -> !entry.name().equals("*")).forEach(entry -> put(map, entry, e));
+    pattern.stream()
+        .filter(entry -> !entry.name().equals("*"))
+        .forEach(entry -> put(map, entry, e));
     return map;
   }
 
@@ -75,8 +83,15 @@ record ReadAnswers(ReadFacts facts, ReadFacts.Sight sight, long t) {
     boolean isList = isReverse ? !isPart : ReadFacts.MANY.contains(a);
     List<?> all = a.equals("db/id") ? List.of(e) : isReverse ? holders(a, e) : values(e, a);
     List<Object> found = new ArrayList<>();
-    for (Object v : all.stream().skip(entry.offset()).limit(!isList ? 1 : entry.limit() == 0 ? all.size() : entry.limit()).toList()) {
-      List<Entry> nested = entry.pattern() != null ? entry.pattern() : isPart && !isReverse ? ALL : List.of(Entry.of("db/id"));
+    for (Object v :
+        all.stream()
+            .skip(entry.offset())
+            .limit(!isList ? 1 : entry.limit() == 0 ? all.size() : entry.limit())
+            .toList()) {
+      List<Entry> nested =
+          entry.pattern() != null
+              ? entry.pattern()
+              : isPart && !isReverse ? ALL : List.of(Entry.of("db/id"));
       Object item = ReadFacts.isRef(a) ? select(nested, (Long) v) : v;
       if (!item.equals(Map.of())) {
         found.add(item);
@@ -138,7 +153,9 @@ record ReadAnswers(ReadFacts facts, ReadFacts.Sight sight, long t) {
 
   List<String> diff(long e, long from) {
     ReadAnswers then = at(from);
-    return changes(then.factsOf(then.family(e, true), null), factsOf(family(e, true), null), "").sorted().toList();
+    return changes(then.factsOf(then.family(e, true), null), factsOf(family(e, true), null), "")
+        .sorted()
+        .toList();
   }
 
   /** Returns the value's holder, or else its last. */
@@ -173,15 +190,22 @@ record ReadAnswers(ReadFacts facts, ReadFacts.Sight sight, long t) {
     for (long step = first; step <= t; step++) {
       Set<Long> was = before;
       Set<Long> touched = new HashSet<>();
-      facts.events.get((int) step - 1).stream().map(ReadFacts.Event::e).filter(was::contains).forEach(touched::add);
+      facts.events.get((int) step - 1).stream()
+          .map(ReadFacts.Event::e)
+          .filter(was::contains)
+          .forEach(touched::add);
       if (touched.isEmpty() && !facts.extrasAreParts.containsKey(step)) {
         continue;
       }
       Set<Long> now = at(step).family(e, components);
-      List<Long> left = was.stream().filter(part -> touched.contains(part) || !now.contains(part)).toList();
-      List<Long> came = now.stream().filter(part -> touched.contains(part) || !was.contains(part)).toList();
-      String prefix = "%06d %s ".formatted(step, facts.log.get((int) step - 1).provenance().instant());
-      changes(at(step - 1).factsOf(left, only), at(step).factsOf(came, only), prefix).forEach(rows::add);
+      List<Long> left =
+          was.stream().filter(part -> touched.contains(part) || !now.contains(part)).toList();
+      List<Long> came =
+          now.stream().filter(part -> touched.contains(part) || !was.contains(part)).toList();
+      String prefix =
+          "%06d %s ".formatted(step, facts.log.get((int) step - 1).provenance().instant());
+      changes(at(step - 1).factsOf(left, only), at(step).factsOf(came, only), prefix)
+          .forEach(rows::add);
       before = now;
     }
     return rows.stream().sorted().toList();
