@@ -39,7 +39,6 @@ import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
 import dev.varve.peer.relayed.EntityRead;
 import dev.varve.peer.relayed.RelayFollower;
-import dev.varve.peer.relayed.RelayedDb;
 import dev.varve.peer.relayed.RelayedQueries;
 import dev.varve.query.ast.Source;
 import dev.varve.runtime.Host;
@@ -152,7 +151,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public Database asOf(long t) {
-    return time.read(() -> cutAt(unchecked().asOf(numbering().checked(t, shared.numbersFrom()))));
+    return cutAt(unchecked().asOf(numbering().checked(t, shared.numbersFrom())));
   }
 
   @Override
@@ -178,25 +177,23 @@ final class PeerDatabase implements Database {
 
   @Override
   public Database asOf(Instant instant) {
-    return time.read(() -> {
-      numbering().checkDate(instant, shared.numbersFrom());
-      long micros = Instants.toMicros(instant);
-      if (micros > origin.position().settledMicros()) {
-        throw Bases.notReady(origin.position(), new Position(0, micros, false));
+    numbering().checkDate(instant, shared.numbersFrom());
+    long micros = Instants.toMicros(instant);
+    if (micros > origin.position().settledMicros()) {
+      throw Bases.notReady(origin.position(), new Position(0, micros, false));
+    }
+    shared.bases().checkNotLost(instant, origin.db(), time);
+    Db db = unchecked();
+    long savedT = db.t() - speculative(db).size();
+    if (savedT < origin.db().t()) {
+      long t = time.read(() -> shared.host().await(origin.db().tAt(micros)));
+      if (t > savedT) {
+        throw VarveException.invalid(
+            "%s is outside this database value, which ends at t = %d: by then transaction %d had been saved"
+                .formatted(Instants.format(instant), savedT, t));
       }
-      shared.bases().checkNotLost(instant, origin.db());
-      Db db = unchecked();
-      long savedT = db.t() - speculative(db).size();
-      if (savedT < origin.db().t()) {
-        long t = shared.host().await(origin.db().tAt(micros));
-        if (t > savedT) {
-          throw VarveException.invalid(
-              "%s is outside this database value, which ends at t = %d: by then transaction %d had been saved"
-                  .formatted(Instants.format(instant), savedT, t));
-        }
-      }
-      return new PeerDatabase(shared, time, origin, new Cut(db, micros), sinceT, history);
-    });
+    }
+    return new PeerDatabase(shared, time, origin, new Cut(db, micros), sinceT, history);
   }
 
   @Override
@@ -309,38 +306,37 @@ final class PeerDatabase implements Database {
 
   @Override
   public @Nullable Map<Keyword, Object> pull(Object pattern, Object entity) {
-    return time.read(() -> {
-      requireReadable();
-      PullPattern parsed = shared.patterns().parse(pattern);
-      RelayFollower relayed = shared.relayed();
-      if (relayed != null && !isView() && whole(cut.uncut()).isSaved()) {
-        return pullRelayed(relayed.db(), parsed, entity);
-      }
-      List<Scan> lookups = cut.isKnown() ? List.of() : Lookups.scans(origin.db(), List.of(entity));
-      long e = filtered(cut.db(shared.host(), lookups)).resolve(entity);
-      return Pull.pull(present("pull"), parsed, e);
-    });
+    return time.read(() -> pullInTime(pattern, entity));
   }
 
-  /** One call brings the date, the entity and those that it names, as far as rights need them. */
+  /**
+   * Through relays, one call brings the date, the entity and those that it names, as far as rights
+   * need them. Keep this method whole: see {@link dev.varve.peer.relayed}.
+   */
   @SuppressWarnings("ReferenceEquality")
-  private @Nullable Map<Keyword, Object> pullRelayed(
-      RelayedDb relayed, PullPattern pattern, Object entity) {
-    Rights rights = rights();
+  private @Nullable Map<Keyword, Object> pullInTime(Object given, Object entity) {
+    requireReadable();
+    PullPattern pattern = shared.patterns().parse(given);
     long micros = cut.unknownMicros();
     Db later = cut.soFar();
-    Key value = Lookups.value(later, entity);
+    RelayFollower relayed = isView() || !whole(later).isSaved() ? null : shared.relayed();
+    Key value = relayed != null || micros != Position.NEVER ? Lookups.value(later, entity) : null;
     long e = entity instanceof Long ? later.resolve(entity) : Ids.NONE;
-    if (value == null && e == Ids.NONE) {
-      Db db = db();
-      return Pull.pull(db, pattern, db.resolve(entity));
+    if (relayed == null || (value == null && e == Ids.NONE)) {
+      Db db = cut.db(shared.host(), value == null ? List.of() : List.of(value.scan()));
+      e = filtered(db).resolve(entity);
+      return Pull.pull(present("pull"), pattern, e);
     }
+    Rights rights = rights();
     EntityRead read =
-        relayed.start(
-            value != null ? value : Key.holding(e),
-            rights != null ? rights.t() : later.t(),
-            micros,
-            rights != null && rights.followsRecords());
+        relayed
+            .db()
+            .start(
+                value != null ? value : Key.holding(e),
+                value != null,
+                rights != null ? rights.t() : later.t(),
+                micros,
+                rights != null && rights.followsRecords());
     cut.foundAt(Math.min(read.t(), later.t()));
     Db db = rights == null ? cut.soFar() : rights.filter(cut.soFar());
     // The name may have meant something else on the date, or not have been unique.

@@ -11,7 +11,6 @@ import dev.varve.db.rights.Rights;
 import dev.varve.model.Attribute;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
-import dev.varve.model.Position;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.peer.relayed.Fetcher.Fetched;
@@ -27,10 +26,12 @@ import org.jspecify.annotations.Nullable;
  * since the cache may not. For one thread.
  */
 public final class EntityRead implements Source {
+  final Fetched fetched;
+
   private final RelayedDb backend;
   private final long likelyHolder;
-  private final Fetched fetched;
   private @Nullable Db db;
+  private @Nullable Hold room;
   private @Nullable History counted;
   private long t;
 
@@ -57,7 +58,7 @@ public final class EntityRead implements Source {
       return likelyHolder;
     }
     if (fetched.first().key().kind() != Key.Kind.VALUE) {
-      backend.learnHolder(value, backend.one(value, false, atT, Position.NEVER, false));
+      backend.findHolder(value, atT);
     }
     return Ids.NONE;
   }
@@ -67,26 +68,29 @@ public final class EntityRead implements Source {
       Db visible, @Nullable Rights rights, PullPattern pattern, long e) {
     db = visible;
     t = visible.t();
-    History first = e == Ids.NONE ? null : held(e, t);
-    try (Hold room = first == null || isSmall(first) ? null : backend.readMemory().hold()) {
-      if (first != null && room != null) {
-        room.need(first);
-        counted = first;
-      }
+    try {
       return Pull.pull(this, visible.schema(), t, rights, backend.readMemory(), pattern, e);
+    } finally {
+      if (room != null) {
+        room.close();
+      }
     }
   }
 
-  /** Any other large history than the first is left to the engine, which counts it. */
+  /** It counts the first large history, and leaves any other to the engine, which counts those. */
   @Override
   @SuppressWarnings("ReferenceEquality")
   public @Nullable History peek(long e) {
     History history = held(e, t);
-    return history != null && (history == counted || isSmall(history)) ? history : null;
-  }
-
-  private static boolean isSmall(History history) {
-    return history.heapBytes() < Hold.LARGE_BYTES;
+    if (history == null || history == counted || history.heapBytes() < Hold.LARGE_BYTES) {
+      return history;
+    } else if (room != null) {
+      return null;
+    }
+    room = backend.readMemory().hold();
+    room.need(history);
+    counted = history;
+    return history;
   }
 
   @Override

@@ -55,7 +55,8 @@ final class Fetcher {
   }
 
   /**
-   * Brings some histories up to t, or to a date before it. See {@link Read} and {@link Want}.
+   * Brings some histories up to t, or to a date before it, as {@link Read} and {@link Want} say.
+   * Keep this method whole: see {@link dev.varve.peer.relayed}.
    *
    * @param held what the peer has of each
    */
@@ -65,36 +66,33 @@ final class Fetcher {
       wants.add(new Want(each.key(), each.coversT(), holderWillDo));
     }
     Read read = new Read(t, micros, judged, wants);
-    return relays.read(
-        Timed.Priority.ofKeys(wants.size()),
-        Timed.READ,
-        read,
-        reply -> take(read, held, reply),
-        () -> fromStorage(read));
-  }
-
-  private Fetched take(Read read, Map<Key, Held> held, Reply reply) {
+    Object answer =
+        relays.read(
+            Timed.Priority.ofKeys(wants.size()),
+            Timed.READ,
+            read,
+            sent -> sent,
+            () -> fromStorage(read));
+    if (!(answer instanceof Reply reply)) {
+      return (Fetched) answer;
+    }
     newest.hear(reply.head());
-    long t = read.micros() == Position.NEVER ? read.t() : reply.dateT();
-    long neededT = read.judged() ? read.t() : t;
+    long foundT = micros == Position.NEVER ? t : reply.dateT();
     List<Held> histories = new ArrayList<>(reply.found().size());
     for (Found found : reply.found()) {
-      Held before = held.get(found.key());
-      Held joined = before != null ? cache.extend(before, found) : cache.offer(found);
-      if (joined != null && joined.coversT() >= neededT) {
+      Held joined = cache.join(held.get(found.key()), found, held.size() > 1);
+      if (joined != null && joined.coversT() >= (judged ? t : foundT)) {
         histories.add(joined);
       }
     }
-    if (t < 0 || !answers(read, held, histories)) {
+    boolean answers =
+        histories.isEmpty()
+            ? held.isEmpty()
+            : holderWillDo || held.containsKey(histories.getFirst().key());
+    if (foundT < 0 || !answers) {
       throw VarveException.corrupt("a relay's reply has nothing of what was asked for");
     }
-    return new Fetched(t, histories);
-  }
-
-  private static boolean answers(Read read, Map<Key, Held> held, List<Held> histories) {
-    return histories.isEmpty()
-        ? held.isEmpty()
-        : read.wants().getFirst().holderWillDo() || held.containsKey(histories.getFirst().key());
+    return new Fetched(foundT, histories);
   }
 
   private Fetched fromStorage(Read read) {

@@ -14,10 +14,17 @@ import org.jspecify.annotations.Nullable;
  * The layers that a peer has had from relays. An entry is never invalid, only short: it holds all
  * of its key's datoms up to its own {@code coversT}, and says nothing of later ones. Thread-safe,
  * and reading takes no lock.
+ *
+ * <p>Most claims are read once, and the collector copies whatever is kept. So what a lone read
+ * brings for the first time gets only a small place, and the rest is for what comes again.
  */
 final class PeerCache {
   /** What the cache's nodes and an entry take, besides a looked-up value. */
   private static final int ENTRY_BYTES = 272;
+
+  private static final int MOST_NEW_BYTES = 2 << 20;
+  private static final int NEW_SHARE = 8;
+  private static final int SEEN_BITS = 16;
 
   /** A key's history up to {@code coversT}, which is -1 if nothing is known of it. */
   record Held(Key key, History history, long coversT) {
@@ -30,61 +37,72 @@ final class PeerCache {
     }
   }
 
-  private final FifoCache<Key, Held> entries;
+  private final FifoCache<Key, Held> kept = empty();
+  private final FifoCache<Key, Held> lately = empty();
+
+  /** Parts of the hashes of keys that came once. A race or a collision only moves an entry. */
+  private final int[] seen = new int[1 << SEEN_BITS];
 
   PeerCache(long maxBytes, Metrics metrics) {
-    entries = new FifoCache<>(maxBytes, Held::heapBytes, (unused, unused2) -> {});
+    resize(maxBytes);
     metrics.gauge(
         "peer_cache_bytes",
         "Heap taken by the histories that relays sent",
-        () -> (double) entries.bytes());
+        () -> (double) (kept.bytes() + lately.bytes()));
+  }
+
+  private static FifoCache<Key, Held> empty() {
+    return new FifoCache<>(0, Held::heapBytes, (unused, unused2) -> {});
   }
 
   void resize(long maxBytes) {
-    entries.resize(maxBytes);
+    long newBytes = Math.min(MOST_NEW_BYTES, maxBytes / NEW_SHARE);
+    lately.resize(newBytes);
+    kept.resize(maxBytes - newBytes);
   }
 
   Held get(Key key) {
-    Held held = entries.get(key);
+    Held held = kept.get(key);
+    held = held != null ? held : lately.get(key);
     return held != null ? held : new Held(key, History.EMPTY, -1);
   }
 
-  /** Joins what a relay sent unasked to what is cached, or returns null if there is a gap. */
-  @Nullable Held offer(Found found) {
-    Held held = get(found.key());
-    return found.afterT() > held.coversT
-        ? null
-        : found.coversT() <= held.coversT ? held : extend(held, found);
-  }
-
   /**
-   * Joins what a relay sent to what the request said was held, and caches it.
+   * Joins what a relay sent to what is held, and caches it. Keep this method whole: see {@link
+   * dev.varve.peer.relayed}.
    *
+   * @param asked what the request said was held, or null for a key that was sent unasked
+   * @param isBatch whether it was fetched ahead among many, which are to stay until they are read
+   * @return null if it was sent unasked, and does not follow on what is cached
    * @throws VarveException corrupt, unless the layers tile the time up to the new {@code coversT}
    */
-  Held extend(Held held, Found found) {
+  @Nullable Held join(@Nullable Held asked, Found found, boolean isBatch) {
+    Key key = found.key();
+    Held held = asked != null ? asked : get(key);
+    if (asked == null && found.afterT() > held.coversT) {
+      return null;
+    }
     History later = found.history();
-    if (found.afterT() > held.coversT || !lieWithin(later.layers(), found)) {
+    List<Layer> layers = later.layers();
+    boolean tiles = found.afterT() <= held.coversT;
+    long lastT = found.afterT();
+    for (int i = 0; i < layers.size(); i++) {
+      tiles &= layers.get(i).firstT() > lastT;
+      lastT = layers.get(i).lastT();
+    }
+    if (!tiles || lastT > found.coversT()) {
       throw VarveException.corrupt("a relay's layers do not follow on those that were held");
     }
-    History whole =
-        found.afterT() < 0 ? later : held.history.upTo(found.afterT()).followedBy(later);
-    return put(new Held(found.key(), whole, whole.isGiant() ? Long.MAX_VALUE : found.coversT()));
-  }
-
-  private static boolean lieWithin(List<Layer> layers, Found found) {
-    long lastT = found.afterT();
-    for (Layer layer : layers) {
-      if (layer.firstT() <= lastT) {
-        return false;
-      }
-      lastT = layer.lastT();
+    History whole = held.history;
+    if (later.isGiant() || lastT > held.coversT) {
+      whole = found.afterT() < 0 ? later : whole.upTo(found.afterT()).followedBy(later);
     }
-    return lastT <= found.coversT();
-  }
-
-  Held put(Held held) {
-    entries.merge(held.key, held, Held::orLonger);
-    return held;
+    long coversT = whole.isGiant() ? Long.MAX_VALUE : Math.max(held.coversT, found.coversT());
+    Held joined = new Held(key, whole, coversT);
+    int slot = (int) (key.hash() >>> (Long.SIZE - SEEN_BITS));
+    boolean isNew = !isBatch && held.coversT < 0 && seen[slot] != (int) key.hash();
+    seen[slot] = (int) key.hash();
+    (isNew ? lately : kept).merge(key, joined, Held::orLonger);
+    return joined;
   }
 }

@@ -8,6 +8,8 @@ import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.db.history.Sieve;
 import dev.varve.db.memory.ReadMemory;
+import dev.varve.feed.RelayProtocol.Found;
+import dev.varve.feed.RelayProtocol.Hint;
 import dev.varve.feed.RelayProtocol.News;
 import dev.varve.feed.RelayProtocol.Read;
 import dev.varve.feed.RelayProtocol.Values;
@@ -92,26 +94,58 @@ public final class RelayedDb implements Backend {
 
   /** Caches the families that came with a poll, where a look-up of their values finds them. */
   void keepWritten(News news) {
-    news.written().forEach(cache::offer);
-    news.hints().forEach(hint -> holders.put(hint.value(), Ids.of(hint.family(), 0)));
+    for (Found found : news.written()) {
+      cache.join(null, found, false);
+    }
+    for (Hint hint : news.hints()) {
+      holders.put(hint.value(), Ids.of(hint.family(), 0));
+    }
   }
 
   /**
-   * Starts to read an entity, with at most one call. See {@link Read} for the times.
+   * Starts to read one key, with at most one call. {@link Read} explains the times. Keep this
+   * method whole: see {@link dev.varve.peer.relayed}.
    *
-   * @param key the one that holds the entity, or a unique value of it
+   * @param byHolder whether the key is a unique value, for which its likely holder is wanted
    */
-  public EntityRead start(Key key, long t, long micros, boolean judged) {
-    if (key.kind() != Key.Kind.VALUE) {
-      return new EntityRead(this, Ids.NONE, one(key, false, t, micros, judged));
+  public EntityRead start(Key given, boolean byHolder, long t, long micros, boolean judged) {
+    long e = byHolder ? holders.get(given.hash()) : Ids.NONE;
+    Key key = e == Ids.NONE ? given : Key.holding(e);
+    boolean holderWillDo = byHolder && e == Ids.NONE;
+    Held held = held(key, t);
+    boolean isDated = micros != Position.NEVER;
+    Fetched fetched = !isDated && held.coversT() >= t ? new Fetched(t, List.of(held)) : null;
+    // A crowd shares the first fetch of a history, which may be large.
+    CompletableFuture<List<Held>> own = new CompletableFuture<>();
+    CompletableFuture<List<Held>> other =
+        !isDated && held.coversT() < 0 ? underWay.putIfAbsent(key, own) : null;
+    if (other != null) {
+      host.awaitAtMost(JOIN_PATIENCE, other);
+      List<Held> shared = other.getNow(List.of());
+      Held first = shared.isEmpty() ? held : shared.getFirst();
+      if (first.coversT() >= t && (holderWillDo || first.key().equals(key))) {
+        fetched = new Fetched(t, shared);
+      }
+      held = first.key().equals(key) ? first : held;
     }
-    long e = holders.get(key.hash());
-    Fetched fetched = one(e == Ids.NONE ? key : Key.holding(e), e == Ids.NONE, t, micros, judged);
-    return new EntityRead(this, e == Ids.NONE ? learnHolder(key, fetched) : e, fetched);
+    if (fetched == null) {
+      try {
+        fetched = fetcher.fetch(Map.of(key, held), holderWillDo, t, micros, judged);
+      } finally {
+        underWay.remove(key, own);
+        own.complete(fetched == null ? List.of() : fetched.histories());
+      }
+    }
+    return new EntityRead(this, holderWillDo ? learnHolder(given, fetched) : e, fetched);
+  }
+
+  /** Fetches the history of a value whose likely holder did not hold it. */
+  void findHolder(Key value, long t) {
+    learnHolder(value, start(value, false, t, Position.NEVER, false).fetched);
   }
 
   /** Takes what was sent for a unique value, and returns the entity that is likely to hold it. */
-  long learnHolder(Key value, Fetched fetched) {
+  private long learnHolder(Key value, Fetched fetched) {
     Held first = fetched.first();
     long e =
         first.key().kind() == Key.Kind.FAMILY
@@ -121,36 +155,6 @@ public final class RelayedDb implements Backend {
       holders.put(value.hash(), e);
     }
     return e;
-  }
-
-  /** As {@link Fetcher#fetch} for one key, but with no call if none is needed. */
-  Fetched one(Key key, boolean holderWillDo, long t, long micros, boolean judged) {
-    Held held = held(key, t);
-    if (micros == Position.NEVER && held.coversT() >= t) {
-      return new Fetched(t, List.of(held));
-    }
-    // A crowd shares the first fetch of a history, which may be large.
-    CompletableFuture<List<Held>> own = new CompletableFuture<>();
-    CompletableFuture<List<Held>> other =
-        micros == Position.NEVER && held.coversT() < 0 ? underWay.putIfAbsent(key, own) : null;
-    if (other != null) {
-      host.awaitAtMost(JOIN_PATIENCE, other);
-      List<Held> shared = other.getNow(List.of());
-      Held first = shared.isEmpty() ? held : shared.getFirst();
-      if (first.coversT() >= t && (holderWillDo || first.key().equals(key))) {
-        return new Fetched(t, shared);
-      }
-      held = first.key().equals(key) ? first : held;
-    }
-    List<Held> brought = List.of();
-    try {
-      Fetched fetched = fetcher.fetch(Map.of(key, held), holderWillDo, t, micros, judged);
-      brought = fetched.histories();
-      return fetched;
-    } finally {
-      underWay.remove(key, own);
-      own.complete(brought);
-    }
   }
 
   /** Returns what this peer has of a key's history, which may stop short of t. */
@@ -194,7 +198,7 @@ public final class RelayedDb implements Backend {
   public CompletableFuture<Unit> load(
       Collection<Key> keys, long t, BiPredicate<Key, History> taker) {
     if (keys.size() == 1) {
-      Held sole = one(keys.iterator().next(), false, t, Position.NEVER, false).first();
+      Held sole = start(keys.iterator().next(), false, t, Position.NEVER, false).fetched.first();
       var unused = taker.test(sole.key(), sole.history());
       return Unit.done();
     }
@@ -238,7 +242,7 @@ public final class RelayedDb implements Backend {
     if (!relays.usesRelay()) {
       return knownHolding(value, t, schema);
     }
-    EntityRead read = start(value, t, Position.NEVER, false);
+    EntityRead read = start(value, true, t, Position.NEVER, false);
     long e = read.holder(value, t, schema);
     History family = e == Ids.NONE ? null : read.held(e, t);
     return family == null ? null : family.holding(e, value, t, schema);

@@ -19,7 +19,8 @@ import org.junit.jupiter.api.Test;
 class PeerCacheTest {
   private static final Key CLAIM = Key.family(7);
 
-  private final PeerCache cache = new PeerCache(1 << 20, new Metrics());
+  private final Metrics metrics = new Metrics();
+  private final PeerCache cache = new PeerCache(1 << 20, metrics);
 
   @Test
   void noEntryMeansUnknown() {
@@ -36,9 +37,9 @@ class PeerCacheTest {
   @Test
   void wordThatNothingHasChangedExtendsOnlyAnEntryThatReachesIt() {
     extend(found(-1, 10, 2, 5));
-    assertThat(cache.offer(found(12, 30))).isNull();
+    assertThat(cache.join(null, found(12, 30), false)).isNull();
     assertHolds(10, 2, 5);
-    assertThat(cache.offer(found(5, 30))).isNotNull();
+    assertThat(cache.join(null, found(5, 30), false)).isNotNull();
     assertHolds(30, 2, 5);
   }
 
@@ -55,12 +56,23 @@ class PeerCacheTest {
   void aReplyThatWasOvertakenShortensNothing() {
     Held asked = cache.get(CLAIM);
     extend(found(-1, 20, 2, 14));
-    assertThat(cache.extend(asked, found(-1, 10, 2)).coversT()).isEqualTo(10);
+    assertThat(cache.join(asked, found(-1, 10, 2), false).coversT()).isEqualTo(10);
     assertHolds(20, 2, 14);
   }
 
+  @Test
+  void whatComesOnceTakesLittleRoomAndPushesOutNothingThatCameAgain() {
+    extend(found(-1, 10, 2));
+    extend(found(2, 20));
+    for (long family = 100; family < 10_000; family++) {
+      var _ = cache.join(null, new Found(Key.family(family), -1, 20, new byte[0]), false);
+    }
+    assertHolds(20, 2);
+    assertThat(metrics.values().get("peer_cache_bytes")).isLessThan(140_000);
+  }
+
   private void extend(Found found) {
-    var _ = cache.extend(cache.get(CLAIM), found);
+    var _ = cache.join(cache.get(CLAIM), found, false);
   }
 
   private void assertHolds(long coversT, long... times) {
