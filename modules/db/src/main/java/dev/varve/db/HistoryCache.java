@@ -165,6 +165,11 @@ public final class HistoryCache {
     return plusNovelty(key, history, Math.max(coversT, now.sweptT()), now);
   }
 
+  /** As {@link TieredDb#offer}. */
+  public void offer(Key key, History history, long coversT) {
+    var unused = store(new Entry(key, history, coversT));
+  }
+
   /** Extends what is cached from the novelty up to {@code indexedT}, so that it can be dropped. */
   public void sweep(Tiers now) {
     for (Chunk chunk : now.novelty().chunks()) {

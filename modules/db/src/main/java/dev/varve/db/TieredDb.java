@@ -370,6 +370,11 @@ public final class TieredDb implements LiveDb, Backend {
     return cache.caughtUp(key, history, coversT);
   }
 
+  /** Caches a key's history up to {@code coversT}, which came from a relay, and keeps it current. */
+  public void offer(Key key, History history, long coversT) {
+    cache.offer(key, history, coversT);
+  }
+
   public Tiers tiers() {
     return tiers;
   }

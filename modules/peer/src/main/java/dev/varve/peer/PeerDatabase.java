@@ -319,7 +319,10 @@ final class PeerDatabase implements Database {
     PullPattern pattern = shared.patterns().parse(given);
     long micros = cut.unknownMicros();
     Db later = cut.soFar();
-    RelayFollower relayed = isView() || !whole(later).isSaved() ? null : shared.relayed();
+    RelayFollower relayed = shared.relayed();
+    if (relayed != null && (isView() || !whole(later).isSaved() || !relayed.db().callsForReads())) {
+      relayed = null;
+    }
     Key value = relayed != null || micros != Position.NEVER ? Lookups.value(later, entity) : null;
     long e = entity instanceof Long ? later.resolve(entity) : Ids.NONE;
     if (relayed == null || (value == null && e == Ids.NONE)) {
@@ -536,7 +539,7 @@ final class PeerDatabase implements Database {
   /** Returns the relays, if there are any and this value shows all that was saved up to some t. */
   @Nullable RelayedQueries relays() {
     requireReadable();
-    return shared.relayed() != null
+    return shared.relayed() != null && shared.relayed().db().callsForReads()
             && !isFiltered()
             && cut.uncut() instanceof Snapshot whole
             && whole.isSaved()

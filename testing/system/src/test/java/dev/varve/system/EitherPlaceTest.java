@@ -254,9 +254,6 @@ class EitherPlaceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C185: every short query calls a relay",
-      withExceptions = AssertionError.class)
   void aQueryThatIsAskedVeryOftenComesToNeedNoCall() {
     Database now = relayed.db(Basis.NEWEST.atLeast(instants.size()));
     long before = count(Role.PEER, "peer_relay_calls");

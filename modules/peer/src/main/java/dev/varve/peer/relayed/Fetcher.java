@@ -41,15 +41,17 @@ final class Fetcher {
   private final Relays relays;
   private final Direct direct;
   private final Newest newest;
+  private final BusySpell busy;
   private final PeerCache cache;
   private final ReadMemory memory;
 
   Fetcher(
-      Host host, Relays relays, Direct direct, Newest newest, PeerCache cache, ReadMemory memory) {
+      Host host, Relays relays, Direct direct, Newest newest, BusySpell busy, PeerCache cache, ReadMemory memory) {
     this.host = host;
     this.relays = relays;
     this.direct = direct;
     this.newest = newest;
+    this.busy = busy;
     this.cache = cache;
     this.memory = memory;
   }
@@ -77,10 +79,14 @@ final class Fetcher {
       return (Fetched) answer;
     }
     newest.hear(reply.head());
+    TieredDb own = busy.reaching(0);
     long foundT = micros == Position.NEVER ? t : reply.dateT();
     List<Held> histories = new ArrayList<>(reply.found().size());
     for (Found found : reply.found()) {
       Held joined = cache.join(held.get(found.key()), found, held.size() > 1);
+      if (joined != null && own != null && joined.key().kind() != Key.Kind.OWNERS) {
+        own.offer(joined.key(), joined.history(), joined.coversT());
+      }
       if (joined != null && joined.coversT() >= (judged ? t : foundT)) {
         histories.add(joined);
       }

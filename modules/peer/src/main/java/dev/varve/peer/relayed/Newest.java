@@ -25,14 +25,16 @@ final class Newest {
 
   private final Host host;
   private final Backend backend;
+  private final BusySpell busy;
   private volatile Known known;
   private volatile Status status = new Status(0, 0, null);
   private volatile long heardNs;
 
   /** Starts at t = 0. Takes the backend that its database values are to read from. */
-  Newest(Host host, Backend backend) {
+  Newest(Host host, Backend backend, BusySpell busy) {
     this.host = host;
     this.backend = backend;
+    this.busy = busy;
     access = AccessVersion.of(host);
     known =
         new Known(
@@ -57,10 +59,14 @@ final class Newest {
     return heardNs;
   }
 
-  /** Takes a reply's head, unless that has a schema which only a poll can bring. */
+  /**
+   * Takes a reply's head, unless that has a schema which only a poll can bring, or would put a busy
+   * peer ahead of its own feed.
+   */
   void hear(Head head) {
+    busy.count();
     Schema schema = known.view.db().schema();
-    if (head.schemaT() <= schema.t() && access.isHeld()) {
+    if (head.schemaT() <= schema.t() && access.isHeld() && !busy.isOn()) {
       heardNs = host.nowNs();
       advance(head.position(), schema, head.lastFamily(), head.sharedT());
     }

@@ -147,7 +147,7 @@ public final class RelayFollower implements Following {
       refreshedNs = nowNs;
     }
     long ageNs = nowNs - db.newest.heardNs();
-    if (ageNs <= paceNs || !relays.usesRelay()) {
+    if (ageNs <= paceNs || !polls()) {
       return;
     }
     CompletableFuture<Refresh> next = nextRefresh;
@@ -198,7 +198,7 @@ public final class RelayFollower implements Following {
   @Override
   public void await(Position goal, Duration limit) {
     long startNs = host.nowNs();
-    if (relays.usesRelay()
+    if (polls()
         && limit.compareTo(config.hold()) > 0
         && goal.isAfter(position())
         && waiterPolling.tryAcquire()) {
@@ -241,10 +241,11 @@ public final class RelayFollower implements Following {
     }
     try {
       db.limitCache(direct.isOpen() ? cacheBytes / RELAYED_SHARE : cacheBytes);
-      if (relays.usesRelay()) {
+      db.busy.endIfDue();
+      if (polls()) {
         followRelay();
-      } else {
-        followDirectly();
+      } else if (!followDirectly() && relays.usesRelay()) {
+        poll(position(), 0, false, false);
       }
     } catch (RuntimeException e) {
       LOG.debug("Cannot follow past {}", position(), e);
@@ -252,16 +253,24 @@ public final class RelayFollower implements Following {
     }
   }
 
-  private void followDirectly() {
+  /** Tells whether its position comes from the relays' replies, and not from its own feed. */
+  private boolean polls() {
+    return relays.usesRelay() && !db.busy.isOn();
+  }
+
+  /** Takes what its own feed has, and tells whether that was anything new. */
+  private boolean followDirectly() {
     // A relay may come back, so this must not wait for storage.
     Direct.Opened opened = direct.openWithin(config.hold());
     if (opened == null) {
-      return;
+      return false;
     }
+    Position before = position();
     Follower own = opened.follower();
-    own.await(justAfter(position()), config.hold());
+    own.await(justAfter(before), config.hold());
     db.newest.hear(own);
     host.awaitAtMost(config.pace(), db.newest.progress.wanted());
+    return position().isAfter(before);
   }
 
   private void followRelay() {

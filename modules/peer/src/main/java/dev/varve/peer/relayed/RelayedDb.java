@@ -1,5 +1,6 @@
 package dev.varve.peer.relayed;
 
+import dev.varve.db.Db;
 import dev.varve.db.Backend;
 import dev.varve.db.TieredDb;
 import dev.varve.db.history.Field;
@@ -60,6 +61,7 @@ public final class RelayedDb implements Backend {
   private record Estimate(long datoms, long t, long madeNs, int weight) {}
 
   final Newest newest;
+  final BusySpell busy;
   final LikelyHolders holders = new LikelyHolders();
 
   private final Host host;
@@ -78,10 +80,20 @@ public final class RelayedDb implements Backend {
     this.relays = relays;
     this.direct = direct;
     this.readMemory = readMemory;
-    newest = new Newest(host, this);
+    busy = new BusySpell(host, direct, this::newestDb, cacheBytes);
+    newest = new Newest(host, this, busy);
     cache = new PeerCache(cacheBytes, host.metrics());
-    fetcher = new Fetcher(host, relays, direct, newest, cache, readMemory);
+    fetcher = new Fetcher(host, relays, direct, newest, busy, cache, readMemory);
     limitCache(cacheBytes);
+  }
+
+  private Db newestDb() {
+    return newest.view().db();
+  }
+
+  /** Tells whether a pull should {@link #start} here. If not, the engine finds all in memory. */
+  public boolean callsForReads() {
+    return !busy.isOn();
   }
 
   /** Sets the most heap that the cache may take. For one thread. */
@@ -180,7 +192,7 @@ public final class RelayedDb implements Backend {
 
   @Override
   public Schema schema() {
-    return newest.view().db().schema();
+    return newestDb().schema();
   }
 
   @Override
@@ -190,6 +202,11 @@ public final class RelayedDb implements Backend {
 
   @Override
   public @Nullable History peek(Key key, long t) {
+    TieredDb own = busy.reaching(t);
+    History followed = own == null ? null : own.peek(key, t);
+    if (followed != null) {
+      return followed;
+    }
     Held held = held(key, t);
     return held.coversT() >= t ? held.history() : null;
   }
@@ -232,14 +249,14 @@ public final class RelayedDb implements Backend {
   /** Follows a hint, and checks it against the family, which is about to be read anyway. */
   @Override
   public @Nullable Datom knownHolding(Key value, long t, Schema schema) {
-    long e = holders.get(value.hash());
+    long e = busy.isOn() ? Ids.NONE : holders.get(value.hash());
     History family = e == Ids.NONE ? null : peek(Key.holding(e), t);
     return family == null ? null : family.holding(e, value, t, schema);
   }
 
   @Override
   public @Nullable Datom fetchHolding(Key value, long t, Schema schema) {
-    if (!relays.usesRelay()) {
+    if (!relays.usesRelay() || busy.isOn()) {
       return knownHolding(value, t, schema);
     }
     EntityRead read = start(value, true, t, Position.NEVER, false);
@@ -250,7 +267,7 @@ public final class RelayedDb implements Backend {
 
   @Override
   public boolean prefersWhole(long family) {
-    return false;
+    return busy.isOn();
   }
 
   @Override
@@ -275,6 +292,10 @@ public final class RelayedDb implements Backend {
 
   @Override
   public long estimate(Scan scan, @Nullable Key key, long t) {
+    TieredDb own = busy.reaching(t);
+    if (own != null) {
+      return own.estimate(scan, key, t);
+    }
     // The refs to an entity are about to be read, and are seldom many, so one call serves for both.
     if (key != null
         && scan.index() == Index.VAET
@@ -286,7 +307,7 @@ public final class RelayedDb implements Backend {
     if (held != null && held.coversT() >= 0 && !held.history().isGiant()) {
       return held.history().datoms();
     }
-    long newestT = newest.view().db().t();
+    long newestT = newestDb().t();
     Estimate known = estimates.get(scan);
     if (known == null
         || newestT - known.t > known.t / ESTIMATE_GROWTH

@@ -1,0 +1,95 @@
+package dev.varve.peer.relayed;
+
+import dev.varve.db.Db;
+import dev.varve.db.TieredDb;
+import dev.varve.model.Index;
+import dev.varve.model.Scan;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a peer that calls very often, on a database that would fit its cache, follow the feed for a
+ * while. What it holds then stays current with no call, and it runs its queries itself. It still
+ * gets what it lacks from the relays. Thread-safe.
+ */
+final class BusySpell {
+  /** So many calls within the time start a spell: three times a peer's rate in the usual load. */
+  private static final int CALLS = 250;
+
+  private static final long WITHIN_NS = Duration.ofMillis(500).toNanos();
+
+  /** A peer that is still busy starts the next spell at once, with all that it holds. */
+  private static final long LENGTH_NS = Duration.ofMinutes(2).toNanos();
+
+  /** A datom takes about twice this, and a peer seldom reads all of them. */
+  private static final int CACHE_BYTES_PER_DATOM = 12;
+
+  private final Host host;
+  private final Direct direct;
+  private final Supplier<Db> newest;
+  private final long mostDatoms;
+  private volatile @Nullable TieredDb own;
+  private volatile long startNs;
+  private CompletableFuture<Unit> starting = Unit.done();
+
+  // A race only loses a count.
+  private int calls;
+  private long countedFromNs;
+
+  BusySpell(Host host, Direct direct, Supplier<Db> newest, long cacheBytes) {
+    this.host = host;
+    this.direct = direct;
+    this.newest = newest;
+    mostDatoms = cacheBytes / CACHE_BYTES_PER_DATOM;
+    countedFromNs = host.nowNs();
+    host.metrics()
+        .gauge("peer_busy", "1 while it follows the feed to save calls", () -> isOn() ? 1 : 0);
+  }
+
+  boolean isOn() {
+    return own != null;
+  }
+
+  /** Returns the database that follows the feed, during a spell in which it has reached t. */
+  @Nullable TieredDb reaching(long t) {
+    TieredDb db = own;
+    return db != null && db.tiers().t() >= t ? db : null;
+  }
+
+  /** Counts a call that a relay has answered. */
+  void count() {
+    if (++calls >= CALLS) {
+      review();
+    }
+  }
+
+  /** Ends a spell that has run its length. The caller keeps {@link Direct} open until then. */
+  void endIfDue() {
+    if (isOn() && host.nowNs() - startNs > LENGTH_NS) {
+      own = null;
+    }
+  }
+
+  private synchronized void review() {
+    long nowNs = host.nowNs();
+    if (calls >= CALLS && nowNs - countedFromNs < WITHIN_NS && !isOn() && starting.isDone()) {
+      starting = host.spawn(this::startIfSmall);
+    }
+    calls = 0;
+    countedFromNs = nowNs;
+  }
+
+  private Unit startIfSmall() {
+    Db db = newest.get();
+    if (db.estimate(Scan.all(Index.EAVT)) <= mostDatoms) {
+      TieredDb reached = direct.reaching(db.t());
+      startNs = host.nowNs();
+      own = reached;
+    }
+    return Unit.UNIT;
+  }
+}
