@@ -370,7 +370,9 @@ public final class TieredDb implements LiveDb, Backend {
     return cache.caughtUp(key, history, coversT);
   }
 
-  /** Caches a key's history up to {@code coversT}, which came from a relay, and keeps it current. */
+  /**
+   * Caches a key's history up to {@code coversT}, which came from a relay, and keeps it current.
+   */
   public void offer(Key key, History history, long coversT) {
     cache.offer(key, history, coversT);
   }

@@ -539,7 +539,8 @@ final class PeerDatabase implements Database {
   /** Returns the relays, if there are any and this value shows all that was saved up to some t. */
   @Nullable RelayedQueries relays() {
     requireReadable();
-    return shared.relayed() != null && shared.relayed().db().callsForReads()
+    return shared.relayed() != null
+            && shared.relayed().db().callsForReads()
             && !isFiltered()
             && cut.uncut() instanceof Snapshot whole
             && whole.isSaved()

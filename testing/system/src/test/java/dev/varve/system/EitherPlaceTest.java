@@ -38,7 +38,6 @@ import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A peer whose queries run in a relay is told just what a peer without relays is. */
 class EitherPlaceTest {

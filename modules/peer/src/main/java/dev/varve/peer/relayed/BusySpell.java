@@ -12,12 +12,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a peer that calls very often, on a database that would fit its cache, follow the feed for a
+ * Has a peer that calls again and again for the same things, on a database that would fit its cache, follow the feed for a
  * while. What it holds then stays current with no call, and it runs its queries itself. It still
  * gets what it lacks from the relays. Thread-safe.
  */
 final class BusySpell {
-  /** So many calls within the time start a spell: three times a peer's rate in the usual load. */
+  /** So many such calls within the time start a spell: three times a peer's rate in the usual load. */
   private static final int CALLS = 250;
 
   private static final long WITHIN_NS = Duration.ofMillis(500).toNanos();
@@ -37,6 +37,7 @@ final class BusySpell {
   private CompletableFuture<Unit> starting = Unit.done();
 
   // A race only loses a count.
+  private final int[] queries = new int[16];
   private int calls;
   private long countedFromNs;
 
@@ -60,11 +61,20 @@ final class BusySpell {
     return db != null && db.tiers().t() >= t ? db : null;
   }
 
-  /** Counts a call that a relay has answered. */
-  void count() {
+  /** Counts a call for a history that the peer had before. */
+  void countRepeat() {
     if (++calls >= CALLS) {
       review();
     }
+  }
+
+  /** Counts a query that a relay has answered, if it is one of the last few again. */
+  void countQuery(int hash) {
+    int slot = hash & (queries.length - 1);
+    if (queries[slot] == hash) {
+      countRepeat();
+    }
+    queries[slot] = hash;
   }
 
   /** Ends a spell that has run its length. The caller keeps {@link Direct} open until then. */

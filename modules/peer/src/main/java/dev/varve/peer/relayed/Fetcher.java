@@ -46,7 +46,13 @@ final class Fetcher {
   private final ReadMemory memory;
 
   Fetcher(
-      Host host, Relays relays, Direct direct, Newest newest, BusySpell busy, PeerCache cache, ReadMemory memory) {
+      Host host,
+      Relays relays,
+      Direct direct,
+      Newest newest,
+      BusySpell busy,
+      PeerCache cache,
+      ReadMemory memory) {
     this.host = host;
     this.relays = relays;
     this.direct = direct;
@@ -79,6 +85,9 @@ final class Fetcher {
       return (Fetched) answer;
     }
     newest.hear(reply.head());
+    if (!reply.found().isEmpty() && cache.get(reply.found().getFirst().key()).coversT() >= 0) {
+      busy.countRepeat();
+    }
     TieredDb own = busy.reaching(0);
     long foundT = micros == Position.NEVER ? t : reply.dateT();
     List<Held> histories = new ArrayList<>(reply.found().size());

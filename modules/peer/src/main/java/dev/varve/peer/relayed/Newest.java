@@ -64,7 +64,6 @@ final class Newest {
    * peer ahead of its own feed.
    */
   void hear(Head head) {
-    busy.count();
     Schema schema = known.view.db().schema();
     if (head.schemaT() <= schema.t() && access.isHeld() && !busy.isOn()) {
       heardNs = host.nowNs();

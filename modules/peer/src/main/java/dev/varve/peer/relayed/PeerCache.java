@@ -78,7 +78,8 @@ final class PeerCache {
    */
   @Nullable Held join(@Nullable Held asked, Found found, boolean isBatch) {
     Key key = found.key();
-    Held held = asked != null ? asked : get(key);
+    Held cached = get(key);
+    Held held = asked != null ? asked : cached;
     if (asked == null && found.afterT() > held.coversT) {
       return null;
     }
@@ -100,9 +101,9 @@ final class PeerCache {
     long coversT = whole.isGiant() ? Long.MAX_VALUE : Math.max(held.coversT, found.coversT());
     Held joined = new Held(key, whole, coversT);
     int slot = (int) (key.hash() >>> (Long.SIZE - SEEN_BITS));
-    boolean isNew = !isBatch && held.coversT < 0 && seen[slot] != (int) key.hash();
+    boolean isNew = !isBatch && cached.coversT < 0 && seen[slot] != (int) key.hash();
     seen[slot] = (int) key.hash();
-    (isNew ? lately : kept).merge(key, joined, Held::orLonger);
+    (isNew ? lately : kept).merge(key, cached.orLonger(joined), Held::orLonger);
     return joined;
   }
 }

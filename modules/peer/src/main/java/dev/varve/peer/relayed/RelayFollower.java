@@ -85,7 +85,7 @@ public final class RelayFollower implements Following {
     relays = new Relays(host, cluster, stored, this::position);
     direct = new Direct(host, cluster, stored, directConfig, config, memory);
     db = new RelayedDb(host, relays, direct, cacheBytes, memory);
-    queries = new RelayedQueries(relays, db.newest);
+    queries = new RelayedQueries(relays, db);
     loop = host.newLoop("follower");
     polls = host.metrics().counter("peer_news_polls", "Calls that asked relays only for the news");
     refreshedNs = host.nowNs();
@@ -267,9 +267,13 @@ public final class RelayFollower implements Following {
     }
     Position before = position();
     Follower own = opened.follower();
-    own.await(justAfter(before), config.hold());
+    CompletableFuture<Unit> wanted = db.newest.progress.wanted();
+    host.await(
+        CompletableFuture.anyOf(own.within(justAfter(before), config.hold(), false), wanted));
+    if (wanted.isDone()) {
+      own.await(justAfter(before), config.hold());
+    }
     db.newest.hear(own);
-    host.awaitAtMost(config.pace(), db.newest.progress.wanted());
     return position().isAfter(before);
   }
 

@@ -1,7 +1,7 @@
 package dev.varve.peer.relayed;
 
-import dev.varve.db.Db;
 import dev.varve.db.Backend;
+import dev.varve.db.Db;
 import dev.varve.db.TieredDb;
 import dev.varve.db.history.Field;
 import dev.varve.db.history.HeapSize;

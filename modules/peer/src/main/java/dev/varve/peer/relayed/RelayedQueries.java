@@ -29,19 +29,24 @@ public final class RelayedQueries {
   }
 
   private final Relays relays;
-  private final Newest newest;
+  private final RelayedDb db;
 
   /** By hash, since a collision only changes where a query runs. */
   private final FifoCache<Integer, Declines> declined =
       new FifoCache<>(MOST_REMEMBERED, each -> 1, (key, each) -> {});
 
-  RelayedQueries(Relays relays, Newest newest) {
-    this.newest = newest;
+  RelayedQueries(Relays relays, RelayedDb db) {
+    this.db = db;
     this.relays = relays;
   }
 
   public Optional<Answered> query(Ask ask) {
-    return offer(ask.query().hashCode(), QueryProtocol.TIMED_QUERY, ask);
+    int hash = ask.query().hashCode();
+    Optional<Answered> answer = offer(hash, QueryProtocol.TIMED_QUERY, ask);
+    if (answer.isPresent()) {
+      db.busy.countQuery(hash);
+    }
+    return answer;
   }
 
   public Optional<HistoryRows> history(AskHistory ask) {
@@ -57,7 +62,7 @@ public final class RelayedQueries {
     if (reply == null) {
       return Optional.empty();
     }
-    newest.hear(reply.head());
+    db.newest.hear(reply.head());
     if (reply.answer() == null) {
       Declines now = known == null ? new Declines() : known;
       now.callsToKeep.set((1 << Math.min(now.count.getAndIncrement(), MOST_DOUBLINGS)) - 1);
