@@ -12,12 +12,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a peer that calls again and again for the same things, on a database that would fit its cache, follow the feed for a
- * while. What it holds then stays current with no call, and it runs its queries itself. It still
- * gets what it lacks from the relays. Thread-safe.
+ * Has a peer that calls again and again for the same things, on a database that would fit its
+ * cache, follow the feed for a while. What it holds then stays current with no call, and it runs
+ * its queries itself. It still gets what it lacks from the relays. Thread-safe.
  */
 final class BusySpell {
-  /** So many such calls within the time start a spell: three times a peer's rate in the usual load. */
+  /**
+   * So many such calls within the time start a spell: three times a peer's rate in the usual load.
+   */
   private static final int CALLS = 250;
 
   private static final long WITHIN_NS = Duration.ofMillis(500).toNanos();
@@ -33,6 +35,7 @@ final class BusySpell {
   private final Supplier<Db> newest;
   private final long mostDatoms;
   private volatile @Nullable TieredDb own;
+  private volatile Runnable wake = () -> {};
   private volatile long startNs;
   private CompletableFuture<Unit> starting = Unit.done();
 
@@ -49,6 +52,11 @@ final class BusySpell {
     countedFromNs = host.nowNs();
     host.metrics()
         .gauge("peer_busy", "1 while it follows the feed to save calls", () -> isOn() ? 1 : 0);
+  }
+
+  /** Takes what has the peer's position move with its own feed, once a spell has started. */
+  void onStart(Runnable action) {
+    wake = action;
   }
 
   boolean isOn() {
@@ -99,6 +107,7 @@ final class BusySpell {
       TieredDb reached = direct.reaching(db.t());
       startNs = host.nowNs();
       own = reached;
+      wake.run();
     }
     return Unit.UNIT;
   }

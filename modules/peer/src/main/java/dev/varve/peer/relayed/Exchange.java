@@ -1,6 +1,7 @@
 package dev.varve.peer.relayed;
 
 import dev.varve.runtime.Line;
+import dev.varve.runtime.Outlined;
 import dev.varve.runtime.Rpc;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ abstract class Exchange implements Watchdog.Watched {
         if (!use(taken)) {
           return null;
         }
-        reply = taken.call(rpc, request);
+        reply = Outlined.call(taken, rpc, request);
       } finally {
         use(null);
         taken.close();

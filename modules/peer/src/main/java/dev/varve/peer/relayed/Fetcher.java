@@ -85,7 +85,9 @@ final class Fetcher {
       return (Fetched) answer;
     }
     newest.hear(reply.head());
-    if (!reply.found().isEmpty() && cache.get(reply.found().getFirst().key()).coversT() >= 0) {
+    Key first = reply.found().isEmpty() ? null : reply.found().getFirst().key();
+    Held before = first == null ? null : holderWillDo ? cache.get(first) : held.get(first);
+    if (before != null && before.coversT() >= 0) {
       busy.countRepeat();
     }
     TieredDb own = busy.reaching(0);

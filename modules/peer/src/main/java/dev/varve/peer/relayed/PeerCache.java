@@ -23,7 +23,6 @@ final class PeerCache {
   private static final int ENTRY_BYTES = 272;
 
   private static final int MOST_NEW_BYTES = 2 << 20;
-  private static final int NEW_SHARE = 8;
   private static final int SEEN_BITS = 16;
 
   /** A key's history up to {@code coversT}, which is -1 if nothing is known of it. */
@@ -56,7 +55,7 @@ final class PeerCache {
   }
 
   void resize(long maxBytes) {
-    long newBytes = Math.min(MOST_NEW_BYTES, maxBytes / NEW_SHARE);
+    long newBytes = Math.min(MOST_NEW_BYTES, maxBytes / 2);
     lately.resize(newBytes);
     kept.resize(maxBytes - newBytes);
   }

@@ -96,6 +96,7 @@ public final class RelayFollower implements Following {
   public static RelayFollower start(
       Host host, Cluster cluster, StoredDatabase stored, DbConfig dbConfig, FeedConfig config) {
     RelayFollower follower = new RelayFollower(host, cluster, stored, dbConfig, config);
+    follower.db.busy.onStart(follower::askForNews);
     follower.relays.start();
     follower.loop.repeat(follower::step);
     return follower;
@@ -150,9 +151,7 @@ public final class RelayFollower implements Following {
     if (ageNs <= paceNs || !polls()) {
       return;
     }
-    CompletableFuture<Refresh> next = nextRefresh;
-    next.complete(new Refresh(nowNs, new CompletableFuture<>()));
-    Refresh refresh = next.resultNow();
+    Refresh refresh = askForNews();
     long waitNs =
         Math.min(
             refresh.startNs + paceNs - nowNs,
@@ -164,6 +163,13 @@ public final class RelayFollower implements Following {
         LOG.debug("A read goes on without the news: {}", e.getMessage());
       }
     }
+  }
+
+  /** Wakes the loop, unless that has been done. */
+  private Refresh askForNews() {
+    CompletableFuture<Refresh> next = nextRefresh;
+    next.complete(new Refresh(host.nowNs(), new CompletableFuture<>()));
+    return next.resultNow();
   }
 
   @Override
@@ -274,6 +280,7 @@ public final class RelayFollower implements Following {
       own.await(justAfter(before), config.hold());
     }
     db.newest.hear(own);
+    endRefresh();
     return position().isAfter(before);
   }
 

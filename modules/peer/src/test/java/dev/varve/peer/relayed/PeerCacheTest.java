@@ -20,7 +20,7 @@ class PeerCacheTest {
   private static final Key CLAIM = Key.family(7);
 
   private final Metrics metrics = new Metrics();
-  private final PeerCache cache = new PeerCache(1 << 20, metrics);
+  private final PeerCache cache = new PeerCache(16 << 20, metrics);
 
   @Test
   void noEntryMeansUnknown() {
@@ -64,11 +64,11 @@ class PeerCacheTest {
   void whatComesOnceTakesLittleRoomAndPushesOutNothingThatCameAgain() {
     extend(found(-1, 10, 2));
     extend(found(2, 20));
-    for (long family = 100; family < 10_000; family++) {
+    for (long family = 100; family < 100_000; family++) {
       var _ = cache.join(null, new Found(Key.family(family), -1, 20, new byte[0]), false);
     }
     assertHolds(20, 2);
-    assertThat(metrics.values().get("peer_cache_bytes")).isLessThan(140_000);
+    assertThat(metrics.values().get("peer_cache_bytes")).isLessThan(2_200_000);
   }
 
   private void extend(Found found) {
