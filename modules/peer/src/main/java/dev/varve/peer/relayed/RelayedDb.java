@@ -208,6 +208,10 @@ public final class RelayedDb implements Backend {
       return followed;
     }
     Held held = held(key, t);
+    if (own != null && held.coversT() >= 0 && key.kind() != Key.Kind.OWNERS) {
+      own.offer(key, held.history(), held.coversT());
+      return own.peek(key, t);
+    }
     return held.coversT() >= t ? held.history() : null;
   }
 
