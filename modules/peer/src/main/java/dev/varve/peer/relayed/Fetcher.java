@@ -17,7 +17,6 @@ import dev.varve.peer.relayed.PeerCache.Held;
 import dev.varve.runtime.Host;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiPredicate;
 
 /**
@@ -68,10 +67,10 @@ final class Fetcher {
    *
    * @param held what the peer has of each
    */
-  Fetched fetch(Map<Key, Held> held, boolean holderWillDo, long t, long micros, boolean judged) {
+  Fetched fetch(List<Held> held, boolean holderWillDo, long t, long micros, boolean judged) {
     List<Want> wants = new ArrayList<>(held.size());
-    for (Held each : held.values()) {
-      wants.add(new Want(each.key(), each.coversT(), holderWillDo));
+    for (int i = 0; i < held.size(); i++) {
+      wants.add(new Want(held.get(i).key(), held.get(i).coversT(), holderWillDo));
     }
     Read read = new Read(t, micros, judged, wants);
     Object answer =
@@ -85,27 +84,31 @@ final class Fetcher {
       return (Fetched) answer;
     }
     newest.hear(reply.head());
-    Key first = reply.found().isEmpty() ? null : reply.found().getFirst().key();
-    Held before = first == null ? null : holderWillDo ? cache.get(first) : held.get(first);
-    if (before != null && before.coversT() >= 0) {
-      busy.countRepeat();
-    }
     TieredDb own = busy.reaching(0);
     long foundT = micros == Position.NEVER ? t : reply.dateT();
     List<Held> histories = new ArrayList<>(reply.found().size());
-    for (Found found : reply.found()) {
-      Held joined = cache.join(held.get(found.key()), found, held.size() > 1);
-      if (joined != null && own != null && joined.key().kind() != Key.Kind.OWNERS) {
+    boolean answers = held.isEmpty();
+    int place = 0;
+    for (int i = 0; i < reply.found().size(); i++) {
+      Found found = reply.found().get(i);
+      Held asked = null;
+      // They come mostly in the order in which they were asked for.
+      for (int left = held.size(); left > 0 && asked == null; left--) {
+        asked = held.get(place).key().equals(found.key()) ? held.get(place) : null;
+        place = place + 1 < held.size() ? place + 1 : 0;
+      }
+      if (i == 0 && (asked != null ? asked.coversT() >= 0 : cache.hasSeen(found.key()))) {
+        busy.countRepeat();
+      }
+      Held joined = cache.join(asked, found, held.size() > 1);
+      if (joined != null && own != null) {
         own.offer(joined.key(), joined.history(), joined.coversT());
       }
       if (joined != null && joined.coversT() >= (judged ? t : foundT)) {
+        answers |= histories.isEmpty() && (asked != null || holderWillDo);
         histories.add(joined);
       }
     }
-    boolean answers =
-        histories.isEmpty()
-            ? held.isEmpty()
-            : holderWillDo || held.containsKey(histories.getFirst().key());
     if (foundT < 0 || !answers) {
       throw VarveException.corrupt("a relay's reply has nothing of what was asked for");
     }

@@ -66,6 +66,15 @@ final class PeerCache {
     return held != null ? held : new Held(key, History.EMPTY, -1);
   }
 
+  /** Tells whether a key has most likely come before. */
+  boolean hasSeen(Key key) {
+    return seen[slotOf(key)] == (int) key.hash();
+  }
+
+  private static int slotOf(Key key) {
+    return (int) (key.hash() >>> (Long.SIZE - SEEN_BITS));
+  }
+
   /**
    * Joins what a relay sent to what is held, and caches it. Keep this method whole: see {@link
    * dev.varve.peer.relayed}.
@@ -99,9 +108,8 @@ final class PeerCache {
     }
     long coversT = whole.isGiant() ? Long.MAX_VALUE : Math.max(held.coversT, found.coversT());
     Held joined = new Held(key, whole, coversT);
-    int slot = (int) (key.hash() >>> (Long.SIZE - SEEN_BITS));
-    boolean isNew = !isBatch && cached.coversT < 0 && seen[slot] != (int) key.hash();
-    seen[slot] = (int) key.hash();
+    boolean isNew = !isBatch && cached.coversT < 0 && !hasSeen(key);
+    seen[slotOf(key)] = (int) key.hash();
     (isNew ? lately : kept).merge(key, cached.orLonger(joined), Held::orLonger);
     return joined;
   }

@@ -142,7 +142,7 @@ public final class RelayedDb implements Backend {
     }
     if (fetched == null) {
       try {
-        fetched = fetcher.fetch(Map.of(key, held), holderWillDo, t, micros, judged);
+        fetched = fetcher.fetch(List.of(held), holderWillDo, t, micros, judged);
       } finally {
         underWay.remove(key, own);
         own.complete(fetched == null ? List.of() : fetched.histories());
@@ -208,11 +208,11 @@ public final class RelayedDb implements Backend {
       return followed;
     }
     Held held = held(key, t);
-    if (own != null && held.coversT() >= 0 && key.kind() != Key.Kind.OWNERS) {
+    if (own != null && held.coversT() >= 0) {
       own.offer(key, held.history(), held.coversT());
-      return own.peek(key, t);
+      followed = own.peek(key, t);
     }
-    return held.coversT() >= t ? held.history() : null;
+    return held.coversT() >= t ? held.history() : followed;
   }
 
   @Override
@@ -234,7 +234,8 @@ public final class RelayedDb implements Backend {
     }
     // A reply is limited in size, so it may take several.
     while (!missing.isEmpty()) {
-      for (Held held : fetcher.fetch(missing, false, t, Position.NEVER, false).histories()) {
+      List<Held> asked = List.copyOf(missing.values());
+      for (Held held : fetcher.fetch(asked, false, t, Position.NEVER, false).histories()) {
         if (missing.remove(held.key()) != null && !taker.test(held.key(), held.history())) {
           return Unit.done();
         }
@@ -247,7 +248,7 @@ public final class RelayedDb implements Backend {
   @Override
   public CompletableFuture<Long> tAt(long instantMicros, long t, Collection<Key> alongside) {
     return CompletableFuture.completedFuture(
-        fetcher.fetch(Map.of(), false, t, instantMicros, false).t());
+        fetcher.fetch(List.of(), false, t, instantMicros, false).t());
   }
 
   /** Follows a hint, and checks it against the family, which is about to be read anyway. */
