@@ -32,6 +32,7 @@ final class BusySpell {
 
   private final Host host;
   private final Direct direct;
+  private final PeerCache cache;
   private final Supplier<Db> newest;
   private final long mostDatoms;
   private volatile @Nullable TieredDb own;
@@ -44,9 +45,10 @@ final class BusySpell {
   private int calls;
   private long countedFromNs;
 
-  BusySpell(Host host, Direct direct, Supplier<Db> newest, long cacheBytes) {
+  BusySpell(Host host, Direct direct, PeerCache cache, Supplier<Db> newest, long cacheBytes) {
     this.host = host;
     this.direct = direct;
+    this.cache = cache;
     this.newest = newest;
     mostDatoms = cacheBytes / CACHE_BYTES_PER_DATOM;
     countedFromNs = host.nowNs();
@@ -57,6 +59,11 @@ final class BusySpell {
   /** Takes what has the peer's position move with its own feed, once a spell has started. */
   void onStart(Runnable action) {
     wake = action;
+  }
+
+  /** Tells whether the peer's cache is still to be handed to its own database. */
+  synchronized boolean isStarting() {
+    return !starting.isDone();
   }
 
   boolean isOn() {
@@ -105,6 +112,7 @@ final class BusySpell {
     Db db = newest.get();
     if (db.estimate(Scan.all(Index.EAVT)) <= mostDatoms) {
       TieredDb reached = direct.reaching(db.t());
+      cache.forEach(held -> reached.offer(held.key(), held.history(), held.coversT()));
       startNs = host.nowNs();
       own = reached;
       wake.run();

@@ -88,6 +88,8 @@ final class Fetcher {
     long foundT = micros == Position.NEVER ? t : reply.dateT();
     List<Held> histories = new ArrayList<>(reply.found().size());
     boolean answers = held.isEmpty();
+    // A batch is fetched ahead, and has to stay until it is read.
+    boolean keeps = held.size() > 1 || cache.fits(reply.head().lastFamily());
     int place = 0;
     for (int i = 0; i < reply.found().size(); i++) {
       Found found = reply.found().get(i);
@@ -100,7 +102,7 @@ final class Fetcher {
       if (i == 0 && (asked != null ? asked.coversT() >= 0 : cache.hasSeen(found.key()))) {
         busy.countRepeat();
       }
-      Held joined = cache.join(asked, found, held.size() > 1);
+      Held joined = cache.join(asked, found, keeps);
       if (joined != null && own != null) {
         own.offer(joined.key(), joined.history(), joined.coversT());
       }

@@ -8,6 +8,8 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.flow.FifoCache;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,7 @@ final class PeerCache {
   private static final int ENTRY_BYTES = 272;
 
   private static final int MOST_NEW_BYTES = 2 << 20;
+  private static final int FAMILY_BYTES = 4 << 10;
   private static final int SEEN_BITS = 16;
 
   /** A key's history up to {@code coversT}, which is -1 if nothing is known of it. */
@@ -42,6 +45,8 @@ final class PeerCache {
   /** Parts of the hashes of keys that came once. A race or a collision only moves an entry. */
   private final int[] seen = new int[1 << SEEN_BITS];
 
+  private volatile long maxBytes;
+
   PeerCache(long maxBytes, Metrics metrics) {
     resize(maxBytes);
     metrics.gauge(
@@ -55,6 +60,7 @@ final class PeerCache {
   }
 
   void resize(long maxBytes) {
+    this.maxBytes = maxBytes;
     long newBytes = Math.min(MOST_NEW_BYTES, maxBytes / 2);
     lately.resize(newBytes);
     kept.resize(maxBytes - newBytes);
@@ -64,6 +70,15 @@ final class PeerCache {
     Held held = kept.get(key);
     held = held != null ? held : lately.get(key);
     return held != null ? held : new Held(key, History.EMPTY, -1);
+  }
+
+  /** Tells whether a database with so many families is likely to fit whole. */
+  boolean fits(long families) {
+    return families <= maxBytes / FAMILY_BYTES;
+  }
+
+  void forEach(Consumer<Held> action) {
+    Stream.concat(lately.values(), kept.values()).forEach(action);
   }
 
   /** Tells whether a key has most likely come before. */
@@ -80,11 +95,11 @@ final class PeerCache {
    * dev.varve.peer.relayed}.
    *
    * @param asked what the request said was held, or null for a key that was sent unasked
-   * @param isBatch whether it was fetched ahead among many, which are to stay until they are read
+   * @param keeps whether it is worth keeping even if it is new
    * @return null if it was sent unasked, and does not follow on what is cached
    * @throws VarveException corrupt, unless the layers tile the time up to the new {@code coversT}
    */
-  @Nullable Held join(@Nullable Held asked, Found found, boolean isBatch) {
+  @Nullable Held join(@Nullable Held asked, Found found, boolean keeps) {
     Key key = found.key();
     Held cached = get(key);
     Held held = asked != null ? asked : cached;
@@ -108,7 +123,7 @@ final class PeerCache {
     }
     long coversT = whole.isGiant() ? Long.MAX_VALUE : Math.max(held.coversT, found.coversT());
     Held joined = new Held(key, whole, coversT);
-    boolean isNew = !isBatch && cached.coversT < 0 && !hasSeen(key);
+    boolean isNew = !keeps && cached.coversT < 0 && !hasSeen(key);
     seen[slotOf(key)] = (int) key.hash();
     (isNew ? lately : kept).merge(key, cached.orLonger(joined), Held::orLonger);
     return joined;

@@ -41,7 +41,7 @@ public final class RelayFollower implements Following {
   /**
    * The share of the cache that is left for what relays send, while the peer also reads for itself.
    */
-  private static final int RELAYED_SHARE = 3;
+  private static final int RELAYED_SHARE = 8;
 
   /** How closely the moment of the last read is kept. */
   private static final long READ_GRAIN_NS = Duration.ofMillis(10).toNanos();
@@ -246,7 +246,8 @@ public final class RelayFollower implements Following {
       return;
     }
     try {
-      db.limitCache(direct.isOpen() ? cacheBytes / RELAYED_SHARE : cacheBytes);
+      db.limitCache(
+          direct.isOpen() && !db.busy.isStarting() ? cacheBytes / RELAYED_SHARE : cacheBytes);
       db.busy.endIfDue();
       if (polls()) {
         followRelay();

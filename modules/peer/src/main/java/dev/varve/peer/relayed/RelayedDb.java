@@ -80,9 +80,9 @@ public final class RelayedDb implements Backend {
     this.relays = relays;
     this.direct = direct;
     this.readMemory = readMemory;
-    busy = new BusySpell(host, direct, this::newestDb, cacheBytes);
-    newest = new Newest(host, this, busy);
     cache = new PeerCache(cacheBytes, host.metrics());
+    busy = new BusySpell(host, direct, cache, this::newestDb, cacheBytes);
+    newest = new Newest(host, this, busy);
     fetcher = new Fetcher(host, relays, direct, newest, busy, cache, readMemory);
     limitCache(cacheBytes);
   }
@@ -208,11 +208,7 @@ public final class RelayedDb implements Backend {
       return followed;
     }
     Held held = held(key, t);
-    if (own != null && held.coversT() >= 0) {
-      own.offer(key, held.history(), held.coversT());
-      followed = own.peek(key, t);
-    }
-    return held.coversT() >= t ? held.history() : followed;
+    return held.coversT() >= t ? held.history() : null;
   }
 
   @Override
@@ -254,7 +250,7 @@ public final class RelayedDb implements Backend {
   /** Follows a hint, and checks it against the family, which is about to be read anyway. */
   @Override
   public @Nullable Datom knownHolding(Key value, long t, Schema schema) {
-    long e = busy.isOn() ? Ids.NONE : holders.get(value.hash());
+    long e = holders.get(value.hash());
     History family = e == Ids.NONE ? null : peek(Key.holding(e), t);
     return family == null ? null : family.holding(e, value, t, schema);
   }
