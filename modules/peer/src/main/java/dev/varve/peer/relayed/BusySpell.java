@@ -32,7 +32,7 @@ final class BusySpell {
 
   private final Host host;
   private final Direct direct;
-  private final PeerCache cache;
+  private final Runnable handOver;
   private final Supplier<Db> newest;
   private final long mostDatoms;
   private volatile @Nullable TieredDb own;
@@ -45,10 +45,11 @@ final class BusySpell {
   private int calls;
   private long countedFromNs;
 
-  BusySpell(Host host, Direct direct, PeerCache cache, Supplier<Db> newest, long cacheBytes) {
+  /** Takes what brings all that the peer holds into its own database. That may block. */
+  BusySpell(Host host, Direct direct, Runnable handOver, Supplier<Db> newest, long cacheBytes) {
     this.host = host;
     this.direct = direct;
-    this.cache = cache;
+    this.handOver = handOver;
     this.newest = newest;
     mostDatoms = cacheBytes / CACHE_BYTES_PER_DATOM;
     countedFromNs = host.nowNs();
@@ -112,10 +113,10 @@ final class BusySpell {
     Db db = newest.get();
     if (db.estimate(Scan.all(Index.EAVT)) <= mostDatoms) {
       TieredDb reached = direct.reaching(db.t());
-      cache.forEach(held -> reached.offer(held.key(), held.history(), held.coversT()));
       startNs = host.nowNs();
       own = reached;
       wake.run();
+      handOver.run();
     }
     return Unit.UNIT;
   }

@@ -8,7 +8,6 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.flow.FifoCache;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,8 +76,11 @@ final class PeerCache {
     return families <= maxBytes / FAMILY_BYTES;
   }
 
-  void forEach(Consumer<Held> action) {
-    Stream.concat(lately.values(), kept.values()).forEach(action);
+  /** Returns all but the giants, which never fall short. */
+  List<Held> all() {
+    return Stream.concat(lately.values(), kept.values())
+        .filter(held -> !held.history.isGiant())
+        .toList();
   }
 
   /** Tells whether a key has most likely come before. */

@@ -1,6 +1,7 @@
 package dev.varve.peer.relayed;
 
 import dev.varve.db.Backend;
+import dev.varve.db.Batches;
 import dev.varve.db.Db;
 import dev.varve.db.TieredDb;
 import dev.varve.db.history.Field;
@@ -81,7 +82,7 @@ public final class RelayedDb implements Backend {
     this.direct = direct;
     this.readMemory = readMemory;
     cache = new PeerCache(cacheBytes, host.metrics());
-    busy = new BusySpell(host, direct, cache, this::newestDb, cacheBytes);
+    busy = new BusySpell(host, direct, this::handOver, this::newestDb, cacheBytes);
     newest = new Newest(host, this, busy);
     fetcher = new Fetcher(host, relays, direct, newest, busy, cache, readMemory);
     limitCache(cacheBytes);
@@ -89,6 +90,15 @@ public final class RelayedDb implements Backend {
 
   private Db newestDb() {
     return newest.view().db();
+  }
+
+  /** What a fetch brings during a spell goes to the peer's own database, so all is fetched once. */
+  private void handOver() {
+    List<Held> all = cache.all();
+    for (int first = 0; first < all.size(); first += Batches.SIZE) {
+      List<Held> batch = all.subList(first, Math.min(all.size(), first + Batches.SIZE));
+      var unused = fetcher.fetch(batch, false, newestDb().t(), Position.NEVER, false);
+    }
   }
 
   /** Tells whether a pull should {@link #start} here. If not, the engine finds all in memory. */
