@@ -97,6 +97,7 @@ overloaded machine. The [manual](../docs/internals/architecture.md) describes Va
 | [Types in queries](query-types.md) | Typing a query before it runs. Superseded |
 | [The thin peer](thin-peer.md) | Calls without Netty, smaller units of compilation and a shorter path |
 | [The news](news.md) | Asking only when a reader needs it, and why neither way of sending fewer keys was kept |
+| [The short path](short-path.md) | A claim without the hashes of changed keys, what a peer still compiles, and one busy peer |
 | [Cold claims](cold-claims.md) | Closed claims and lists from the relay's own disk and memory |
 | [Cold relays and overload](cold-and-overloaded-relays.md) | Why loading starved, and why peers did not shed on real processes |
 | [Keeping the shared file, and deleting it](shared-file-kept.md) | Peers beside their relay, against peers apart from it |

@@ -128,7 +128,7 @@ final class Fetcher {
     try (Hold room = memory.hold()) {
       BiPredicate<Key, History> taker =
           (key, history) -> {
-            histories.add(new Held(key, history, read.t()));
+            histories.add(new Held(key, history, Math.max(read.t(), history.lastT())));
             return room.offer(history) && room.bytes() < Runs.BATCH_BYTES;
           };
       host.await(own.load(keys, read.t(), taker));
