@@ -39,6 +39,7 @@ A peer that holds the claim would save the unpacking and the bytes, which is the
 
 The history of an entity with 200,000 revisions was streamed whole for its first 20 rows, or for a diff of ten transactions. The runs can seek by entity, attribute and t.
 So a giant is now read one attribute at a time, from the first transaction that matters, and each is left at the last. Lists of components are still read whole, since they decide who belongs.
+With 200,000 revisions, a first page fell from 236 to 407 ms to 12, and the diff from about 300 to 11. That is one run, on a crowded machine.
 
 ## Lists
 
@@ -62,3 +63,24 @@ Two fifths of adding a transaction was zstd, because a layer was compressed agai
 | Is made only once it is full | 13.8, 14.7, 15.6 | 4,669 | 1.90 |
 | Merges with one of half its size | 15.3, 16.4, 16.4 | 4,380 | 1.96 |
 | **Merges with one as large** (kept) | 12.4, 12.9, 13.8 | 4,584 | 1.99 |
+
+## In all
+
+`bin/bench run full` ran three times in turn on a quiet machine of 32 cores, with 2f0ff918 and 12cfd13c. The latter has the peers' short path too. It lacks the last rule above, and the slice and the seldom collections of [the relay's threads](relay-loops.md).
+
+| | 2f0ff918 | 12cfd13c |
+| --- | --- | --- |
+| A relay's µs for a read | 323, 282, 303 | 234, 219, 260 |
+| KB for a read | 4.2 | 4.0 |
+
+**That is 0.78, and the aim of 0.6 is missed.** Peers now call for four reads in five, where they called for three. With 600 tx/s and 2,500 reads/s, this was left:
+
+| Part | % |
+| --- | --- |
+| Sockets, TLS and Netty, and the feed's and storage's replies | 36 |
+| Datalog | 27 |
+| Compiling, 100 s into the load | 9 |
+| Answering claims | 8 |
+| Adding transactions | 6, and about three times that at the full load's mix |
+| Histories | 5 |
+| Collecting | 3 |
