@@ -580,7 +580,11 @@ public final class Snapshot implements Db {
     }
     missing.removeIf(key -> source.peek(key, t) != null);
     if (!missing.isEmpty()) {
-      Outlined.run(() -> source.await(source.load(missing, t)));
+      // Only the cache keeps them, so this stops before it would push its own start out.
+      long[] spareBytes = {MOST_PREFETCHED_BYTES};
+      BiPredicate<Key, History> taker =
+          (key, history) -> (spareBytes[0] -= history.heapBytes()) > 0;
+      Outlined.run(() -> source.await(source.load(missing, t, taker)));
     }
   }
 
@@ -635,7 +639,7 @@ public final class Snapshot implements Db {
     return pins == null || pins.fields.isEmpty() ? null : pins.fields.get(new Field(e, a));
   }
 
-  boolean isInMemory(long e) {
+  public boolean isInMemory(long e) {
     return entityHistory(e, Scan.ANY, false) != null;
   }
 

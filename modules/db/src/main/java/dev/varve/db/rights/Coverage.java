@@ -78,14 +78,18 @@ final class Coverage {
 
   @Nullable Verdict inTree(long e) {
     Judged family = recallFamily(Ids.family(e));
-    return (family != null ? family : judgeFamily(Ids.family(e))).of(e);
+    return family != null ? family.of(e) : takesFamily(e) ? judgeFamily(Ids.family(e)).of(e) : null;
+  }
+
+  /** A family may be large, so none is fetched for this unless a condition would read it anyway. */
+  private boolean takesFamily(long e) {
+    return Ids.isOrdinary(e)
+        && db instanceof Snapshot whole
+        && (!grants.conditionals.isEmpty() || whole.isInMemory(e));
   }
 
   private Judged judgeFamily(long family) {
-    History history =
-        db instanceof Snapshot whole && Ids.isOrdinary(Ids.of(family, 0))
-            ? whole.enclosed(family)
-            : History.GIANT;
+    History history = ((Snapshot) db).enclosed(family);
     if (history.isGiant() || history.entities() > FamilyTree.MOST_MEMBERS) {
       return keep(new Judged(family, NO_VERDICTS));
     }
@@ -142,7 +146,7 @@ final class Coverage {
   void prefetch(Collection<Long> entities) {
     Set<Long> unjudged = new LinkedHashSet<>();
     for (long e : entities) {
-      if (Ids.isOrdinary(e) && recallFamily(Ids.family(e)) == null) {
+      if (recallFamily(Ids.family(e)) == null && takesFamily(e)) {
         unjudged.add(Ids.family(e));
       }
     }
