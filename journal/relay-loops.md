@@ -49,6 +49,8 @@ Nor does garbage decide what a collection costs. A young one took about 100 ms, 
 
 Each row is one run, at 100 MB of garbage a second. The price is memory: the heap's peak rose from 0.7 GB to 1.7. A small heap still collects when it must.
 
+A save of the cache writes about 100 MB a second, and put each byte in three new arrays: more garbage than all the reads. It now copies from the pages into one buffer that it reuses. That was not timed.
+
 ## An idle relay that compiled for 22 s
 
 The prototype's relay did so once, when load came after six idle minutes. The JVM drops code that has not run for a while, even with nine tenths of its room free.

@@ -200,8 +200,7 @@ public final class QueryProtocol {
 
   private static void writeHistory(ByteWriter out, HistoryRows page) {
     out.writeVarLong(page.t).writeVarLong(page.count);
-    writeRest(out, page.rows);
-    writeRest(out, page.stamps);
+    out.writeRest(page.rows).writeRest(page.stamps);
     writeFlag(out, page.next != null);
     if (page.next != null) {
       writeStart(out, page.next);
@@ -213,23 +212,14 @@ public final class QueryProtocol {
   private static HistoryRows readHistory(ByteReader in) {
     long t = in.readVarLong();
     int count = in.readLength();
-    ByteReader rows = readPart(in);
-    ByteReader stamps = readPart(in);
+    ByteReader rows = in.readPart();
+    ByteReader stamps = in.readPart();
     Changes.Start next = readFlag(in) ? readStart(in) : null;
     List<Long> otherHolders = new ArrayList<>(0);
     for (int left = in.readLength(); left > 0; left--) {
       otherHolders.add(in.readVarLong());
     }
     return new HistoryRows(t, count, rows, stamps, next, List.copyOf(otherHolders));
-  }
-
-  private static void writeRest(ByteWriter out, ByteReader part) {
-    out.writeVarLong(part.remaining()).writeRaw(part.buffer(), part.position(), part.remaining());
-  }
-
-  private static ByteReader readPart(ByteReader in) {
-    int start = in.skip(in.readLength());
-    return new ByteReader(in.buffer(), start, in.position());
   }
 
   private static void writeStart(ByteWriter out, Changes.Start start) {

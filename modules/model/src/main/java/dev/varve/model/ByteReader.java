@@ -103,6 +103,12 @@ public final class ByteReader {
     return readRaw(readVarInt());
   }
 
+  /** As {@link #readBytes}, but leaves them where they are. */
+  public ByteReader readPart() {
+    int start = skip(readLength());
+    return new ByteReader(buffer(), start, position());
+  }
+
   public String readString() {
     int length = readVarInt();
     return new String(bytes, skip(length), length, StandardCharsets.UTF_8);

@@ -10,6 +10,7 @@ import dev.varve.feed.RelayProtocol;
 import dev.varve.feed.Timed;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.Batch;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
@@ -40,6 +41,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -197,23 +199,29 @@ public final class Relay implements AutoCloseable {
 
   /** Gives the cache to other relays and to this one's disk. It gives all of it only when warm. */
   private void offerCopies(RelayDb db, FamilyLoader loader, UUID database, long savedT) {
-    CacheRestore.Source chunks =
-        below -> {
-          CacheChunk chunk = loader.isWarm() ? CacheChunk.of(db, database, below) : null;
+    BiFunction<Long, ByteWriter, CacheChunk> chunks =
+        (below, out) -> {
+          CacheChunk chunk = loader.isWarm() ? CacheChunk.of(db, database, below, out) : null;
           if (chunk == null || !loader.isWarm()) {
             throw new VarveException(ErrorCode.NOT_READY, host.name() + " is not warm");
           }
           return chunk;
         };
-    host.network().serve(CacheChunk.COPY, (_, below) -> host.spawn(() -> chunks.below(below)));
+    host.network()
+        .serve(
+            CacheChunk.COPY, (_, below) -> host.spawn(() -> chunks.apply(below, new ByteWriter())));
     host.network()
         .serve(
             CacheChunk.PICK,
             (_, picked) ->
-                host.spawn(() -> CacheChunk.of(db, database, picked.families().iterator())));
+                host.spawn(() ->
+                    CacheChunk.of(db, database, picked.families().iterator(), new ByteWriter())));
     if (config.saveAfter() > 0) {
+      // A save would otherwise make more garbage than all the reads beside it.
+      ByteWriter reused = new ByteWriter();
+      CacheRestore.Source toSave = below -> chunks.apply(below, reused);
       closers.push(
-          new CacheSaver(host, db, chunks, loader::isWarm, config.saveAfter(), savedT)::close);
+          new CacheSaver(host, db, toSave, loader::isWarm, config.saveAfter(), savedT)::close);
     }
   }
 

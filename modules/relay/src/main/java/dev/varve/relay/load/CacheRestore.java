@@ -150,7 +150,7 @@ public final class CacheRestore {
         }
         CacheChunk chunk =
             host.await(host.network().callApart(relay, CacheChunk.COPY, family, PATIENCE));
-        dueNs += TimeUnit.MICROSECONDS.toNanos(chunk.records().length / LEAST_BYTES_PER_MICRO);
+        dueNs += TimeUnit.MICROSECONDS.toNanos(chunk.records().remaining() / LEAST_BYTES_PER_MICRO);
         return chunk;
       }
     };

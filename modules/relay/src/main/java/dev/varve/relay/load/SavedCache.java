@@ -3,7 +3,6 @@ package dev.varve.relay.load;
 import dev.varve.model.ByteReader;
 import dev.varve.model.ByteWriter;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Network;
@@ -26,7 +25,6 @@ final class SavedCache {
   private static final String DRAFT = PATH + ".tmp";
   private static final int MAGIC = 0x56524C59;
   private static final int HEAD_BYTES = 2 * Integer.BYTES;
-  private static final Codec<CacheChunk> CHUNKS = Codec.of(CacheChunk.class);
 
   /** The system would otherwise find memory for a second copy of the whole cache. */
   private static final int EVICTED_BYTES = 16 << 20;
@@ -78,7 +76,7 @@ final class SavedCache {
           file.evictBefore(position);
           evicted = position;
         }
-        return CHUNKS.read(new ByteReader(chunk));
+        return CacheChunk.CODEC.read(new ByteReader(chunk));
       }
     };
   }
@@ -91,7 +89,7 @@ final class SavedCache {
       CacheChunk chunk = source.below(below);
       below = chunk.below();
       out.truncate(HEAD_BYTES);
-      CHUNKS.write(out, chunk);
+      CacheChunk.CODEC.write(out, chunk);
       ByteBuffer.wrap(out.buffer())
           .putInt(out.size() - HEAD_BYTES)
           .putInt(checksum(out.buffer(), HEAD_BYTES, out.size()));

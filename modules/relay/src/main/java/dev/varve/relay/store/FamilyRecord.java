@@ -56,7 +56,7 @@ public record FamilyRecord(FamilyHeader header, byte[] layers) {
     return new FamilyRecord(empty.with(parts, datoms, 0, size, schema), out.toArray());
   }
 
-  /** Reads what {@link #write} wrote. */
+  /** Reads what {@link FamilyStore#write} wrote. */
   public static FamilyRecord read(ByteReader in) {
     FamilyHeader header = FamilyHeader.read(in);
     return new FamilyRecord(header, in.readRaw(header.bytes()));
@@ -109,11 +109,6 @@ public record FamilyRecord(FamilyHeader header, byte[] layers) {
     List<FamilyHeader.Part> parts = new ArrayList<>(header.parts());
     parts.add(pack(header.family(), Layer.of(later, 0, later.size()), out));
     return new FamilyRecord(header.with(parts, later, 0, later.size(), schema), out.toArray());
-  }
-
-  public void write(ByteWriter out) {
-    header.write(out);
-    out.writeRaw(layers);
   }
 
   private static long fullBytes(long before) {

@@ -66,10 +66,6 @@ public final class FamilyStore {
       return copy(header.family(), location, runs, start, header.start(end) - start);
     }
 
-    public FamilyRecord whole() {
-      return new FamilyRecord(header, layers(0, header.parts().size()));
-    }
-
     int runCount() {
       return runs.length / 2;
     }
@@ -179,8 +175,22 @@ public final class FamilyStore {
 
   /** Returns a copy of a family's history, or null if it is not held. */
   public @Nullable History read(long family) {
-    FamilyRecord whole = read(family, Held::whole);
-    return whole == null ? null : History.unpack(whole.layers());
+    byte[] layers = read(family, held -> held.layers(0, held.header.parts().size()));
+    return layers == null ? null : History.unpack(layers);
+  }
+
+  /** Writes a family's {@link FamilyRecord} and returns its header, or null if it is not held. */
+  public @Nullable FamilyHeader write(long family, ByteWriter out) {
+    int start = out.size();
+    return read(
+        family,
+        held -> {
+          out.truncate(start);
+          held.header.write(out);
+          pages.copyTo(out, held.runs, held.header.bytes());
+          requireAt(family, held.location);
+          return held.header;
+        });
   }
 
   /**
@@ -383,10 +393,15 @@ public final class FamilyStore {
 
   private byte[] copy(long family, long location, int[] runs, int start, int length) {
     byte[] bytes = pages.copy(runs, start, length);
+    requireAt(family, location);
+    return bytes;
+  }
+
+  /** Follows each copy, which is sound only if the family has not moved meanwhile. */
+  private void requireAt(long family, long location) {
     VarHandle.acquireFence();
     if (locations.get(family) != location) {
       throw new Changed();
     }
-    return bytes;
   }
 }

@@ -1,6 +1,7 @@
 package dev.varve.relay.store;
 
 import dev.varve.linux.HugePages;
+import dev.varve.model.ByteWriter;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.ref.Cleaner;
@@ -109,17 +110,24 @@ public final class Pages {
 
   /** Fills some runs with the first bytes of an array. */
   void write(int[] runs, byte[] bytes, int length) {
-    transfer(runs, 0, bytes, length, true);
+    transfer(runs, 0, bytes, 0, length, true);
   }
 
   /** Copies a range of the bytes that some runs hold. They may be changing meanwhile. */
   byte[] copy(int[] runs, int start, int length) {
     byte[] bytes = new byte[length];
-    transfer(runs, start, bytes, length, false);
+    transfer(runs, start, bytes, 0, length, false);
     return bytes;
   }
 
-  private void transfer(int[] runs, int start, byte[] bytes, int length, boolean writes) {
+  /** As {@link #copy}, for the first bytes, to the end of a writer. */
+  void copyTo(ByteWriter out, int[] runs, int length) {
+    out.extend(length);
+    transfer(runs, 0, out.buffer(), out.size() - length, length, false);
+  }
+
+  private void transfer(
+      int[] runs, int start, byte[] bytes, int offset, int length, boolean writes) {
     long skipped = start;
     try {
       for (int i = 0, done = 0; done < length; i += 2) {
@@ -128,9 +136,9 @@ public final class Pages {
         skipped = Math.max(0, at - end);
         int part = Math.clamp(end - at, 0, length - done);
         if (part > 0 && writes) {
-          MemorySegment.copy(bytes, done, memory, ValueLayout.JAVA_BYTE, at, part);
+          MemorySegment.copy(bytes, offset + done, memory, ValueLayout.JAVA_BYTE, at, part);
         } else if (part > 0) {
-          MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, at, bytes, done, part);
+          MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, at, bytes, offset + done, part);
         }
         done += part;
       }
