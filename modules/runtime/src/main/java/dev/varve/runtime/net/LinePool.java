@@ -108,7 +108,8 @@ final class LinePool implements Line.Pool {
   private void openIfDue() {
     if (!closed && !opening && all.size() < MOST_CONNECTIONS && host.nowNs() - nextOpeningNs >= 0) {
       opening = true;
-      host.spawn(this::open).whenComplete((unused, failure) -> opened(failure));
+      // A socket that a virtual thread has used never blocks again: each read would fail, and poll.
+      host.spawnHeavy("connect", this::open).whenComplete((unused, failure) -> opened(failure));
     }
   }
 
