@@ -36,6 +36,8 @@ record RowGroup(List<Row> rows, @Nullable Instant instant, int bytes) implements
     }
   }
 
+  private record Field(Unique key, long attribute) {}
+
   /** Throws the first fault of a cell, with the others as suppressed. */
   @Override
   public TxRequest request() {
@@ -115,6 +117,9 @@ record RowGroup(List<Row> rows, @Nullable Instant instant, int bytes) implements
           note(fault);
         }
       }
+      if (read.size() > 1) {
+        noteValuesEmptiedLater(read);
+      }
       if (!faults.isEmpty()) {
         VarveException first = faults.getFirst().refusal();
         faults.stream().skip(1).forEach(fault -> first.addSuppressed(fault.refusal()));
@@ -153,6 +158,36 @@ record RowGroup(List<Row> rows, @Nullable Instant instant, int bytes) implements
         }
       }
       return new Read(row, change, entity, values);
+    }
+
+    /** Rows apply all at once, so an earlier row's value would outlive a later row's empty cell. */
+    private void noteValuesEmptiedLater(List<Read> all) {
+      Map<Field, Row> given = new HashMap<>();
+      for (Read read : all) {
+        Table table = read.row().table();
+        Column keyColumn = table.key;
+        if (keyColumn == null || read.change() == Change.DELETE) {
+          continue;
+        }
+        Unique key =
+            Unique.of(keyColumn.attribute(), requireNonNull(read.values()[keyColumn.index()]));
+        for (Column column : table.columns) {
+          Field field = new Field(key, column.attribute().id());
+          Row earlier = given.get(field);
+          if (earlier != null && isEmptied(read, column)) {
+            note(
+                table.fault(
+                    read.row(),
+                    column.index(),
+                    "this is empty, and %s gives it a value in the same transaction. Keep only a row's last state"
+                        .formatted(earlier.place())));
+          } else if (read.values()[column.index()] != null
+              && !column.retracts()
+              && !column.isReverse()) {
+            given.put(field, read.row());
+          }
+        }
+      }
     }
 
     private void note(RowFault fault) {

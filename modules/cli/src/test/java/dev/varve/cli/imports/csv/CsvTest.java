@@ -185,6 +185,19 @@ class CsvTest {
             "a.csv, line 7: column \"x/id\": this needs a value");
   }
 
+  @Test
+  void aRowMayNotEmptyWhatAnEarlierRowOfItsTransactionGave() throws IOException {
+    String mapping = "{'key': 'x/id', 'empty': 'retract', 'transaction': 'tx'}";
+    String head = "tx,x/id,x/long\n";
+    assertThat(read(mapping, head + "1,7,5\n1,8,\n1,07,"))
+        .singleElement()
+        .asString()
+        .startsWith("a.csv, line 4: column \"x/long\"")
+        .contains("a.csv, line 2");
+    assertThat(read(mapping, head + "1,7,5", head + "1,7,").getFirst()).startsWith("b.csv, line 2");
+    assertThat(read(mapping, head + "1,7,\n1,7,5\n2,7,")).allMatch(line -> line.startsWith("["));
+  }
+
   private List<String> read(String mapping, String... texts) throws IOException {
     return readBytes(mapping, Stream.of(texts).map(t -> t.getBytes(UTF_8)).toArray(byte[][]::new));
   }
