@@ -4,6 +4,7 @@ import dev.varve.api.Fact;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.PulledEntity;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -126,6 +127,10 @@ public final class Found {
         addEntity(fact.e());
         add(fact.v());
       }
+      case Short _, Integer _ -> addNumber(((Number) data).longValue());
+      // SQL shows a bigint as a decimal.
+      case BigDecimal whole when whole.scale() <= 0 && whole.scale() > -LONGEST_TEXT ->
+          addText(whole.toPlainString());
       case BigInteger _, UUID _, URI _ -> addText(data.toString());
       default -> {}
     }

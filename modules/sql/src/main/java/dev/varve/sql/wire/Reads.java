@@ -94,7 +94,7 @@ final class Reads {
   /** Notes a row for the log of reads. */
   static void noteShown(Request request, @Nullable Object[] row) {
     for (int i = 0; i < row.length && !request.found().hasMore(); i++) {
-      request.found().add(row[i] instanceof Integer small ? (Object) small.longValue() : row[i]);
+      request.found().add(row[i]);
     }
   }
 

@@ -149,6 +149,18 @@ class RightsTest {
   }
 
   @Test
+  void aWholeNumberIsFoundInTheLogWhateverItsType() throws Exception {
+    try (Connection abe = port.connect("abe")) {
+      for (String type : List.of("smallint", "integer", "bigint", "numeric")) {
+        run(abe, "SELECT 'a', (4000 + 242)::" + type);
+        assertThat(found(port.logged().getLast()))
+            .as(type)
+            .containsAnyElementsOf(Found.hashesOf(4242L));
+      }
+    }
+  }
+
+  @Test
   void nothingIsShownThatTheLogDoesNotHave() throws IOException {
     try (RawClient abe = afterOneRow("abe", NUMBERS)) {
       port.log.close();
