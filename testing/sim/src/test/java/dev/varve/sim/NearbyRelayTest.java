@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Database;
+import dev.varve.api.Transaction;
 import dev.varve.model.Keyword;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -25,6 +28,27 @@ class NearbyRelayTest {
       awaitWarm(stage);
       stage.changeClaims(Claims.CLAIMS);
       askEveryClaim(stage);
+    });
+  }
+
+  @Test
+  void datesFromBeforeTheRelayAndThePeerStartedAreRight() {
+    Stage.playWithSmallRelays(stage -> {
+      for (int i = 0; i < 1020; i++) {
+        stage.trial.write("p3", Claims.setReserve(0, 5000L + i));
+      }
+      stage.until(() -> stage.indexedT() == stage.rig.ledger.shownT());
+      stage.rig.start("r1");
+      awaitWarm(stage);
+      Rig.Client client = stage.restart("p1");
+      List<Transaction> log = new ArrayList<>();
+      client.peer().log(1, 1020).forEach(log::add);
+
+      assertThat(log).hasSize(1020);
+      for (Transaction transaction : log) {
+        Instant instant = transaction.provenance().instant();
+        assertThat(client.peer().db().asOf(instant).t()).isEqualTo(transaction.t());
+      }
     });
   }
 
