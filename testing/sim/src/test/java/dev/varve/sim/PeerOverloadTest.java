@@ -193,6 +193,21 @@ class PeerOverloadTest {
   }
 
   @Test
+  void aPeerThatReturnsFromStorageGivesARelayOnlyWhatItServes() {
+    Stage.play(stage -> {
+      Load load = new Load(stage);
+      List.of("r1", "r2").forEach(relay -> stage.rig.host(relay).kill());
+      load.results(load.offer(USUAL, 1));
+      try (var stuck = stage.network.hold(Stage.from("p1", Timed.READ.name()))) {
+        List.of("r1", "r2").forEach(stage.rig::start);
+        assertThat(load.results(load.offer(USUAL / 2, 8)))
+            .allMatch(result -> result.isAnswered() && result.took.toMillis() < 1000);
+        assertThat(stuck.caught()).isPositive();
+      }
+    });
+  }
+
+  @Test
   void aPausedRelayCostsAFewHedgesAndAKilledOneLess() {
     Stage.play(stage -> {
       Load load = new Load(stage);

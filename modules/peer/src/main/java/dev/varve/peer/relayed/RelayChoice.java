@@ -1,5 +1,8 @@
 package dev.varve.peer.relayed;
 
+import dev.varve.feed.RelayProtocol.Read;
+import dev.varve.feed.Timed;
+import dev.varve.model.Position;
 import dev.varve.peer.relayed.RelayLink.State;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -46,6 +49,9 @@ final class RelayChoice {
 
   private static final long SLOWEST_PROBE_NS = Duration.ofSeconds(5).toNanos();
 
+  private static final Read EMPTY_READ = new Read(0, Position.NEVER, false, List.of());
+  private static final Duration TRIAL_LIMIT = Duration.ofSeconds(2);
+
   private final Host host;
   private final Watchdog watchdog;
   private final LagDetector lag;
@@ -53,6 +59,8 @@ final class RelayChoice {
   private volatile List<RelayLink> order;
   private volatile @Nullable RelayLink inUse;
   private volatile CompletableFuture<Unit> nextMove = new CompletableFuture<>();
+  private CompletableFuture<?> trial = Unit.done();
+  private @Nullable RelayLink onTrial;
 
   // These are on the watchdog's clock.
   private long troubleNs = -1;
@@ -120,7 +128,7 @@ final class RelayChoice {
     boolean inTrouble = used == null || !used.isUsable();
     troubleNs = !inTrouble ? -1 : troubleNs < 0 ? clockNs : troubleNs;
     RelayLink best = bestKnownSince(Math.max(troubleNs, clockNs - FRESH_NS), used);
-    if (best != null && best != used) {
+    if (best != null && best != used && (used != null || takesReads(best))) {
       boolean isBack = used == null || rank(best) < rank(used);
       move(best, isBack ? "" : "it is " + describe(used));
     } else if (inTrouble) {
@@ -130,6 +138,25 @@ final class RelayChoice {
       keepInTouch(used, clockNs);
     }
     return soon;
+  }
+
+  /** Storage works, so it is left only for a relay that answers a read as well as a question. */
+  private boolean takesReads(RelayLink link) {
+    boolean ended = trial.isDone();
+    boolean passed = ended && link == onTrial && !trial.isCompletedExceptionally();
+    if (passed) {
+      onTrial = null;
+    } else if (ended) {
+      onTrial = link;
+      Timed<Read> read = new Timed<>(Timed.UNKNOWN, Timed.Priority.CLAIM, EMPTY_READ);
+      trial = host.network().call(link.address, Timed.READ, read, TRIAL_LIMIT);
+      trial.whenComplete((unused, failure) -> {
+        if (failure != null) {
+          link.setFailing();
+        }
+      });
+    }
+    return passed;
   }
 
   private @Nullable RelayLink bestKnownSince(long sinceNs, @Nullable RelayLink used) {
