@@ -74,6 +74,7 @@ overloaded machine. The [manual](../docs/internals/architecture.md) describes Va
 | [One budget for a heap](heap-budget.md) | What ran nodes out of memory, a compact schema, and caches that give way |
 | [Memory for reads](read-memory.md) | One bound for large reads, and giant families by slice |
 | [What a cached pull costs](pull-cost.md) | One walk of each entity, measuring on a noisy machine, and pulls and histories of giants |
+| [One walker](one-walker.md) | A pull that needs only layers, what it costs to compile, and rights that judge a family at once |
 | [The history of a whole claim](whole-history.md) | Who changed what when components move, and answers that came back empty |
 | [Datalog](datalog.md) | Planning as rows arrive, sieves for common values, and stopping runaway queries |
 | [Reports](reports.md) | One sorter that spills, joins that follow families, four threads, and rules without tables |

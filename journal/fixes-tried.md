@@ -110,8 +110,6 @@ A full CI on 0009610b, at load averages of up to 250, failed two lanes. In `Zone
 
 | | What happens |
 | --- | --- |
-| C348 | A party with 200,000 revisions makes each claim that names it take 5 to 27 ms, and its history's first page 300 |
-| C349 | A scan under a policy with a condition is 40 to 75 times slower than without |
 | | A few valid SQL statements are refused under a misleading SQLSTATE |
 
 ## Leads
