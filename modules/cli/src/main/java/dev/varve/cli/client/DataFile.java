@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public record DataFile(String name, @Nullable Format given) {
   /** Ends the message of an error of syntax, if nothing has said what the format is. */
   public static final String FORMAT_ADVICE =
-      ". Files are JSON or EDN. If this is EDN, give --format edn";
+      ". If this is EDN, give --format edn. To save CSV, give --csv";
 
   private static final Set<String> REQUEST_FIELDS = Set.of("data", "key", "user", "reason");
 
