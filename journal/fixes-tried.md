@@ -106,6 +106,40 @@ On 68f39f2d, which has only C333 more than e698c4ba, 117 of 118 scripts of liste
 
 A full CI on 0009610b, at load averages of up to 250, failed two lanes. In `ZoneNemesisTest` the writer took seconds to reach the log, and `can-lose` would not spare a zone. In `two-cores` the database was never created.
 
+## CSV, the dry run, SQL's additions and the log of reads
+
+A model that had written none of these tried e5046043 from the manual for about 20 minutes, on real processes and crowded cores. It read code only after a part's first try.
+
+| Tried | Result |
+| --- | --- |
+| 14 random histories of two tables, 149 transactions each, against a model. Eight came from PostgreSQL 15's `COPY` in its time zones, and six were written as spreadsheets do. They had nine kinds of cell, equal instants, deletions and moved components | Every instant and user agreed, and so did every sixth state. Each dry run saved nothing and foretold the import's counts. A pattern of dates refuses years before 1000 |
+| 54 odd files, and 70 variants of one sample | [W311](bugs/W311-csv-kept-an-emptied-value.md). A row of totals, and psql's `(2 rows)` under one column, are saved as entities |
+| An import of 150,000 rows, killed after 7,336. Then a saved row was changed, and put back | Both the dry run and the import named the changed line. Each row was saved once, at its instant |
+| A dry run with and without a fault, and under a policy | It saved nothing, and refused no key |
+| 4,000 calls of `to_date` and `to_timestamp` in five zones, beside PostgreSQL | 1,992 agreed, and 523 failed in both. Varve alone refused 1,485. Half of the calls gave text of another shape than the pattern's, or a null pattern. None was wrong |
+| 5,939 random steps of savepoints, settings and errors, beside PostgreSQL | The same values, failures and states. `RELEASE` and `ROLLBACK TO` with no transaction give 3B001, where PostgreSQL gives 25P01. The manual did not say that undoing `varve.as_of` lets a transaction take a second basis, and now does |
+| The console's SQL under three roles, and a sign-out with two tabs, a held reply and Back | Nothing was shown to the wrong person |
+| 30 values, read on 0.6.0 and again after an upgrade, and sought in the log of reads | Old rows are found as before. [S108](bugs/S108-whole-numbers-missing-from-the-log-of-reads.md). A value inside a tuple is found if HTTP showed it, but not if SQL did |
+| Ten kinds of read, while each sync of the peer was held for 0.7 s, and then while each failed | Every reply waited, and then every one was `unavailable` |
+
+A transaction that deletes an entity and gives it a new ref or component is saved, and leaves a ref to nothing or a part with no parent. That follows from applying rows all at once, and was left.
+
+The fixes of W311 and S108 have had no independent try. Nor has a file that changes during its import, CSV from a pipe, a real spreadsheet program, a dry run with functions, relays or a restored database, or a loss of power under the log of reads.
+
+## Tests that changed with the short read path
+
+The same model read every edit of an existing test from 35644b19 on, except for moves between packages and paths of the manual. It ran only those that it mended. Of the new `PeerCacheTest` it read little more than the names, and it did not read `TornReadTest` or the five deleted cases of `PagesTest`.
+
+| Judged | Edits |
+| --- | --- |
+| Looser, and mended | `PeerOverloadTest` lost the case of a relay that answers probes and no read. It is back unchanged, with the rule that it needs. `RelayCacheRaceTest` dropped a call by a name that no longer existed. The check that dates from before a relay's restart are right went with `SharedFileTest`, and is now in `NearbyRelayTest` |
+| Looser, by design | Two cases of `RelayLossTest` let a peer move to its second relay in each of ten stalls, where they allowed one move or none. A hedge that wins is now a move. They newly demand no turn to storage, and a return within 5 s. `RelayRaceTest` allows an unchanged claim one call after any write, and `NearbyRelayTest` one for each claim |
+| Gone with the shared file | The rest of `SharedFileTest`, `TornReadTest`, `RelayedDbTest`, `SystemSharedMemoryTest`, five cases of `PagesTest`, a source of `LateRevocationTest`, a plant, and two faults of the record's harness. `RevokedPeerTest` now checks open connections |
+| Gone with the hashes or the old calls | The old `PeerCacheTest`, a case of `RelayOverloadTest`, two of `ExchangeTest`, and `ReadLimiterTest`, whose bound `SoundSourceTest` has. The plant that replaces `IGNORING_CHANGED_KEYS` is caught |
+| As strict, or stricter | `DeadlineTest` and `RelayRaceTest` read a figure 10 ms later. `FilteredViewTest`, `RandomPolicyTest`, `WholeHistoryTest`, `StampCacheTest`, `FamilyStoreTest`, `EitherPlaceTest`, SQL's `RightsTest`, and the ports to new names and classes |
+
+`ExchangeTest` now repeats a call whose line broke, which the product did for it. A trap or a figure with an unknown name does nothing in the simulation, and says nothing. Every other name of a relay's call or a deleted metric was checked against the code.
+
 ## Open bugs with no test
 
 | | What happens |
