@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.*;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.*;
 import java.time.Duration;
 import java.time.Instant;
@@ -378,7 +379,10 @@ public final class RandomReads {
   private Read read(Taken taken, Object entity, Random random) {
     Database db = taken.db();
     long t = taken.t();
-    int kind = random.nextInt(16);
+    int kind = random.nextInt(20);
+    if (kind > 15) {
+      return ofParts(taken, random);
+    }
     if (kind == 12 && entity instanceof Long e) {
       long since = random.nextBoolean() ? 0 : past(t, random);
       List<String> rows = new ArrayList<>();
@@ -481,6 +485,31 @@ public final class RandomReads {
           taken.newestT());
     }
     return history(db, entity, random, t, taken.newestT());
+  }
+
+  /** Asks of parts without coming through their claims. A query that is data runs in the peer. */
+  private Read ofParts(Taken taken, Random random) {
+    List<Long> notes =
+        locked(() ->
+            random
+                .ints(8)
+                .mapToObj(_ -> ReadWrites.skewed(writes.notes, random))
+                .distinct()
+                .toList());
+    String text = "[:find ?x ?v :in $ [?x ...] :where [?x :note/body ?v]]";
+    Object query =
+        random.nextBoolean()
+            ? text
+            : Format.EDN.read(text.getBytes(StandardCharsets.UTF_8)).getFirst();
+    return new Read(
+        "parts " + notes,
+        sorted(((Collection<?>) taken.db().query(Query.of(query, notes)).value()).stream()),
+        model ->
+            sorted(
+                notes.stream()
+                    .flatMap(e -> model.values(e, "note/body").stream().map(v -> List.of(e, v)))),
+        taken.t(),
+        taken.newestT());
   }
 
   private Read history(Database db, Object entity, Random random, long t, long newestT) {

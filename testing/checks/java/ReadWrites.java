@@ -171,7 +171,7 @@ final class ReadWrites {
           });
     }
     if (kind < 70) {
-      List<Object> moved = kind < 68 ? unlinked(note) : new ArrayList<>();
+      List<Object> moved = kind < 66 ? unlinked(note) : new ArrayList<>();
       if (kind > 61) {
         moved.add(List.of("db/add", claim, any(HOLDS), note));
       }
