@@ -171,3 +171,25 @@ By reading:
 - `verify` can wait five minutes for a node that falls silent.
 - Under a policy, an iterator of the log may give one transaction that it had fetched, after its connection has closed.
 - The files of L59, W297, W299, W300 and W302 name further cases.
+
+## The new read path
+
+A model that had not read the path's code wrote three checks from the manual. They ran on real processes, on three crowded cores: two relays with heaps of 256 MiB, one with a cache of 2 MiB, a peer for HTTP,
+and two Java peers, one with a cache of 1 MiB. Relays were paused, killed, stopped and wiped, singly and both at once. None of the checks found a new bug.
+
+| Check | Holds against the manual | Last runs |
+| --- | --- | --- |
+| `random_reads.py` | Random pulls, records, paged histories, diffs, datoms and queries, as of the newest t, a number or a date, and on values that were taken before later writes. Numbers and parts move, parts are shared, an attribute is renamed or becomes a component's, and one claim grows to 6,000 notes or 2.4 MB. Six callers read under changing conditions, paths, exceptions and withholding | About 110,000 reads in three runs at `9b4964c7` |
+| `random_reads.py --racing` | Twelve threads read 24 claims that four others write and move between regions | 64,504 reads beside 21,294 transactions, at `b0c27665` |
+| `caches_across_forks.py` | A recovery loses transactions that peers and relays hold, and gives their numbers again. One relay has a saved cache, and another sleeps through it with a peer. A token is revoked | At `9b4964c7` |
+
+**The first version missed a real leak.** For about 40 minutes a relayed peer's query could miss that a part had gained an owner in another family. The code's author found that by reading, while the check passed.
+Every query of the check came to a part through its claim, and ran in a relay. It now also asks of parts directly, and as data, which the peer runs. On the faulty build that gave five wrong answers in two minutes,
+a hidden note shown among them, and a pull that was wrong too.
+
+Of two faults planted in the model, rights that are 40 transactions old were found at once. Ignoring what is withheld was not found in a short run, until rights held from the first read.
+
+- An answer under a policy passes if it fits the rights of any moment from its peer's newest t to the read's end. The model takes its facts from the log, so it does not judge writes.
+- Reads that timed out are counted, and not judged: at most 16 in a run, and three in one run with no fault.
+- The model agreed with the product wherever the manual is silent, so the earlier build was not run beside it.
+- Not tried: a restore; a Java connection across a recovery; `with`, `Entity`, streams and search; histories and queries over HTTP under a policy; changes of cardinality or uniqueness; cycles of components; `whereCaller`; failing storage or writers.
