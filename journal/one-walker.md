@@ -98,4 +98,5 @@ Both passed 1,500 seeds, and each failed when a fault was planted.
 
 - I expected a tighter loop to save a quarter. A first trial did, but it had left out the parties.
 - A peer took `Key.owners` for a key of the schema's family, and so for current, because its scan starts at entity 0. A query could miss a new owner. It was found by reading, and not by the random policies, whose pulls had brought the key anew.
-- Judging fetched each family, even where no condition read it. A crowd that read the log of very large values ran a small heap out once. Now only a condition makes it fetch one.
+- Judging fetched each family, even where no condition read it. `SmallHeapTest` then ran out of heap once, as a crowd read the log of very large values. Now only a condition makes it fetch one, and six runs passed.
+  That cause is not proved: the old build too fills 506 of its 512 MiB after a full collection.
