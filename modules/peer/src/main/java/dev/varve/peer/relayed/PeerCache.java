@@ -24,7 +24,7 @@ final class PeerCache {
   private static final int ENTRY_BYTES = 272;
 
   private static final int MOST_NEW_BYTES = 2 << 20;
-  private static final int FAMILY_BYTES = 4 << 10;
+  private static final int FAMILY_BYTES = 1 << 10;
   private static final int SEEN_BITS = 16;
 
   /** A key's history up to {@code coversT}, which is -1 if nothing is known of it. */
@@ -71,7 +71,7 @@ final class PeerCache {
     return held != null ? held : new Held(key, History.EMPTY, -1);
   }
 
-  /** Tells whether a database with so many families is likely to fit whole. */
+  /** Tells whether a database has so few families that much of it may fit. */
   boolean fits(long families) {
     return families <= maxBytes / FAMILY_BYTES;
   }
