@@ -84,6 +84,19 @@ On 32 cores, 15,000 tx/s of the standard load left up to 0.9 million facts unind
 
 [A brake that starts from nothing](experiments/commit-tail/gentle-brake.patch) gained nothing on these cores, and came close to refusing writes. The next step is a larger bound, which relays and peers that follow the feed must hold too, or a quicker flush.
 
+## Failover
+
+The writer was killed at 1,500 tx/s, with every process on six cores of a crowded machine. After a run's first kill, the successor had been restarted about 45 s before.
+
+| One run each | The machine's load average | Writes resumed after, s |
+| --- | --- | --- |
+| With these changes | 130 | 0.49, **2.42** |
+| `35644b19` | 60 to 100 | 0.38, 0.45 |
+| With these changes | 70 | 0.77, 0.43, 0.42 |
+
+In the slow one the successor was writing within a second, and the peer then had no answer for 1.5 s more. The writer reported no wait over 0.21 s in that time.
+Cold code on starved cores would explain it, but it was not traced, and the older build did not run under that load.
+
 ## Stops
 
 C159 stays open. No timed commit of the six runs took over 39 ms. On the crowded machine, stops came in two kinds:
