@@ -179,7 +179,7 @@ and two Java peers, one with a cache of 1 MiB. Relays were paused, killed, stopp
 
 | Check | Holds against the manual | Last runs |
 | --- | --- | --- |
-| `random_reads.py` | Random pulls, records, paged histories, diffs, datoms and queries, as of the newest t, a number or a date, and on values that were taken before later writes. Numbers and parts move, parts are shared, an attribute is renamed or becomes a component's, and one claim grows to 6,000 notes or 2.4 MB. Six callers read under changing conditions, paths, exceptions and withholding | About 110,000 reads in three runs at `9b4964c7` |
+| `random_reads.py` | Random pulls, records, paged histories, diffs, datoms and queries, as of the newest t, a number or a date, and on values that were taken before later writes. Numbers and parts move, parts are shared, an attribute is renamed or becomes a component's, and one claim grows to 6,000 notes or 2.4 MB. Six callers read under changing conditions, paths, exceptions and withholding | About 105,000 reads in three runs at `9b4964c7` |
 | `random_reads.py --racing` | Twelve threads read 24 claims that four others write and move between regions | 64,504 reads beside 21,294 transactions, at `b0c27665` |
 | `caches_across_forks.py` | A recovery loses transactions that peers and relays hold, and gives their numbers again. One relay has a saved cache, and another sleeps through it with a peer. A token is revoked | At `9b4964c7` |
 
