@@ -63,7 +63,7 @@ It had compiled for 2.6 s at its first answer and 7.2 s in all, against a target
 | --- | --- |
 | `zstd-jni` 1.5.7-9, which binds through JNI, in place of 1.6.0-1, which binds every function through the foreign function API | 90 ms of processor time against 810 |
 | The client of storage is made when it is first needed | Not timed alone |
-| Both, with the new path | 5,830 classes in a driver's run against 6,260 |
+| Both, with the new path, three runs | 2.8, 2.6 and 2.9 processor seconds against 3.0, 3.3 and 3.1, and 4,420 classes against 4,900. The target was 1.6 |
 
 The largest part left is Netty's loading of BoringSSL, about 1 s. [Loading it alone](thin-peer.md#what-was-not-kept) is still unsafe in a process that later serves TLS.
 
@@ -91,6 +91,7 @@ The machine's load differed between the rows, and the last had the least. A read
 Wrong guesses:
 
 - Counting every call started a spell in an overloaded peer, and in any crowd that read one entity. Only repeats count now.
+- That was not enough: under `bin/bench run overload tiny`, queries ran in the peers, and prompt answers fell from 3,195 a second to 1,103. A spell now needs a minute in which no call has queued. One that is under way does not end for overload.
 - The loop that moves the position slept for up to 500 ms after a spell began, while replies no longer moved it. A test that demands each write within 50 ms found that.
 
 ## Not done

@@ -16,9 +16,11 @@ import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -177,6 +179,20 @@ class ShortPathTest {
     for (int i = 0; i < 1000; i++) {
       reader.db().query("[:find ?c :where [?c :claim/number \"C-1\"]]");
     }
+    assertThat(reader.metrics()).containsEntry("varve_peer_busy", 0.0);
+  }
+
+  @Test
+  void aPeerWhoseCallsQueueStartsNoSpell() {
+    SimHost host = world.host("crowded", Role.PEER);
+    reader = Peer.start(host, cluster, PeerConfig.defaults());
+    List<CompletableFuture<Object>> reads = new ArrayList<>();
+    for (int i = 0; i < 2000; i++) {
+      reads.add(
+          host.spawn(() -> reader.db().query("[:find ?c :where [?c :claim/number \"C-1\"]]")));
+    }
+    reads.forEach(world::await);
+    world.runFor(Duration.ofSeconds(2));
     assertThat(reader.metrics()).containsEntry("varve_peer_busy", 0.0);
   }
 

@@ -27,10 +27,14 @@ final class BusySpell {
   /** A peer that is still busy starts the next spell at once, with all that it holds. */
   private static final long LENGTH_NS = Duration.ofMinutes(2).toNanos();
 
+  /** An overloaded peer has no time to load the engine, and can shed only reads that call. */
+  private static final long CALM_NS = Duration.ofMinutes(1).toNanos();
+
   /** A datom takes about twice this, and a peer seldom reads all of them. */
   private static final int CACHE_BYTES_PER_DATOM = 12;
 
   private final Host host;
+  private final Relays relays;
   private final Direct direct;
   private final Runnable handOver;
   private final Supplier<Db> newest;
@@ -38,6 +42,7 @@ final class BusySpell {
   private volatile @Nullable TieredDb own;
   private volatile Runnable wake = () -> {};
   private volatile long startNs;
+  private volatile long crowdedNs;
   private CompletableFuture<Unit> starting = Unit.done();
 
   // A race only loses a count.
@@ -46,13 +51,21 @@ final class BusySpell {
   private long countedFromNs;
 
   /** Takes what brings all that the peer holds into its own database. That may block. */
-  BusySpell(Host host, Direct direct, Runnable handOver, Supplier<Db> newest, long cacheBytes) {
+  BusySpell(
+      Host host,
+      Relays relays,
+      Direct direct,
+      Runnable handOver,
+      Supplier<Db> newest,
+      long cacheBytes) {
     this.host = host;
+    this.relays = relays;
     this.direct = direct;
     this.handOver = handOver;
     this.newest = newest;
     mostDatoms = cacheBytes / CACHE_BYTES_PER_DATOM;
     countedFromNs = host.nowNs();
+    crowdedNs = countedFromNs - CALM_NS;
     host.metrics()
         .gauge("peer_busy", "1 while it follows the feed to save calls", () -> isOn() ? 1 : 0);
   }
@@ -102,17 +115,30 @@ final class BusySpell {
 
   private synchronized void review() {
     long nowNs = host.nowNs();
-    if (calls >= CALLS && nowNs - countedFromNs < WITHIN_NS && !isOn() && starting.isDone()) {
+    if (isCalm()
+        && calls >= CALLS
+        && nowNs - countedFromNs < WITHIN_NS
+        && !isOn()
+        && starting.isDone()) {
       starting = host.spawn(this::startIfSmall);
     }
     calls = 0;
     countedFromNs = nowNs;
   }
 
+  private boolean isCalm() {
+    long nowNs = host.nowNs();
+    if (relays.isShedding() || relays.queue.isHeldUp()) {
+      crowdedNs = nowNs;
+    }
+    return nowNs - crowdedNs >= CALM_NS;
+  }
+
   private Unit startIfSmall() {
     Db db = newest.get();
-    if (db.estimate(Scan.all(Index.EAVT)) <= mostDatoms) {
-      TieredDb reached = direct.reaching(db.t());
+    boolean fits = db.estimate(Scan.all(Index.EAVT)) <= mostDatoms;
+    TieredDb reached = fits && isCalm() ? direct.reaching(db.t()) : null;
+    if (reached != null && isCalm()) {
       startNs = host.nowNs();
       own = reached;
       wake.run();

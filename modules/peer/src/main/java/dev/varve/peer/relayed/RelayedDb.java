@@ -82,7 +82,7 @@ public final class RelayedDb implements Backend {
     this.direct = direct;
     this.readMemory = readMemory;
     cache = new PeerCache(cacheBytes, host.metrics());
-    busy = new BusySpell(host, direct, this::handOver, this::newestDb, cacheBytes);
+    busy = new BusySpell(host, relays, direct, this::handOver, this::newestDb, cacheBytes);
     newest = new Newest(host, this, busy);
     fetcher = new Fetcher(host, relays, direct, newest, busy, cache, readMemory);
     limitCache(cacheBytes);
