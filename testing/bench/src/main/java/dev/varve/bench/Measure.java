@@ -22,7 +22,7 @@ enum Measure {
   VISIBLE("  to any one peer"),
   /** How old the peer's settled date is, at random moments. Needs clocks that agree. */
   STALENESS("age of a peer's basis"),
-  /** Whole claims that were open or closed when they were drawn. Own writes are neither. */
+  /** A claim counts as open until another has taken its rank. Own writes are neither. */
   OPEN("whole claim, open"),
   CLOSED("whole claim, closed"),
   COMPUTING("computing"),

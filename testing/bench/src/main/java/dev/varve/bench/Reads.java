@@ -8,7 +8,6 @@ import dev.varve.oracle.Dice;
 import dev.varve.oracle.load.Claim;
 import dev.varve.oracle.load.Past;
 import dev.varve.oracle.load.Readers;
-import dev.varve.oracle.load.Schedule;
 import dev.varve.oracle.load.Write;
 import java.lang.management.ManagementFactory;
 import java.util.BitSet;
@@ -163,10 +162,8 @@ final class Reads {
   }
 
   private Measure state(Claim claim, long ticks) {
-    Schedule schedule = seat.load().schedule();
-    return schedule.version(claim, ticks) < schedule.closingVersion(claim)
-        ? Measure.OPEN
-        : Measure.CLOSED;
+    int opened = seat.load().schedule().opened(claim.rank(), ticks);
+    return claim.generation() == opened - 1 ? Measure.OPEN : Measure.CLOSED;
   }
 
   private Basis past(long tick, Measure moment, Dice dice) {
