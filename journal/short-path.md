@@ -91,7 +91,7 @@ The machine's load differed between the rows, and the last had the least. A read
 Wrong guesses:
 
 - Counting every call started a spell in an overloaded peer, and in any crowd that read one entity. Only repeats count now.
-- That was not enough: under `bin/bench run overload tiny`, queries ran in the peers, and prompt answers fell from 3,195 a second to 1,103. A spell now needs a minute in which no call has queued. One that is under way does not end for overload.
+- That was not enough: under `bin/bench run overload tiny`, queries ran in the peers, and prompt answers fell from 3,195 a second to 1,103. A spell now needs a minute in which no call has queued. One run then gave 2,692, with no time-out, and was normal after 5 s. Another, whose relay was short of cores too, had time-outs, which were not traced. One that is under way does not end for overload.
 - The loop that moves the position slept for up to 500 ms after a spell began, while replies no longer moved it. A test that demands each write within 50 ms found that.
 
 ## Not done
