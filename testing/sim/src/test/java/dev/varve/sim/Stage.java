@@ -22,7 +22,7 @@ final class Stage {
   final SimNetwork network;
   private long serial = 1_000_000;
 
-  private Stage(Trial trial) {
+  Stage(Trial trial) {
     this.trial = trial;
     rig = trial.rig;
     world = rig.world;

@@ -30,13 +30,20 @@ class ZoneLossTest {
 
   @Test
   void placementThatIgnoresZonesIsCaughtByWhatItLoses() {
-    Lab lab = new Lab(Plant.IGNORING_ZONES);
+    assertThat(emptyAZone(Plant.IGNORING_ZONES))
+        .allSatisfy(outcome -> {
+          assertThat(outcome.coverage().get(EmptiedZone.LOST)).as("%s", outcome).isPositive();
+          assertThat(outcome.broken()).as("%s", outcome).isEqualTo(Invariant.READS_KEEP_WORKING);
+        });
+  }
 
-    assertThat(
-            LongStream.rangeClosed(1, 50)
-                .mapToObj(lab::runInZones)
-                .anyMatch(outcome -> outcome.broken() == Invariant.READS_KEEP_WORKING))
-        .isTrue();
+  @Test
+  void aZoneWithMostOfTheKeepersLosesNothingWithItsDisks() {
+    assertThat(emptyAZone(Plant.NONE))
+        .allSatisfy(outcome -> {
+          assertThat(outcome.broken()).as("%s", outcome).isNull();
+          assertThat(outcome.coverage()).containsEntry(EmptiedZone.LOST, 0L);
+        });
   }
 
   @Test
@@ -125,6 +132,14 @@ class ZoneLossTest {
           stage.until(() -> stage.rig.figure("s1", "log_trimmed_t") == stage.rig.ledger.shownT());
           down.forEach(stage.rig::start);
         });
+  }
+
+  private static List<Outcome> emptyAZone(Plant plant) {
+    Lab lab = new Lab(plant);
+    return LongStream.rangeClosed(1, 4)
+        .parallel()
+        .mapToObj(seed -> lab.play(EmptiedZone.class, seed))
+        .toList();
   }
 
   private static Duration commit(Stage stage) {
