@@ -128,7 +128,7 @@ The fixes of W311 and S108 have had no independent try. Nor has a file that chan
 
 ## Tests that changed with the short read path
 
-The same model read every edit of an existing test from 35644b19 on, except for moves between packages and paths of the manual. It ran only those that it mended. Of the new `PeerCacheTest` it read little more than the names, and it did not read `TornReadTest` or the five deleted cases of `PagesTest`.
+The same model read every edit of an existing test from 35644b19 to 8ca591f9, except for moves between packages and paths of the manual. It ran only those that it mended, and changed one more itself: `CommandsTest` expected the old refusal of a CSV file. Of the new `PeerCacheTest` it read little more than the names, and it did not read `TornReadTest` or the five deleted cases of `PagesTest`.
 
 | Judged | Edits |
 | --- | --- |
@@ -137,6 +137,8 @@ The same model read every edit of an existing test from 35644b19 on, except for 
 | Gone with the shared file | The rest of `SharedFileTest`, `TornReadTest`, `RelayedDbTest`, `SystemSharedMemoryTest`, five cases of `PagesTest`, a source of `LateRevocationTest`, a plant, and two faults of the record's harness. `RevokedPeerTest` now checks open connections |
 | Gone with the hashes or the old calls | The old `PeerCacheTest`, a case of `RelayOverloadTest`, two of `ExchangeTest`, and `ReadLimiterTest`, whose bound `SoundSourceTest` has. The plant that replaces `IGNORING_CHANGED_KEYS` is caught |
 | As strict, or stricter | `DeadlineTest` and `RelayRaceTest` read a figure 10 ms later. `FilteredViewTest`, `RandomPolicyTest`, `WholeHistoryTest`, `StampCacheTest`, `FamilyStoreTest`, `EitherPlaceTest`, SQL's `RightsTest`, and the ports to new names and classes |
+
+The staged test of [C358](bugs/C358-zone-plant-caught-by-luck.md) is stricter than the search that it replaces: every seed must lose a segment and fail a read, and it has a control. It does not show that the random simulation of zones notices the plant.
 
 `ExchangeTest` now repeats a call whose line broke, which the product did for it. A trap or a figure with an unknown name does nothing in the simulation, and says nothing. Every other name of a relay's call or a deleted metric was checked against the code.
 
