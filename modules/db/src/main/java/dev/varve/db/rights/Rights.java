@@ -4,6 +4,7 @@ import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
+import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
@@ -85,6 +86,11 @@ public final class Rights {
 
   public boolean shows(Datom datom) {
     return reads(datom.e(), datom.a()) && !withholds(datom);
+  }
+
+  /** Decodes the value, which may be large, only if some of its field's are withheld. */
+  public boolean shows(Frame.Cursor at) {
+    return reads(at.e(), at.a()) && !(mayWithhold(at.e(), at.a()) && withheld.hides(at.datom()));
   }
 
   /** Tells whether the viewer sees a field's facts, other than those that are withheld. */
