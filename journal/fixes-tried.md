@@ -138,7 +138,7 @@ The same model read every edit of an existing test from 35644b19 to 8ca591f9, ex
 | Gone with the hashes or the old calls | The old `PeerCacheTest`, a case of `RelayOverloadTest`, two of `ExchangeTest`, and `ReadLimiterTest`, whose bound `SoundSourceTest` has. The plant that replaces `IGNORING_CHANGED_KEYS` is caught |
 | As strict, or stricter | `DeadlineTest` and `RelayRaceTest` read a figure 10 ms later. `FilteredViewTest`, `RandomPolicyTest`, `WholeHistoryTest`, `StampCacheTest`, `FamilyStoreTest`, `EitherPlaceTest`, SQL's `RightsTest`, and the ports to new names and classes |
 
-The staged test of [C358](bugs/C358-zone-plant-caught-by-luck.md) is stricter than the search that it replaces: every seed must lose a segment and fail a read, and it has a control. It does not show that the random simulation of zones notices the plant.
+The staged test of [C358](bugs/C358-zone-plant-caught-by-luck.md) is stricter than the search that it replaces: every seed must lose a segment and fail a read, and it has a control. It does not show that the random simulation of zones notices the plant, so a second test does, as the reader asked.
 
 `ExchangeTest` now repeats a call whose line broke, which the product did for it. A trap or a figure with an unknown name does nothing in the simulation, and says nothing. Every other name of a relay's call or a deleted metric was checked against the code.
 

@@ -38,6 +38,14 @@ class ZoneLossTest {
   }
 
   @Test
+  void theRandomSimulationNoticesPlacementThatIgnoresZones() {
+    Lab lab = new Lab(Plant.IGNORING_ZONES);
+
+    assertThat(LongStream.rangeClosed(1, 2).parallel().mapToObj(lab::runInZones))
+        .allMatch(outcome -> outcome.broken() != null);
+  }
+
+  @Test
   void aZoneWithMostOfTheKeepersLosesNothingWithItsDisks() {
     assertThat(emptyAZone(Plant.NONE))
         .allSatisfy(outcome -> {
