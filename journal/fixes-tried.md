@@ -154,6 +154,10 @@ None has a number, since none was repeated with a control.
 
 Seen:
 
+- One record ran on the new read path, at 3bf0d311 (`--seed 7201 --faults readers`, 355,392 calls). Its checker reported no loss or wrong answer. It reported two calls that were overdue, by 0.4 and 0.9 s, while their peer was starved of cores, so the run failed. A time limit ended it before it had tried its planted errors.
+- [C161](bugs/C161-reads-while-relays-fail.md) is worse. Side by side on five busy cores each, `bin/faults run --spare-storage --rounds 1 --writes 280 --reads 400` failed 28 reads at 35644b19 and 2,402 on the new path, mostly as `overloaded`. Bearing a crowd for 3 s in place of 1 failed 2,267, and broke `PeerOverloadTest`, so that is no fix.
+- A transactor that starts before storage gives up its warm file, which cost two minutes [at full size](where-the-time-goes.md#what-went-wrong).
+- `SmallHeapTest` ran out of heap twice on very busy cores. Two uncounted copies have gone since, but the cause is not proved.
 - The first harness reported seven false conflicts in one run on five busy cores (`--spare-storage --rounds 1 --writes 280 --reads 400`). Two were traced. Each was an embedded peer's resend after `unknown-outcome`, whose `actual` had held during its first attempt and not since.
   The manual says that a resend waits for the same work, and the checker allows that over HTTP only. So the checker may be too strict. It was not changed.
 - A JVM of the tests (Temurin 25.0.3) crashed once, in compiled code that leaves the monitor of `RunOpener.keep`, under the simulation's continuations.
