@@ -51,6 +51,26 @@ The second column is bacecfdf with the peer's changes from 261beed8 to 4490302f.
 | Cores of storage; of transactors | 1.6; 1.9 | 1.2; 1.3 |
 | A peer's resident memory, MiB | 542, 541, 542 | 459, 468, 457 |
 
+## Together, beside 0.6.0
+
+This machine was quicker than the other two, for both versions. The manual still has the figures of the second step.
+
+| | 0.6.0 | 052a0357 |
+| --- | --- | --- |
+| Whole claim, median, ms | 0.87, 0.81, 0.86 | 0.62, 0.59, 0.62 |
+| **p99** | **11.7, 7.0, 8.6** | **4.5, 4.3, 4.8** |
+| p99.9 | 45, 20, 23 | 11, 10, 17 |
+| Own write, p99 | 18.8, 9.5, 13.6 | 5.9, 5.3, 6.7 |
+| Datalog, p99 | 13.8, 8.4, 9.7 | 6.1, 5.7, 7.0 |
+| History, p99 | 14.6, 8.7, 10.4 | 6.0, 5.7, 7.4 |
+| Commit, median | 2.6, 2.4, 3.0 | 2.3, 2.2, 2.4 |
+| Commit, p99 | 32.5, 11.2, 41.0 | 8.1, 7.6, 10.3 |
+| A peer's µs for a read | 565, 534, 551 | 427, 402, 437 |
+| Of that, compiling | 218, 206, 208 | 156, 146, 169 |
+| A relay's | 281, 248, 289 | 209, 195, 226 |
+
+In each run of 052a0357, the p99 of 2 s windows about doubled at second 34.
+
 ## What stands in the way
 
 - **The slowest hundredth waits for a core.** That was the main wait of 78, 83 and 82% of them. A reply was for 10 to 16%, and the collector for 6%. The peers' 14 cores are only half busy, but compilers take them in long bursts.
