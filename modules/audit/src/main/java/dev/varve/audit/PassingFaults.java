@@ -25,7 +25,7 @@ public final class PassingFaults {
     }
   }
 
-  public static boolean isPassing(VarveException failure) {
+  static boolean isPassing(VarveException failure) {
     return switch (failure.code()) {
       case UNAVAILABLE, UNKNOWN_OUTCOME, NOT_READY, OVERLOADED, TIMEOUT -> true;
       default -> false;

@@ -4,15 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Connection;
-import dev.varve.audit.backup.ManifestWriter;
-import dev.varve.audit.notary.Notary;
-import dev.varve.audit.restore.Restore;
-import dev.varve.audit.restore.RestorePoint;
-import dev.varve.audit.source.DatabaseSource;
-import dev.varve.audit.source.NodeMemo;
-import dev.varve.audit.source.RunningSource;
-import dev.varve.audit.source.StoppedSource;
-import dev.varve.audit.verify.Verifier;
 import dev.varve.index.log.SealedLog;
 import dev.varve.index.log.StretchWriter;
 import dev.varve.index.root.Catalog;
@@ -35,10 +26,10 @@ import dev.varve.model.merkle.Frontier;
 import dev.varve.model.merkle.SigningKey;
 import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
+import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.LogFiles;
 import dev.varve.quorum.LogNode;
 import dev.varve.quorum.QuorumClient;
-import dev.varve.quorum.journal.LogFiles;
-import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Disk;
@@ -56,7 +47,7 @@ import dev.varve.storage.access.AccessList;
 import dev.varve.storage.fitness.Fitness;
 import dev.varve.storage.segment.SegmentClient;
 import dev.varve.transactor.Transactor;
-import dev.varve.transactor.pipeline.TransactorConfig;
+import dev.varve.transactor.TransactorConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -72,7 +63,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated cluster with tiny sizes, so that a few claims fill several runs and get merged. */
-public final class Rig {
+final class Rig {
   static final String SCHEMA =
       """
       [{:db/ident :claim/number :db/valueType :db.type/string :db/cardinality :db.cardinality/one :db/unique :db.unique/identity}
@@ -81,20 +72,20 @@ public final class Rig {
        {:db/ident :note/body :db/valueType :db.type/string :db/cardinality :db.cardinality/one}
        {:db/ident :note/scan :db/valueType :db.type/bytes :db/cardinality :db.cardinality/one}]\
       """;
-  public static final int CLAIMS = 7;
+  static final int CLAIMS = 7;
   private static final int LEDGER_PIECE = 20;
 
-  public final SimWorld world;
-  public final Cluster cluster;
-  public SigningKey key;
-  public final SimHost admin;
-  public final QuorumClient quorum;
+  final SimWorld world;
+  final Cluster cluster;
+  SigningKey key;
+  final SimHost admin;
+  final QuorumClient quorum;
   private final String name;
   private final Map<String, SimHost> hosts = new TreeMap<>();
   private @Nullable Connection peer;
 
   /** Starts storage alone, with no database. */
-  public Rig(SimWorld world, String name) {
+  Rig(SimWorld world, String name) {
     this.world = world;
     this.name = name;
     List<Cluster.Node> nodes = new ArrayList<>();
@@ -114,14 +105,14 @@ public final class Rig {
   }
 
   /** Starts a live database with the schema at t = 1, and so many more transactions. */
-  public static Rig withClaims(long seed, int transactions) {
+  static Rig withClaims(long seed, int transactions) {
     Rig rig = created(seed, false);
     rig.peer().transact(SCHEMA);
     rig.write(transactions);
     return rig;
   }
 
-  public static Rig created(long seed, boolean importing) {
+  static Rig created(long seed, boolean importing) {
     Rig rig = new Rig(new SimWorld(seed), "");
     rig.world.runFor(Duration.ofMillis(20));
     rig.world.await(rig.quorum.found());
@@ -132,7 +123,7 @@ public final class Rig {
     return rig;
   }
 
-  public static Rig restored(SimWorld world, RestorePoint point, String name) {
+  static Rig restored(SimWorld world, RestorePoint point, String name) {
     Rig child = new Rig(world, name);
     Restore.checked(point, _ -> {}).into(child.admin, child.cluster, true, _ -> {});
     child.start(Role.TRANSACTOR, Role.INDEXER);
@@ -140,19 +131,19 @@ public final class Rig {
   }
 
   /** Moves every clock past the time for which a backup keeps what it has dropped. */
-  public void outlastGrace() {
+  void outlastGrace() {
     jumpClocks(ManifestWriter.GRACE.plusMinutes(1));
   }
 
-  public void jumpClocks(Duration by) {
+  void jumpClocks(Duration by) {
     Stream.concat(Stream.of(admin), hosts.values().stream()).forEach(host -> host.jumpClock(by));
   }
 
-  public void start(Role... roles) {
+  void start(Role... roles) {
     start(node -> List.of(roles).contains(node.role()));
   }
 
-  public void start(Predicate<Cluster.Node> chosen) {
+  void start(Predicate<Cluster.Node> chosen) {
     for (Cluster.Node node : cluster.nodes()) {
       if (chosen.test(node)) {
         SimHost host = world.host(node);
@@ -194,17 +185,17 @@ public final class Rig {
         .serve(NodeMemo.INSPECT, (_, _) -> completedFuture(new LogFiles.Damaged(List.of())));
   }
 
-  public void stop(Role... roles) {
+  void stop(Role... roles) {
     Stream.of(roles)
         .flatMap(role -> cluster.nodes(role).stream())
         .forEach(node -> host(node.name()).powerLoss());
   }
 
-  public SimHost host(String node) {
+  SimHost host(String node) {
     return Objects.requireNonNull(hosts.get(node));
   }
 
-  public Connection peer() {
+  Connection peer() {
     if (peer == null) {
       peer =
           Peer.start(
@@ -216,7 +207,7 @@ public final class Rig {
   }
 
   /** Adds a note to one claim after another, and returns the last reply. */
-  public TxResult write(int transactions) {
+  TxResult write(int transactions) {
     TxResult last = null;
     for (int i = 0; i < transactions; i++) {
       last = peer().transact(note(peer().db().t() + 1));
@@ -225,7 +216,7 @@ public final class Rig {
     return Objects.requireNonNull(last);
   }
 
-  public static TxRequest note(long t) {
+  static TxRequest note(long t) {
     Object claim =
         Map.of("claim/number", "C-" + t % CLAIMS, "claim/reserve", t * 100, "db/id", "claim");
     Object note = List.of("db/add", "note", "note/body", "note " + t);
@@ -238,21 +229,21 @@ public final class Rig {
         .withUser("user-" + t % 3);
   }
 
-  public static List<Object> claim(int number) {
+  static List<Object> claim(int number) {
     return List.of("claim/number", "C-" + number);
   }
 
   /** Lets the indexer finish, and collect what it has merged. */
-  public void settle() {
+  void settle() {
     world.runFor(Duration.ofSeconds(8));
   }
 
-  public DatabaseSource running() {
+  DatabaseSource running() {
     return RunningSource.of(admin, cluster, Long.MAX_VALUE);
   }
 
   /** Reads copies of the storage nodes' disks as they are now, after a change to them. */
-  public StoppedSource stopped(Consumer<Map<String, Disk>> change) throws IOException {
+  StoppedSource stopped(Consumer<Map<String, Disk>> change) throws IOException {
     Map<String, Disk> disks = new TreeMap<>();
     for (Cluster.Node node : cluster.nodes(Role.STORAGE)) {
       disks.put(node.name(), world.host("copy of " + node.name(), Role.ADMIN).disk());
@@ -262,15 +253,15 @@ public final class Rig {
     return StoppedSource.of(admin, cluster, disks);
   }
 
-  public static List<String> problems(DatabaseSource source, Checkpoint... kept) {
+  static List<String> problems(DatabaseSource source, Checkpoint... kept) {
     return Verifier.verify(source, List.of(kept), _ -> {}).problems();
   }
 
-  public Catalog catalog() {
+  Catalog catalog() {
     return Catalog.decode(world.await(quorum.refs().read(Catalog.REF)));
   }
 
-  public List<Frame> frames() {
+  List<Frame> frames() {
     List<Frame> frames = new ArrayList<>();
     running().stored.replay(0, catalog().log().lastT(), frames::add);
     return frames;
@@ -280,7 +271,7 @@ public final class Rig {
    * Does what someone with every credential could: publishes another log and another index, with
    * every checksum right. The indexers must be stopped.
    */
-  public void forge(List<Frame> log, List<Frame> hashed, List<Frame> indexed) {
+  void forge(List<Frame> log, List<Frame> hashed, List<Frame> indexed) {
     RefReader.Ref ref = world.await(quorum.refs().read(Catalog.REF));
     Catalog old = Catalog.decode(ref);
     SegmentStore store = new SegmentClient(admin, cluster, quorum.refs());
@@ -309,12 +300,11 @@ public final class Rig {
   }
 
   /** Returns a log in which one transaction set another reserve. */
-  public static List<Frame> withAnotherReserve(List<Frame> frames, int t) {
+  static List<Frame> withAnotherReserve(List<Frame> frames, int t) {
     return withAnotherValue(frames, t, t * 100L, 1L);
   }
 
-  public static List<Frame> withAnotherValue(
-      List<Frame> frames, int t, Object real, Object forged) {
+  static List<Frame> withAnotherValue(List<Frame> frames, int t, Object real, Object forged) {
     Frame old = frames.get(t - 1);
     List<Datom> datoms =
         old.datoms().stream()

@@ -18,9 +18,7 @@ public record Keyword(String text) implements Comparable<Keyword> {
     for (int i = 0; i < text.length(); i++) {
       char c = text.charAt(i);
       if (!isLetterOrDigit(c) && "/.*+!-_?$%&=<>:#".indexOf(c) < 0) {
-        String shown =
-            c >= ' ' && c <= '~' ? "'" + c + "'" : "U+%04X".formatted(text.codePointAt(i));
-        throw VarveException.invalid("\"" + name + "\" is not a keyword: it contains " + shown);
+        throw VarveException.invalid("\"" + name + "\" is not a keyword: it contains '" + c + "'");
       }
     }
     return new Keyword(text);

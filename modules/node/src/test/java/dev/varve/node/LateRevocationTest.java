@@ -8,8 +8,8 @@ import dev.varve.api.Connection;
 import dev.varve.model.Keyword;
 import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
+import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.QuorumClient;
-import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
@@ -43,7 +43,8 @@ class LateRevocationTest {
   enum Source {
     WRITER,
     LOG,
-    RELAY
+    RELAY,
+    RELAYS_FILE
   }
 
   private final SimWorld world = new SimWorld(1);
@@ -78,9 +79,10 @@ class LateRevocationTest {
     assertThat(watches.get("peer-1").isRevoked("00")).isTrue();
   }
 
-  @Test
-  void aWokenRelayServesItsOldBasisUntilItHasTheList() {
-    start(Source.RELAY);
+  @ParameterizedTest
+  @EnumSource(names = {"RELAY", "RELAYS_FILE"})
+  void aWokenRelayServesItsOldBasisUntilItHasTheList(Source source) {
+    start(source);
     SimHost relay = hosts.get(cluster.nodes(Role.RELAY).getFirst().name());
     relay.pause();
     long after = revokeAndWrite();
@@ -94,7 +96,7 @@ class LateRevocationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"WRITER", "RELAY"})
+  @EnumSource(names = {"WRITER", "RELAY", "RELAYS_FILE"})
   void aPeerThatIsCutOffFromStorageGetsTheListWhereItGetsFacts(Source source) {
     start(source);
     world.network().partition(List.of("peer-1"), STORAGE);
@@ -145,8 +147,8 @@ class LateRevocationTest {
     List<Cluster.Node> nodes = new ArrayList<>();
     STORAGE.forEach(name -> nodes.add(node(name, Role.STORAGE)));
     nodes.add(node("writer", Role.TRANSACTOR));
-    if (source == Source.RELAY) {
-      nodes.add(node("relay-2", Role.RELAY));
+    if (source == Source.RELAY || source == Source.RELAYS_FILE) {
+      nodes.add(node(source == Source.RELAY ? "relay-2" : "relay-1", Role.RELAY));
     }
     cluster = new Cluster(new UUID(0, 1), nodes);
     for (Cluster.Node node : nodes) {
@@ -164,6 +166,8 @@ class LateRevocationTest {
     }
     peer = Peer.start(watched(world.host("peer-1", Role.PEER)), cluster, PeerConfig.defaults());
     world.runFor(Duration.ofSeconds(15));
+    assertThat(hosts.get("peer-1").metrics().values().getOrDefault("peer_shared", 0.0))
+        .isEqualTo(source == Source.RELAYS_FILE ? 1 : 0);
   }
 
   private SimHost watched(SimHost host) {

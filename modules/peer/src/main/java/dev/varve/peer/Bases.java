@@ -140,14 +140,8 @@ public final class Bases {
     };
   }
 
-  /** As the other, within a time limit. */
-  void checkNotLost(Instant instant, Db db, TimeLimit time) {
-    if (!numbering.forks.isEmpty()) {
-      time.read(() -> {
-        checkNotLost(host, database, instant, db);
-        return instant;
-      });
-    }
+  void checkNotLost(Instant instant, Db db) {
+    checkNotLost(host, database, instant, db);
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.varve.quorum;
 
-import dev.varve.quorum.protocol.Protocol;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;

@@ -6,8 +6,6 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
-import dev.varve.quorum.admin.GroupAdmin;
-import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -36,7 +34,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A log group and its clients in a simulated world. Nodes are s1, s2 and so on. */
-public final class Rig {
+final class Rig {
   static final LogConfig SMALL = LogConfig.defaults().withSizes(8 << 10, 1 << 10, 2 << 10);
 
   record Revoked(AccessList list, long accessVersion) {}
@@ -45,12 +43,12 @@ public final class Rig {
   private static final Rpc<Unit, Revoked> REVOKED =
       Rpc.open("access.revoked", Unit.class, Revoked.class);
 
-  public final SimWorld world;
-  public final Cluster cluster;
+  final SimWorld world;
+  final Cluster cluster;
   private final UnaryOperator<Host> wrapper;
   private final Map<String, SimHost> hosts = new TreeMap<>();
 
-  public Rig(long seed, int members, int spares) {
+  Rig(long seed, int members, int spares) {
     this(seed, members, spares, UnaryOperator.identity());
   }
 
@@ -71,7 +69,7 @@ public final class Rig {
   }
 
   /** Returns a group whose members all vote. */
-  public static Rig of(int members) {
+  static Rig of(int members) {
     Rig rig = new Rig(1, members, 0);
     rig.run(500);
     return rig;
@@ -109,22 +107,22 @@ public final class Rig {
     start(name);
   }
 
-  public void restartAll() {
+  void restartAll() {
     cluster.nodes().forEach(node -> host(node.name()).powerLoss());
     cluster.nodes().forEach(node -> start(node.name()));
   }
 
-  public SimHost host(String name) {
+  SimHost host(String name) {
     return Objects.requireNonNull(hosts.get(name));
   }
 
-  public QuorumClient client(String name, Role role) {
+  QuorumClient client(String name, Role role) {
     SimHost host = world.host(name, role);
     hosts.put(name, host);
     return new QuorumClient(wrapper.apply(host), cluster, SMALL);
   }
 
-  public QuorumClient admin() {
+  QuorumClient admin() {
     return client("admin", Role.ADMIN);
   }
 
@@ -144,20 +142,20 @@ public final class Rig {
                 : CompletableFuture.failedFuture(failure));
   }
 
-  public LogWriter writer(String name) {
+  LogWriter writer(String name) {
     return await(client(name, Role.TRANSACTOR).log().acquire(name, true));
   }
 
-  public List<Group.Member> members(String... names) {
+  List<Group.Member> members(String... names) {
     return Stream.of(names).map(n -> new Group.Member(n, cluster.node(n).address())).toList();
   }
 
-  public <T> T await(CompletableFuture<T> future) {
+  <T> T await(CompletableFuture<T> future) {
     return world.await(future);
   }
 
   /** Returns the code with which a future fails, or null if it succeeds. */
-  public @Nullable ErrorCode failure(CompletableFuture<?> future) {
+  @Nullable ErrorCode failure(CompletableFuture<?> future) {
     try {
       await(future);
       return null;
@@ -166,7 +164,7 @@ public final class Rig {
     }
   }
 
-  public void run(long millis) {
+  void run(long millis) {
     world.runFor(Duration.ofMillis(millis));
   }
 
@@ -179,7 +177,7 @@ public final class Rig {
   }
 
   /** Appends one transaction at a time, for each t in a range. */
-  public void write(LogWriter writer, long fromT, long toT) {
+  void write(LogWriter writer, long fromT, long toT) {
     for (long t = fromT; t <= toT; t++) {
       await(writer.append(batch(t, "x")));
     }
@@ -198,7 +196,7 @@ public final class Rig {
     }
   }
 
-  public static Frame frame(long t, long instantMicros, String text) {
+  static Frame frame(long t, long instantMicros, String text) {
     return Frame.of(t, instantMicros, List.of(new Datom(1, 1, text, t, true)), Map.of(), 0);
   }
 

@@ -8,15 +8,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Segments whose answers take a while, so that reads can be seen to overlap. */
-public final class DistantSegments implements SegmentReader {
+final class DistantSegments implements SegmentReader {
 
   private final Host host;
   private final SegmentReader near;
   private int underWay;
-  public int mostUnderWay;
-  public Duration roundTrip = Duration.ofMillis(10);
+  int mostUnderWay;
+  Duration roundTrip = Duration.ofMillis(10);
 
-  public DistantSegments(Host host, SegmentReader near) {
+  DistantSegments(Host host, SegmentReader near) {
     this.host = host;
     this.near = near;
   }

@@ -73,7 +73,6 @@ final class Crew {
     try {
       call = next();
       behind = call.intendedNs < clock.nowNs() - LATE_NS;
-      Anatomy.beforeSleep();
       due = clock.reach(call.intendedNs);
     } finally {
       handOver();

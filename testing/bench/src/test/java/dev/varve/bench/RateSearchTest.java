@@ -34,7 +34,6 @@ class RateSearchTest {
         30,
         0,
         30,
-        Map.of(),
         Map.of());
   }
 }

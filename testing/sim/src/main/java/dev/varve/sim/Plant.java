@@ -37,16 +37,20 @@ public enum Plant {
   IGNORING_STORED_REFUSALS,
   /** A keeper counts no missing copy, and waits for its next pass to repair one. */
   RECOVERED_TOO_SOON,
-  /** A peer answers from a cached history that stops short of the read's t. */
-  TRUSTING_A_SHORT_HISTORY,
+  /** A peer keeps a cached history current although its relay says that the key has changed. */
+  IGNORING_CHANGED_KEYS,
   /** A relay stores a family as it was fetched, without the transactions that came since. */
   STORING_A_LATE_FETCH,
   /** A relay starts from a file or a copy, without the transactions that came since. */
-  RESTORING_WITHOUT_THE_LOG;
+  RESTORING_WITHOUT_THE_LOG,
+  /**
+   * A relay leaves a family in its file although it has dropped it, and so no longer extends it.
+   */
+  SHARING_A_CHANGED_HISTORY;
 
   List<Patch> patches() {
     ClassDesc feed = ClassDesc.of("dev.varve.feed.FeedServer");
-    ClassDesc committer = ClassDesc.of("dev.varve.transactor.pipeline.Committer");
+    ClassDesc committer = ClassDesc.of("dev.varve.transactor.Committer");
     return switch (this) {
       case NONE -> List.of();
       case WRITING_TO_A_FORMER_GROUP ->
@@ -71,25 +75,24 @@ public enum Plant {
                           .i2l()
                           .lmul()));
       case KEEPING_A_FORMER_JOURNAL ->
-          List.of(
-              new Patch("dev.varve.quorum.member.Standing", "Store.hide", (code, _) -> code.pop()));
+          List.of(new Patch("dev.varve.quorum.Standing", "Store.hide", (code, _) -> code.pop()));
       case BELIEVING_A_HUNG_MEMBER ->
           List.of(
               new Patch(
-                  "dev.varve.audit.verify.RedundancyCheck",
+                  "dev.varve.audit.RedundancyCheck",
                   "ofTail"::equals,
                   "Stream.noneMatch",
                   (code, _) -> code.pop2().iconst_1()),
               new Patch(
-                  "dev.varve.quorum.journal.Store",
+                  "dev.varve.quorum.Store",
                   "Journal.hasWaited",
                   (code, _) -> code.pop2().iconst_0()),
               new Patch(
-                  "dev.varve.audit.verify.CommitCheck$Survey",
+                  "dev.varve.audit.CommitCheck$Survey",
                   "Fitness.diskTrouble",
                   (code, _) -> code.pop().aconst_null()),
               new Patch(
-                  "dev.varve.audit.verify.CommitCheck$Survey",
+                  "dev.varve.audit.CommitCheck$Survey",
                   "fitMembers"::equals,
                   "Boolean.booleanValue",
                   (code, _) -> code.pop().iconst_1()));
@@ -100,14 +103,14 @@ public enum Plant {
       case FENCING_OFF ->
           List.of(
               new Patch(
-                  "dev.varve.quorum.member.Acceptor",
+                  "dev.varve.quorum.Acceptor",
                   Set.of("take", "hear", "vote")::contains,
                   "Store.promised",
                   (code, _) -> code.pop().lconst_0()));
       case ACKNOWLEDGING_BEFORE_SYNC ->
           List.of(
               new Patch(
-                  "dev.varve.quorum.member.Acceptor",
+                  "dev.varve.quorum.Acceptor",
                   "Store.saved",
                   (code, call) ->
                       code.pop()
@@ -116,11 +119,9 @@ public enum Plant {
       case PUBLISHING_BEFORE_COMMIT ->
           List.of(
               new Patch(
-                  "dev.varve.transactor.pipeline.Committer",
-                  "FeedServer.publish",
-                  (code, _) -> code.pop2()),
+                  "dev.varve.transactor.Committer", "FeedServer.publish", (code, _) -> code.pop2()),
               new Patch(
-                  "dev.varve.transactor.pipeline.Committer",
+                  "dev.varve.transactor.Committer",
                   "LogWriter.append",
                   (code, call) ->
                       code.dup()
@@ -135,7 +136,7 @@ public enum Plant {
       case VOTING_ON_AN_OLD_DISK ->
           List.of(
               new Patch(
-                  "dev.varve.quorum.member.Standing",
+                  "dev.varve.quorum.Standing",
                   "RestartRule.isMet",
                   (code, _) -> code.pop2().pop().iconst_1()));
       case IGNORING_MIN_T ->
@@ -144,13 +145,13 @@ public enum Plant {
       case FORGETTING_CONFLICTS ->
           List.of(
               new Patch(
-                  "dev.varve.transactor.pipeline.Applier",
+                  "dev.varve.transactor.Applier",
                   "RefusalGuard.refuse",
                   (code, _) -> code.swap().pop().swap().pop()));
       case IGNORING_STORED_REFUSALS ->
           List.of(
               new Patch(
-                  "dev.varve.transactor.refusals.Refusals",
+                  "dev.varve.transactor.Refusals",
                   "RefusalTables.level",
                   (code, _) -> code.pop2().loadConstant(-1L)));
       case RECOVERED_TOO_SOON ->
@@ -164,24 +165,28 @@ public enum Plant {
                   "Shortfall.size",
                   (code, _) -> code.pop().iconst_0()),
               new Patch("dev.varve.segments.Balancer", "Shortfall.doubt", (code, _) -> code.pop()));
-      case TRUSTING_A_SHORT_HISTORY ->
+      case IGNORING_CHANGED_KEYS ->
           List.of(
               new Patch(
-                  "dev.varve.peer.relayed.RelayedDb",
-                  "RelayedDb.isShared",
-                  (code, _) -> code.pop().iconst_1()));
+                  "dev.varve.peer.relayed.PeerCache",
+                  "FifoCache.peek",
+                  (code, _) -> code.pop2().aconst_null()));
       case STORING_A_LATE_FETCH ->
           List.of(
               new Patch(
-                  "dev.varve.relay.store.RelayDb",
+                  "dev.varve.relay.RelayDb",
                   "TieredDb.caughtUp",
                   (code, _) -> code.pop2().swap().pop().swap().pop()));
       case RESTORING_WITHOUT_THE_LOG ->
           List.of(
               new Patch(
-                  "dev.varve.relay.load.CacheRestore",
-                  "CacheRestore.runAll",
-                  (code, _) -> code.pop2()));
+                  "dev.varve.relay.CacheRestore", "CacheRestore.runAll", (code, _) -> code.pop2()));
+      case SHARING_A_CHANGED_HISTORY ->
+          List.of(
+              new Patch(
+                  "dev.varve.relay.FamilyStore",
+                  "SharedTable.remove",
+                  (code, _) -> code.pop2().pop()));
       case NO_WATERMARK ->
           Stream.of("dev.varve.peer.Bases", "dev.varve.peer.PeerDatabase")
               .map(name ->

@@ -39,7 +39,7 @@ class RelayLossTest {
   }
 
   @Test
-  void aPeerOnAStarvedMachineReadsNoStorageAndIsSoonBackWithItsRelay() {
+  void aPeerOnAStarvedMachineKeepsItsRelay() {
     Stage.play(stage -> {
       SimNetwork.Trap direct = settle(stage);
       for (int round = 0; round < 10; round++) {
@@ -47,22 +47,20 @@ class RelayLossTest {
         SimHost peer = stage.rig.host("p1");
         peer.pause();
         stage.world.schedule(STARVED.dividedBy(3), peer::resume);
-        assertThat(starve(stage, round, "r1")).isLessThan(2);
+        assertThat(starve(stage, round, "r1")).isZero();
       }
-      assertSoonBack(stage, direct);
       direct.close();
     });
   }
 
   @Test
-  void aRelayThatKeepsStallingIsLeftForAnotherAndThenGetsItsPeerBack() {
+  void aRelayThatProvesSlowIsLeftOnlyOnce() {
     Stage.play(stage -> {
       SimNetwork.Trap direct = settle(stage);
       assertThat(starve(stage, 0, "r1")).isEqualTo(1);
       for (int round = 1; round < 10; round++) {
-        assertThat(starve(stage, round, "r1")).isLessThan(2);
+        assertThat(starve(stage, round, "r1")).isZero();
       }
-      assertSoonBack(stage, direct);
       direct.close();
     });
   }
@@ -198,7 +196,7 @@ class RelayLossTest {
       settle(stage).close();
       try (var _ =
           stage.network.drop(
-              Stage.from("p1", RelayProtocol.NEWS.name()).and(m -> m.to().equals("r1")))) {
+              Stage.from("p1", RelayProtocol.READ.name()).and(m -> m.to().equals("r1")))) {
         stage.world.runFor(Duration.ofMillis(100));
         stage.trial.write("p1", Claims.setReserve(0, 5));
         assertThat(stage.answers("p1", Basis.NEWEST)).isTrue();
@@ -245,7 +243,7 @@ class RelayLossTest {
             relay
                 .network()
                 .serve(
-                    RelayProtocol.NEWS,
+                    RelayProtocol.READ,
                     (caller, _) -> {
                       polled.compareAndSet(false, caller.name().equals("p1"));
                       return failToConnect(relay);
@@ -323,12 +321,6 @@ class RelayLossTest {
     stage.world.runFor(RUNNING);
     assertThat(stage.world.await(answered)).isTrue();
     return passed;
-  }
-
-  private static void assertSoonBack(Stage stage, SimNetwork.Trap direct) {
-    stage.world.runFor(Duration.ofSeconds(5));
-    assertThat(stage.rig.figure("p1", "peer_relays_passed")).isZero();
-    assertThat(direct.caught()).isZero();
   }
 
   /** One late timer makes p1 as patient as it can be. */

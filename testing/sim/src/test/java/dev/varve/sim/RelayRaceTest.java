@@ -74,16 +74,14 @@ class RelayRaceTest {
   }
 
   @Test
-  void aClaimCostsOneCallAndNoneWhileNothingIsWritten() {
+  void aClaimCostsOneCallAndAnUnchangedOneNone() {
     Stage.play(stage -> {
       restartRelayAndPeer(stage);
       assertThat(callsFor(stage, Question.claim(1))).isEqualTo(1);
-      stage.world.runFor(Duration.ofMillis(200));
-      assertThat(callsFor(stage, Question.claim(1))).isZero();
 
       stage.trial.write("p3", Claims.setReserve(2, 77));
       stage.world.runFor(Duration.ofMillis(200));
-      assertThat(callsFor(stage, Question.claim(1))).isEqualTo(1);
+      assertThat(callsFor(stage, Question.claim(1))).isZero();
 
       stage.trial.write("p3", Claims.setReserve(1, 78));
       stage.world.runFor(Duration.ofMillis(200));
@@ -190,7 +188,6 @@ class RelayRaceTest {
       SimNetwork.Trap storage = stage.network.drop(Stage.from("r1", "segments.read"));
       ask(stage, "p1", Basis.NEWEST, Question.history(Claims.claim(5)));
       assertThat(storage.caught()).isPositive();
-      stage.world.runFor(Duration.ofMillis(10));
       assertThat(stage.rig.figure("p1", "peer_relays_passed")).isEqualTo(1);
       storage.close();
     });

@@ -208,7 +208,7 @@ public record AccessFiles(ClusterDir dir) {
    * from another copy of the directory.
    */
   public AccessList vouchedFor(AccessList list) {
-    Set<String> added = Set.copyOf(dir.addedTokens().read());
+    List<String> added = dir.addedTokens().read();
     return new AccessList(
         list.tokens().stream().filter(added::contains).toList(),
         list.revokedTokens(),

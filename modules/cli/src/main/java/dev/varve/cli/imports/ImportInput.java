@@ -38,19 +38,10 @@ final class ImportInput implements Closeable {
   }
 
   static ImportInput checked(DataFile file) throws IOException {
-    return open(file, false);
-  }
-
-  /** As {@link #checked}, but any pipe is copied, so that it can be read again. */
-  static ImportInput stored(DataFile file) throws IOException {
-    return open(file, true);
-  }
-
-  private static ImportInput open(DataFile file, boolean copiesPipe) throws IOException {
     InputStream raw = new BufferedInputStream(file.open());
     ImportInput input = new ImportInput(file, raw, firstTwo(raw) == GZIP_MAGIC);
     try {
-      input.check(copiesPipe);
+      input.check();
       return input;
     } catch (IOException | RuntimeException e) {
       input.close();
@@ -95,13 +86,13 @@ final class ImportInput implements Closeable {
     }
   }
 
-  private void check(boolean copiesPipe) throws IOException {
+  private void check() throws IOException {
     if (file.isRegular()) {
       stored = FileChannel.open(Path.of(file.name()));
-    } else if (gzipped || copiesPipe) {
+    } else if (gzipped) {
       stored =
           FileChannel.open(
-              Files.createTempFile("varve-import-", ".pipe"),
+              Files.createTempFile("varve-import-", ".gz"),
               StandardOpenOption.READ,
               StandardOpenOption.WRITE,
               StandardOpenOption.DELETE_ON_CLOSE);

@@ -11,6 +11,8 @@ import dev.varve.model.Ids;
 import dev.varve.model.VarveException;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The form in which a relay keeps, saves and sends a {@link Layer}. A change to it needs a new name
@@ -25,7 +27,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  */
 public final class PackedLayers {
   /** A smaller layer is soon merged and rewritten, and saves too little to pay for that. */
-  public static final int LEAST_COMPRESSED_BYTES = 2560;
+  private static final int LEAST_COMPRESSED_BYTES = 2560;
 
   private static final int LEVEL = 1;
 
@@ -41,7 +43,7 @@ public final class PackedLayers {
     out.writeVarLong(layer.bytes.length).writeByte(0).writeRaw(layer.bytes);
   }
 
-  /** Writes a layer, and returns after how many of those bytes its first member ends. */
+  /** Writes a layer, and returns how many of those bytes {@link #readFirstMember} needs. */
   public static int write(Layer layer, ByteWriter out) {
     int start = out.size();
     int plain = Ids.member(layer.entities[0]) == 0 ? layer.bytesOf(layer.entities[0]) : 0;
@@ -60,6 +62,21 @@ public final class PackedLayers {
     return out.size() - rest - start;
   }
 
+  public static Layer read(ByteReader in) {
+    return Layer.read(in, length -> body(in, length));
+  }
+
+  /** Reads a family's first member alone, as {@link Layer#readFirst} does. */
+  public static @Nullable Layer readFirstMember(ByteReader in, long family) {
+    IntFunction<byte[]> plain =
+        length -> {
+          in.readVarInt();
+          in.readVarInt();
+          return in.readRaw(length);
+        };
+    return Layer.readFirst(in, plain, Ids.of(family, 0));
+  }
+
   private static int compress(byte[] body, int from, byte[] into) {
     ZstdCompressCtx idle = COMPRESSORS.poll();
     ZstdCompressCtx context = idle != null ? idle : new ZstdCompressCtx().setLevel(LEVEL);
@@ -70,7 +87,7 @@ public final class PackedLayers {
     }
   }
 
-  static byte[] body(ByteReader in, int length) {
+  private static byte[] body(ByteReader in, int length) {
     int plain = in.readVarInt();
     int stored = in.readVarInt();
     if (stored == 0) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.ByteReader;
-import dev.varve.model.ByteWriter;
 import dev.varve.node.CertificateAuthority;
 import dev.varve.runtime.Acquaintances;
 import dev.varve.runtime.Address;
@@ -12,7 +11,6 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Era;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.Line;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
@@ -24,7 +22,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -64,17 +61,15 @@ class TlsSessionTest {
   @ValueSource(booleans = {true, false})
   void messagesArriveWholeWhereverRecordsEnd(boolean boringSsl) throws IOException {
     try (Host server = SystemHost.start("server", cluster, address, null, serving);
-        TlsChannel connection = connection(boringSsl)) {
+        BlockingConnection connection = connection(boringSsl)) {
       server.network().serve(ECHO, (_, bytes) -> CompletableFuture.completedFuture(bytes));
-      connection.openBlocking();
+      connection.open();
       for (int around :
           new int[] {20, TlsSession.PLAIN_BYTES, 16 << 10, 4 * TlsSession.PLAIN_BYTES, 1 << 20}) {
         for (int size = around - 20; size <= around; size++) {
           byte[] sent = new byte[size];
           new Random(size).nextBytes(sent);
-          ByteWriter request = TlsChannel.startRequest(new ByteWriter(), size, "echo");
-          ByteReader outcome = new ByteReader(connection.exchange(request.writeBytes(sent)));
-          assertThat(outcome.readVarLong()).isEqualTo(size);
+          ByteReader outcome = connection.call("echo", ECHO.request().encode(sent), () -> true);
           assertThat(outcome.readByte()).isZero();
           assertThat(Arrays.equals(outcome.readBytes(), sent)).as("%d bytes", size).isTrue();
         }
@@ -90,8 +85,8 @@ class TlsSessionTest {
     Credentials trusting =
         new Credentials(foreign.certificate(), calling.authority(), foreign.key());
     try (Host _ = SystemHost.start("server", cluster, address, null, trusting);
-        TlsChannel connection = connection(boringSsl)) {
-      assertThatThrownBy(connection::openBlocking)
+        BlockingConnection connection = connection(boringSsl)) {
+      assertThatThrownBy(connection::open)
           .extracting(Wire::reason)
           .isEqualTo("the two ends hold credentials from different clusters");
     }
@@ -111,7 +106,7 @@ class TlsSessionTest {
                     .context()
                     .getServerSocketFactory()
                     .createServerSocket(address.port(), 1, InetAddress.getLoopbackAddress());
-        TlsChannel connection = connection(boringSsl)) {
+        BlockingConnection connection = connection(boringSsl)) {
       old.setEnabledProtocols(new String[] {"TLSv1.2"});
       CompletableFuture<Integer> firstByte =
           client.spawn(() -> {
@@ -119,17 +114,14 @@ class TlsSessionTest {
               return socket.getInputStream().read();
             }
           });
-      assertThatThrownBy(connection::openBlocking).isInstanceOf(IOException.class);
+      assertThatThrownBy(connection::open).isInstanceOf(IOException.class);
       assertThatThrownBy(firstByte::join).hasCauseInstanceOf(SSLException.class);
     }
   }
 
-  private TlsChannel connection(boolean boringSsl) throws IOException {
+  private BlockingConnection connection(boolean boringSsl) throws IOException {
     Greeting greeting = new Greeting(cluster.database(), Era.ANY, Acquaintances.of(client));
-    return new TlsChannel(
-        new Connector(client, greeting, calling, Revocations.NONE, boringSsl),
-        address,
-        Line.Kind.CLAIMS,
-        Duration.ofSeconds(20));
+    return new BlockingConnection(
+        new Connector(client, greeting, calling, Revocations.NONE, boringSsl), address);
   }
 }

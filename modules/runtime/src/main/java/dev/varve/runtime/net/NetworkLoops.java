@@ -14,21 +14,14 @@ import java.util.concurrent.ThreadFactory;
  * the application around a peer may catch its own and go on.
  */
 final class NetworkLoops extends MultiThreadIoEventLoopGroup {
-  /** Takes what each thread does first. */
-  NetworkLoops(int count, String name, Runnable first) {
-    super(count, threads(name, first), EpollIoHandler.newFactory());
+  NetworkLoops(int count, String name) {
+    super(count, threads(name), EpollIoHandler.newFactory());
   }
 
   /** Netty pools buffers and small objects without locks only on its own kind of thread. */
-  private static ThreadFactory threads(String name, Runnable first) {
+  private static ThreadFactory threads(String name) {
     return task -> {
-      Thread thread =
-          new FastThreadLocalThread(
-              () -> {
-                first.run();
-                task.run();
-              },
-              name);
+      Thread thread = new FastThreadLocalThread(task, name);
       thread.setDaemon(true);
       return thread;
     };

@@ -98,8 +98,17 @@ final class Call {
     }
   }
 
+  boolean isStillAdmitted() {
+    try {
+      checkToken();
+      return true;
+    } catch (VarveException _) {
+      return false;
+    }
+  }
+
   boolean isWorthHurrying() {
-    return route.hurried() && bodyBytes <= MAX_HURRIED_BODY_BYTES;
+    return route.hurried() && bodyBytes <= MAX_HURRIED_BODY_BYTES && isStillAdmitted();
   }
 
   /** Reads the fields, once. */

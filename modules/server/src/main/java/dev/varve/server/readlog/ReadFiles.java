@@ -147,8 +147,7 @@ public final class ReadFiles {
 
   private static void force(Path path) {
     try (FileChannel channel = FileChannel.open(path)) {
-      // That covers the length of a file and the names in a folder, and leaves out only times.
-      channel.force(false);
+      channel.force(true);
     } catch (NoSuchFileException _) {
       // It was the oldest, and has been deleted.
     } catch (IOException e) {

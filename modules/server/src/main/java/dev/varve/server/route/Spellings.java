@@ -18,20 +18,19 @@ public final class Spellings {
 
   /** Returns any text but a decimal, an instant or a UUID as it is. */
   public static String usual(String text) {
-    // Every text of a reply comes here, so a glance at each spares most of them the patterns.
-    if (text.length() > MAX_LENGTH) {
+    if (text.length() > MAX_LENGTH
+        || text.isEmpty()
+        || (Character.digit(text.charAt(0), 16) < 0 && text.charAt(0) != '-')) {
       return text;
     }
-    if (text.endsWith("0") && text.indexOf('.') > 0 && DECIMAL.matcher(text).matches()) {
+    if (DECIMAL.matcher(text).matches()) {
       return new BigDecimal(text).stripTrailingZeros().toPlainString();
     }
-    if (text.startsWith("-", 8) && UUID.matcher(text).matches()) {
+    if (UUID.matcher(text).matches()) {
       return text.toLowerCase(Locale.ROOT);
     }
     try {
-      return text.startsWith(":", 13) && INSTANT.matcher(text).matches()
-          ? Instants.format(Instants.parse(text))
-          : text;
+      return INSTANT.matcher(text).matches() ? Instants.format(Instants.parse(text)) : text;
     } catch (VarveException _) {
       return text;
     }

@@ -133,8 +133,7 @@ final class Catalog {
 
   /** Applies {@code rewrites.sql} to a statement that names the catalog. */
   static List<Token> rewritten(List<Token> given) {
-    if (given.stream()
-        .noneMatch(token -> token.kind() == Kind.WORD && token.text().startsWith("pg_"))) {
+    if (given.stream().noneMatch(token -> is(token, Kind.WORD, OWN))) {
       return given;
     }
     List<Token> result = new ArrayList<>();

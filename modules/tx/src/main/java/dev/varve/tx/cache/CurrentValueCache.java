@@ -477,11 +477,9 @@ public final class CurrentValueCache implements LiveDb {
     }
     loads.add(families.size());
     IntPredicate isUnique = summary::isUnique;
-    LongArrayList values = new LongArrayList();
-    LongArrayList entities = new LongArrayList();
+    LongArrayList hinted = new LongArrayList();
     List<Family> level = families.stream().filter(reader::catchUp).toList();
-    level.forEach(family -> family.listHolders(isUnique, values, entities));
-    Table.use(summary.hints.touchNewest(values));
+    level.forEach(family -> family.listHolders(isUnique, hinted));
     synchronized (this) {
       for (Family family : level) {
         long lastT = changedT[cell(family.id)];
@@ -490,8 +488,8 @@ public final class CurrentValueCache implements LiveDb {
           summary.families.used(family, usedT);
         }
       }
-      for (int i = 0; i < values.size(); i++) {
-        summary.hints.put(values.get(i), entities.get(i));
+      for (int i = 0; i < hinted.size(); i += 2) {
+        summary.hints.put(hinted.get(i), hinted.get(i + 1));
       }
     }
   }
@@ -651,7 +649,7 @@ public final class CurrentValueCache implements LiveDb {
     Summary empty =
         new Summary(
             families,
-            new HolderHints(limitBytes * 3 / 16, background),
+            new HolderHints(limitBytes * 3 / 16, background, this::probablyKeeps),
             new SeenValues(limitBytes * 3 / 16, background),
             new long[0]);
     usedT = db.t();
@@ -659,6 +657,10 @@ public final class CurrentValueCache implements LiveDb {
     startT = db.t();
     unchecked = new Unchecked(db.t());
     return under(db.schema(), db.schema(), empty, db.t());
+  }
+
+  private boolean probablyKeeps(long family) {
+    return summary.families.probablyHas(family);
   }
 
   boolean isUnique(int a) {

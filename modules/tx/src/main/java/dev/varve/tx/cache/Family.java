@@ -216,9 +216,8 @@ final class Family {
     return names.toArray();
   }
 
-  /** Adds the {@link ValueHash} and the entity of each value of some attributes. */
-  synchronized void listHolders(
-      IntPredicate attributes, LongArrayList hashes, LongArrayList entities) {
+  /** Adds the {@link ValueHash} and then the entity of each value of some attributes. */
+  synchronized void listHolders(IntPredicate attributes, LongArrayList pairs) {
     for (int member = 0; member < members; member++) {
       ByteReader in = new ByteReader(bytes, start(member), ends[member]);
       while (in.remaining() > 0) {
@@ -226,8 +225,7 @@ final class Family {
         int from = in.position();
         ValueCodec.skip(in);
         if (attributes.test(a)) {
-          hashes.add(ValueHash.of(a, bytes, from, in.position()));
-          entities.add(Ids.of(id, member));
+          pairs.add(ValueHash.of(a, bytes, from, in.position()), Ids.of(id, member));
         }
       }
     }

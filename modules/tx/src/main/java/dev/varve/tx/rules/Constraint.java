@@ -97,18 +97,18 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
    * Checks the database after a frame. Unless an {@link InterimIndex} serves, it reads the whole
    * attribute if there was no survey, or what that found has been mended.
    *
-   * @return false instead, with no verdict, if {@link Surveys#mustBeAhead}
+   * @throws NotPrepared instead, if {@link Surveys#mustBeAhead}
    */
-  boolean check(Reads before, Frame frame, Surveys surveys) {
+  void check(Reads before, Frame frame, Surveys surveys) {
     Surveys.Finding found = surveys.findings.get(subject());
     if (surveys.mustBeAhead
         && lacksIndex(before)
         && !surveys.needsIndex.containsKey(attribute.id())) {
-      return false;
+      throw new NotPrepared();
     }
     requireIndexIfLarge(before, surveys);
     if (surveys.mustBeAhead && found == null) {
-      return false;
+      throw new NotPrepared();
     }
     Db after = before.db.with(frame);
     Clash known = found == null ? null : found.clash();
@@ -120,7 +120,7 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
     Set<Long> suspects = lacksIndex(before) ? suspects(before, frame) : null;
     if (suspects != null) {
       checkAmong(after, suspects);
-      return true;
+      return;
     }
     if (found != null
         && known == null
@@ -136,19 +136,18 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
       }
       if (!lacksIndex(before)) {
         checkSince(after, found.t());
-        return true;
+        return;
       }
       suspects = suspectsSince(after, found);
       if (suspects != null) {
         checkAmong(after, suspects);
-        return true;
+        return;
       }
     }
     if (surveys.mustBeAhead) {
-      return false;
+      throw new NotPrepared();
     }
     check(after, everything());
-    return true;
   }
 
   private void requireIndexIfLarge(Reads reads, Surveys surveys) {

@@ -72,12 +72,12 @@ public final class Turns {
       boolean goesBack =
           plan.isPrepared ? plan.checksSlowly && plan.draft != null : plan.checksSlowly || isLong;
       if (goesBack && !TxRules.stands(plan, reading, recent)) {
-        return Optional.empty();
+        throw reading.giveUp();
       }
       plan.surveys.mustBeAhead = true;
-      return rules.apply(db, reading, plan, stamp, recent);
+      return Optional.of(rules.apply(db, reading, plan, stamp, recent));
     } catch (RuntimeException e) {
-      if (reading.hasGivenUp()) {
+      if (e instanceof NotPrepared || reading.hasGivenUp()) {
         return Optional.empty();
       }
       throw e;
@@ -196,12 +196,11 @@ public final class Turns {
     Reads reads = rules.reads(db, reading, plan);
     try {
       Judged judged = rules.judge(reads, plan, stamp, recent);
-      if (judged == null) {
-        return false;
-      }
       if (!judged.changesRules()) {
         TxRules.draft(reads, plan, judged.resolver(), judged.changes(), true);
       }
+    } catch (NotPrepared ignored) {
+      return false;
     } catch (KeyIsSaved ignored) {
       // Its turn finds that too.
     } catch (VarveException e) {

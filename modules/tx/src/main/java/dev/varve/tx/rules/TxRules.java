@@ -39,7 +39,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -433,7 +432,7 @@ public final class TxRules {
   public Outcome apply(Db db, Plan plan, Stamp stamp, RecentChanges recent) {
     plan.surveys.mustBeAhead = false;
     plan.answers.allowHeavy();
-    return apply(db, beside(db, plan), plan, stamp, recent).orElseThrow();
+    return apply(db, beside(db, plan), plan, stamp, recent);
   }
 
   static boolean stands(Plan plan, @Nullable Reading now, RecentChanges recent) {
@@ -443,21 +442,18 @@ public final class TxRules {
         && (draft.read == null || (now != null && now.repeats(draft.read)));
   }
 
-  /** Returns nothing if the plan needs a survey, or more than the reading gives. */
-  Optional<Outcome> apply(
-      Db db, @Nullable Reading reading, Plan plan, Stamp stamp, RecentChanges recent) {
+  Outcome apply(Db db, @Nullable Reading reading, Plan plan, Stamp stamp, RecentChanges recent) {
     if (stands(plan, reading, recent) && !hasGivenUp(reading)) {
-      return Optional.of(
-          requireNonNull(plan.draft)
-              .apply(db.t() + 1, db.nextFamily(), db.schema(), stamp, recent));
+      return requireNonNull(plan.draft)
+          .apply(db.t() + 1, db.nextFamily(), db.schema(), stamp, recent);
     }
     plan.notes.advance(db.t(), recent);
     Judged judged = judge(reads(db, reading, plan), plan, stamp, recent);
-    if (judged == null || hasGivenUp(reading)) {
-      return Optional.empty();
+    if (hasGivenUp(reading)) {
+      throw new NotPrepared();
     }
     recent.changed(RecentChanges.hashes(judged.changes, plan.key, Long.MAX_VALUE), db.t() + 1);
-    return Optional.of(new Outcome(judged.frame, judged.changesRules, false));
+    return new Outcome(judged.frame, judged.changesRules, false);
   }
 
   private static boolean hasGivenUp(@Nullable Reading reading) {
@@ -468,8 +464,7 @@ public final class TxRules {
     return plan.key == null ? Ids.NONE : reads.holder(BuiltIns.TX_KEY, plan.key);
   }
 
-  /** Returns null if the plan lacks a survey that {@link Surveys#mustBeAhead must be ahead}. */
-  @Nullable Judged judge(Reads reads, Plan plan, Stamp stamp, RecentChanges recent) {
+  Judged judge(Reads reads, Plan plan, Stamp stamp, RecentChanges recent) {
     long saved = savedAs(reads, plan);
     if (saved != Ids.NONE) {
       throw new KeyIsSaved(Ids.t(saved));
@@ -490,7 +485,7 @@ public final class TxRules {
     }
   }
 
-  private @Nullable Judged runRules(Reads reads, Plan plan, Stamp stamp, RecentChanges recent) {
+  private Judged runRules(Reads reads, Plan plan, Stamp stamp, RecentChanges recent) {
     Db db = reads.db;
     long t = db.t() + 1;
     Resolver resolver = new Resolver(reads, plan);
@@ -516,15 +511,11 @@ public final class TxRules {
       Limits.check(db.schema().size(), schema.size());
       SchemaRights.checkShare(db.schema(), schema, toSchema, stamp.author());
       for (Coverage coverage : rules.newUniqueComposites()) {
-        if (!coverage.check(db, changes, plan.surveys, recent)) {
-          return null;
-        }
+        coverage.check(db, changes, plan.surveys, recent);
       }
       for (Constraint constraint : rules.newConstraints()) {
         reads.guard.checkConstraint(constraint.attribute());
-        if (!constraint.check(reads, frame, plan.surveys)) {
-          return null;
-        }
+        constraint.check(reads, frame, plan.surveys);
       }
     }
     reads.guard.checkChanges(changes, () -> frame);

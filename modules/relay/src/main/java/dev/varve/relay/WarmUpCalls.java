@@ -1,0 +1,83 @@
+package dev.varve.relay;
+
+import dev.varve.db.Db;
+import dev.varve.db.history.History;
+import dev.varve.db.history.Key;
+import dev.varve.feed.RelayProtocol.Heard;
+import dev.varve.feed.RelayProtocol.Read;
+import dev.varve.feed.RelayProtocol.Wait;
+import dev.varve.feed.RelayProtocol.Want;
+import dev.varve.feed.Timed;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.model.Position;
+import dev.varve.model.Scan;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Host;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has a relay read its own families through its own socket, as a peer would. The code is then
+ * compiled before peers turn to it.
+ */
+final class WarmUpCalls {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUpCalls.class);
+
+  /** The JVM has optimized a method by about its fifteen thousandth call. */
+  private static final int MOST_CALLS = 20_000;
+
+  /** A small database has few peers, and should start at once. */
+  private static final int FAMILIES_PER_CALL = 8;
+
+  private static final int LEAST_CALLS = 100;
+  private static final Duration LIMIT = Duration.ofSeconds(4);
+
+  private WarmUpCalls() {}
+
+  /** Blocks. It ends at the first failure, since a relay that is busy is being warmed anyway. */
+  static void make(Host host, Address self, RelayDb db) {
+    FamilyStore store = db.families;
+    int calls = Math.min(MOST_CALLS, store.size() / FAMILIES_PER_CALL);
+    long startNs = host.nowNs();
+    long family = CacheChunk.TOP;
+    int made = 0;
+    try {
+      while (calls >= LEAST_CALLS
+          && made < calls
+          && host.nowNs() - startNs < LIMIT.toNanos()
+          && (family = store.familyBelow(family)) >= 0) {
+        Timed<Read> call = new Timed<>(Timed.UNKNOWN, Timed.Priority.CLAIM, readOf(family, db));
+        host.exchange(self, Timed.READ, call, LIMIT, () -> true);
+        made++;
+      }
+    } catch (VarveException e) {
+      LOG.debug("A call to warm up failed: {}", e.getMessage());
+    }
+    LOG.info("Warm, after {} calls to itself in {} ms", made, (host.nowNs() - startNs) / 1_000_000);
+  }
+
+  /** Asks for every other family by a unique value, if it has one. */
+  private static Read readOf(long family, RelayDb db) {
+    Db newest = db.latest();
+    Want want = new Want(Key.family(family), -1);
+    long e = Ids.of(family, 0);
+    History first = family % 2 == 0 ? db.families.read(family, e) : null;
+    if (first != null) {
+      for (Datom fact : first.facts(e, Scan.ANY, newest.t(), newest.schema())) {
+        if (newest.schema().attributeOf(fact.a()).isUnique()) {
+          want = new Want(Key.value(fact.a(), fact.v()), -1, fact.t(), true);
+        }
+      }
+    }
+    BitSet topics = new BitSet();
+    topics.set(Key.family(family).topic());
+    Heard heard = new Heard(Math.max(db.indexedT(), newest.t() - 1), newest.schema().t(), topics);
+    Wait now = new Wait(new Position(heard.t(), Position.NEVER, false), 0, true);
+    return new Read(heard, now, List.of(want), null);
+  }
+}
