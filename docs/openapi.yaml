@@ -3,7 +3,7 @@ info:
   title: Varve
   version: 0.7.0
   description: >-
-    The HTTP interface of a peer. docs/http.md explains it. Wherever application/edn is listed, so is
+    The HTTP interface of a peer. docs/reference/http.md explains it. Wherever application/edn is listed, so is
     application/vnd.varve.typed+json allowed, which is JSON with the type of each value named.
 servers:
   - url: http://127.0.0.1:7400
@@ -309,7 +309,7 @@ paths:
 
 components:
   securitySchemes:
-    token: { type: http, scheme: bearer, description: "A token from Varve, or a provider's access token. See docs/sign-in.md." }
+    token: { type: http, scheme: bearer, description: "A token from Varve, or a provider's access token. See docs/operating/sign-in.md." }
 
   responses:
     Error:
@@ -644,6 +644,7 @@ components:
         role: { enum: [storage, transactor, indexer, relay, peer] }
         zone: { type: string, description: The node's zone. It is "default" in a cluster without zones. }
         up: { type: boolean }
+        failing: { type: boolean, description: "Present if the node answers, but says that it cannot do its work." }
         problem: { type: string, description: Why the node is not up. }
         t: { $ref: "#/components/schemas/T" }
         indexedT: { $ref: "#/components/schemas/T" }

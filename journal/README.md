@@ -2,8 +2,8 @@
 
 One entry for each design decision: the problem, the options, their figures and the wrong guesses. An
 entry describes the code as it was when the decision was made, and most figures come from a shared,
-overloaded machine. The [manual](../docs/architecture.md) describes Varve as it is, and
-[Performance](../docs/performance.md) has the current figures.
+overloaded machine. The [manual](../docs/internals/architecture.md) describes Varve as it is, and
+[Performance](../docs/reference/performance.md) has the current figures.
 
 ## Writing
 
@@ -17,6 +17,8 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Fitness](fitness.md) | What trimming, health and `can-lose` take as proof that a node works |
 | [The transactor's pipeline](transactor-pipeline.md) | Rehearsing a transaction in parallel, so that the one serial thread does little |
 | [The commit path](commit-path.md) | The collector's pauses, thread hops, and what a commit's tail is made of |
+| [The slowest commits](commit-tail.md) | Waits for a core and not for the disk, one append in flight, and what limits the highest rate |
+| [Why an import slows](import-rate.md) | Hints that were dear to evict, flushes that are not compressed, and why there are no slabs |
 | [Stops of commits](commit-stops.md) | One large array that stopped the whole writer, and log members that deleted together |
 | [Admitted faults in storage](admitted-storage.md) | What became of each |
 | [Admitted faults in writes](admitted-in-writes.md) | What became of each, and why a lost segment of refused keys has no fix |
@@ -29,6 +31,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Taking over only when needed](takeovers.md) | Three ways to replace a live writer, and the evidence that a standby now needs |
 | [Warming up](warm-up.md) | What a new transactor fetches, and what is left in a commit's tail |
 | [Imports that guess nothing](explicit-imports.md) | Keys as the only identity, the check before saving, and the spool |
+| [CSV, and a dry run](csv.md) | Merging one file for each table, what is never guessed, and trying an import over the real database |
 | [Keeping refusals for good](refusals-for-good.md) | Refused keys in tables of segments, and erasing replies by deleting their keys |
 | [The type `date`](date-type.md) | Adding a value type without changing past answers, and what older nodes do with it |
 | [Refusals without their words](refusals-without-words.md) | Why a copy gets only `refused-before`, and why chains went |
@@ -71,6 +74,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [One budget for a heap](heap-budget.md) | What ran nodes out of memory, a compact schema, and caches that give way |
 | [Memory for reads](read-memory.md) | One bound for large reads, and giant families by slice |
 | [What a cached pull costs](pull-cost.md) | One walk of each entity, measuring on a noisy machine, and pulls and histories of giants |
+| [One walker](one-walker.md) | A pull that needs only layers, what it costs to compile, and rights that judge a family at once |
 | [The history of a whole claim](whole-history.md) | Who changed what when components move, and answers that came back empty |
 | [Datalog](datalog.md) | Planning as rows arrive, sieves for common values, and stopping runaway queries |
 | [Reports](reports.md) | One sorter that spills, joins that follow families, four threads, and rules without tables |
@@ -83,22 +87,28 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [The new read path, measured](read-path-measured.md) | The steps together against the baseline, and small changes to the transport |
 | [A peer's start](peer-start.md) | What a peer loads before its first answer, and four remedies that gained nothing |
 | [What a relay's read costs](relay-cost.md) | The profile of a mixed read, one small gain, and the changes that showed none |
+| [A relay's threads and its collector](relay-loops.md) | Loops for claims, the wait for a core that they left, fewer collections, and an idle relay's compiled code |
+| [Cheaper histories, dates and lists](relay-lists.md) | Stamps in memory, rows against layers, a giant's first page, and what is left of a relay's cost |
 | [Finding records](finding-records.md) | The console's lists, and `starts-with?` as a range |
 | [Parquet extracts](parquet-extract.md) | The library, one rename for exactly once, decimal types and speed |
 | [SQL's engine](sql-engine.md) | Why a type checker stands in front of H2, H2's wrong answers, and counting its memory |
 | [The SQL port](sql-port.md) | Which port, rights between two fetches, and settings that are refused |
 | [SQL, tried from its manual](sql-tried.md) | A model with two references, two wrong answers, and statements that ended a peer |
+| [SQL's speed](sql-speed.md) | Three missed aims with their causes, and statements that overran their limit |
 | [An entity is a type of its own](entity-type.md) | Why the checker was written anew, what it costs, and the size that it missed |
 | [The entity type, compared](entity-type-compared.md) | A reference written from the manual, and each change from 0.6.0 by kind |
 | [Types in queries](query-types.md) | Typing a query before it runs. Superseded |
 | [The thin peer](thin-peer.md) | Calls without Netty, smaller units of compilation and a shorter path |
 | [The news](news.md) | Asking only when a reader needs it, and why neither way of sending fewer keys was kept |
+| [The short path](short-path.md) | A claim without the hashes of changed keys, what a peer still compiles, and one busy peer |
 | [Cold claims](cold-claims.md) | Closed claims and lists from the relay's own disk and memory |
 | [Cold relays and overload](cold-and-overloaded-relays.md) | Why loading starved, and why peers did not shed on real processes |
-| [Keeping the shared file](shared-file-kept.md) | Peers beside their relay, against peers apart from it |
+| [Keeping the shared file, and deleting it](shared-file-kept.md) | Peers beside their relay, against peers apart from it |
 | [About 70 cores](seventy-cores.md) | The new read path and a zone's loss on separate machines |
 | [Cold starts, timed](cold-starts-timed.md) | A cold writer, cold relays and the backup drill on 32 cores |
 | [5 billion facts](five-billion.md) | This release on a store of the full size |
+| [Timing the short path](timing-the-short-path.md) | The main job beside 0.6.0 on idle machines, step by step, and what its slowest reads wait for |
+| [Where the time goes](where-the-time-goes.md) | The whole store and the whole load together, beside the limits of the hardware |
 | [Starved peers](starved-peers.md) | Why a peer that is short of cores blamed its relays, a remedy that failed and one that worked |
 | [Small changes to a peer's cost](peer-cost.md) | One change gained and three did not. JVM flags gain more than code |
 | [The slowest hundredth](slowest-requests.md) | Commits wait for relays' saves on a shared disk, and claims for peers' compilers and a relay's collections |
@@ -106,6 +116,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [0.5.0 on 32 cores](figures-0.5.0.md) | The main job beside the commit before this release's last changes |
 | [0.5.0 against rivals](rivals-0.5.0.md) | Datomic and PostgreSQL, and a worklist that became slower |
 | [Admitted failures of reads](admitted-reads.md) | What was fixed, what cannot be, and what is still untraced |
+| [One rule for a slow source](one-rule-for-a-slow-source.md) | A blocking call under one watchdog, which rules for late calls proved needed, and noticing overload on full cores |
 | [Shedding by the wait](shedding-by-wait.md) | Why rates do not show overload, and a limit that cannot keep itself in force |
 | [Overload](overload.md#with-75-peers-on-32-cores) | Three times the load, on 32 cores |
 | [A cold writer catches up](cold-writer-catches-up.md) | Warm-ups wait, a cold write fetches less, and a backlog is held |
@@ -125,6 +136,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Outside the journal](memo.md) | What a storage node remembers when its refs are lost or put back |
 | [Schema rights](schema-rights.md) | Why the transactor checks an admin's token itself, and only when it is needed |
 | [The read log](read-log.md) | Where to record who read what, and what that costs a read |
+| [What the log of reads costs](read-log-cost.md) | Hashes that cost more than the sync, the floor under it, and a ring that was not kept |
 | [Backup and restore](backup.md) | What to copy, and why a restored database is a new one |
 | [Backups in object stores](object-store-backup.md) | A chain of manifests that fences writers, and shipping the log apart from the indexes |
 | [The peer on Java 21](java-21.md) | Three ways to read the relay's file, and a deadlock that only 21 has |

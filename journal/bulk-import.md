@@ -5,7 +5,7 @@
 Three million facts a second of the standard load is 112,000 transactions a second: 9 µs each on the serial
 thread. Sent one at a time, each naming the key before it, they took 43 µs there, and the preload ran at about
 7,000 tx/s on a busy machine. Figures below are single runs on an idle 32-core machine unless they say otherwise;
-[docs/performance.md](../docs/performance.md) has the commands.
+[docs/performance.md](../docs/reference/performance.md) has the commands.
 
 ## The first version
 

@@ -4,7 +4,7 @@
 
 Two density tests each had one stop of all commits, of 0.7 and 1.2 s, which made their commit p99 17.5 and 38.7 ms. No log said why, and the collector reported no pause.
 
-So the evidence came first. The writer now [logs](../docs/monitoring.md#slow-commits) the stage in which a slow request waited and whether its own timer was late, and a log member
+So the evidence came first. The writer now [logs](../docs/operating/monitoring.md#slow-commits) the stage in which a slow request waited and whether its own timer was late, and a log member
 logs a slow sync. The runs below had that limit lowered from 200 to 25 ms, at 3,000 tx/s over 500,000 open claims, on one shared machine at a load average of 30 to 50.
 
 ## One large array stops the whole process

@@ -58,7 +58,7 @@ Two runs show no cost. In the slow one the machine's cores waited 79 s for their
 
 ## The main job, from e433ccbf to f127221c
 
-The two alternated three times with [75 peers and 12,000 reads a second](../docs/performance.md#on-one-machine), each on a store that it had imported. No timed call failed, and no answer was wrong.
+The two alternated three times with [75 peers and 12,000 reads a second](../docs/reference/performance.md#on-one-machine), each on a store that it had imported. No timed call failed, and no answer was wrong.
 
 | Each run | e433ccbf | f127221c |
 | --- | --- | --- |

@@ -79,7 +79,7 @@ refusal for two identities is excused only if Datomic's data shows the two holde
 excuse for shared identities, which did not look at the result.
 
 Seeds 1 to 100 then had no mismatch, and the new rules fired ten times: on 5 queries, 2 upserts, 1 idle
-retraction and 2 pairs of identities, as the table predicts. [The manual](../docs/datomic.md) has the counts.
+retraction and 2 pairs of identities, as the table predicts. [The manual](../docs/reference/datomic.md) has the counts.
 
 **Fresh seeds.** The rules were fitted to those seeds, so 101 to 200 were run at f501bc5: 119,969 queries
 with no mismatch, and 14,157 transactions with three. In seed 101 two tempids share an identity value, which

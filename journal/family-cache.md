@@ -101,4 +101,4 @@ Checked against Datomic 1.0.7622 as a black box. The first version returned only
 recursion had seen. Datomic pulls it once more without recursing, and does not count the root as seen, so Varve
 now does the same. It agrees on dropping nested entities that match nothing, on defaults and on transforms.
 The rule about the root was a wrong guess, which [the comparison](datomic-comparison.md#what-it-found-in-varve)
-later corrected. The deliberate differences are in [the manual](../docs/datomic.md).
+later corrected. The deliberate differences are in [the manual](../docs/reference/datomic.md).

@@ -250,7 +250,7 @@ own file 15 times, and a filter's file 43 times, since a power loss leaves it em
 | Checkpoints stay true, and the disks are sound | At its first try `varve verify` named four damaged segments, all on the node whose bytes had been flipped. At its second it found nothing, with 453 kept checkpoints |
 
 A rehearsal of 13 minutes on `800835c6`, with 200,000 open claims, no partitions and one loss of all power, was clean too, on 1,447,564 transactions.
-When it lost all three relays and a storage disk at once, about 270 reads at a known basis were refused or timed out, as [the manual](../docs/operations.md#when-something-fails) allows.
+When it lost all three relays and a storage disk at once, about 270 reads at a known basis were refused or timed out, as [the manual](../docs/operating/operations.md#when-something-fails) allows.
 
 **A repeat of six minutes on `ef61ed0f` was clean**, on the same machines with 50,000 open claims: 675,595 transactions and 624,122 answered reads. It had kills of every role, pauses of all
 but storage, an old and an empty disk, damaged transactor files, two partitions and three losses of power, one on every machine but the clients'. `verify` found nothing, and writes stopped for at most 18 s.

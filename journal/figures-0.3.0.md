@@ -64,7 +64,7 @@ These ran during the warm-ups of [density tests](#the-density-test), at 3,000 tx
 | Killed, and started again | 20 | Every second had commits, but some were refused | **13 s**; 7 s in one more trial, and at most 5 in the rest | **8,218** of 900,000, in four trials |
 
 The aims are 2 s until writes resume and 5 s until the full rate. Kills **miss** the second: the successor is then a JVM 11 s old, which has spent 4 to 9 s of that
-reading its 1.3 GB [warm file](../docs/transactor.md#a-warm-transactor). No takeover happened without a fault in those runs.
+reading its 1.3 GB [warm file](../docs/internals/transactor.md#a-warm-transactor). No takeover happened without a fault in those runs.
 
 With both transactors killed and restarted at once, in one trial, writes resumed after 4.0 s and the full rate after 12.6 s, against an aim of 15. Meanwhile 8,033 commits were refused or
 had no answer in time. Thirty minutes of unbroken load, and an import, have not been watched for needless takeovers on this release.

@@ -22,7 +22,7 @@ database, where other costs lie. [Each bug's entry](bugs) names its own. The lar
 
 ## The main job
 
-The aim is a whole-claim p99 of 5 ms at 5 billion facts, 500 peers, 3,000 tx/s and 80,000 reads/s, on 220 cores. [Benchmarking](../docs/benchmarking.md) describes the load.
+The aim is a whole-claim p99 of 5 ms at 5 billion facts, 500 peers, 3,000 tx/s and 80,000 reads/s, on 220 cores. [Benchmarking](../docs/internals/benchmarking.md) describes the load.
 
 ### The density test
 
@@ -276,7 +276,7 @@ for each claim on the page, and one a run for the list. A peer that has seen the
 
 ### Reports
 
-[`testing/bench/reports.py`](../docs/benchmarking.md#reports) ran on a shared 32-core machine at a load average of 35 to 50, where one query's time moves by a third between runs.
+[`testing/bench/reports.py`](../docs/internals/benchmarking.md#reports) ran on a shared 32-core machine at a load average of 35 to 50, where one query's time moves by a third between runs.
 Varve has one storage node and a default peer, and uses up to four threads. PostgreSQL 15.18 has 3 GB of buffers, 64 MB of `work_mem`, the C locale, its default two
 workers, and plain tables with no history. Both send CSV, and every row agreed. Each cell is the median of five runs.
 
@@ -291,7 +291,7 @@ workers, and plain tables with no history. Both send CSV, and every row agreed. 
 For the loss run and the triangle, the aim of twice PostgreSQL's speed is met at 10 million facts, and **missed** at 100 million, where Varve is 1.7 times as fast.
 A fresh peer's first loss run took 2.6 s and 9.8 s. The peer stayed within 665 MiB resident.
 
-[`testing/bench/beside_report.py`](../docs/benchmarking.md#reports) pulls 400 cached claims a second over HTTP from the smaller store. Each turn has 20 s alone, then 40 s beside one loss run
+[`testing/bench/beside_report.py`](../docs/internals/benchmarking.md#reports) pulls 400 cached claims a second over HTTP from the smaller store. Each turn has 20 s alone, then 40 s beside one loss run
 after another. The peer (`f1c08fe3`) was pinned to four cores of the same machine by `taskset`, and the clients to two more.
 
 | Those cores | Turns | p99 alone, ms | p99 beside, ms | Times: median, and range |
@@ -300,7 +300,7 @@ after another. The peer (`f1c08fe3`) was pinned to four cores of the same machin
 | Shared with other programs | 5 | 1.1 to 3.9 | 1.4 to 5.0 | 1.26, 1.15 to 4.04 |
 
 The aim of staying within twice the p99 is met on cores of the peer's own. On shared cores one turn was over, most likely from other programs: the p99 alone was 1.1 ms before it and 3.5 ms in the next turn.
-The report pays for this by [resting](../docs/queries.md#paging-limits-and-plans). On its own cores the first loss run of a turn took 1 s, and later ones up to 16 s. That first one hardly rests, so the
+The report pays for this by [resting](../docs/guide/queries.md#paging-limits-and-plans). On its own cores the first loss run of a turn took 1 s, and later ones up to 16 s. That first one hardly rests, so the
 few reads that meet its collections wait about 10 ms.
 
 ### Beside runaway queries
@@ -315,7 +315,7 @@ of 25 to 34 (`39ea287`).
 | Pinned to two cores by `taskset`, with `VARVE_JAVA_OPTS=-XX:ActiveProcessorCount=2` | 0.49, 7.0, 13; 0.54, 7.6, 13 | 0.53, 11.0, 43; 0.56, 10.8, 24 | 0.52, 12.2, 41; 0.51, 18.6, 80 |
 
 The median holds. The p99 rises 1.2 to 1.4 times unpinned, and up to 2.4 times on two cores, most likely in the 100 ms that each new runaway has before it
-[rests](../docs/queries.md#paging-limits-and-plans).
+[rests](../docs/guide/queries.md#paging-limits-and-plans).
 
 ## Import
 
@@ -368,7 +368,7 @@ These ran in [density tests](#the-density-test), at 3,000 tx/s over 500,000 open
 The aims are 2 s until writes resume and 5 s until the full rate, or 15 s when both restart. There was no takeover in the 30 unbroken minutes of run 3, its burst included, nor in an import of
 400 million facts on four machines. In those 30 minutes commits stopped four times with no fault of the writer, for 0.12 to 0.44 s, besides the burst. The cause of those stops was not found.
 
-Since these runs, a standby [waits longer](../docs/transactor.md#takeovers) for a writer that still answers it, or that has lately been slow.
+Since these runs, a standby [waits longer](../docs/internals/transactor.md#takeovers) for a writer that still answers it, or that has lately been slow.
 
 ## Indexing falls behind
 

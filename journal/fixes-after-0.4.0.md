@@ -76,7 +76,7 @@ This is what users could notice of each. [bugs/](bugs/) has the causes.
 - A transactor that warms up from storage fetches no more at once than its heap holds.
 - A writer that cannot reach the keepers of segments makes way for a standby that can.
 - An `Error` no longer ends a transactor's main task or its warm-up unlogged.
-- A request that was pipelined, or that a proxy held up, no longer commits after its key was refused, whether or not the retry was changed. That lasts while the refusal is [kept](../docs/transactions.md#retries), which is at least 10 minutes.
+- A request that was pipelined, or that a proxy held up, no longer commits after its key was refused, whether or not the retry was changed. That lasts while the refusal is [kept](../docs/guide/transactions.md#retries), which is at least 10 minutes.
 - A value can be retracted from, or added to, a list that is too large for any read.
 - `db/unchangedSince` sees a change to a part whose attribute has since ceased to be a component's.
 - An import whose transactions are slow to judge, as `db/retractEntity` is beside many tuples, takes turns with other writes.
@@ -229,9 +229,9 @@ This is what users could notice of each. [bugs/](bugs/) has the causes.
 - Long URIs, keywords and symbols count towards a read's memory, and a slow stream holds about 4 MiB of pulls.
 - A peer that has not read the log for hours can read it while a storage node is down.
 - A list of any size can be paged with `:limit` and `:offset`, and streamed for its entity and attribute. What `:xform` builds, and a value under many names, count towards a pull's memory.
-- Many reads at once of large entities no longer end a peer. What they fetch and decode is [counted](../docs/memory.md#reads), and what does not fit is `overloaded`.
+- Many reads at once of large entities no longer end a peer. What they fetch and decode is [counted](../docs/internals/memory.md#reads), and what does not fit is `overloaded`.
 - A backlog of reads in Java is refused as `overloaded` once 16,384 are waiting. It could fill the heap.
-- Several embedded databases no longer fill a process's heap. Each one after the first has [a smaller share](../docs/memory.md#the-budget).
+- Several embedded databases no longer fill a process's heap. Each one after the first has [a smaller share](../docs/internals/memory.md#the-budget).
 - Reads go on while every relay is slow or refuses them: after 3 s a peer tries storage too.
 - A large change to the schema is no longer sent with every read of a peer that is behind.
 - A peer's first scan catches up from a relay or the writer if the log cannot give it the last commits.

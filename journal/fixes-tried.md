@@ -106,18 +106,47 @@ On 68f39f2d, which has only C333 more than e698c4ba, 117 of 118 scripts of liste
 
 A full CI on 0009610b, at load averages of up to 250, failed two lanes. In `ZoneNemesisTest` the writer took seconds to reach the log, and `can-lose` would not spare a zone. In `two-cores` the database was never created.
 
+## CSV, the dry run, SQL's additions and the log of reads
+
+A model that had written none of these tried e5046043 from the manual for about 20 minutes, on real processes and crowded cores. It read code only after a part's first try.
+
+| Tried | Result |
+| --- | --- |
+| 14 random histories of two tables, 149 transactions each, against a model. Eight came from PostgreSQL 15's `COPY` in its time zones, and six were written as spreadsheets do. They had nine kinds of cell, equal instants, deletions and moved components | Every instant and user agreed, and so did every sixth state. Each dry run saved nothing and foretold the import's counts. A pattern of dates refuses years before 1000 |
+| 54 odd files, and 70 variants of one sample | [W311](bugs/W311-csv-kept-an-emptied-value.md). A row of totals, and psql's `(2 rows)` under one column, are saved as entities |
+| An import of 150,000 rows, killed after 7,336. Then a saved row was changed, and put back | Both the dry run and the import named the changed line. Each row was saved once, at its instant |
+| A dry run with and without a fault, and under a policy | It saved nothing, and refused no key |
+| 4,000 calls of `to_date` and `to_timestamp` in five zones, beside PostgreSQL | 1,992 agreed, and 523 failed in both. Varve alone refused 1,485. Half of the calls gave text of another shape than the pattern's, or a null pattern. None was wrong |
+| 5,939 random steps of savepoints, settings and errors, beside PostgreSQL | The same values, failures and states. `RELEASE` and `ROLLBACK TO` with no transaction give 3B001, where PostgreSQL gives 25P01. The manual did not say that undoing `varve.as_of` lets a transaction take a second basis, and now does |
+| The console's SQL under three roles, and a sign-out with two tabs, a held reply and Back | Nothing was shown to the wrong person |
+| 30 values, read on 0.6.0 and again after an upgrade, and sought in the log of reads | Old rows are found as before. [S108](bugs/S108-whole-numbers-missing-from-the-log-of-reads.md). A value inside a tuple is found if HTTP showed it, but not if SQL did |
+| Ten kinds of read, while each sync of the peer was held for 0.7 s, and then while each failed | Every reply waited, and then every one was `unavailable` |
+
+A transaction that deletes an entity and gives it a new ref or component is saved, and leaves a ref to nothing or a part with no parent. That follows from applying rows all at once, and was left.
+
+The fixes of W311 and S108 have had no independent try. Nor has a file that changes during its import, CSV from a pipe, a real spreadsheet program, a dry run with functions, relays or a restored database, or a loss of power under the log of reads.
+
+## Tests that changed with the short read path
+
+The same model read every edit of an existing test from 35644b19 to 8ca591f9, except for moves between packages and paths of the manual. It ran only those that it mended, and changed one more itself: `CommandsTest` expected the old refusal of a CSV file. Of the new `PeerCacheTest` it read little more than the names, and it did not read `TornReadTest` or the five deleted cases of `PagesTest`.
+
+| Judged | Edits |
+| --- | --- |
+| Looser, and mended | `PeerOverloadTest` lost the case of a relay that answers probes and no read. It is back unchanged, with the rule that it needs. `RelayCacheRaceTest` dropped a call by a name that no longer existed. The check that dates from before a relay's restart are right went with `SharedFileTest`, and is now in `NearbyRelayTest` |
+| Looser, by design | Two cases of `RelayLossTest` let a peer move to its second relay in each of ten stalls, where they allowed one move or none. A hedge that wins is now a move. They newly demand no turn to storage, and a return within 5 s. `RelayRaceTest` allows an unchanged claim one call after any write, and `NearbyRelayTest` one for each claim |
+| Gone with the shared file | The rest of `SharedFileTest`, `TornReadTest`, `RelayedDbTest`, `SystemSharedMemoryTest`, five cases of `PagesTest`, a source of `LateRevocationTest`, a plant, and two faults of the record's harness. `RevokedPeerTest` now checks open connections |
+| Gone with the hashes or the old calls | The old `PeerCacheTest`, a case of `RelayOverloadTest`, two of `ExchangeTest`, and `ReadLimiterTest`, whose bound `SoundSourceTest` has. The plant that replaces `IGNORING_CHANGED_KEYS` is caught |
+| As strict, or stricter | `DeadlineTest` and `RelayRaceTest` read a figure 10 ms later. `FilteredViewTest`, `RandomPolicyTest`, `WholeHistoryTest`, `StampCacheTest`, `FamilyStoreTest`, `EitherPlaceTest`, SQL's `RightsTest`, and the ports to new names and classes |
+
+The staged test of [C358](bugs/C358-zone-plant-caught-by-luck.md) is stricter than the search that it replaces: every seed must lose a segment and fail a read, and it has a control. It does not show that the random simulation of zones notices the plant, so a second test does, as the reader asked.
+
+`ExchangeTest` now repeats a call whose line broke, which the product did for it. A trap or a figure with an unknown name does nothing in the simulation, and says nothing. Every other name of a relay's call or a deleted metric was checked against the code.
+
 ## Open bugs with no test
 
 | | What happens |
 | --- | --- |
-| C348 | A party with 200,000 revisions makes each claim that names it take 5 to 27 ms, and its history's first page 300 |
-| C349 | A scan under a policy with a condition is 40 to 75 times slower than without |
-| C350 | 20,000 old tokens make `token add` quadratic, and idle nodes parse their file four times a second |
-| C351 | Spark 3.5 cannot read an extract's `db_tx` if the schema was imported with no date |
-| C352 | Four statements are untrue: that one line registers every metric, that a schema can be sent again after a rename, that `varve diff` lists what to undo for a whole transaction, and that facts depend on an unused attribute |
-| C353 | The console's Find denies `TRUE`, `1,200.50` and `2024-3-1`, and shows raw Datalog for `-35`. Cluster calls failing nodes down. An export's advice on a withheld fact does not help |
-| C354 | Two refusals of EDN do not name their cause: colour codes, and a no-break space. By reading, `VarveBackupGone` misses one of two backups |
-| | A SQL `IN` of 45,000 constants overruns its time limit by 3 s. A few valid statements are refused under a misleading SQLSTATE |
+| | A few valid SQL statements are refused under a misleading SQLSTATE |
 
 ## Leads
 
@@ -125,6 +154,13 @@ None has a number, since none was repeated with a control.
 
 Seen:
 
+- One record ran on the new read path, at 3bf0d311 (`--seed 7201 --faults readers`, 355,392 calls). Its checker reported no loss or wrong answer. It reported two calls that were overdue, by 0.4 and 0.9 s, while their peer was starved of cores, so the run failed. A time limit ended it before it had tried its planted errors.
+- [C161](bugs/C161-reads-while-relays-fail.md) is worse. Side by side on five busy cores each, `bin/faults run --spare-storage --rounds 1 --writes 280 --reads 400` failed 28 reads at 35644b19 and 2,402 on the new path, mostly as `overloaded`. Bearing a crowd for 3 s in place of 1 failed 2,267, and broke `PeerOverloadTest`, so that is no fix.
+- A transactor that starts before storage gives up its warm file, which cost two minutes [at full size](where-the-time-goes.md#what-went-wrong).
+- `SmallHeapTest` ran out of heap twice on very busy cores. Two uncounted copies have gone since, but the cause is not proved.
+- The first harness reported seven false conflicts in one run on five busy cores (`--spare-storage --rounds 1 --writes 280 --reads 400`). Two were traced. Each was an embedded peer's resend after `unknown-outcome`, whose `actual` had held during its first attempt and not since.
+  The manual says that a resend waits for the same work, and the checker allows that over HTTP only. So the checker may be too strict. It was not changed.
+- A JVM of the tests (Temurin 25.0.3) crashed in both whole runs of the `audit` lane, at e5046043 and 2c1b27b8. Each time it was in the optimized code of `RunOpener.keep`, during `BackupStoreTest.whatARestoreHasOpenedStaysForHoursAndThenGoes`. In the first, it was leaving that method's monitor with an empty lock stack.
 - On two cores, 452 threads were blocked at `TimerThread`'s monitor, which nobody held. That may be the cause of C24's hangs.
 - A peer stayed off its own relay for 30 s after every node was killed: see [the record](record-6ee13088.md).
 - A Java application printed nothing for 20 s after a pause through a change of the log group, in one run of three.
@@ -144,3 +180,25 @@ By reading:
 - `verify` can wait five minutes for a node that falls silent.
 - Under a policy, an iterator of the log may give one transaction that it had fetched, after its connection has closed.
 - The files of L59, W297, W299, W300 and W302 name further cases.
+
+## The new read path
+
+A model that had not read the path's code wrote three checks from the manual. They ran on real processes, on three crowded cores: two relays with heaps of 256 MiB, one with a cache of 2 MiB, a peer for HTTP,
+and two Java peers, one with a cache of 1 MiB. Relays were paused, killed, stopped and wiped, singly and both at once. None of the checks found a new bug.
+
+| Check | Holds against the manual | Last runs |
+| --- | --- | --- |
+| `random_reads.py` | Random pulls, records, paged histories, diffs, datoms and queries, as of the newest t, a number or a date, and on values that were taken before later writes. Numbers and parts move, parts are shared, an attribute is renamed or becomes a component's, and one claim grows to 6,000 notes or 2.4 MB. Six callers read under changing conditions, paths, exceptions and withholding | About 105,000 reads in three runs at `9b4964c7` |
+| `random_reads.py --racing` | Twelve threads read 24 claims that four others write and move between regions | 64,504 reads beside 21,294 transactions, at `b0c27665` |
+| `caches_across_forks.py` | A recovery loses transactions that peers and relays hold, and gives their numbers again. One relay has a saved cache, and another sleeps through it with a peer. A token is revoked | At `9b4964c7` |
+
+**The first version missed a real leak.** For about 40 minutes a relayed peer's query could miss that a part had gained an owner in another family. The code's author found that by reading, while the check passed.
+Every query of the check came to a part through its claim, and ran in a relay. It now also asks of parts directly, and as data, which the peer runs. On the faulty build that gave five wrong answers in two minutes,
+a hidden note shown among them, and a pull that was wrong too.
+
+Of two faults planted in the model, rights that are 40 transactions old were found at once. Ignoring what is withheld was not found in a short run, until rights held from the first read.
+
+- An answer under a policy passes if it fits the rights of any moment from its peer's newest t to the read's end. The model takes its facts from the log, so it does not judge writes.
+- Reads that timed out are counted, and not judged: at most 16 in a run, and three in one run with no fault.
+- The model agreed with the product wherever the manual is silent, so the earlier build was not run beside it.
+- Not tried: a restore; a Java connection across a recovery; `with`, `Entity`, streams and search; histories and queries over HTTP under a policy; changes of cardinality or uniqueness; cycles of components; `whereCaller`; failing storage or writers.

@@ -46,7 +46,7 @@ A restore cannot skip to those, since it cannot know how far the parent went, an
 **An id that a restore by 0.3.0 or earlier gave again.** Without `db`, or with the parent's, it is now refused. With the new `db` it is the case above, but with no skipped ids behind it.
 Moving those entities to new ids would change past answers and signed transactions.
 
-Both are stated as assumptions in [the promises](../docs/promises.md#what-is-assumed).
+Both are stated as assumptions in [the promises](../docs/reference/promises.md#what-is-assumed).
 
 ## What it costs
 

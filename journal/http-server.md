@@ -45,7 +45,7 @@ that was not shown. PostgreSQL was not run beside it.
   reply. It now waits for each connection to close itself.
 - At first nothing bounded the heap of results that were being built. One pull of an entity with 400,000
   components succeeded (16 MB, in 27 s), and six at once ran the peer out of heap. The budget for replies
-  starts only at encoding, so a pull is now charged as it grows, to [memory that all reads share](../docs/memory.md#reads).
+  starts only at encoding, so a pull is now charged as it grows, to [memory that all reads share](../docs/internals/memory.md#reads).
 - A page of the log ends with a whole transaction, and one of 950,000 facts is 72 MB of JSON, so no client could get past it. A cursor
   within a transaction would have changed every client, and one that ignored it would have lost facts. Such a page is now sent in chunks,
   and its facts are decoded as they are written. It took about 1 s. Of 32 requests at once on a default peer, 8 were served and 24 refused.

@@ -5,7 +5,7 @@
 On 220 cores, `8a3900f3` answered 44,000 of 80,000 reads a second, and a claim took 27 s. [On one machine](read-baseline.md#the-collapse), 106 of 15,687 answers a second came within 50 ms.
 Nothing was refused, since relays bounded only memory. Peers left slow relays for storage, where every read cost more. [C161](bugs/C161-reads-while-relays-fail.md) had the same roots.
 
-[The read path](../docs/read-path.md#overload) describes what was built. This entry says why.
+[The read path](../docs/internals/read-path.md#overload) describes what was built. This entry says why.
 
 ## Choices
 

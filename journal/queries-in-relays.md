@@ -7,7 +7,7 @@ Each of 500 peers also loaded and compiled the query engine, and Datalog's media
 
 ## The design
 
-The peer sends the query's text, its arguments and its basis. The relay runs it on the same engine, or declines. [The read path](../docs/read-path.md#queries-and-histories) has the limits.
+The peer sends the query's text, its arguments and its basis. The relay runs it on the same engine, or declines. [The read path](../docs/internals/read-path.md#queries-and-histories) has the limits.
 
 | Question | Chosen | Not chosen |
 | --- | --- | --- |

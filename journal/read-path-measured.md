@@ -96,7 +96,7 @@ Seeds 1 to 2,000 broke no invariant at `1012f7b3`. The full 10,000 were not run.
 
 ## After the thin peer, the news and the relay's disk
 
-[The manual's run on one machine](../docs/performance.md#on-one-machine) had 12,000 reads a second and 500,000 open claims. It took turns with `48d812ae`, each with its own driver.
+[The manual's run on one machine](../docs/reference/performance.md#on-one-machine) had 12,000 reads a second and 500,000 open claims. It took turns with `48d812ae`, each with its own driver.
 
 | Runs 1, 2, 3 | `48d812ae` | `0eddef55` |
 | --- | --- | --- |

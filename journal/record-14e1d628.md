@@ -79,7 +79,7 @@ The record still took the HTTP call's late `conflict`. The log's author and inst
 | `k2-558` | 57.4 to 64.9 | 63.1 | 63.7 |
 | `k0-544` | 45.0 to 55.7, 55.6 to 62.2, and 60.7 to 67.2 | 67.3 | 67.4 |
 
-From Java a refused key [may simply be sent again](../docs/transactions.md#using-a-refused-key-again), and no call that began before a refused one was saved.
+From Java a refused key [may simply be sent again](../docs/guide/transactions.md#using-a-refused-key-again), and no call that began before a refused one was saved.
 `_may_follow` in `check.py` assumes that a retry which got a conflict was the client's last. The check was not changed, and the run stands as failed.
 Callers should know that a slow `conflict` can arrive after a later call has saved its key, as it did for the first two.
 

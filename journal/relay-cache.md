@@ -10,7 +10,7 @@ Small runs had hidden this. The density test shows it: 25 peers on each of two m
 
 ## What was built
 
-[The manual](../docs/read-path.md) describes the result. These were the choices.
+[The manual](../docs/internals/read-path.md) describes the result. These were the choices.
 
 **The relay fills from writes.** A machine reads its coldest open claim once in half an hour, so a cache that fills on demand never
 converges. A family enters at birth for no fetch. A new relay finds the recently written families in the runs' own bitmaps, without reading

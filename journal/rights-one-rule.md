@@ -4,7 +4,7 @@
 
 The code assumed that components form trees, which no write enforces. It guessed a part's owner from its id, met its limits by hiding, and listed forbidden moves.
 Testers showed wrong totals (W200), hidden claims (W202) and leaks (S61, S63, S65). The test's model had been changed to agree with the code, so it found none of them.
-[The manual](../docs/rights.md#what-a-rule-covers) now states the whole rule. The options below were judged by reading.
+[The manual](../docs/operating/rights.md#what-a-rule-covers) now states the whole rule. The options below were judged by reading.
 
 ## Reading
 

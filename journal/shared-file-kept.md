@@ -34,3 +34,14 @@ The guess had been that packed replies would close the gap.
 The same build ran `full --warmup 240 --ramp 60 --seconds 120` once, apart, on 200 million facts and another 32-core machine, whose host took 1.5 cores.
 There a claim's call cost 711 µs, twice as much, and the peers' 14 cores were full. The median was 176 ms, and 2,058 of 1.4 million reads failed.
 Compiling was only 138 µs of a read's 1,078. So a longer warm-up is no cure: a machine at half speed needs a cheaper call.
+
+## Deleted after all
+
+The target's layout has no peer on a relay's machine, so the file never served it. And the gap above was the peers' long path for a call, which [has been replaced](../docs/internals/read-path.md).
+So the file went, with about 2,000 lines: its table, dates and news, the peers' reader, the mapping and sweeping of `/dev/shm`, and `--cache-group`.
+
+Families stay outside the heap, in private memory. Nothing else can write there, so the two checksums of each layer and the one of each directory went too.
+The directory's checksum had a second job: it told a directory from an earlier one in the same page. A serial number does that now.
+The saved cache's format changed with the header, so the first relay of an upgrade loads from storage.
+
+[A patch](experiments/shared-file/README.md) brings it back.

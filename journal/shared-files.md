@@ -18,7 +18,7 @@ design with calls. Each cell gives the faster machine and then the slower.
 
 The slower machine was not steady in either run, and the sharing relay held more closed claims, which flatters its p99. On one busy machine the file halved the
 median too, but saved only 6% of a peer's processor time. The experiment had no rules of access, no bounds and no test of torn reads.
-[The manual](../docs/read-path.md#the-relays-file) describes what was built in its place.
+What was built in its place has since been [deleted](shared-file-kept.md#deleted-after-all).
 
 ## The choices
 

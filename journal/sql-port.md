@@ -1,7 +1,7 @@
 # The SQL port
 
 Auditors know SQL, and their tools speak PostgreSQL's protocol. No Java library for the server's side of it was found, and H2's own server could not take a connection from the JDBC driver. So the protocol is written here, on Netty.
-This entry has the choices that the protocol left open. [The manual](../docs/sql-clients.md) has the rules.
+This entry has the choices that the protocol left open. [The manual](../docs/guide/sql-clients.md) has the rules.
 
 ## Which port
 
@@ -43,6 +43,20 @@ psql 15's `\d claim` sends eight queries, and they and JDBC's use arrays, `regcl
 So the catalog is two files of SQL. One defines its tables as queries over a list of Varve's columns. The other gives, for each form that a tested tool sends and the engine lacks, its meaning here.
 Forms are matched token by token, and a tool's own filters and order still run as written. A form that is not known is refused, so a new version of a tool may need a line.
 
+## The console's page
+
+A browser cannot speak this protocol, so the page has one HTTP call, `/console/sql`. It is not under `/v1`, since programs have the port and a second interface would have to be kept.
+The server's module knows only a handler, which a peer with a SQL port gives it. So other peers load no SQL, and take no large query by accident.
+The call is a read like any other for tokens, limits and the log, and the query is in the address, which [belongs to its caller](bugs/S106-sign-out-leaves-the-address.md). Values come as psql's texts, so no digit passes through a browser's numbers.
+
+## ODBC and Superset
+
+psqlODBC 13.02 connected and ran queries as it was. Its calls for columns, keys and indexes needed four more forms. With autocommit off it wraps statements in savepoints, even when told not to, so those are now served.
+Rolling back to one keeps the basis, unless that undoes the setting which chose it.
+
+Superset 4.1.2 was driven through its HTTP interface, and not a browser: a connection, its tables, SQL Lab, and charts' data by year, quarter, month, week, day and hour.
+It needed ten forms, and `to_date` and `to_timestamp` in the one format each that it writes. It gets no process number, so its Stop button cannot end a query. Its other grains of time were not tried. Only ODBC is in the build, through `isql`.
+
 ## What was tried
 
 **Beside PostgreSQL 15.** 400 random connections sent up to 14 batches each of `BEGIN`, `COMMIT`, `ROLLBACK`, `SET`, `RESET`, `SHOW`, `DEALLOCATE` and queries, simple and extended, with row limits, to both.
@@ -52,6 +66,6 @@ and in that `DEALLOCATE ALL` here drops the unnamed statement too. None showed a
 **200 connections at once, on a peer with the usual heap.** They sent statements of 45,000 values or of 1 MB, or asked for rows of 8 to 12 MB and did not read them. Most got 53200, and the peer answered after each round.
 The first design counted only the bytes of messages. But a one-byte word takes about 200 once it is parsed, and a row's encoded copy is not in the engine's account, so both are now charged too.
 
-**A look-up by pgbench,** on a busy machine and the demo's two claims, took 1.6 ms prepared and 2.9 ms as a simple query, with the sync of its row in the log of reads. It has not been profiled.
+**A look-up's time** is in [SQL's speed](sql-speed.md).
 
 **A peer without the port** loads no class of this module or of H2.

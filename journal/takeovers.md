@@ -18,7 +18,7 @@ fault. Each put a cold writer in the place of a warm one. There were three ways 
 | Renewals on a thread and connection of their own | No help when the whole process stalls, and a writer that could commit nothing would keep its lease |
 | The standby weighs the evidence (kept) | Storage is unchanged, and the wait follows what a mistake would cost |
 
-[Operations](../docs/transactor.md#takeovers) has the rule. Idleness is now read from storage, and the writer says whether it has requests in hand.
+[Operations](../docs/internals/transactor.md#takeovers) has the rule. Idleness is now read from storage, and the writer says whether it has requests in hand.
 
 The first rule let a cold standby replace a cold writer after 450 ms. On a starved machine two such transactors then took over from each other while both were reading their files,
 and each threw its work away. So a cold standby now waits 4 s for a writer that answers it, or that it has not heard of yet.

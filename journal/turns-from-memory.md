@@ -65,7 +65,7 @@ The saving is probably that predicates are now looked up in the writer's cache, 
 - A function runs again when a fact that it read has changed, even if its own answer has not. Under a policy, that includes the facts of the conditions.
 - A slow `db/ensure` predicate that has a draft saw guessed numbers for new entities and for its transaction. One that reads the transaction's own facts, or asks for `t()`, runs again.
 - Replacing a value of over about 30,000 characters may take a second preparation.
-- [The manual](../docs/transactor.md#the-serial-stage) lists what still holds others up.
+- [The manual](../docs/internals/transactor.md#the-serial-stage) lists what still holds others up.
 
 ## Tests
 

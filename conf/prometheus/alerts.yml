@@ -1,4 +1,4 @@
-# Alerts for a cluster whose nodes are scraped as the job "varve". docs/monitoring.md explains them.
+# Alerts for a cluster whose nodes are scraped as the job "varve". docs/operating/monitoring.md explains them.
 groups:
   - name: varve
     rules:
@@ -112,10 +112,10 @@ groups:
           summary: "{{ $labels.instance }} lacks a change to the tokens or revocations."
 
       - alert: VarveBackupGone
-        expr: count(last_over_time(varve_backup_lag_seconds{job="varve"}[7d])) unless count(last_over_time(varve_backup_lag_seconds{job="varve"}[2m]))
+        expr: last_over_time(varve_backup_lag_seconds{job="varve"}[7d]) unless last_over_time(varve_backup_lag_seconds{job="varve"}[2m])
         labels: { severity: critical }
         annotations:
-          summary: The continuous backup has stopped. Start it again.
+          summary: "The continuous backup at {{ $labels.instance }} has stopped. Start it again, or silence this if it has moved."
 
       # One that keeps exiting misses many scrapes.
       - alert: VarveBackupBehind

@@ -1,8 +1,17 @@
 # C185: a short query always calls a relay
 
-Open. [The comparison with rivals](../rivals-0.5.0.md) found it, and has the figures.
+## Found by
 
-[Queries run in relays](../queries-in-relays.md) so that hundreds of quiet peers need not compile the engine or fetch their data. One busy peer on a small store loses by that.
-A peer that asks a query very often should run it itself. That must be timed on the main job too, and was not built.
+[The comparison with rivals](../rivals-0.5.0.md), which has the figures.
 
-`EitherPlaceTest.aQueryThatIsAskedVeryOftenComesToNeedNoCall` is expected to fail.
+## Cause
+
+[Queries run in relays](../queries-in-relays.md) so that hundreds of quiet peers need not compile the engine or fetch their data. One busy peer on a small store lost by that.
+
+## Fix
+
+Such a peer follows the feed, and runs its queries itself: see [the short path](../short-path.md#one-busy-peer).
+
+## Tests
+
+`EitherPlaceTest.aQueryThatIsAskedVeryOftenComesToNeedNoCall`, and two of `ShortPathTest`.

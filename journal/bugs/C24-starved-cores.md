@@ -33,7 +33,7 @@ These ran on two cores of a busy machine.
 
 Eleven JVMs and 1,000 writes and reads a second need several times these cores, and a third of the time went to compilers. The transactors' connections pass through virtual threads of the clients' process, where thousands were runnable, so as the test stands both transactors are in effect cut off from storage. The harness was left as it is.
 
-[A later run](../admitted-reads.md#two-cores) found hung calls queued at the lock of the timers.
+[A later run](../admitted-reads.md#two-cores) found hung calls queued at the lock of the timers. [That lock is gone](../one-rule-for-a-slow-source.md#hung-calls), but the test has not been run to its end since.
 
 ## Cost
 

@@ -21,7 +21,7 @@ The writer had the same fault. It kept only the head of each chain, so a ring th
 
 Both of those are deleted. Peer and writer share `KeyGraph`, which keeps every name and searches to the end. A write still waits for the keys that it names outside its ring.
 
-Its memory is a [stated limit](../../docs/memory.md#queues), of 100,000 links. Some limit there must be, since a loader may add to a dead chain for ever. Past it a ring looks like a chain, and refusing that would be W177 again.
+Its memory is a [stated limit](../../docs/internals/memory.md#queues), of 100,000 links. Some limit there must be, since a loader may add to a dead chain for ever. Past it a ring looks like a chain, and refusing that would be W177 again.
 
 ## Cost
 

@@ -6,7 +6,7 @@
 A file with only the number would have shown the loss too, but would have needed an operator in the middle of a disaster.
 
 If both are lost, later pieces of the log may be left. A follower that was killed between a piece and its manifest leaves the same, as any disaster may, so that is a warning and no refusal.
-A store that was put back whole leaves no evidence. That is now among [the assumptions](../../docs/promises.md#what-is-assumed).
+A store that was put back whole leaves no evidence. That is now among [the assumptions](../../docs/reference/promises.md#what-is-assumed).
 
 **Cost.** One more put for each shipment, after its transactions are safe.
 

@@ -33,6 +33,16 @@ tests:
         eval_time: 40m
         exp_samples: [{ labels: '{alertname="VarveBackupGone"}', value: 1 }]
 
+  - name: one of two backups stops
+    interval: 30s
+    input_series:
+      - { series: 'varve_backup_lag_seconds{job="varve",instance="b1"}', values: 1x80 }
+      - { series: 'varve_backup_lag_seconds{job="varve",instance="b2"}', values: 1x10 stale }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing",alertname=~"VarveBackup.*"})
+        eval_time: 40m
+        exp_samples: [{ labels: '{alertname="VarveBackupGone",instance="b2"}', value: 1 }]
+
   - name: each fault raises its alert
     interval: 30s
     input_series:

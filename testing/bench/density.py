@@ -21,6 +21,7 @@ import shutil
 import signal
 import socket
 import ssl
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -44,6 +45,8 @@ ROWS = {
     "BY_NUMBER": "  by number",
     "FIRST_READ": "  new to the peer",
     "READ_BEFORE": "  read before",
+    "OPEN": "  open",
+    "CLOSED": "  closed",
     "DATALOG": "Datalog",
     "WORKLIST": "  worklist",
     "TOTALS": "  totals",
@@ -252,7 +255,7 @@ def perform(host: Host, options: argparse.Namespace, plan_options: list[str]) ->
             host.step("summarize", host.run, "--into", host.folder, "--window", 1)
             (host.folder / "drivers.summary.gz").rename(host.folder / "seconds.gz")
         host.step("summarize", host.run, "--into", host.folder)
-    if host.with_role("writers")[:1] == [host.address]:
+    if [address for role in ("writers", *DRIVING_ROLES) for address in host.with_role(role)][:1] == [host.address]:
         host.step("complete")
     # A fault that could not be made, as on a node that had died already, fails the run.
     for fault in faults:
@@ -368,6 +371,29 @@ def zone_loss_lines(folders: list[Path], second: int, end: int) -> str:
     return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout.rstrip()
 
 
+def machine_lines(folders: list[Path], machines: list[dict], first: int, last: int) -> list[str]:
+    """Returns a line for each machine of peers, and the median of each column."""
+    kinds = ("CLAIM", "OPEN", "CLOSED", "OWN_WRITE", "BY_NUMBER")
+    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+        reports = list(pool.map(lambda folder: merged([folder], first, last), folders))
+    rows = {}
+    for machine, report in zip(machines, reports, strict=True):
+        waits, grown = report["whole"]["waits"], growth([machine], first, last)
+        rows[machine["address"]] = [
+            *(waits["CLAIM"][key] for key in ("failed", "p50Ms")),
+            *(waits[kind]["p99Ms"] for kind in kinds),
+            *(grown[kind] / grown["clock"] for kind in ("machine", "stolen")),
+            max(report["firstAnswerMillis"], default=0) / 1000,
+        ]
+    rows = dict(sorted(rows.items(), key=lambda row: row[1][2]))
+    rows["median machine"] = [statistics.median(column) for column in zip(*rows.values(), strict=True)]
+    heads = ("failed", "p50", "p99", "open", "closed", "own", "by t", "cores", "stolen", "start s")
+    return [f"{'whole claims':18}" + "".join(f"{head:>9}" for head in heads)] + [
+        f"{name:18}{failed:9.0f}" + "".join(f" {cell:8.2f}" for cell in cells)
+        for name, (failed, *cells) in rows.items()
+    ]
+
+
 def describe(title: str, folders: list[Path], options: argparse.Namespace) -> bool:
     """Prints the report of some hosts together. Returns whether every driver ended with no wrong answer."""
     machines = [json.loads((folder / "machine.json").read_text()) for folder in folders]
@@ -402,6 +428,11 @@ def describe(title: str, folders: list[Path], options: argparse.Namespace) -> bo
     lines += [f"{ROWS[measure]} p99 by {WINDOW_S} s: {windows}", *processors]
     if reads:
         lines.append(report["costs"])
+        if len(folders) > 1:
+            lines += machine_lines(folders, machines, first, last)
+    if starts := report["firstAnswerMillis"]:
+        times = (starts[int(share * (len(starts) - 1))] / 1000 for share in (0.5, 0.9, 1))
+        lines.append("first answers after s, half / 90% / last: " + " / ".join(f"{it:.1f}" for it in times))
     if any("peers" in machine["roles"] for machine in machines):
         lines.append(storage_line(machines, whole["waits"]["CLAIM"]["count"], first, last))
         lines.append(storage_reads_line(machines, first, last))

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the standard load on separate machines. docs/benchmarking.md has the steps.
+# Runs the standard load on separate machines. docs/internals/benchmarking.md has the steps.
 #
 #   hosts.sh pack HOSTS BUNDLE [PRODUCT]   in a checkout. Copy the bundle to every host
 #   BUNDLE/hosts.sh ADDRESS STEP …         on the host with that address
@@ -15,7 +15,7 @@ here=$(dirname "$(readlink -f "$0")")
 if [[ ${1:?pack or an address} == pack ]]; then
   hosts=${2:?a list of hosts} bundle=${3:?a folder} home=$here/../..
   "$home/bin/bench" --product "${4:-$home}" install "$bundle"
-  cp --remove-destination "$here"/{hosts.sh,failover.sh,flags.sh,density.py} "$bundle"
+  cp --remove-destination "$here"/{hosts.sh,failover.sh,flags.sh,density.py,usage.py} "$bundle"
   cp "$hosts" "$bundle/hosts"
   exit
 fi
@@ -51,6 +51,29 @@ init() {
     END { if (!zoned) print "--one-zone" }' "$hosts")
   "$here/bin/varve" init --dir "$cluster" --importing "${listed[@]}" "${@:2}" >"$work/logs/init.log" 2>&1 ||
     refuse "$(<"$work/logs/init.log")"
+  mkdir -p "$into"
+  cp -r "$cluster/." "$into"
+  echo "Copy $into to BUNDLE/cluster on the other hosts."
+}
+
+# Lists the relays whose lines were added after init. Only they and the peers need the new cluster file.
+enlist() {
+  local into=${1:?a folder for the copy that goes to the other hosts} name host
+  python3 -c '
+import json, sys
+cluster = json.load(open(sys.argv[1]))
+port = int(cluster["nodes"][0]["http"].rsplit(":", 1)[1])
+for host, role, *zone in (line.split() for line in open(sys.argv[2]) if line.strip()):
+    relays = [node["address"] for node in cluster["nodes"] if node["role"] == "relay"]
+    node = {"name": f"relay-{len(relays) + 1}", "role": "relay"}
+    node |= {"address": f"{host}:{port + 11}", "http": f"{host}:{port + 10}"} | {"zone": it for it in zone}
+    if role == "relay" and not any(relay.startswith(f"{host}:") for relay in relays):
+        cluster["nodes"].append(node)
+        print(node["name"], host)
+json.dump(cluster, open(sys.argv[1], "w"), indent=2)' "$cluster/cluster.json" "$hosts" >"$work/enlisted"
+  while read -r name host; do
+    "$here/bin/varve" credentials --dir "$cluster" "$name" --role relay --host "$host" >/dev/null
+  done <"$work/enlisted"
   mkdir -p "$into"
   cp -r "$cluster/." "$into"
   echo "Copy $into to BUNDLE/cluster on the other hosts."
@@ -135,7 +158,7 @@ finish() {
 
 # Every host of peers makes the same plan, for so many drivers on each.
 plan() {
-  local run=${1:?a name for the run} each=${2:?drivers on a host} all=() host port
+  local run=${1:?a name for the run} each=${2:?drivers on a host} all=() ports=${VARVE_DRIVER_PORT:-8900} host port
   shift 2
   seat() {
     for host in $(with_role "$1"); do
@@ -144,10 +167,10 @@ plan() {
       done
     done
   }
-  seat writers 8900 2
+  seat writers "$ports" 2
   set -- --writers "${#all[@]}" ${VARVE_FLOOR:+--floor} "$@"
-  seat peers 9000 "$each"
-  seat remote-peers 9500 "${VARVE_REMOTE_PEERS:-$each}"
+  seat peers $((ports + 100)) "$each"
+  seat remote-peers $((ports + 600)) "${VARVE_REMOTE_PEERS:-$each}"
   "$here/bin/bench" plan "${access[@]}" --out "$results/$run" "${all[@]/#/--drivers=}" "$@"
 }
 
@@ -175,6 +198,11 @@ density() {
 
 report() {
   python3 "$here/density.py" report "$address" "$@"
+}
+
+watch() {
+  setsid python3 -B "$here/usage.py" record "$address" >>"$work/logs/usage.log" 2>&1 </dev/null &
+  echo $! >"$work/logs/usage.pid"
 }
 
 complete() {
@@ -216,7 +244,7 @@ if [[ $step != init && ! -d $cluster ]]; then
 fi
 
 case $step in
-init | start | stop | restart | import | preload | finish | density | report | floor) "$step" "$@" ;;
-plan | drive | summarize | complete | sweep | audit) "$step" "$@" ;;
-*) refuse "The steps are init, start, import, finish, density, report, audit, restart, stop and floor." ;;
+init | enlist | start | stop | restart | import | preload | finish | density | report | floor) "$step" "$@" ;;
+watch | plan | drive | summarize | complete | sweep | audit) "$step" "$@" ;;
+*) refuse "The steps are init, enlist, start, watch, import, finish, density, report, audit, restart, stop and floor." ;;
 esac

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A reload of the web console keeps the token (docs/console.md).
+"""A reload of the web console keeps the token (docs/guide/console.md).
 
 The trigger is an earlier reload that was made offline. The control's earlier reload reaches the peer.
 bin/test-console installs the browser's driver, and runs this.

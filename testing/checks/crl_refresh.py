@@ -17,7 +17,7 @@ OTHERS = [f"--{role}=127.0.0.1" for role in ("storage", "transactors", "indexers
 def main() -> None:
     enter_own_network()
     subprocess.run(["ip", "address", "add", f"{PEER}/32", "dev", "lo"], check=True)
-    manual = Path("docs/security.md").read_text()
+    manual = Path("docs/operating/security.md").read_text()
     command = re.search(r"^curl .*/authority\.crl.*$", manual, re.MULTILINE)[0].replace("p1:", f"{PEER}:")
     print(command)
     findings = Findings()

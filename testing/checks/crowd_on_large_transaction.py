@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Readers of the log are answered or refused, and do not end their peer, whatever the size of a transaction.
 
-docs/memory.md and docs/limits.md: reads and replies are refused before a peer's heap runs out. One transaction replaces
+docs/internals/memory.md and docs/reference/limits.md: reads and replies are refused before a peer's heap runs out. One transaction replaces
 four documents of 4.1 million characters, which is within the limit of 32 MiB. Forty readers then ask for that page of the
 log at once. With --facts, the transaction notes 990,000 numbers on `db/tx` instead.
 The control is the same crowd on a small transaction, or with --facts on as many facts of an ordinary entity.

@@ -34,7 +34,10 @@ def grow_as_before(nodes: Nodes) -> None:
     """Makes one member three, which only earlier releases do."""
     for _ in MEMBERS[1:]:
         nodes.varve("member", "add")
-    sources = ("testing/checks/java/GrowAsBefore.java", "testing/sim/src/main/java/dev/varve/quorum/EarlierGrowth.java")
+    sources = (
+        "testing/checks/java/GrowAsBefore.java",
+        "testing/sim/src/main/java/dev/varve/quorum/admin/EarlierGrowth.java",
+    )
     with scratch() as classes:
         subprocess.run([jdk() / "bin/javac", "-proc:none", "-cp", jar(), "-d", classes, *sources], check=True)
         grew, printed = java(with_varve(classes), "GrowAsBefore", nodes.folder, *MEMBERS[1:], timeout_s=120)

@@ -138,7 +138,7 @@ def streamed_query(peer: Peer, **body: Any) -> Reply:
 
 
 def write(peer: Peer, data: list[Any], patience_s: float = 60, db: str | None = None) -> Reply:
-    """Commits as docs/http.md tells a client to: again, with one key, while it is told to wait."""
+    """Commits as docs/reference/http.md tells a client to: again, with one key, while it is told to wait."""
     key, end = str(uuid.uuid4()), time.monotonic() + patience_s
     while True:
         reply = post(peer, "transact", data=data, key=key, timeoutMs=30_000, db=db)

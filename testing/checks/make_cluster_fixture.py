@@ -2,7 +2,7 @@
 """Adds the next cluster fixture, in this release's formats. Run it from a checkout's root.
 
 The cluster is imported, restored, given zones, recovered and given a policy, and is then killed.
-docs/formats.md says what a fixture is for.
+docs/reference/formats.md says what a fixture is for.
 """
 
 import http.server

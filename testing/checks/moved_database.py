@@ -25,7 +25,7 @@ def move(old: Nodes, new: Path, backup: Path, found: Findings) -> str:
     """Returns the new identity."""
     refusal = old.varve("member", "add", "--log", check=False)
     commands = COMMAND.findall(refusal.stderr)
-    manual = Path("docs/operations.md").read_text().partition("## Moving to a larger cluster")[2]
+    manual = Path("docs/operating/operations.md").read_text().partition("## Moving to a larger cluster")[2]
     found.expect(refusal.returncode == 1, "the log group does not grow", said(refusal))
     found.expect(commands == COMMAND.findall(manual) != [], "the refusal gives the manual's commands", commands)
     found.expect("storage-2" not in (old.folder / "cluster.json").read_text(), "it lists no new node")

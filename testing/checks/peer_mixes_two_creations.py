@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One t of one database has one answer, and an unrelated database refuses a request that names another (docs/backup.md).
+"""One t of one database has one answer, and an unrelated database refuses a request that names another (docs/operating/backup.md).
 
 As in W225, nodes are emptied and `create` is run from an image of the operator's directory of just after `init`.
 The trigger is that one peer, as in an application, runs on meanwhile. In the control it is restarted.

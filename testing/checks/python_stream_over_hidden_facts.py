@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Python's `datoms` gives every fact that its caller may see (docs/python.md).
+"""Python's `datoms` gives every fact that its caller may see (docs/guide/python.md).
 
 The trigger is a run of hidden facts that outlasts the call's timeout. The control has a longer timeout.
 """

@@ -4,7 +4,6 @@ import contextlib
 import http.client
 import json
 import os
-import shutil
 import signal
 import subprocess
 from collections.abc import Iterator
@@ -69,9 +68,6 @@ class Site:
     def log(self, name: str) -> str:
         return (self.folder / "logs" / f"{name}.log").read_text(errors="replace")
 
-    def shared_files(self, name: str = "relay") -> list[Path]:
-        return list(Path("/dev/shm").glob(f"varve-*-{self.database}/{name}-*"))
-
 
 @contextlib.contextmanager
 def site(
@@ -99,5 +95,3 @@ def site(
             yield made
         finally:
             made.kill(*made.running)
-            for left in Path("/dev/shm").glob(f"varve-*-{made.database}"):
-                shutil.rmtree(left, ignore_errors=True)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""For a relay, "a full or broken disk costs only time" (docs/read-path.md).
+"""For a relay, "a full or broken disk costs only time" (docs/internals/read-path.md).
 
 A relay's disk turns read-only, as Linux makes it after an error, and the relay is started again.
 The controls are the same restart on a sound disk and on a full one.

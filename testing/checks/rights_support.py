@@ -5,7 +5,7 @@ from typing import Any
 from http_support import write
 from varve import Peer
 
-# The policy of docs/rights.md, word for word.
+# The policy of docs/operating/rights.md, word for word.
 
 
 def saved(peer: Peer, data: list[Any]) -> dict[str, Any]:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs one script of this folder, which must pass unless the README's known issues name it.
+"""Runs one script of this folder, which must pass unless the known issues name it.
 
 Such a script exits with 1 when it shows its bug. It may also pass, since some bugs are races. Any other status
 fails the run. With no script, this checks that the known issues and the marked tests agree.
@@ -14,6 +14,7 @@ import sys
 from pathlib import Path
 
 CHECKS = Path(__file__).resolve().parent
+KNOWN_ISSUES = Path("docs/reference/known-issues.md")
 TIME_LIMIT = ("timeout", "--verbose", "--foreground", "--kill-after=30", "480")
 ISSUE = re.compile(r"^\| ([LWCS]\d+) \|.*\| `([\w.`, ]*)` \|$", re.MULTILINE)
 MARK = re.compile(r'@ExpectedToFail\(\s*(?:value =\s*)?"([LWCS]\d+)')
@@ -33,14 +34,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("script", nargs="?", help="such as crl_refresh")
     name = parser.parse_args().script
-    rows = ISSUE.findall(Path("README.md").read_text())
+    rows = ISSUE.findall(KNOWN_ISSUES.read_text())
     issues = [(bug, test) for bug, tests in rows for test in tests.split("`, `")]
     if name is None:
         marked = marked_bugs()
         if unlisted := marked - set(issues):
-            sys.exit(f"README.md's known issues lack {sorted(unlisted)}")
+            sys.exit(f"{KNOWN_ISSUES} lacks {sorted(unlisted)}")
         if untested := [bug for bug, test in issues if (bug, test) not in marked and not has_lane(test)]:
-            sys.exit(f"README.md names no test that runs and is expected to fail for {', '.join(untested)}")
+            sys.exit(f"{KNOWN_ISSUES} names no test that runs and is expected to fail for {', '.join(untested)}")
         return
 
     os.environ.setdefault("VARVE_JAVA_OPTS", "-XX:MaxRAM=12g")

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A peer's refusals "end about half a second after the overload" (docs/read-path.md, "Overload").
+"""A peer's refusals "end about half a second after the overload" (docs/internals/read-path.md, "Overload").
 
 Two peers pull claims that they have not cached. A proxy before their relay holds each claim for 30 ms, as a slow
 disk would, and limits nothing. The trigger is that one peer's rate rises from 100 pulls a second to 200, and stays
@@ -132,7 +132,7 @@ def main() -> None:
             rising, steady = map(refused, asyncio.run(trial(listener, relay_port, *peers, prepare)))
         finally:
             if relay := nodes.running.get("relay-1"):
-                relay.terminate()  # A relay that is killed would leave its file in /dev/shm.
+                relay.terminate()
                 relay.wait(30)
         print(f"       % refused in each {WINDOW_S} s: {rising} with the rise, and {steady} without")
         findings.control(steady[-1] <= 2, f"a peer that began with {HIGH} pulls a second makes them", steady)

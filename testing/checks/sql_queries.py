@@ -1,4 +1,4 @@
-"""Draws random queries from what docs/sql.md lists. Each has one right answer, whatever the plan.
+"""Draws random queries from what docs/guide/sql.md lists. Each has one right answer, whatever the plan.
 
 Equal numbers can be written differently, as 1.0 and 1.00 are. So wherever a query may keep either, it rounds them first.
 """

@@ -17,22 +17,22 @@ from support import Json
 from workload import imported
 
 GRACE_S = 1
-"""By docs/http.md, a read that is still running so long after its timeoutMs is stopped."""
+"""By docs/reference/http.md, a read that is still running so long after its timeoutMs is stopped."""
 SLACK_S = 1
 """What the checker adds to every time limit, besides the time for which the client stood still."""
 STARVED_SLACK_S = 6
 """What it adds while a fault holds the call's own peer to a small share of one core."""
 READ_LIMIT_S = 5
-"""By docs/limits.md, the limit of a read whose call takes none: in Java, all but a query."""
+"""By docs/reference/limits.md, the limit of a read whose call takes none: in Java, all but a query."""
 CLOCK_LEAD_S = 2 + 1
-"""By docs/log.md, how far an instant may lead most members' clocks; and their skew."""
+"""By docs/internals/log.md, how far an instant may lead most members' clocks; and their skew."""
 CLOCK_NOTICED_S = 3
 IMPORT_PATIENCE_S = 180
 STATUS = {
     "ok": 200, "invalid": 400, "forbidden": 403, "conflict": 409, "not-ready": 503, "unavailable": 503,
     "overloaded": 503, "unknown-outcome": 504, "timeout": 504,
 }  # fmt: skip
-"""By docs/http.md, for each code that some load may meet."""
+"""By docs/reference/http.md, for each code that some load may meet."""
 GUARDS = {"cas": ("db/cas", 3), "changed": ("db/unchangedSince", 2)}
 """For a conflict's reason, the operation that gives it, and the place there of what was expected."""
 
@@ -51,32 +51,32 @@ NUMBERED = {
     "NO_RECOVERY": 11, "BASIS_WENT_BACK": 3,
 }  # fmt: skip
 PROMISE = {kind: f"promise {number}" for kind, number in NUMBERED.items()} | {
-    "OVERDUE": "docs/limits.md, the time of a call",
-    "READ_FAILED_IN_FAULT": "docs/operations.md, when something fails",
+    "OVERDUE": "docs/reference/limits.md, the time of a call",
+    "READ_FAILED_IN_FAULT": "docs/operating/operations.md, when something fails",
     "READ_FAILED_BETWEEN_FAULTS": "promises 4 and 11",
-    "BAD_STOP": "docs/deployment.md, SIGTERM",
-    "WRITES_STOPPED": "docs/promises.md, what is assumed",
-    "INSTANT_AHEAD": "docs/promises.md, what is assumed",
-    "RELAY_NOT_REJOINED": "docs/read-path.md, a relay comes back",
-    "STREAM_NOT_WHOLE": "docs/http.md, streams",
-    "SUBSCRIPTION_WRONG": "docs/java.md, follow changes",
-    "IMPORT_WRONG": "docs/import.md",
-    "IMPORT_GAVE_UP": "docs/import.md",
-    "PEER_TOO_LARGE": "docs/limits.md, memory",
-    "HEALTH_WRONG": "docs/monitoring.md, health",
-    "REVOKED_ACCEPTED": "docs/security.md, tokens",
-    "READ_NOT_LOGGED": "docs/security.md, who read what",
-    "BACKUP_WRONG": "docs/backup.md",
-    "BACKUP_FAILED": "docs/backup.md",
-    "RESTORE_WRONG": "docs/backup.md",
-    "EXPORT_WRONG": "docs/audit.md",
-    "POLICY_NOT_TOLD": "docs/rights.md, reading",
-    "COPY_JUDGED": "docs/transactions.md, using a refused key again",
-    "SAVED_KEY_OVERLOADED": "docs/transactions.md, retries",
-    "WRONG_CONFLICT_DETAIL": "docs/transactions.md, errors",
-    "WRONG_STATUS": "docs/http.md, errors",
-    "WRONG_NEXT": "docs/http.md, pages",
-    "PATH_NOT_TAKEN": "docs/read-path.md, or of this harness's layout",
+    "BAD_STOP": "docs/operating/deployment.md, SIGTERM",
+    "WRITES_STOPPED": "docs/reference/promises.md, what is assumed",
+    "INSTANT_AHEAD": "docs/reference/promises.md, what is assumed",
+    "RELAY_NOT_REJOINED": "docs/internals/read-path.md, a relay comes back",
+    "STREAM_NOT_WHOLE": "docs/reference/http.md, streams",
+    "SUBSCRIPTION_WRONG": "docs/guide/java.md, follow changes",
+    "IMPORT_WRONG": "docs/guide/import.md",
+    "IMPORT_GAVE_UP": "docs/guide/import.md",
+    "PEER_TOO_LARGE": "docs/reference/limits.md, memory",
+    "HEALTH_WRONG": "docs/operating/monitoring.md, health",
+    "REVOKED_ACCEPTED": "docs/operating/security.md, tokens",
+    "READ_NOT_LOGGED": "docs/operating/security.md, who read what",
+    "BACKUP_WRONG": "docs/operating/backup.md",
+    "BACKUP_FAILED": "docs/operating/backup.md",
+    "RESTORE_WRONG": "docs/operating/backup.md",
+    "EXPORT_WRONG": "docs/guide/audit.md",
+    "POLICY_NOT_TOLD": "docs/operating/rights.md, reading",
+    "COPY_JUDGED": "docs/guide/transactions.md, using a refused key again",
+    "SAVED_KEY_OVERLOADED": "docs/guide/transactions.md, retries",
+    "WRONG_CONFLICT_DETAIL": "docs/guide/transactions.md, errors",
+    "WRONG_STATUS": "docs/reference/http.md, errors",
+    "WRONG_NEXT": "docs/reference/http.md, pages",
+    "PATH_NOT_TAKEN": "docs/internals/read-path.md, or of this harness's layout",
 }
 
 

@@ -1,7 +1,7 @@
 """A Varve cluster on hosts that are network namespaces, joined by a bridge in this process's own.
 
 It must run inside private network, mount and process namespaces (run.py sees to that), so no packet
-can leave, and no process or file in /dev/shm can outlive it.
+can leave, and no process can outlive it.
 """
 
 import argparse
@@ -28,7 +28,6 @@ from support import Json, Stuck, cli, jar, jdk
 
 NET = "10.77.0"
 APP, APP_PORT = "dev.varve.faults.app.App", 7490
-SHARED_MEMORY = "8g"
 STOP_S = 30
 ZONES = "abc"
 PROMISE_BYTES = "115-119"
@@ -61,7 +60,7 @@ def until(what: str, holds: Callable[[], object], seconds: float = 120) -> None:
 
 
 class Lab:
-    """Three hosts have a relay, and peers that read its file: peer-1 and app-1, peer-2, peer-3.
+    """Three hosts have a relay, and peers beside it: peer-1 and app-1, peer-2, peer-3.
 
     peer-4 and app-2 call a relay on another host, and peer-5 knows of no relay. An app is an
     application with a peer inside.
@@ -83,7 +82,6 @@ class Lab:
             f"link set lo up\nlink add hub type bridge\n"
             f"addr add {NET}.254/24 dev hub\nlink set hub up\n"
         ))  # fmt: skip
-        sh("mount", "-t", "tmpfs", "-o", f"size={SHARED_MEMORY}", "lab", "/dev/shm")
         storage, transactors, indexers, relays, alone = (
             [self.add_host() for _ in range(count)] for count in (options.log_members, 2, 2, 3, 2)
         )

@@ -46,8 +46,8 @@ KILL_EVERY_S, RESTART_AFTER_S = 12, 3
 SKEW_S = 0.4
 COMMANDS = ("member replace", "command")
 FIGURES = {
-    "peer": ("peer_shared_hits_total", "peer_shared_doubts_total", "peer_relay_calls_total"),
-    "relay": ("relay_shared_evictions_total", "relay_shared_refusals_total", "relay_families"),
+    "peer": ("peer_relay_calls_total",),
+    "relay": ("relay_families",),
     "indexer": ("indexer_flush_seconds_count", "indexer_merges_total"),
     "transactor": ("transactor_sent_back_total",),
 }
@@ -181,12 +181,11 @@ class Trial:
         self.recover()
 
     def is_home(self, peer: Node) -> bool:
-        """Whether it reads through the relay that it prefers, and through its file if it can."""
+        """Whether it reads through the relay that it prefers."""
         figures = self.lab.metrics(peer)
         if self.importing:  # No relay is warm yet, so any will do.
             return bool(figures) and figures.get("peer_relays_passed", 0) < len(self.lab.of("relay"))
-        shared = figures.get("peer_shared", 0) == self.lab.has_relay_beside(peer)
-        return bool(figures) and shared and not figures.get("peer_relays_passed")
+        return bool(figures) and not figures.get("peer_relays_passed")
 
     def until_peers_are_home(self) -> None:
         peers = self.lab.of("peer")
@@ -206,9 +205,8 @@ class Trial:
         for name, lives in self.figures.items():
             node, totals = self.lab.nodes[name], sum(lives.values(), Counter())
             self.lab.note("figures", node=name, **totals)
-            taken = totals["peer_shared_hits_total"] > 0, totals["peer_relay_calls_total"] > 0
-            meant = self.lab.has_relay_beside(node), node is not self.lab.relayless
-            if node.role == "peer" and taken != meant:
+            taken = totals["peer_relay_calls_total"] > 0
+            if node.role == "peer" and taken != (node is not self.lab.relayless):
                 self.violation("PATH_NOT_TAKEN", f"{name}: {dict(totals)}")
 
     def read_log(self, peer: Node, last: int, copy: Path | None = None) -> str:

@@ -1,4 +1,4 @@
-"""Runs the commands of docs/rights.md on a cluster of their own, and holds the three roles to the page."""
+"""Runs the commands of docs/operating/rights.md on a cluster of their own, and holds the three roles to the page."""
 
 import os
 import re
@@ -11,7 +11,7 @@ import varve
 from cluster import CHECKOUT, Cluster
 from proxy import Proxy, cut_at
 
-PAGE = (CHECKOUT / "docs/rights.md").read_text()
+PAGE = (CHECKOUT / "docs/operating/rights.md").read_text()
 SCRIPTS = re.findall(r"```sh\n(.*?)```", PAGE, re.DOTALL)
 NOTES = "[:find [?text ...] :where [_ :note/body ?text]]"
 

@@ -1,6 +1,6 @@
 import dev.varve.cli.cluster.Members;
 import dev.varve.cli.directory.ClusterDir;
-import dev.varve.quorum.EarlierGrowth;
+import dev.varve.quorum.admin.EarlierGrowth;
 import dev.varve.storage.tail.Group;
 import java.nio.file.Path;
 import java.util.List;

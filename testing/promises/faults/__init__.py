@@ -1,4 +1,4 @@
-"""The faults. Each stays within what docs/promises.md assumes, and ends with everything running."""
+"""The faults. Each stays within what docs/reference/promises.md assumes, and ends with everything running."""
 
 import random
 from collections.abc import Iterator
@@ -79,7 +79,6 @@ READERS = [
     "pause_relay_for_long",
     "stop_relay",
     "resize_relay",
-    "fill_shared_memory",
     "starve_relay",
     "starve_readers",
     "pause_peer_for_long",
@@ -121,7 +120,7 @@ NETWORK = [
     "one_storage_node_loses_large_packets", "one_storage_node_loses_packets",
 ]  # fmt: skip
 ZONES = ["kill_zone", "pause_zone", "cut_zone", "cut_zone_one_way", "wipe_zone"]
-SPOIL = ["spoil_relay_files", "spoil_shared_file", "spoil_running_writer_files"]
+SPOIL = ["spoil_relay_files", "spoil_running_writer_files"]
 BOTH = ["power_sets_clocks_back", "old_disk_and_clocks_back"]
 """These need disks and clocks."""
 GROUPS = {
@@ -144,7 +143,7 @@ INDEXERS_ONLY = {
 }
 HARMLESS = {
     *WRITERS_ONLY, *INDEXERS_ONLY, "kill_relay", "pause_relay", "pause_relay_for_long",
-    "stop_relay", "resize_relay", "fill_shared_memory", "kill_peer", "pause_peer",
+    "stop_relay", "resize_relay", "kill_peer", "pause_peer",
     "pause_peer_for_long", "stop_peer", "lose_one_storage_node", "restart_all_in_turn",
     "jump_writer_clock", "jump_transactor_clocks", "jump_standby_clock_then_lose_writer",
     "jump_minority_clocks", "jump_reader_clocks", "jump_every_clock", "power_in_transactors",
@@ -154,7 +153,7 @@ HARMLESS = {
     "one_storage_node_loses_packets", "lose_indexers_for_long", "kill_zone", "pause_zone", "wipe_zone",
     *SPOIL,
 }  # fmt: skip
-"""By docs/operations.md, reads go on through these, on every peer that is itself running."""
+"""By docs/operating/operations.md, reads go on through these, on every peer that is itself running."""
 
 ALONE = {
     "kill_everything", "restart_all_in_turn", "lose_writer_until_writes_go_on",

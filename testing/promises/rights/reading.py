@@ -1,4 +1,4 @@
-"""Who may see and write which fact, by "Rules" and "Withholding a fact" of docs/rights.md.
+"""Who may see and write which fact, by "Rules" and "Withholding a fact" of docs/operating/rights.md.
 
 The load has no composites, and never shares or moves a component. So an entity has one owner at most, for good.
 """

@@ -1,4 +1,4 @@
-"""Which texts a search finds, by docs/search.md. It knows only the Latin alphabet."""
+"""Which texts a search finds, by docs/guide/search.md. It knows only the Latin alphabet."""
 
 import re
 import unicodedata

@@ -1,4 +1,4 @@
-"""Which transactions a policy forbids, by "Writing" of docs/rights.md."""
+"""Which transactions a policy forbids, by "Writing" of docs/operating/rights.md."""
 
 import itertools
 from typing import Any

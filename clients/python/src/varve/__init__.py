@@ -1,4 +1,4 @@
-"""The Python client of Varve. Start with `connect`. The manual is docs/python.md."""
+"""The Python client of Varve. Start with `connect`. The manual is docs/guide/python.md."""
 
 from varve._connection import Connection, connect
 from varve._database import Database

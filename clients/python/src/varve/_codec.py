@@ -1,4 +1,4 @@
-"""Python's values as typed JSON, which docs/http.md defines."""
+"""Python's values as typed JSON, which docs/reference/http.md defines."""
 
 import base64
 import inspect

@@ -1,4 +1,4 @@
-"""Failures. Their codes are those of docs/http.md."""
+"""Failures. Their codes are those of docs/reference/http.md."""
 
 from collections.abc import Mapping
 from typing import Any
@@ -29,7 +29,7 @@ class ForbiddenError(VarveError):
 
 
 class ConflictError(VarveError):
-    """The transaction disagrees with the database or with itself. docs/transactions.md explains the fields."""
+    """The transaction disagrees with the database or with itself. docs/guide/transactions.md explains the fields."""
 
     code = "conflict"
     reason: str

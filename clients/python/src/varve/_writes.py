@@ -1,4 +1,4 @@
-"""Sends a transaction until its outcome is known. docs/transactions.md has the rules of keys and attempts."""
+"""Sends a transaction until its outcome is known. docs/guide/transactions.md has the rules of keys and attempts."""
 
 from typing import Any
 

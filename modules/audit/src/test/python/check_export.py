@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks a Varve export, from docs/proofs.md, RFC 8032 and RFC 9162 alone.
+"""Checks a Varve export, from docs/reference/proofs.md, RFC 8032 and RFC 9162 alone.
 
 usage: check_export.py EXPORT PUBLIC_KEY [KEPT_CHECKPOINT [REPLACED_KEY ...]]
 

@@ -22,10 +22,10 @@ const EDN = "application/edn";
 /** What someone who has only this page can do about each refusal. @type {Record<string, string>} */
 const ADVICE = {
   unauthorized: 'Sign in again. If you use a token, paste all of it, from "varve_" on.',
-  forbidden: "Ask an operator for the right, or sign in with an admin's token.",
+  forbidden: "Ask an operator for the right.",
   "lost-history": "This link is from before a restore. Find the record again, and type a date.",
   "not-ready": 'Try again in a few seconds, or type an earlier date or "now".',
-  timeout: 'Ask for less: add a clause such as [?claim :claim/number "C-1001"] to a query.',
+  timeout: "Ask for less: add a clause that narrows a query, such as to one claim's number.",
   "too-large": "Ask for less: add a clause that narrows a query, or compare two closer dates.",
 };
 
@@ -202,12 +202,21 @@ export function allRows(query, instant) {
  * @returns {Promise<Value[]>}
  */
 export async function streamed(path, body, instant = String) {
+  return (await lines(path, body, instant)).slice(1).map((line) => line.row);
+}
+
+/**
+ * Returns a stream's head, and then a line for each row.
+ * @param {string} path @param {object} body @param {(text: string, tag: string) => unknown} instant
+ * @returns {Promise<any[]>}
+ */
+export async function lines(path, body, instant = String) {
   const reply = await send(path, body, { edn: true });
-  const lines = parseEdn(`[${await reply.text()}]`, instant);
-  if (!lines.at(-1).end) {
+  const all = parseEdn(`[${await reply.text()}]`, instant);
+  if (!all.pop().end) {
     throw new Error("The answer was cut short. Try again.");
   }
-  return lines.slice(1, -1).map((/** @type {Tree} */ line) => line.row);
+  return all;
 }
 
 /**

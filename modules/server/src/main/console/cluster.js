@@ -6,7 +6,7 @@ import { refresh } from "./place.js";
 import { plot } from "./plot.js";
 
 /**
- * @typedef {{name: string, role: string, up: boolean, problem?: string, t?: number,
+ * @typedef {{name: string, role: string, up: boolean, failing?: true, problem?: string, t?: number,
  *   indexedT?: number, unindexedFacts?: number, active?: boolean, indexing?: boolean,
  *   peerLag?: number, member?: boolean, voting?: boolean, misplacedSegments?: number,
  *   zone?: string, segmentsInOneZone?: number, logInOneZone?: boolean,
@@ -98,7 +98,7 @@ export function zoneTroubles(nodes) {
   const troubles = zones.flatMap((zone) => {
     const inside = nodes.filter((node) => node.zone === zone);
     return [
-      inside.every((node) => !node.up) && `The zone ${zone} is down.`,
+      inside.every((node) => !node.up && !node.failing) && `The zone ${zone} is down.`,
       inside.some((node) => node.segmentsInOneZone) &&
         `Losing the zone ${zone} could lose data: no other is known to have some of its segments.`,
     ];
@@ -156,9 +156,9 @@ function number(value) {
 }
 
 /** @param {Node} node */
-function state({ up, role, active, indexing, member, voting }) {
+function state({ up, failing, role, active, indexing, member, voting }) {
   if (!up) {
-    return "down";
+    return failing ? "failing" : "down";
   }
   switch (role) {
     case "transactor":
@@ -202,7 +202,7 @@ function nodeRows(nodes, writerT) {
         h(
           "td",
           { class: "quiet" },
-          misplaced ? `${count(misplaced, "segment")} being copied` : node.problem,
+          node.problem ?? (misplaced ? `${count(misplaced, "segment")} being copied` : ""),
         ),
       );
     },

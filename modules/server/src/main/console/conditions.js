@@ -18,6 +18,8 @@ export const CONDITIONS = {
 };
 
 const NOT_TEXT = ["ref", "tuple", "boolean", "double", "float"];
+const NUMBERS = ["long", "bigint", "bigdec", "double", "float"];
+const GROUPED = /^-?\d{1,3}(,\d{3})+(,\d{3}|\.\d+)$/;
 
 /** @type {Record<string, string>} */
 const EXAMPLES = {
@@ -48,7 +50,22 @@ export class Misfit extends Error {
 
 /** Makes what the peer reads as a value of some type. @param {string} type @param {string} typed */
 export function typedAs(type, typed) {
-  return NOT_TEXT.includes(type) ? parseToSend(typed) : typed;
+  const plain = usual(type, typed);
+  return NOT_TEXT.includes(type) ? parseToSend(plain) : plain;
+}
+
+/**
+ * Respells what has only one reading. 1,200 has two, so it stays as it is and is refused.
+ * @param {string} type @param {string} typed
+ */
+function usual(type, typed) {
+  if (type === "boolean") {
+    return typed.toLowerCase();
+  }
+  if (type === "date") {
+    return typed.replace(/-(\d)\b/g, "-0$1");
+  }
+  return NUMBERS.includes(type) && GROUPED.test(typed) ? typed.replaceAll(",", "") : typed;
 }
 
 /** @param {Attribute} attribute @param {string} condition @param {string} typed for a ref, an id */

@@ -115,7 +115,11 @@ async function search({ q, only, at, db, all }, newest, left) {
   );
   const problem =
     refusal &&
-    h("p", { class: "problem" }, text(`Texts were not searched for these words. ${refusal}`));
+    h(
+      "p",
+      { class: "problem" },
+      text(`Texts were not searched for these words, since ${refusal}.`),
+    );
   return h("section", {}, !only && h("h2", {}, moment.note), exact, others, problem, notice);
 }
 

@@ -20,6 +20,7 @@ import { providerButtons } from "./providers.js";
 import { queryPage } from "./query.js";
 import { readsPage } from "./reads.js";
 import { referrers } from "./referrers.js";
+import { sqlPage } from "./sql.js";
 import { timeline } from "./timeline.js";
 import {
   hasToken,
@@ -41,10 +42,18 @@ const PAGES = {
   referrers: (params, left) => entityPage(referrers, params, left),
   list: listPage,
   query: queryPage,
+  sql: sqlPage,
   reads: readsPage,
   cluster: clusterPage,
 };
-const MENU = { find: "Find", list: "List", query: "Query", reads: "Reads", cluster: "Cluster" };
+const MENU = {
+  find: "Find",
+  list: "List",
+  query: "Query",
+  sql: "SQL",
+  reads: "Reads",
+  cluster: "Cluster",
+};
 
 const [header, main] = document.body.children;
 let visit = new AbortController();

@@ -17,6 +17,9 @@ import { entityLink, idOf, names, text, valueNode } from "./values.js";
 const PAGE_ROWS = 100;
 const TUPLE_SLOTS = 8;
 
+/** The parts of a refusal that speak of the Datalog, which nobody typed here. */
+const OF_THE_QUERY = /^the argument for \?\w+: (\[.*?\]: )?|, or combine searches .*/g;
+
 /**
  * Finds an attribute's facts, in the order of their values.
  * @param {Attribute} attribute
@@ -88,7 +91,11 @@ async function refSlots({ t, db }) {
  * @returns {Promise<{matches: Match[], next?: string}>}
  */
 export async function someMatches({ query, args, match }, { t, db }, limit, cursor) {
-  const { result, next } = await call("v1/query", { query, args, asOf: t, db, limit, cursor });
+  const request = { query, args, asOf: t, db, limit, cursor };
+  const { result, next } = await call("v1/query", request).catch((error) => {
+    error.message = error.message.replace(OF_THE_QUERY, "");
+    throw error;
+  });
   return { matches: result.map(match), next };
 }
 

@@ -11,39 +11,17 @@ import { momentInput, pin, resolve } from "./record.js";
 import { findShape, kindOf, tabulate } from "./shape.js";
 import { asText, entityLink, idOf, isDeclared, names, text } from "./values.js";
 
-const SHOWN_ROWS = 5000;
+export const SHOWN_ROWS = 5000;
 const ENTITY = "entity";
 
 /** @param {Record<string, string>} params */
 export async function queryPage(params) {
   const newest = await newestBasis();
-  const editor = form(
-    { class: "query" },
-    (fields) => submit("query", fields),
-    labelled(
-      "Datalog",
-      h(
-        "textarea",
-        { id: "q", name: "q", rows: 7, spellcheck: "false" },
-        params.q ?? example(newest),
-      ),
-    ),
-    h(
-      "div",
-      { class: "controls" },
-      labelled(
-        "Arguments, in JSON with commas between",
-        h("input", { id: "args", name: "args", value: params.args, size: 44, autocomplete: "off" }),
-      ),
-      labelled("As of", momentInput("at", params.at)),
-      h("button", { class: "primary", title: "Ctrl+Enter" }, "Run"),
-    ),
+  const args = labelled(
+    "Arguments, in JSON with commas between",
+    h("input", { id: "args", name: "args", value: params.args, size: 44, autocomplete: "off" }),
   );
-  editor.addEventListener("keydown", (event) => {
-    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
-      editor.requestSubmit();
-    }
-  });
+  const datalog = editor("query", "Datalog", params.q ?? example(newest), params.at, args);
   const declared = [...newest.attributes.values()].filter(isDeclared);
   const attributes = h(
     "aside",
@@ -63,8 +41,33 @@ export async function queryPage(params) {
   const answer = params.q ? await run(params, newest).catch(problem) : null;
   return [
     h("h1", {}, "Query"),
-    h("div", { class: "beside" }, h("div", {}, editor, answer), attributes),
+    h("div", { class: "beside" }, h("div", {}, datalog, answer), attributes),
   ];
+}
+
+/**
+ * @param {string} page @param {string} language @param {string} query
+ * @param {string | undefined} at @param {...Node} controls
+ */
+export function editor(page, language, query, at, ...controls) {
+  const element = form(
+    { class: "query" },
+    (fields) => submit(page, fields),
+    labelled(language, h("textarea", { id: "q", name: "q", rows: 7, spellcheck: "false" }, query)),
+    h(
+      "div",
+      { class: "controls" },
+      controls,
+      labelled("As of", momentInput("at", at)),
+      h("button", { class: "primary", title: "Ctrl+Enter" }, "Run"),
+    ),
+  );
+  element.addEventListener("keydown", (event) => {
+    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
+      element.requestSubmit();
+    }
+  });
+  return element;
 }
 
 /** @param {Basis} newest */

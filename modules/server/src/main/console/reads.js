@@ -36,7 +36,9 @@ export async function readsPage(params) {
       labelled("Before", momentInput("before", params.before)),
       h("button", { class: "primary" }, "Search"),
     ),
-    await search(params).catch(problem),
+    await search(params).catch((error) =>
+      problem(error.code === "forbidden" ? "To see this, sign in with an admin's token." : error),
+    ),
   ];
 }
 

@@ -19,11 +19,8 @@ async function indexedTries(attribute, typed, basis) {
   switch (attribute.type) {
     case "string":
       return (await spellings(attribute, typed, basis)).map((v) => ["starts", v]);
-    case "keyword": {
-      const small = typed.toLowerCase();
-      const initial = small.replace(/^./u, (letter) => letter.toUpperCase());
-      return [...new Set([typed, small, initial, typed.toUpperCase()])].map((v) => ["is", v]);
-    }
+    case "keyword":
+      return (await spellings(attribute, typed.replace(/^:/, ""), basis)).map((v) => ["is", v]);
     default:
       return attribute.type === "ref" ? [] : [["is", typed]];
   }

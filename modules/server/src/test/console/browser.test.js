@@ -216,6 +216,34 @@ test("a query runs at a date and leads to its records", async () => {
   await see("A stone cracked the windscreen.");
 });
 
+test("SQL runs at a moment, lists its tables, and is saved as CSV", async () => {
+  await turn(() => follow("SQL"));
+  assert.equal((await texts("summary"))[0], "claim");
+  await turn(() => press("Run"));
+  await see("2 rows");
+  await page.locator("#q").fill(`SELECT number, reserve, NULL AS nothing, reserve > 999 AS large,
+  '=1' AS text, timestamptz '2024-05-20 12:00Z' AS noon
+FROM claim ORDER BY 1 LIMIT 1;`);
+  await page.getByLabel("As of").fill("2024-05-20");
+  await turn(() => press("Run"));
+  const row = ["C-1001", "4000.00", "", "t", "=1", "2024-05-20 13:00:00+01"];
+  assert.deepEqual(await texts("tbody td"), row);
+  await shoot("sql");
+  assert.equal(
+    readFileSync(await saved("All rows as CSV"), "utf8").split("\r\n")[1],
+    `"C-1001",4000.00,,true,"'=1","2024-05-20 13:00:00+01"`,
+  );
+  for (const [sql, answer] of [
+    ["SELECT * FROM generate_series(1, 6000)", "The first 5,000 rows"],
+    ["DELETE FROM claim", "only reads"],
+    ["SET varve.as_of = 1; SELECT 1", "give one query"],
+  ]) {
+    await page.locator("#q").fill(sql);
+    await turn(() => press("Run"));
+    assert.match((await texts(".problem, .stepper h2")).join(), new RegExp(answer));
+  }
+});
+
 test("a query shows names and dates in the zone, and its draft outlives a change of zone", async () => {
   await follow("Query");
   await see("Attributes");

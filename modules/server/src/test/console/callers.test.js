@@ -1,8 +1,22 @@
 // One caller leaves nothing to the next, and a file never hides that the caller's rights have shrunk.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
-import { follow, list, page, press, see, start, transact, turn, varve } from "./driver.js";
+import {
+  dir,
+  follow,
+  list,
+  page,
+  press,
+  see,
+  start,
+  texts,
+  transact,
+  turn,
+  varve,
+} from "./driver.js";
 
 const SECRET = "card4111";
 const tokens = { pia: "", ann: "" };
@@ -43,6 +57,8 @@ async function everything(tab = page) {
 async function searchForSecret() {
   await open(`token=${tokens.pia}`);
   await open(`/query?q=${encodeURIComponent(`[:find ?e :where [?e :note/body "${SECRET}"]]`)}`);
+  await open(`/sql?q=${encodeURIComponent(`SELECT * FROM note WHERE body = '${SECRET}'`)}`);
+  await see("1 row");
   await open(`/reads?id=${claim}&name=${SECRET}`);
   assert.equal((await list("note/body", "is", SECRET)).length, 1);
 }
@@ -109,12 +125,22 @@ test("a sign-in replaces the caller in every tab, so a new tab has only the new 
   await second.close();
 });
 
+test("SQL shows only what its caller may see, and is in the log of reads", async () => {
+  await open("/sql?q=SELECT+number,+body+FROM+claim+LEFT+JOIN+note+USING+(_id)");
+  assert.deepEqual(await texts("tbody td"), ["K-1", ""]);
+  await open(`token=${readFileSync(join(dir, "token"), "utf8").trim()}`);
+  await open("/reads?client=ann&name=K-1");
+  assert.match((await texts("tbody tr"))[0], /console\/sql.*SELECT number, body/);
+  await open(`token=${tokens.ann}`);
+});
+
 test("no file is saved of what the caller has lost", async () => {
   const query = encodeURIComponent("[:find ?n :where [_ :claim/number ?n]]");
   const exports = {
     [`/timeline?e=${claim}`]: "History as CSV",
     [`/compare?e=${claim}`]: "Differences as CSV",
     [`/query?q=${query}`]: "All rows as CSV",
+    "/sql?q=SELECT+number+FROM+claim": "All rows as CSV",
     list: "All rows as CSV",
   };
   let files = 0;

@@ -243,10 +243,35 @@ test("the first and the last day can be listed in any zone", async () => {
   }
 });
 
+test("Find takes a value's other spellings, and shows no Datalog", async () => {
+  const types = { flag: "boolean", sum: "bigdec", day: "date", kind: "keyword" };
+  await save(
+    ...Object.entries(types).map(([name, type]) => ({
+      "db/ident": `odd/${name}`,
+      "db/valueType": `db.type/${type}`,
+      "db/cardinality": "db.cardinality/one",
+      "db/index": true,
+    })),
+  );
+  await save({
+    "claim/number": "O-1",
+    "odd/flag": true,
+    "odd/sum": "7300.25",
+    "odd/day": "2024-03-01",
+    "odd/kind": "kind/underReview",
+  });
+  for (const typed of ["TRUE", "7,300.25", "2024-3-1", "kind/underreview"]) {
+    await search(typed);
+    assert.ok((await texts(".links a")).includes("O-1"), typed);
+  }
+  await list("note/body", "has the words", "-35");
+  assert.match((await texts(".problem")).join(), /^the search "-35" [^[?]+ as text$/);
+});
+
 test("a value that does not fit gets an example, and no Datalog", async () => {
-  await list("claim/reserve", "is", "1,200.50");
+  await list("claim/reserve", "is", "1,200");
   assert.deepEqual(await texts(".problem"), [
-    '"1,200.50" is no bigdec, as claim/reserve needs. Type one such as 1200.50.',
+    '"1,200" is no bigdec, as claim/reserve needs. Type one such as 1200.50.',
   ]);
 });
 

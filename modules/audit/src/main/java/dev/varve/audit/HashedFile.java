@@ -7,15 +7,15 @@ import dev.varve.model.merkle.Hash;
 import java.util.Arrays;
 
 /** A small file of a backup: a magic number, a version, a body, and the SHA-256 of those. */
-record HashedFile(int version, byte[] body) {
-  byte[] encode(int magic) {
+public record HashedFile(int version, byte[] body) {
+  public byte[] encode(int magic) {
     ByteWriter out = new ByteWriter().writeInt(magic).writeByte(version);
     out.writeRaw(body);
     out.writeRaw(Hash.of(out.toArray()).bytes());
     return out.toArray();
   }
 
-  static HashedFile decode(String name, byte[] file, int magic, int newestVersion) {
+  public static HashedFile decode(String name, byte[] file, int magic, int newestVersion) {
     byte[] hashed = Arrays.copyOf(file, Math.max(0, file.length - Hash.LENGTH));
     ByteReader in = new ByteReader(hashed);
     if (!Arrays.equals(Hash.of(hashed).bytes(), 0, Hash.LENGTH, file, hashed.length, file.length)
@@ -30,7 +30,7 @@ record HashedFile(int version, byte[] body) {
     return new HashedFile(version, in.readRaw(in.remaining()));
   }
 
-  static VarveException damaged(String name) {
+  public static VarveException damaged(String name) {
     return VarveException.corrupt("the backup's file \"" + name + "\" is damaged");
   }
 }

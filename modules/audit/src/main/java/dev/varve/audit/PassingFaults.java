@@ -25,7 +25,7 @@ public final class PassingFaults {
     }
   }
 
-  static boolean isPassing(VarveException failure) {
+  public static boolean isPassing(VarveException failure) {
     return switch (failure.code()) {
       case UNAVAILABLE, UNKNOWN_OUTCOME, NOT_READY, OVERLOADED, TIMEOUT -> true;
       default -> false;

@@ -9,20 +9,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Runs a notary's tasks one at a time, and refuses more once too many wait. */
-final class Turns {
-  static final int MAX_WAITING = 64;
+public final class Turns {
+  public static final int MAX_WAITING = 64;
 
   private final Host host;
   private final String what;
   private final AtomicInteger waiting = new AtomicInteger();
   private CompletableFuture<?> last = Unit.done();
 
-  Turns(Host host, String what) {
+  public Turns(Host host, String what) {
     this.host = host;
     this.what = what;
   }
 
-  synchronized <T> CompletableFuture<T> take(Callable<T> task) {
+  public synchronized <T> CompletableFuture<T> take(Callable<T> task) {
     if (waiting.get() >= MAX_WAITING) {
       throw tooMany();
     }
@@ -32,7 +32,7 @@ final class Turns {
     return done;
   }
 
-  VarveException tooMany() {
+  public VarveException tooMany() {
     return new VarveException(
         ErrorCode.OVERLOADED, host.name() + " has too many " + what + " to sign");
   }

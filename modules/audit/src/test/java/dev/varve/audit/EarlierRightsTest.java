@@ -3,6 +3,14 @@ package dev.varve.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Connection;
+import dev.varve.audit.backup.Backup;
+import dev.varve.audit.restore.Restore;
+import dev.varve.audit.restore.RestorePoint;
+import dev.varve.audit.source.BackupPieces;
+import dev.varve.audit.source.BackupSource;
+import dev.varve.audit.store.FolderStore;
+import dev.varve.audit.store.MemoryStore;
+import dev.varve.audit.store.ObjectStore;
 import dev.varve.index.log.Stretch;
 import dev.varve.model.Viewer;
 import dev.varve.model.text.Edn;

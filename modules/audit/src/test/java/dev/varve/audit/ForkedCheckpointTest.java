@@ -6,6 +6,7 @@ import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.api.Export;
 import dev.varve.api.ExportRequest;
+import dev.varve.audit.restore.Recovery;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.peer.Peer;

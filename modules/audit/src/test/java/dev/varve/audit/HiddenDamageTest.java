@@ -2,7 +2,7 @@ package dev.varve.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.varve.quorum.LogFiles;
+import dev.varve.quorum.journal.LogFiles;
 import dev.varve.runtime.Role;
 import dev.varve.segments.KeeperAdmin;
 import dev.varve.segments.SegmentFolder;

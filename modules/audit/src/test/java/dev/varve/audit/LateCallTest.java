@@ -2,6 +2,14 @@ package dev.varve.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.audit.backup.Backup;
+import dev.varve.audit.restore.RestorePoint;
+import dev.varve.audit.source.AccessCopies;
+import dev.varve.audit.source.BackedUpAccess;
+import dev.varve.audit.source.BackupPieces;
+import dev.varve.audit.source.BackupSource;
+import dev.varve.audit.store.MemoryStore;
+import dev.varve.audit.store.ObjectStore;
 import dev.varve.index.log.StretchWriter;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;

@@ -2,6 +2,7 @@ package dev.varve.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.audit.source.DatabaseSource;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Role;
 import java.io.IOException;

@@ -4,6 +4,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Connection;
+import dev.varve.audit.backup.ManifestWriter;
+import dev.varve.audit.notary.Notary;
+import dev.varve.audit.restore.Restore;
+import dev.varve.audit.restore.RestorePoint;
+import dev.varve.audit.source.DatabaseSource;
+import dev.varve.audit.source.NodeMemo;
+import dev.varve.audit.source.RunningSource;
+import dev.varve.audit.source.StoppedSource;
+import dev.varve.audit.verify.Verifier;
 import dev.varve.index.log.SealedLog;
 import dev.varve.index.log.StretchWriter;
 import dev.varve.index.root.Catalog;
@@ -26,10 +35,10 @@ import dev.varve.model.merkle.Frontier;
 import dev.varve.model.merkle.SigningKey;
 import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
-import dev.varve.quorum.LogConfig;
-import dev.varve.quorum.LogFiles;
 import dev.varve.quorum.LogNode;
 import dev.varve.quorum.QuorumClient;
+import dev.varve.quorum.journal.LogFiles;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Disk;
@@ -47,7 +56,7 @@ import dev.varve.storage.access.AccessList;
 import dev.varve.storage.fitness.Fitness;
 import dev.varve.storage.segment.SegmentClient;
 import dev.varve.transactor.Transactor;
-import dev.varve.transactor.TransactorConfig;
+import dev.varve.transactor.pipeline.TransactorConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,7 +72,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated cluster with tiny sizes, so that a few claims fill several runs and get merged. */
-final class Rig {
+public final class Rig {
   static final String SCHEMA =
       """
       [{:db/ident :claim/number :db/valueType :db.type/string :db/cardinality :db.cardinality/one :db/unique :db.unique/identity}
@@ -72,20 +81,20 @@ final class Rig {
        {:db/ident :note/body :db/valueType :db.type/string :db/cardinality :db.cardinality/one}
        {:db/ident :note/scan :db/valueType :db.type/bytes :db/cardinality :db.cardinality/one}]\
       """;
-  static final int CLAIMS = 7;
+  public static final int CLAIMS = 7;
   private static final int LEDGER_PIECE = 20;
 
-  final SimWorld world;
-  final Cluster cluster;
-  SigningKey key;
-  final SimHost admin;
-  final QuorumClient quorum;
+  public final SimWorld world;
+  public final Cluster cluster;
+  public SigningKey key;
+  public final SimHost admin;
+  public final QuorumClient quorum;
   private final String name;
   private final Map<String, SimHost> hosts = new TreeMap<>();
   private @Nullable Connection peer;
 
   /** Starts storage alone, with no database. */
-  Rig(SimWorld world, String name) {
+  public Rig(SimWorld world, String name) {
     this.world = world;
     this.name = name;
     List<Cluster.Node> nodes = new ArrayList<>();
@@ -105,14 +114,14 @@ final class Rig {
   }
 
   /** Starts a live database with the schema at t = 1, and so many more transactions. */
-  static Rig withClaims(long seed, int transactions) {
+  public static Rig withClaims(long seed, int transactions) {
     Rig rig = created(seed, false);
     rig.peer().transact(SCHEMA);
     rig.write(transactions);
     return rig;
   }
 
-  static Rig created(long seed, boolean importing) {
+  public static Rig created(long seed, boolean importing) {
     Rig rig = new Rig(new SimWorld(seed), "");
     rig.world.runFor(Duration.ofMillis(20));
     rig.world.await(rig.quorum.found());
@@ -123,7 +132,7 @@ final class Rig {
     return rig;
   }
 
-  static Rig restored(SimWorld world, RestorePoint point, String name) {
+  public static Rig restored(SimWorld world, RestorePoint point, String name) {
     Rig child = new Rig(world, name);
     Restore.checked(point, _ -> {}).into(child.admin, child.cluster, true, _ -> {});
     child.start(Role.TRANSACTOR, Role.INDEXER);
@@ -131,19 +140,19 @@ final class Rig {
   }
 
   /** Moves every clock past the time for which a backup keeps what it has dropped. */
-  void outlastGrace() {
+  public void outlastGrace() {
     jumpClocks(ManifestWriter.GRACE.plusMinutes(1));
   }
 
-  void jumpClocks(Duration by) {
+  public void jumpClocks(Duration by) {
     Stream.concat(Stream.of(admin), hosts.values().stream()).forEach(host -> host.jumpClock(by));
   }
 
-  void start(Role... roles) {
+  public void start(Role... roles) {
     start(node -> List.of(roles).contains(node.role()));
   }
 
-  void start(Predicate<Cluster.Node> chosen) {
+  public void start(Predicate<Cluster.Node> chosen) {
     for (Cluster.Node node : cluster.nodes()) {
       if (chosen.test(node)) {
         SimHost host = world.host(node);
@@ -185,17 +194,17 @@ final class Rig {
         .serve(NodeMemo.INSPECT, (_, _) -> completedFuture(new LogFiles.Damaged(List.of())));
   }
 
-  void stop(Role... roles) {
+  public void stop(Role... roles) {
     Stream.of(roles)
         .flatMap(role -> cluster.nodes(role).stream())
         .forEach(node -> host(node.name()).powerLoss());
   }
 
-  SimHost host(String node) {
+  public SimHost host(String node) {
     return Objects.requireNonNull(hosts.get(node));
   }
 
-  Connection peer() {
+  public Connection peer() {
     if (peer == null) {
       peer =
           Peer.start(
@@ -207,7 +216,7 @@ final class Rig {
   }
 
   /** Adds a note to one claim after another, and returns the last reply. */
-  TxResult write(int transactions) {
+  public TxResult write(int transactions) {
     TxResult last = null;
     for (int i = 0; i < transactions; i++) {
       last = peer().transact(note(peer().db().t() + 1));
@@ -216,7 +225,7 @@ final class Rig {
     return Objects.requireNonNull(last);
   }
 
-  static TxRequest note(long t) {
+  public static TxRequest note(long t) {
     Object claim =
         Map.of("claim/number", "C-" + t % CLAIMS, "claim/reserve", t * 100, "db/id", "claim");
     Object note = List.of("db/add", "note", "note/body", "note " + t);
@@ -229,21 +238,21 @@ final class Rig {
         .withUser("user-" + t % 3);
   }
 
-  static List<Object> claim(int number) {
+  public static List<Object> claim(int number) {
     return List.of("claim/number", "C-" + number);
   }
 
   /** Lets the indexer finish, and collect what it has merged. */
-  void settle() {
+  public void settle() {
     world.runFor(Duration.ofSeconds(8));
   }
 
-  DatabaseSource running() {
+  public DatabaseSource running() {
     return RunningSource.of(admin, cluster, Long.MAX_VALUE);
   }
 
   /** Reads copies of the storage nodes' disks as they are now, after a change to them. */
-  StoppedSource stopped(Consumer<Map<String, Disk>> change) throws IOException {
+  public StoppedSource stopped(Consumer<Map<String, Disk>> change) throws IOException {
     Map<String, Disk> disks = new TreeMap<>();
     for (Cluster.Node node : cluster.nodes(Role.STORAGE)) {
       disks.put(node.name(), world.host("copy of " + node.name(), Role.ADMIN).disk());
@@ -253,15 +262,15 @@ final class Rig {
     return StoppedSource.of(admin, cluster, disks);
   }
 
-  static List<String> problems(DatabaseSource source, Checkpoint... kept) {
+  public static List<String> problems(DatabaseSource source, Checkpoint... kept) {
     return Verifier.verify(source, List.of(kept), _ -> {}).problems();
   }
 
-  Catalog catalog() {
+  public Catalog catalog() {
     return Catalog.decode(world.await(quorum.refs().read(Catalog.REF)));
   }
 
-  List<Frame> frames() {
+  public List<Frame> frames() {
     List<Frame> frames = new ArrayList<>();
     running().stored.replay(0, catalog().log().lastT(), frames::add);
     return frames;
@@ -271,7 +280,7 @@ final class Rig {
    * Does what someone with every credential could: publishes another log and another index, with
    * every checksum right. The indexers must be stopped.
    */
-  void forge(List<Frame> log, List<Frame> hashed, List<Frame> indexed) {
+  public void forge(List<Frame> log, List<Frame> hashed, List<Frame> indexed) {
     RefReader.Ref ref = world.await(quorum.refs().read(Catalog.REF));
     Catalog old = Catalog.decode(ref);
     SegmentStore store = new SegmentClient(admin, cluster, quorum.refs());
@@ -300,11 +309,12 @@ final class Rig {
   }
 
   /** Returns a log in which one transaction set another reserve. */
-  static List<Frame> withAnotherReserve(List<Frame> frames, int t) {
+  public static List<Frame> withAnotherReserve(List<Frame> frames, int t) {
     return withAnotherValue(frames, t, t * 100L, 1L);
   }
 
-  static List<Frame> withAnotherValue(List<Frame> frames, int t, Object real, Object forged) {
+  public static List<Frame> withAnotherValue(
+      List<Frame> frames, int t, Object real, Object forged) {
     Frame old = frames.get(t - 1);
     List<Datom> datoms =
         old.datoms().stream()

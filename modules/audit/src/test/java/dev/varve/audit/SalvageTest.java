@@ -2,6 +2,16 @@ package dev.varve.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.audit.backup.Backup;
+import dev.varve.audit.backup.BackupTest;
+import dev.varve.audit.restore.RestorePoint;
+import dev.varve.audit.source.BackedUpAccess;
+import dev.varve.audit.source.BackupSource;
+import dev.varve.audit.source.DatabaseSource;
+import dev.varve.audit.source.LogChain;
+import dev.varve.audit.source.NodeMemo;
+import dev.varve.audit.source.StoppedSource;
+import dev.varve.audit.store.MemoryStore;
 import dev.varve.index.log.LogBlock;
 import dev.varve.index.log.SealedLog;
 import dev.varve.index.root.Catalog;
@@ -35,7 +45,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A salvage saves whatever some surviving folder still has. */
-class SalvageTest {
+public class SalvageTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void copiesOfASegmentThatAreDamagedInDifferentBlocksMakeOneLog(boolean unreadable)
@@ -285,17 +295,17 @@ class SalvageTest {
     assertThat(Rig.problems(rig.running())).isEmpty();
   }
 
-  static void keepMemo(Rig rig, String name) {
+  public static void keepMemo(Rig rig, String name) {
     Host node = rig.host(name);
     NodeMemo.keep(node, rig.cluster, AccessWatch.start(node, rig.cluster, Revocations.NONE));
   }
 
-  interface Fault {
+  public interface Fault {
     void strike(SimDisk disk, String path, int position);
   }
 
   /** Strikes the last place where a text is, in each file of a journal. */
-  static void spoil(Rig rig, String node, String text, Fault fault) {
+  public static void spoil(Rig rig, String node, String text, Fault fault) {
     SimDisk disk = rig.world.disk(node);
     disk.copy()
         .files()
@@ -307,13 +317,13 @@ class SalvageTest {
         });
   }
 
-  static void loseJournal(Rig rig, String node) {
+  public static void loseJournal(Rig rig, String node) {
     SimDisk.Image image = rig.world.disk(node).copy();
     image.files().keySet().removeIf(name -> name.startsWith("log/"));
     rig.world.disk(node).restore(image);
   }
 
-  static BackupSource salvage(Rig rig, String... survivors) throws IOException {
+  public static BackupSource salvage(Rig rig, String... survivors) throws IOException {
     return salvage(rig, new MemoryStore(rig.admin, new TreeMap<>()), survivors);
   }
 

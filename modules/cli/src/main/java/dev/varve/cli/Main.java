@@ -43,6 +43,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.h2.mvstore.MVStoreException;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -159,6 +160,12 @@ public final class Main {
     Throwable io = thrown instanceof UncheckedIOException ? thrown.getCause() : thrown;
     if (io instanceof IOException e) {
       Console.note("varve: " + describe(e));
+      return 1;
+    }
+    if (thrown instanceof MVStoreException && thrown.getCause() instanceof IOException e) {
+      Console.note(
+          "varve: the temporary folder cannot be used: %s. VARVE_JAVA_OPTS=-Djava.io.tmpdir=FOLDER chooses another"
+              .formatted(describe(e)));
       return 1;
     }
     VarveException e = VarveException.from(thrown);

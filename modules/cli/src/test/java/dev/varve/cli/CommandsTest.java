@@ -13,8 +13,8 @@ import dev.varve.model.TxRequest;
 import dev.varve.model.text.Edn;
 import dev.varve.peer.PeerConfig;
 import dev.varve.peer.Varve;
-import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.QuorumClient;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
@@ -150,7 +150,9 @@ class CommandsTest {
     Files.writeString(dir.adminToken(), token);
     assertThat(refused.err()).contains("unauthorized", "the token in " + dir.adminToken());
     Files.writeString(home.resolve("claims.csv"), "number,reserve\nC-1,5\n");
-    assertThat(varve.run("transact", "claims.csv").err()).contains("Files are JSON or EDN");
+    assertThat(varve.run("transact", "claims.csv").err()).contains("line 1", "A --mapping can");
+    Files.copy(home.resolve("claims.csv"), home.resolve("claims.txt"));
+    assertThat(varve.run("transact", "claims.txt").err()).contains("--csv");
   }
 
   @Test

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/disaster-recovery.md on real processes, with a real object store. */
+/** Follows docs/operating/disaster-recovery.md on real processes, with a real object store. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DisasterDrillTest {
   private static final String BACKUP = "s3://" + S3Server.BUCKET + "/varve/first";

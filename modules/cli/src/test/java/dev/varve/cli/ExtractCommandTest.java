@@ -63,7 +63,7 @@ class ExtractCommandTest {
     transact(payments(0, 3000));
     List<String> manual =
         Pattern.compile("(?s)```sql\n(.*?)```")
-            .matcher(Files.readString(Path.of("../../docs/extract.md")))
+            .matcher(Files.readString(Path.of("../../docs/guide/extract.md")))
             .results()
             .map(block -> block.group(1).replace("'books/", "'" + dir + "/books/"))
             .toList();

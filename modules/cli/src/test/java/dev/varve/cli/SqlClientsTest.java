@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,6 +87,25 @@ class SqlClientsTest {
                 """
                     .formatted(addresses(varve).getLast(), RESERVE)))
         .isEqualTo("4000.00\n2\n");
+  }
+
+  @Test
+  void odbcListsTablesAndColumnsAndReadsThePast() throws Exception {
+    assumeTrue(Files.exists(Path.of("/usr/bin/isql")), "it needs unixodbc and odbc-postgresql");
+    URI peer = URI.create("sql://" + addresses(varve).getFirst());
+    assertThat(
+            bash(
+                """
+                isql -v -b -d'|' -k "Driver=PostgreSQL Unicode;Server=%s;Port=%d;Database=varve;Uid=ann;\
+                Pwd=$(cat db/token);pqopt={options='-c varve.as_of=2024-05-20T00:00:00Z'}" <<'END'
+                help
+                help claim
+                %s
+                END
+                """
+                    .formatted(peer.getHost(), peer.getPort(), RESERVE)))
+        .contains("varve|public|claim_notes|TABLE", "varve|public|claim|reserve|2|numeric")
+        .endsWith("4000.00\n");
   }
 
   @Test

@@ -38,9 +38,10 @@ public interface Backend {
   @Nullable History peek(Key key, long t);
 
   /**
-   * Returns a history with all of one entity, if that is quicker than its key's. Does not block.
+   * Returns a history with all of one entity's attribute, or of {@link Scan#ANY}, if that is
+   * quicker than its key's. Does not block.
    */
-  default @Nullable History peekEntity(long e) {
+  default @Nullable History peekEntity(long e, int a) {
     return null;
   }
 

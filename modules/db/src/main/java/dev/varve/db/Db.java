@@ -13,6 +13,7 @@ import dev.varve.runtime.Unit;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,7 +137,8 @@ public interface Db {
    *
    * @param soon attributes that the caller is about to ask of the same entities
    */
-  default CompletableFuture<Db> pinned(List<Scan> scans, int[] soon, Allowance allowance) {
+  default CompletableFuture<Db> pinned(
+      List<Scan> scans, Supplier<int[]> soon, Allowance allowance) {
     return prefetch(scans).thenApply(unused -> this);
   }
 

@@ -165,6 +165,11 @@ public final class HistoryCache {
     return plusNovelty(key, history, Math.max(coversT, now.sweptT()), now);
   }
 
+  /** As {@link TieredDb#offer}. */
+  public void offer(Key key, History history, long coversT) {
+    var unused = store(new Entry(key, history, coversT));
+  }
+
   /** Extends what is cached from the novelty up to {@code indexedT}, so that it can be dropped. */
   public void sweep(Tiers now) {
     for (Chunk chunk : now.novelty().chunks()) {
@@ -357,7 +362,7 @@ public final class HistoryCache {
       case VALUE ->
           runs.get()
               .mayHoldValue((int) key.id(), Objects.requireNonNull(key.value()), afterT, upToT);
-      case SLICE, ENTITY, REFS -> true;
+      case SLICE, ENTITY, REFS, OWNERS -> true;
     };
   }
 

@@ -35,7 +35,7 @@ public final class Names {
   }
 
   /** Finds an attribute in a schema by name or id, or returns null. */
-  static @Nullable Attribute attribute(Schema schema, Object name) {
+  public static @Nullable Attribute attribute(Schema schema, Object name) {
     // Every look-up comes here, and these tests are less code than a switch of types.
     if (name instanceof Keyword keyword) {
       return schema.attribute(keyword);

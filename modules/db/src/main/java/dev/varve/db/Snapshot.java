@@ -28,6 +28,7 @@ import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.runtime.Outlined;
 import dev.varve.runtime.Unit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -237,13 +238,21 @@ public final class Snapshot implements Db {
     if (field != null) {
       return field;
     }
-    History history = historyOf(e);
+    History history = Objects.requireNonNull(entityHistory(e, a, true));
     if (!history.isGiant()) {
       return isLarge(history, e)
           ? decode(() -> history.facts(e, a, t, schema), HeapSize::ofDatoms)
           : history.facts(e, a, t, schema);
     }
     Attribute only = schema.attribute(a);
+    if (only != null && !only.everMany() && t == baseT && Ids.isOrdinary(e)) {
+      // A relay answers this too, and keeps what it found, so a party's name takes no scanner.
+      Field wanted = new Field(e, a);
+      field = source.await(valuesUnlessLarge(List.of(wanted), new int[0])).get(wanted);
+      if (field != null) {
+        return field;
+      }
+    }
     List<Attribute> attributes =
         a == Scan.ANY ? schema.attributes() : only == null ? List.of() : List.of(only);
     List<Datom> unsaved = speculative.select(Scan.entity(e, a), baseT);
@@ -269,7 +278,8 @@ public final class Snapshot implements Db {
         .iterator();
   }
 
-  private List<Attribute> maybeUsedByGiant(long e) {
+  /** Rules out the attributes that an entity with a giant history has never had. */
+  public List<Attribute> maybeUsedByGiant(long e) {
     return scanner()
         .maybeUsed(
             e, schema.attributes(), baseT, speculative.select(Scan.entity(e, Scan.ANY), baseT));
@@ -375,12 +385,14 @@ public final class Snapshot implements Db {
   }
 
   @Override
-  public CompletableFuture<Db> pinned(List<Scan> scans, int[] soon, Allowance allowance) {
+  public CompletableFuture<Db> pinned(List<Scan> scans, Supplier<int[]> soon, Allowance allowance) {
     Snapshot pinning = pinning(allowance);
     List<Scan> missing = pinning.missing(scans);
     return missing.isEmpty()
         ? CompletableFuture.completedFuture(pinning)
-        : pinning.hold(missing, soon, Fields.spanManyFamilies(scans)).thenApply(unused -> pinning);
+        : pinning
+            .hold(missing, soon.get(), Fields.spanManyFamilies(scans))
+            .thenApply(unused -> pinning);
   }
 
   @Override
@@ -541,7 +553,45 @@ public final class Snapshot implements Db {
 
   /** Returns the history that holds an entity, which may be giant. */
   public History historyOf(long e) {
-    return Objects.requireNonNull(entityHistory(e, true));
+    return Objects.requireNonNull(entityHistory(e, Scan.ANY, true));
+  }
+
+  /**
+   * Returns a family's history if that shows every owner of its members, and otherwise a giant one.
+   * See {@link Enclosures}.
+   */
+  public History enclosed(long family) {
+    if (t != baseT) {
+      return History.GIANT;
+    }
+    History owners = source.peek(Key.owners(family), t);
+    if (owners == null) {
+      prefetchEnclosed(List.of(family));
+      owners = Objects.requireNonNull(historyOf(Key.owners(family), true));
+    }
+    return owners.isGiant() ? owners : Objects.requireNonNull(historyOf(Key.family(family), true));
+  }
+
+  /** Fetches together what {@link #enclosed} reads for some distinct families. */
+  public void prefetchEnclosed(Collection<Long> families) {
+    List<Key> missing = new ArrayList<>();
+    for (long family : t == baseT ? families : List.<Long>of()) {
+      missing.addAll(List.of(Key.family(family), Key.owners(family)));
+    }
+    missing.removeIf(key -> source.peek(key, t) != null);
+    if (!missing.isEmpty()) {
+      // Only the cache keeps them, so this stops before it would push its own start out.
+      long[] spareBytes = {MOST_PREFETCHED_BYTES};
+      BiPredicate<Key, History> taker =
+          (key, history) -> (spareBytes[0] -= history.heapBytes()) > 0;
+      Outlined.run(() -> source.await(source.load(missing, t, taker)));
+    }
+  }
+
+  /** As {@link #historyOf(long)}, or null if that takes a fetch. */
+  public @Nullable History peek(long e) {
+    History history = entityHistory(e, Scan.ANY, false);
+    return history == null || history.heapBytes() < Hold.LARGE_BYTES ? history : historyOf(e);
   }
 
   /**
@@ -562,7 +612,7 @@ public final class Snapshot implements Db {
   }
 
   /** Tells whether an entity's part of a history has to be read through {@link #decode}. */
-  public static boolean isLarge(History history, long e) {
+  private static boolean isLarge(History history, long e) {
     return history.heapBytes() >= BuildLimiter.LEAST_BYTES
         && history.bytesOf(e) >= BuildLimiter.LEAST_BYTES;
   }
@@ -571,7 +621,7 @@ public final class Snapshot implements Db {
    * Decodes what may be large, and counts it until the same thread next does. Few threads do so at
    * once, so the work must only compute.
    */
-  public <T> T decode(Supplier<T> work, ToLongFunction<T> size) {
+  public <T extends @Nullable Object> T decode(Supplier<T> work, ToLongFunction<T> size) {
     NonBlockingAttempt.beforeSlowWork();
     return source.inTurn(
         source.readMemory().decoding,
@@ -589,8 +639,8 @@ public final class Snapshot implements Db {
     return pins == null || pins.fields.isEmpty() ? null : pins.fields.get(new Field(e, a));
   }
 
-  boolean isInMemory(long e) {
-    return entityHistory(e, false) != null;
+  public boolean isInMemory(long e) {
+    return entityHistory(e, Scan.ANY, false) != null;
   }
 
   private List<Scan> missing(List<Scan> scans) {
@@ -676,7 +726,7 @@ public final class Snapshot implements Db {
   /** Returns a history that holds a scan, a giant one if none does, or null if it may not fetch. */
   private @Nullable History historyOf(Scan scan, boolean fetch) {
     if (isOneEntity(scan)) {
-      return entityHistory(scan.firstE(), fetch);
+      return entityHistory(scan.firstE(), scan.a(), fetch);
     }
     if (scan.firstE() > scan.lastE()
         || (scan.a() != Scan.ANY
@@ -689,7 +739,7 @@ public final class Snapshot implements Db {
     return key == null ? History.GIANT : historyOf(key, fetch);
   }
 
-  private @Nullable History entityHistory(long e, boolean fetch) {
+  private @Nullable History entityHistory(long e, int a, boolean fetch) {
     History recent = pins == null ? null : pins.recent(e);
     if (recent != null) {
       return recent;
@@ -697,7 +747,7 @@ public final class Snapshot implements Db {
     if (!isId(e)) {
       return History.EMPTY;
     }
-    History alone = t == baseT ? source.peekEntity(e) : null;
+    History alone = t == baseT ? source.peekEntity(e, a) : null;
     if (alone != null) {
       return alone;
     }

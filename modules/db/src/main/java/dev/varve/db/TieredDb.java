@@ -1,6 +1,5 @@
 package dev.varve.db;
 
-import com.carrotsearch.hppc.LongArrayList;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.varve.db.history.Field;
@@ -8,7 +7,6 @@ import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.db.history.Sieve;
 import dev.varve.db.memory.ReadMemory;
-import dev.varve.db.novelty.Chunk;
 import dev.varve.db.novelty.Links;
 import dev.varve.db.novelty.Novelty;
 import dev.varve.db.novelty.RecentInstants;
@@ -28,7 +26,7 @@ import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Unit;
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +62,7 @@ public final class TieredDb implements LiveDb, Backend {
   public final Scanner scanner;
   private final Sieves sieves;
   private final Fields fields;
+  private final Enclosures enclosures;
 
   private final ReadMemory readMemory;
   private final RecentInstants instants = new RecentInstants();
@@ -124,6 +123,7 @@ public final class TieredDb implements LiveDb, Backend {
     this.readMemory = readMemory;
     sieves = new Sieves(this, config, metrics);
     fields = new Fields(this::tiers, runs, config, metrics);
+    enclosures = new Enclosures(this::tiers, runs, config.maxLookupDatoms());
 
     heap = host.heap();
     heap.cache(CACHES, config.cacheBytes() + config.viewBytes(), this::resize);
@@ -164,6 +164,7 @@ public final class TieredDb implements LiveDb, Backend {
       novelty = novelty.under(schema, config.chunkLinks());
       links.read(frame, schema, novelty.linked());
     }
+    enclosures.append(frame.t(), links.breached, now.schema(), schema);
     instants.append(frame.t(), frame.instantMicros());
     tiers =
         now.appended(schema, links.lastFamily, novelty.append(frame, links, config.chunkLinks()));
@@ -178,6 +179,9 @@ public final class TieredDb implements LiveDb, Backend {
       Tiers now = tiers;
       if (newer.indexedT() <= now.indexedT()) {
         return;
+      }
+      if (newer.indexedT() > now.t()) {
+        enclosures.forget(newer.indexedT());
       }
       tiers = newer.indexedT() > now.t() ? now.jumped(newer) : now.indexed(newer);
       if (sweeping) {
@@ -248,13 +252,32 @@ public final class TieredDb implements LiveDb, Backend {
 
   @Override
   public @Nullable History peek(Key key, long t) {
-    return cache.peek(key, t);
+    return key.kind() == Key.Kind.OWNERS ? enclosures.peek(key.id()) : cache.peek(key, t);
   }
 
   @Override
   public CompletableFuture<Unit> load(
       Collection<Key> keys, long t, BiPredicate<Key, History> taker) {
-    return cache.load(keys, t, taker);
+    List<Key> owners = new ArrayList<>(0);
+    List<Key> others = new ArrayList<>(keys.size());
+    keys.forEach(key -> (key.kind() == Key.Kind.OWNERS ? owners : others).add(key));
+    if (owners.isEmpty()) {
+      return cache.load(keys, t, taker);
+    }
+    // The taker hears of one at a time, so the search only runs beside the fetch.
+    CompletableFuture<Unit> searched = enclosures.search(owners);
+    boolean[] wantsMore = {true};
+    return cache
+        .load(others, t, (key, history) -> wantsMore[0] = taker.test(key, history))
+        .thenCombine(
+            searched,
+            (unused, unused2) -> {
+              for (int i = 0; i < owners.size() && wantsMore[0]; i++) {
+                History known = enclosures.peek(owners.get(i).id());
+                wantsMore[0] = taker.test(owners.get(i), known == null ? History.GIANT : known);
+              }
+              return Unit.UNIT;
+            });
   }
 
   @Override
@@ -266,7 +289,7 @@ public final class TieredDb implements LiveDb, Backend {
     }
     long sweptT = Math.min(t, now.sweptT());
     // Whoever reads those keys next joins this fetch, and hears of its failure.
-    var unused = cache.load(alongside, t, (unused2, unused3) -> true);
+    var unused = load(alongside, t, (unused2, unused3) -> true);
     return runs.read(newest -> newest.tAt(instantMicros))
         .thenApply(found -> Math.min(found, sweptT));
   }
@@ -328,11 +351,6 @@ public final class TieredDb implements LiveDb, Backend {
     return readMemory;
   }
 
-  /** Returns the instants in ({@code afterT}, {@code upToT}], or none unless all are recent. */
-  public long[] instants(long afterT, long upToT) {
-    return instants.between(afterT, upToT);
-  }
-
   /** Returns the newest runs, which reach {@link #indexedT} at least. */
   public Runs runs() {
     return runs.get();
@@ -353,19 +371,14 @@ public final class TieredDb implements LiveDb, Backend {
   }
 
   /**
-   * Lists the hashes of the keys in some {@link Key#topic topics} that changed in ({@code afterT},
-   * {@code upToT}], or returns null if there are too many or novelty does not hold that stretch.
+   * Caches a key's history up to {@code coversT}, which came from a relay, and keeps it current.
    */
-  public long @Nullable [] changedKeys(BitSet topics, long afterT, long upToT, int limit) {
-    Novelty novelty = tiers.novelty();
-    if (afterT < upToT && (!novelty.holds(afterT + 1) || novelty.datoms(afterT, upToT) > limit)) {
-      return null;
+  public void offer(Key key, History history, long coversT) {
+    if (key.kind() == Key.Kind.VALUE
+        ? hasValueKeys((int) key.id())
+        : key.kind() != Key.Kind.OWNERS) {
+      cache.offer(key, history, coversT);
     }
-    LongArrayList hashes = new LongArrayList();
-    for (Chunk chunk : novelty.chunks()) {
-      chunk.forEachHash(topics, afterT, upToT, hashes::add);
-    }
-    return hashes.toArray();
   }
 
   public Tiers tiers() {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +72,7 @@ public record ViewDb(Db whole, long afterT, boolean isHistory) implements DbSubs
   }
 
   @Override
-  public CompletableFuture<Db> pinned(List<Scan> scans, int[] soon, Allowance allowance) {
+  public CompletableFuture<Db> pinned(List<Scan> scans, Supplier<int[]> soon, Allowance allowance) {
     return whole
         .pinned(scans, soon, allowance)
         .thenApply(pinned -> new ViewDb(pinned, afterT, isHistory));

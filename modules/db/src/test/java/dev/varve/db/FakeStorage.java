@@ -31,6 +31,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** Runs over a {@link Ledger}, whose fetches can be delayed and whose old roots collected. */
 public final class FakeStorage {
   public final AtomicInteger fetches = new AtomicInteger();
+  public final AtomicInteger scanned = new AtomicInteger();
 
   /** What each fetch waits for before it reads. */
   volatile Supplier<CompletableFuture<?>> delay = () -> CompletableFuture.completedFuture(null);
@@ -168,6 +169,7 @@ public final class FakeStorage {
             collect();
           }
           requireKept();
+          scanned.incrementAndGet();
           return Datoms.poll(datoms);
         }
       };

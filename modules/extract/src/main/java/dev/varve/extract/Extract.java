@@ -1,7 +1,7 @@
 package dev.varve.extract;
 
 import dev.varve.api.Bookmark;
-import dev.varve.audit.StoredSnapshot;
+import dev.varve.audit.source.StoredSnapshot;
 import dev.varve.db.Db;
 import dev.varve.db.rights.PolicyCache;
 import dev.varve.db.rights.Rights;

@@ -33,6 +33,9 @@ final class TableFiles {
     this.database = database;
     this.t = t;
     since = start == Extract.BEGINNING ? null : start;
+    // Spark refuses a date before 1582, or an instant before 1900, unless this tells it that the
+    // calendar is Parquet's own, as in its release 3 and later.
+    metadata.put("org.apache.spark.version", "3.1.0");
     metadata.put("varve.db", database.toString());
     metadata.put("varve.t", Long.toString(t));
     if (since != null) {

@@ -78,7 +78,8 @@ class ColumnTypesTest {
             warehouse.sql(
                 "SELECT DISTINCT key::TEXT, value::TEXT FROM parquet_kv_metadata('%s/**/*.parquet')"
                     .formatted(warehouse.books)))
-        .containsExactlyInAnyOrder("varve.db|" + manifest.db(), "varve.t|4");
+        .containsExactlyInAnyOrder(
+            "varve.db|" + manifest.db(), "varve.t|4", "org.apache.spark.version|3.1.0");
   }
 
   @ParameterizedTest

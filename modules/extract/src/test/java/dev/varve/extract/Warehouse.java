@@ -1,9 +1,9 @@
 package dev.varve.extract;
 
 import dev.varve.api.Connection;
-import dev.varve.audit.DatabaseSource;
-import dev.varve.audit.StoppedSource;
-import dev.varve.audit.StoredSnapshot;
+import dev.varve.audit.source.DatabaseSource;
+import dev.varve.audit.source.StoppedSource;
+import dev.varve.audit.source.StoredSnapshot;
 import dev.varve.linux.DirectoryDisk;
 import dev.varve.node.Embedded;
 import dev.varve.node.NodeConfig;
@@ -38,7 +38,7 @@ final class Warehouse implements AutoCloseable {
   Warehouse(Path dir) throws IOException, SQLException {
     books = dir.resolve("books");
     database = dir.resolve("db");
-    String manual = Files.readString(Path.of("../../docs/extract.md"));
+    String manual = Files.readString(Path.of("../../docs/guide/extract.md"));
     String macro = manual.substring(manual.indexOf("CREATE MACRO")).split("```", -1)[0];
     sql("SET autoinstall_known_extensions = false");
     sql(macro.replace("'books/", "'" + books + "/"));

@@ -73,6 +73,9 @@ public final class Progress {
     synchronized (this) {
       now = position.max(next);
       position = now;
+      if (waiters.isEmpty()) {
+        return;
+      }
       waiters.removeIf(
           waiter -> waiter.reached().isDone() || (waiter.goal().test(now) && met.add(waiter)));
     }

@@ -4,27 +4,21 @@ import dev.varve.db.changes.Changes;
 import dev.varve.db.changes.HistoryQuery;
 import dev.varve.model.ByteReader;
 import dev.varve.model.ByteWriter;
-import dev.varve.model.Datom;
-import dev.varve.model.Ids;
 import dev.varve.model.TimeZoneVersions;
-import dev.varve.model.ValueCodec;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The calls by which a peer has a relay run a short query or history. A relay either answers just
- * as the peer would, or declines with an empty reply. It never reports a query's own error: the
- * peer finds that by running the query itself.
+ * as the peer would, or declines. It never reports a query's own error: the peer finds that by
+ * running the query itself.
  */
 public final class QueryProtocol {
   /**
@@ -81,34 +75,58 @@ public final class QueryProtocol {
 
   public record AskHistory(At at, HistoryQuery query) {}
 
-  public static final Rpc<Timed<Ask>, Optional<Answered>> TIMED_QUERY =
+  /**
+   * A page of a history as of t. It can be read once.
+   *
+   * <pre>
+   * row   = (t - previous t):varint (e - previous e):signed (2a + added):varint value
+   * stamp = instant:signed length:varint (a:varint value)*
+   * </pre>
+   *
+   * @param rows the first follows a t of -1 and an entity of 0
+   * @param stamps one for each transaction of the rows, with its author, user and reason
+   */
+  public record HistoryRows(
+      long t,
+      int count,
+      ByteReader rows,
+      ByteReader stamps,
+      Changes.@Nullable Start next,
+      List<Long> otherHolders) {}
+
+  /** The answer is null if the call is declined. */
+  public record Outcome<R>(Head head, @Nullable R answer) {}
+
+  public static final Rpc<Timed<Ask>, Outcome<Answered>> TIMED_QUERY =
       declinable(
           "relay.query",
           Codec.of(QueryProtocol::writeAsk, QueryProtocol::readAsk),
           Codec.of(QueryProtocol::writeAnswered, QueryProtocol::readAnswered));
 
-  public static final Rpc<Timed<AskHistory>, Optional<HistoryQuery.Result<List<Datom>>>>
-      TIMED_HISTORY =
-          declinable(
-              "relay.history",
-              Codec.of(QueryProtocol::writeAskHistory, QueryProtocol::readAskHistory),
-              Codec.of(QueryProtocol::writeHistory, QueryProtocol::readHistory));
+  public static final Rpc<Timed<AskHistory>, Outcome<HistoryRows>> TIMED_HISTORY =
+      declinable(
+          "relay.history",
+          Codec.of(QueryProtocol::writeAskHistory, QueryProtocol::readAskHistory),
+          Codec.of(QueryProtocol::writeHistory, QueryProtocol::readHistory));
 
   private QueryProtocol() {}
 
-  private static <Q, R> Rpc<Timed<Q>, Optional<R>> declinable(
+  private static <Q, R> Rpc<Timed<Q>, Outcome<R>> declinable(
       String name, Codec<Q> request, Codec<R> reply) {
     return Timed.of(
-        new Rpc<Q, Optional<R>>(
+        new Rpc<Q, Outcome<R>>(
             name,
             EnumSet.allOf(Role.class),
             request,
             Codec.of(
-                (out, answer) -> {
-                  writeFlag(out, answer.isPresent());
-                  answer.ifPresent(given -> reply.write(out, given));
+                (out, outcome) -> {
+                  outcome.head.write(out);
+                  writeFlag(out, outcome.answer != null);
+                  if (outcome.answer != null) {
+                    reply.write(out, outcome.answer);
+                  }
                 },
-                in -> readFlag(in) ? Optional.of(reply.read(in)) : Optional.empty())));
+                in -> new Outcome<>(Head.read(in), readFlag(in) ? reply.read(in) : null))));
   }
 
   private static void writeAt(ByteWriter out, At at) {
@@ -180,66 +198,28 @@ public final class QueryProtocol {
             entity, names.getLast(), readFlag(in), readStart(in), (int) in.readSigned()));
   }
 
-  /**
-   * A row has its t and entity as steps from the row before. A transaction's first has the stamp.
-   */
-  private static void writeHistory(ByteWriter out, HistoryQuery.Result<List<Datom>> result) {
-    out.writeVarLong(result.t()).writeVarLong(result.page().datoms().size());
-    long t = -1;
-    long e = 0;
-    for (Datom row : result.page().datoms()) {
-      out.writeVarLong(row.t() - t).writeSigned(row.e() - e);
-      writeFact(out, row);
-      if (row.t() != t) {
-        List<Datom> stamp = Objects.requireNonNull(result.stamps().get(row.t()));
-        out.writeVarLong(stamp.size());
-        stamp.forEach(fact -> writeFact(out, fact));
-      }
-      t = row.t();
-      e = row.e();
+  private static void writeHistory(ByteWriter out, HistoryRows page) {
+    out.writeVarLong(page.t).writeVarLong(page.count);
+    out.writeRest(page.rows).writeRest(page.stamps);
+    writeFlag(out, page.next != null);
+    if (page.next != null) {
+      writeStart(out, page.next);
     }
-    Changes.Start next = result.page().next();
-    writeFlag(out, next != null);
-    if (next != null) {
-      writeStart(out, next);
-    }
-    out.writeVarLong(result.otherHolders().size());
-    result.otherHolders().forEach(out::writeVarLong);
+    out.writeVarLong(page.otherHolders.size());
+    page.otherHolders.forEach(out::writeVarLong);
   }
 
-  private static HistoryQuery.Result<List<Datom>> readHistory(ByteReader in) {
-    long basis = in.readVarLong();
-    Datom[] rows = new Datom[in.readLength()];
-    Map<Long, List<Datom>> stamps = new HashMap<>();
-    long t = -1;
-    long e = 0;
-    for (int i = 0; i < rows.length; i++) {
-      long step = in.readVarLong();
-      t += step;
-      e += in.readSigned();
-      rows[i] = readFact(in, e, t);
-      if (step > 0) {
-        Datom[] stamp = new Datom[in.readLength()];
-        for (int j = 0; j < stamp.length; j++) {
-          stamp[j] = readFact(in, Ids.transaction(t), t);
-        }
-        stamps.put(t, Arrays.asList(stamp));
-      }
+  private static HistoryRows readHistory(ByteReader in) {
+    long t = in.readVarLong();
+    int count = in.readLength();
+    ByteReader rows = in.readPart();
+    ByteReader stamps = in.readPart();
+    Changes.Start next = readFlag(in) ? readStart(in) : null;
+    List<Long> otherHolders = new ArrayList<>(0);
+    for (int left = in.readLength(); left > 0; left--) {
+      otherHolders.add(in.readVarLong());
     }
-    Changes.Page page = new Changes.Page(Arrays.asList(rows), readFlag(in) ? readStart(in) : null);
-    Long[] otherHolders = new Long[in.readLength()];
-    Arrays.setAll(otherHolders, unused -> in.readVarLong());
-    return new HistoryQuery.Result<>(basis, page, stamps, List.of(otherHolders));
-  }
-
-  private static void writeFact(ByteWriter out, Datom datom) {
-    ValueCodec.write(
-        out.writeVarLong(((long) datom.a() << 1) | (datom.added() ? 1 : 0)), datom.v());
-  }
-
-  private static Datom readFact(ByteReader in, long e, long t) {
-    int head = in.readVarInt();
-    return new Datom(e, head >> 1, ValueCodec.read(in), t, (head & 1) != 0);
+    return new HistoryRows(t, count, rows, stamps, next, List.copyOf(otherHolders));
   }
 
   private static void writeStart(ByteWriter out, Changes.Start start) {

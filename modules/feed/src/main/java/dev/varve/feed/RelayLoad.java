@@ -20,7 +20,7 @@ public record RelayLoad(long clockNs, boolean upToDate, boolean warm, long queue
   /** A relay that lacks the position waits a moment for it. The call is never shed. */
   public static final Rpc<Position, RelayLoad> ASK =
       new Rpc<>(
-          "relay.load",
+          "relay.state",
           EnumSet.allOf(Role.class),
           Codec.of(RelayProtocol::writePosition, RelayProtocol::readPosition),
           Codec.of(RelayLoad::write, RelayLoad::read));

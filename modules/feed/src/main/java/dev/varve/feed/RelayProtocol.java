@@ -12,7 +12,6 @@ import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Function;
@@ -20,101 +19,36 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The calls by which a peer reads through a relay. None changes anything, and any relay that has
- * reached a call's t gives an equivalent answer.
+ * reached a call's t gives an equivalent answer. The frequent calls have codecs written out, since
+ * derived ones are slow until they have been compiled.
  *
- * <p>{@link #READ} is the main one. Its reply also tells the peer how far the database has got and
- * which keys have changed, so a busy peer needs no feed of its own. The frequent calls have codecs
- * written out, since derived ones are slow until they have been compiled.
+ * <pre>
+ * read  = t:varint micros:signed judged:u8 count:varint (key heldT:signed holderWillDo:u8)*
+ * reply = head dateT:signed count:varint found*
+ * found = key afterT:signed coversT:varint packed:bytes
+ * </pre>
  */
 public final class RelayProtocol {
-  /**
-   * What a peer has heard so far.
-   *
-   * @param t the last transaction whose changes it knows of
-   * @param schemaT the last that changed its schema
-   * @param topics the {@link Key#topic topics} of the keys that it may have cached. Never changed
-   */
-  public record Heard(long t, long schemaT, BitSet topics) {
-    private static final long EVERYTHING_T = 1L << 62;
-
-    /**
-     * Returns a stand-in whose news has no schema, keys or instants, and so must not be applied.
-     */
-    public Heard withoutNews() {
-      return new Heard(EVERYTHING_T, EVERYTHING_T, new BitSet());
-    }
-
-    public boolean wantsNews() {
-      return t != EVERYTHING_T;
-    }
-  }
-
-  /**
-   * A position that the relay is to reach before it answers.
-   *
-   * @param holdMs how long a request for the news alone may wait for that. Any other waits as long
-   *     as the relay sees fit, and then fails as not ready
-   * @param urgent whether a reader is waiting, so that the relay should hurry its own feed
-   * @param bringsWritten whether a request for the news alone is also sent the families that the
-   *     goal's transaction wrote, if they are few and in memory
-   */
-  public record Wait(Position goal, int holdMs, boolean urgent, boolean bringsWritten) {
-    public Wait(Position goal, int holdMs, boolean urgent) {
-      this(goal, holdMs, urgent, false);
-    }
-  }
-
   /**
    * Asks for a key's history.
    *
    * @param heldT the peer holds everything up to here, or it is -1
-   * @param upToT nothing later is needed. It may be {@link #ALL} or {@link #DATE}
    * @param holderWillDo whether, for a unique value, a family may be sent in its place whose first
    *     member is likely to hold it
    */
-  public record Want(Key key, long heldT, long upToT, boolean holderWillDo) {
-    public static final long ALL = -1;
-
-    /** Stands for the transaction of the same request's date. */
-    public static final long DATE = -2;
-
-    public Want(Key key, long heldT) {
-      this(key, heldT, ALL, false);
-    }
-  }
-
-  /** Asks for the last transaction up to {@code upToT} that is at or before an instant. */
-  public record Date(long instantMicros, long upToT) {}
-
-  public record Read(Heard heard, Wait until, List<Want> wants, @Nullable Date date) {}
+  public record Want(Key key, long heldT, boolean holderWillDo) {}
 
   /**
-   * The relay's state.
+   * Asks for histories up to t, which the relay must have reached.
    *
-   * @param warm whether it has loaded the recently written families
+   * @param micros unless it is {@link Position#NEVER}, the last transaction up to t that is at or
+   *     before this date is asked for too, and the histories are needed only up to there
+   * @param judged whether they are needed up to t whatever the date, to judge a viewer's rights
    */
-  public record Status(
-      Position position,
-      long lastFamily,
-      long indexedT,
-      long noveltyDatoms,
-      @Nullable FeedWriter writer,
-      boolean warm) {}
+  public record Read(long t, long micros, boolean judged, List<Want> wants) {}
 
   /**
-   * What happened between {@link Heard} and the status's position.
-   *
-   * @param schema the datoms that shaped the schema
-   * @param changed the hashes of the keys that changed in the peer's topics, or null if the relay
-   *     cannot list them
-   * @param instants those of the last transactions up to the position, which may be none
-   */
-  public record News(
-      Status status, List<Datom> schema, long @Nullable [] changed, long[] instants) {}
-
-  /**
-   * A key's datoms in ({@code afterT}, {@code coversT}]. {@code afterT} is at most the {@code
-   * heldT} that was asked with.
+   * A key's datoms in ({@code afterT}, {@code coversT}], which may be none.
    *
    * @param packed as a relay keeps them, so that it only copies bytes
    */
@@ -128,11 +62,42 @@ public final class RelayProtocol {
   /**
    * The answer to a {@link Read}.
    *
+   * @param dateT the date's transaction, or -1
    * @param found the first wants, at least one and as many as fit. A lone want is followed by what
    *     will most likely be read next
-   * @param dateT the date's transaction, or -1
    */
-  public record Reply(News news, List<Found> found, long dateT) {}
+  public record Reply(Head head, long dateT, List<Found> found) {}
+
+  /**
+   * Asks for the {@link News}, once the relay has reached a goal or has waited {@code holdMs}.
+   *
+   * @param heardT how far the peer has got
+   * @param schemaT the last transaction that changed its schema
+   * @param urgent whether a reader is waiting, so that the relay should hurry its own feed
+   * @param bringsWritten whether the families that the goal's transaction wrote are sent too, if
+   *     they are few and in memory
+   */
+  public record Poll(
+      long heardT,
+      long schemaT,
+      Position goal,
+      int holdMs,
+      boolean urgent,
+      boolean bringsWritten) {}
+
+  /** What a peer reports of the database, and needs for no read. */
+  public record Status(long indexedT, long noveltyDatoms, @Nullable FeedWriter writer) {}
+
+  /** The {@link Key#hash} of a unique value, and a family whose first member was given it. */
+  public record Hint(long value, long family) {}
+
+  /**
+   * The answer to a {@link Poll}.
+   *
+   * @param schema the datoms that shaped the schema, from the peer's version to the head's
+   */
+  public record News(
+      Head head, Status status, List<Datom> schema, List<Found> written, List<Hint> hints) {}
 
   /** Asks what holds at t for single-valued fields. See {@link dev.varve.db.Backend#values}. */
   public record Values(List<Field> fields, List<Integer> soon, long t) {}
@@ -140,18 +105,25 @@ public final class RelayProtocol {
   /** The datoms that hold, for those fields that have one. */
   public record Datoms(List<Datom> datoms) {}
 
-  /** In this form it is never shed, which is for polls. The other calls are in {@link Timed}. */
-  public static final Rpc<Read, Reply> READ =
+  /** It is never shed. The other calls are in {@link Timed}. */
+  public static final Rpc<Poll, News> NEWS =
       open(
-          "relay.fetch",
-          Codec.of(RelayProtocol::writeRead, RelayProtocol::readRead),
-          Codec.of(RelayProtocol::writeReply, RelayProtocol::readReply));
+          "relay.news",
+          Codec.of(RelayProtocol::writePoll, RelayProtocol::readPoll),
+          Codec.of(RelayProtocol::writeNews, RelayProtocol::readNews));
 
   private RelayProtocol() {}
 
+  static Rpc<Read, Reply> layers() {
+    return open(
+        "relay.layers",
+        Codec.of(RelayProtocol::writeRead, RelayProtocol::readRead),
+        Codec.of(RelayProtocol::writeReply, RelayProtocol::readReply));
+  }
+
   static Rpc<Values, Datoms> values() {
     return open(
-        "relay.values",
+        "relay.fields",
         Codec.of(RelayProtocol::writeValues, RelayProtocol::readValues),
         Codec.of((out, reply) -> writeDatoms(out, reply.datoms), in -> new Datoms(readDatoms(in))));
   }
@@ -161,87 +133,84 @@ public final class RelayProtocol {
   }
 
   private static void writeRead(ByteWriter out, Read read) {
-    out.writeVarLong(read.heard.t).writeVarLong(read.heard.schemaT);
-    out.writeBytes(read.heard.topics.toByteArray());
-    writePosition(out, read.until.goal);
-    out.writeVarLong(read.until.holdMs).writeByte(read.until.urgent ? 1 : 0);
-    out.writeByte(read.until.bringsWritten ? 1 : 0);
+    out.writeVarLong(read.t).writeSigned(read.micros).writeByte(read.judged ? 1 : 0);
     out.writeVarLong(read.wants.size());
-    for (Want want : read.wants) {
+    for (int i = 0; i < read.wants.size(); i++) {
+      Want want = read.wants.get(i);
       want.key.write(out);
-      out.writeSigned(want.heldT).writeSigned(want.upToT).writeByte(want.holderWillDo ? 1 : 0);
-    }
-    out.writeByte(read.date == null ? 0 : 1);
-    if (read.date != null) {
-      out.writeSigned(read.date.instantMicros).writeVarLong(read.date.upToT);
+      out.writeSigned(want.heldT).writeByte(want.holderWillDo ? 1 : 0);
     }
   }
 
   private static Read readRead(ByteReader in) {
     return new Read(
-        new Heard(in.readVarLong(), in.readVarLong(), BitSet.valueOf(in.readBytes())),
-        new Wait(readPosition(in), in.readVarInt(), in.readByte() != 0, in.readByte() != 0),
-        readList(
-            in,
-            unused -> new Want(Key.read(in), in.readSigned(), in.readSigned(), in.readByte() != 0)),
-        in.readByte() == 0 ? null : new Date(in.readSigned(), in.readVarLong()));
+        in.readVarLong(),
+        in.readSigned(),
+        in.readByte() != 0,
+        readList(in, unused -> new Want(Key.read(in), in.readSigned(), in.readByte() != 0)));
   }
 
   private static void writeReply(ByteWriter out, Reply reply) {
-    writeStatus(out, reply.news.status);
-    writeDatoms(out, reply.news.schema);
-    long[] changed = reply.news.changed;
-    out.writeByte(changed == null ? 0 : 1);
-    if (changed != null) {
-      out.writeVarLong(changed.length);
-      for (long hash : changed) {
-        out.writeLong(hash);
-      }
-    }
-    writeDeltas(out, reply.news.instants);
-    out.writeVarLong(reply.found.size());
-    for (Found found : reply.found) {
-      found.key.write(out);
-      out.writeSigned(found.afterT).writeVarLong(found.coversT).writeBytes(found.packed);
-    }
-    out.writeSigned(reply.dateT);
+    reply.head.write(out);
+    writeFound(out.writeSigned(reply.dateT), reply.found);
   }
 
   private static Reply readReply(ByteReader in) {
-    Status status = readStatus(in);
-    List<Datom> schema = readDatoms(in);
-    long[] changed = in.readByte() == 0 ? null : new long[in.readLength()];
-    for (int i = 0; changed != null && i < changed.length; i++) {
-      changed[i] = in.readLong();
-    }
-    long[] instants = readDeltas(in);
-    List<Found> found =
-        readList(
-            in,
-            unused -> new Found(Key.read(in), in.readSigned(), in.readVarLong(), in.readBytes()));
-    return new Reply(new News(status, schema, changed, instants), found, in.readSigned());
+    return new Reply(Head.read(in), in.readSigned(), readList(in, RelayProtocol::readFound));
   }
 
-  static void writeStatus(ByteWriter out, Status status) {
-    writePosition(out, status.position);
-    out.writeVarLong(status.lastFamily)
-        .writeVarLong(status.indexedT)
-        .writeVarLong(status.noveltyDatoms);
-    out.writeByte(status.writer == null ? 0 : 1);
-    if (status.writer != null) {
-      out.writeString(status.writer.name()).writeVarLong(status.writer.epoch());
+  private static void writeFound(ByteWriter out, List<Found> all) {
+    out.writeVarLong(all.size());
+    for (Found found : all) {
+      found.key.write(out);
+      out.writeSigned(found.afterT).writeVarLong(found.coversT).writeBytes(found.packed);
     }
-    out.writeByte(status.warm ? 1 : 0);
   }
 
-  static Status readStatus(ByteReader in) {
-    return new Status(
+  private static Found readFound(ByteReader in) {
+    return new Found(Key.read(in), in.readSigned(), in.readVarLong(), in.readBytes());
+  }
+
+  private static void writePoll(ByteWriter out, Poll poll) {
+    writePosition(out.writeVarLong(poll.heardT).writeVarLong(poll.schemaT), poll.goal);
+    out.writeVarLong(poll.holdMs).writeByte(poll.urgent ? 1 : 0);
+    out.writeByte(poll.bringsWritten ? 1 : 0);
+  }
+
+  private static Poll readPoll(ByteReader in) {
+    return new Poll(
+        in.readVarLong(),
+        in.readVarLong(),
         readPosition(in),
-        in.readVarLong(),
-        in.readVarLong(),
-        in.readVarLong(),
-        in.readByte() == 0 ? null : new FeedWriter(in.readString(), in.readVarLong()),
+        in.readVarInt(),
+        in.readByte() != 0,
         in.readByte() != 0);
+  }
+
+  private static void writeNews(ByteWriter out, News news) {
+    news.head.write(out);
+    FeedWriter writer = news.status.writer;
+    out.writeVarLong(news.status.indexedT).writeVarLong(news.status.noveltyDatoms);
+    out.writeByte(writer == null ? 0 : 1);
+    if (writer != null) {
+      out.writeString(writer.name()).writeVarLong(writer.epoch());
+    }
+    writeDatoms(out, news.schema);
+    writeFound(out, news.written);
+    out.writeVarLong(news.hints.size());
+    news.hints.forEach(hint -> out.writeLong(hint.value).writeVarLong(hint.family));
+  }
+
+  private static News readNews(ByteReader in) {
+    return new News(
+        Head.read(in),
+        new Status(
+            in.readVarLong(),
+            in.readVarLong(),
+            in.readByte() == 0 ? null : new FeedWriter(in.readString(), in.readVarLong())),
+        readDatoms(in),
+        readList(in, RelayProtocol::readFound),
+        readList(in, unused -> new Hint(in.readLong(), in.readVarLong())));
   }
 
   static void writePosition(ByteWriter out, Position position) {
@@ -289,21 +258,6 @@ public final class RelayProtocol {
                 ValueCodec.read(in),
                 in.readVarLong(),
                 in.readByte() != 0));
-  }
-
-  private static void writeDeltas(ByteWriter out, long[] numbers) {
-    out.writeVarLong(numbers.length);
-    for (int i = 0; i < numbers.length; i++) {
-      out.writeSigned(numbers[i] - (i == 0 ? 0 : numbers[i - 1]));
-    }
-  }
-
-  private static long[] readDeltas(ByteReader in) {
-    long[] numbers = new long[in.readLength()];
-    for (int i = 0; i < numbers.length; i++) {
-      numbers[i] = in.readSigned() + (i == 0 ? 0 : numbers[i - 1]);
-    }
-    return numbers;
   }
 
   private static <T> List<T> readList(ByteReader in, Function<ByteReader, T> item) {

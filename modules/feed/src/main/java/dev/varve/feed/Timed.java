@@ -56,13 +56,13 @@ public record Timed<Q>(long sentNs, long patienceNs, Priority priority, Q reques
   }
 
   public static final Rpc<Timed<Unit>, DatabaseInfo> OPEN =
-      of(Rpc.open("relay.open", Unit.class, DatabaseInfo.class));
-  public static final Rpc<Timed<Read>, Reply> READ = of(RelayProtocol.READ);
+      of(Rpc.open("relay.database", Unit.class, DatabaseInfo.class));
+  public static final Rpc<Timed<Read>, Reply> READ = of(RelayProtocol.layers());
   public static final Rpc<Timed<Values>, Datoms> VALUES = of(RelayProtocol.values());
 
   /** Estimates how many datoms a scan walks through, as of the relay's newest transaction. */
   public static final Rpc<Timed<Scan>, Long> ESTIMATE =
-      of(Rpc.open("relay.estimate", Scan.class, Long.class));
+      of(Rpc.open("relay.count", Scan.class, Long.class));
 
   /** Marks the request of a caller that waits as long as any does. */
   public Timed(long sentNs, Priority priority, Q request) {
@@ -73,7 +73,7 @@ public record Timed<Q>(long sentNs, long patienceNs, Priority priority, Q reques
   public static <Q, R> Rpc<Timed<Q>, R> of(Rpc<Q, R> rpc) {
     Codec<Q> request = rpc.request();
     return new Rpc<>(
-        rpc.name() + "At",
+        rpc.name() + "Timed",
         rpc.callers(),
         Codec.of(
             (out, timed) ->

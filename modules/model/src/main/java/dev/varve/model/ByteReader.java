@@ -48,22 +48,27 @@ public final class ByteReader {
     return readByteByByte();
   }
 
+  /** The loop has no fixed count, or the compiler would unroll it in each of its many callers. */
   private long readByteByByte() {
     long value = 0;
     int at = position;
-    for (int shift = 0; shift < 64; shift += 7) {
-      if (at == end) {
-        position = at;
-        throw endsEarly(1);
+    int shift = 0;
+    byte next;
+    do {
+      if ((end - 1 - at | Long.SIZE - shift) < 0) {
+        throw badVarint(at);
       }
-      byte next = bytes[at++];
+      next = bytes[at++];
       value |= (next & 0x7FL) << shift;
-      if (next >= 0) {
-        position = at;
-        return value;
-      }
-    }
-    throw VarveException.corrupt("a varint runs past ten bytes");
+      shift += 7;
+    } while (next < 0);
+    position = at;
+    return value;
+  }
+
+  private VarveException badVarint(int at) {
+    position = at;
+    return at == end ? endsEarly(1) : VarveException.corrupt("a varint runs past ten bytes");
   }
 
   /** Reads an unsigned varint that must fit an int. */
@@ -96,6 +101,12 @@ public final class ByteReader {
 
   public byte[] readBytes() {
     return readRaw(readVarInt());
+  }
+
+  /** As {@link #readBytes}, but leaves them where they are. */
+  public ByteReader readPart() {
+    int start = skip(readLength());
+    return new ByteReader(buffer(), start, position());
   }
 
   public String readString() {

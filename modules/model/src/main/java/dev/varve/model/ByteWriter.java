@@ -81,6 +81,12 @@ public final class ByteWriter {
     size += length;
   }
 
+  /** As {@link #writeBytes}, for what a reader has left. It does not move the reader. */
+  public ByteWriter writeRest(ByteReader part) {
+    return writeVarLong(part.remaining())
+        .writeRaw(part.buffer(), part.position(), part.remaining());
+  }
+
   /** Writes a length, then the bytes. */
   public ByteWriter writeBytes(byte[] source) {
     return writeVarLong(source.length).writeRaw(source);

@@ -18,7 +18,9 @@ public record Keyword(String text) implements Comparable<Keyword> {
     for (int i = 0; i < text.length(); i++) {
       char c = text.charAt(i);
       if (!isLetterOrDigit(c) && "/.*+!-_?$%&=<>:#".indexOf(c) < 0) {
-        throw VarveException.invalid("\"" + name + "\" is not a keyword: it contains '" + c + "'");
+        String shown =
+            c >= ' ' && c <= '~' ? "'" + c + "'" : "U+%04X".formatted(text.codePointAt(i));
+        throw VarveException.invalid("\"" + name + "\" is not a keyword: it contains " + shown);
       }
     }
     return new Keyword(text);

@@ -59,6 +59,11 @@ public record Scan(
     return new Scan(Index.VAET, a, 0, Ids.LIMIT, new Bound(target, true), new Bound(target, true));
   }
 
+  /** Returns the datoms that refer to a range of entities, both ends included. */
+  public static Scan refsBetween(long first, long last) {
+    return new Scan(Index.VAET, ANY, 0, Ids.LIMIT, new Bound(first, true), new Bound(last, true));
+  }
+
   /** Narrows this scan to a range of entities, both ends included. */
   public Scan entities(long first, long last) {
     return new Scan(index, a, first, last, from, to);

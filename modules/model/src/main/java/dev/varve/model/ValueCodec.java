@@ -63,6 +63,10 @@ public final class ValueCodec {
 
   /** Moves past one value. */
   public static void skip(ByteReader in) {
+    skip(in, 0);
+  }
+
+  private static void skip(ByteReader in, int depth) {
     int tag = in.readByte();
     switch (tag) {
       case LONG, INSTANT, DATE -> in.readVarLong();
@@ -72,7 +76,13 @@ public final class ValueCodec {
         in.skip(in.readVarInt());
       }
       case UUID_TAG -> in.skip(16);
-      default -> readBody(in, tag, 0);
+      case LIST -> {
+        requireShallow(depth);
+        for (int left = in.readLength(); left > 0; left--) {
+          skip(in, depth + 1);
+        }
+      }
+      default -> readBody(in, tag, depth);
     }
   }
 
@@ -165,10 +175,14 @@ public final class ValueCodec {
     return readBody(in, in.readByte(), depth);
   }
 
-  private static @Nullable Object readBody(ByteReader in, int tag, int depth) {
+  private static void requireShallow(int depth) {
     if (depth > MAX_DEPTH) {
       throw VarveException.corrupt("data is nested more than " + MAX_DEPTH + " deep");
     }
+  }
+
+  private static @Nullable Object readBody(ByteReader in, int tag, int depth) {
+    requireShallow(depth);
     return switch (tag) {
       case NULL -> null;
       case FALSE -> false;

@@ -1,8 +1,8 @@
 package dev.varve.node;
 
 import dev.varve.model.Instants;
-import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.QuorumClient;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.ClockDoubt;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;

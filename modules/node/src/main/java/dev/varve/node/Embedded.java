@@ -2,12 +2,12 @@ package dev.varve.node;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
-import dev.varve.audit.Backup;
-import dev.varve.audit.BackupSource;
-import dev.varve.audit.FolderStore;
-import dev.varve.audit.Notary;
-import dev.varve.audit.Restore;
-import dev.varve.audit.RestorePoint;
+import dev.varve.audit.backup.Backup;
+import dev.varve.audit.notary.Notary;
+import dev.varve.audit.restore.Restore;
+import dev.varve.audit.restore.RestorePoint;
+import dev.varve.audit.source.BackupSource;
+import dev.varve.audit.store.FolderStore;
 import dev.varve.linux.DirectoryDisk;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;

@@ -3,10 +3,10 @@ package dev.varve.node;
 import dev.varve.feed.FeedConfig;
 import dev.varve.index.run.RunConfig;
 import dev.varve.indexer.IndexerConfig;
-import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.relay.RelayConfig;
 import dev.varve.segments.SegmentConfig;
-import dev.varve.transactor.TransactorConfig;
+import dev.varve.transactor.pipeline.TransactorConfig;
 
 /** The settings of every role that is not a peer. */
 public record NodeConfig(

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What docs/rights.md says of the entities that a rule covers. */
+/** What docs/operating/rights.md says of the entities that a rule covers. */
 class CoveredRecordsTest {
   @AutoClose private final Office office;
 

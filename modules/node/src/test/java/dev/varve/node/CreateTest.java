@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.index.root.Catalog;
-import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.QuorumClient;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.Acquaintances;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the manual's recipe for effective dates, and holds its table against the answers. */
 class EffectiveDatesTest {
-  private static final Path PAGE = Path.of("../../docs/effective-dates.md");
+  private static final Path PAGE = Path.of("../../docs/guide/effective-dates.md");
 
   @Test
   void theTableIsWhatWasTrueOnEachDayAsKnownAfterEachTransaction(@TempDir Path directory)
@@ -57,7 +57,7 @@ class EffectiveDatesTest {
   void entriesWithDatesAsTextAreUpgraded(boolean keyedByNumber, @TempDir Path directory)
       throws IOException {
     List<String> blocks = blocks(PAGE, "clojure");
-    String upgrade = blocks(PAGE.resolveSibling("upgrading.md"), "edn").getFirst();
+    String upgrade = blocks(PAGE.resolveSibling("../operating/upgrading.md"), "edn").getFirst();
     String key =
         keyedByNumber
             ? ":db/tupleTypes [:string :string]}"

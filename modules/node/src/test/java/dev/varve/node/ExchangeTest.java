@@ -10,6 +10,7 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Line;
 import dev.varve.runtime.Network;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
@@ -17,8 +18,6 @@ import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
 import dev.varve.runtime.system.SystemHost;
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -33,8 +32,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,7 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@link Host#exchange} over TLS, on the connections that a calling thread uses itself. */
+/** {@link Line}s over TLS, on the connections that a calling thread uses itself. */
 @Timeout(120)
 class ExchangeTest {
   private static final Rpc<String, String> ECHO = Rpc.open("echo", String.class, String.class);
@@ -64,6 +61,7 @@ class ExchangeTest {
   private Address address;
   private Host server;
   private Host peer;
+  private Line.Pool lines;
 
   @BeforeEach
   void connect(@TempDir Path directory) throws IOException {
@@ -75,6 +73,7 @@ class ExchangeTest {
     server = serve(serverKeys);
     peer = SystemHost.start("peer", cluster, null, null, peerKeys, peerRefuses);
     hosts.add(peer);
+    lines = peer.network().lines(peer, address, Line.Kind.CLAIMS);
     awaitOwnConnection();
   }
 
@@ -87,23 +86,20 @@ class ExchangeTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 16_370, 16_384, 65_536, 20 << 20})
   void aReplyOfAnySizeArrivesWholeAndSoDoesTheNext(int size) {
-    assertThat(
-            Arrays.equals(
-                peer.network().tryExchange(address, BYTES, size, () -> true), bytes(size)))
-        .isTrue();
-    assertThat(peer.network().tryExchange(address, ECHO, "next", () -> true)).isEqualTo("next");
+    assertThat(Arrays.equals(onOwnConnection(BYTES, size), bytes(size))).isTrue();
+    assertThat(onOwnConnection(ECHO, "next")).isEqualTo("next");
   }
 
   @Test
   void aReplyPastTheLimitIsRefusedAndTheConnectionStays() {
     assertFails(() -> exchange(BYTES, Network.MAX_MESSAGE), ErrorCode.TOO_LARGE, "would take");
-    assertThat(peer.network().tryExchange(address, ECHO, "next", () -> true)).isEqualTo("next");
+    assertThat(onOwnConnection(ECHO, "next")).isEqualTo("next");
   }
 
   @Test
   void aLargeRequestArrivesWhole() {
-    String text = "x".repeat(1 << 20);
-    assertThat(exchange(ECHO, text).equals(text)).isTrue();
+    String text = "x".repeat(20 << 20);
+    assertThat(onOwnConnection(ECHO, text).equals(text)).isTrue();
   }
 
   @Test
@@ -157,12 +153,21 @@ class ExchangeTest {
     assertNothingIsSent("refuses these credentials");
   }
 
-  @Test
-  void aServerThatStandsStillIsGivenUpAndItsLateReplyAnswersNoOtherCall() {
-    assertFails(
-        () -> peer.exchange(address, HELD, "late", PATIENT, () -> !holding.isDone()),
-        ErrorCode.UNKNOWN_OUTCOME,
-        "no reply to held");
+  @ParameterizedTest(name = "virtual: {0}")
+  @ValueSource(booleans = {false, true})
+  void aCallThatIsCutIsNotSentAgainAndItsLateReplyAnswersNoOther(boolean virtual)
+      throws InterruptedException {
+    CompletableFuture<String> reply = new CompletableFuture<>();
+    try (Line line = lines.take()) {
+      assertThat(isOwn(line)).isTrue();
+      Thread caller =
+          (virtual ? Thread.ofVirtual() : Thread.ofPlatform())
+              .start(() -> reply.complete(line.call(HELD, "late")));
+      peer.await(holding);
+      line.cut();
+      caller.join();
+    }
+    assertThat(reply).isCompletedWithValue(null);
     assertThat(heldCalls).hasValue(1);
 
     released.complete(Unit.UNIT);
@@ -171,52 +176,14 @@ class ExchangeTest {
   }
 
   @Test
-  void aCallEndsAtItsTimeOutAndIsNotSentAgain() {
-    assertFails(
-        () -> peer.exchange(address, HELD, "", Duration.ofMillis(100), () -> true),
-        ErrorCode.UNKNOWN_OUTCOME,
-        "no reply to held");
-    peer.await(holding);
-    assertThat(exchange(ECHO, "next")).isEqualTo("next");
-    assertThat(heldCalls).hasValue(1);
-  }
-
-  @Test
-  void aCallWhoseConnectionBreaksGetsOnlyTheRestOfItsTime() {
-    AtomicLong nowNs = new AtomicLong();
-    Network breaksLate =
-        new Network() {
-          @Override
-          public <Q, R> R tryExchange(
-              Address to, Rpc<Q, R> rpc, Q request, BooleanSupplier wanted) {
-            nowNs.addAndGet(Duration.ofSeconds(45).toNanos());
-            return null;
-          }
-
-          @Override
-          public <Q, R> CompletableFuture<R> call(
-              Address to, Rpc<Q, R> rpc, Q request, Duration timeout) {
-            assertThat(timeout).isEqualTo(Duration.ofSeconds(15));
-            return peer.network().call(to, rpc, request, timeout);
-          }
-
-          @Override
-          public <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler) {
-            throw new UnsupportedOperationException();
-          }
-        };
-    InvocationHandler calls =
-        (self, method, arguments) ->
-            switch (method.getName()) {
-              case "exchange" -> InvocationHandler.invokeDefault(self, method, arguments);
-              case "nowNs" -> nowNs.get();
-              case "network" -> breaksLate;
-              default -> method.invoke(peer, arguments);
-            };
-    Host host =
-        (Host)
-            Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class}, calls);
-    assertThat(host.exchange(address, ECHO, "again", PATIENT, () -> true)).isEqualTo("again");
+  void aLineThatIsCutAfterItsReplyIsNotUsedAgain() {
+    try (Line line = lines.take()) {
+      assertThat(line.call(ECHO, "first")).isEqualTo("first");
+      line.cut();
+    }
+    try (Line line = lines.take()) {
+      assertThat(line.call(ECHO, "next")).isEqualTo("next");
+    }
   }
 
   /** Interrupting a virtual thread closes the socket that it is reading. */
@@ -268,8 +235,24 @@ class ExchangeTest {
 
   /** Leaves an idle connection, which the next exchange will take. */
   private void awaitOwnConnection() {
-    while (!"own".equals(peer.network().tryExchange(address, ECHO, "own", () -> true))) {
+    while (true) {
+      try (Line line = lines.take()) {
+        if (isOwn(line) && "own".equals(line.call(ECHO, "own"))) {
+          return;
+        }
+      }
       rest();
+    }
+  }
+
+  private static boolean isOwn(Line line) {
+    return line.getClass().getName().contains("LinePool");
+  }
+
+  private <Q, R> R onOwnConnection(Rpc<Q, R> rpc, Q request) {
+    try (Line line = lines.take()) {
+      assertThat(isOwn(line)).isTrue();
+      return line.call(rpc, request);
     }
   }
 
@@ -278,7 +261,13 @@ class ExchangeTest {
   }
 
   private <Q, R> R exchange(Rpc<Q, R> rpc, Q request) {
-    return peer.exchange(address, rpc, request, PATIENT, () -> true);
+    R reply = null;
+    while (reply == null) {
+      try (Line line = lines.take()) {
+        reply = line.call(rpc, request);
+      }
+    }
+    return reply;
   }
 
   private Host serve(Credentials keys) {

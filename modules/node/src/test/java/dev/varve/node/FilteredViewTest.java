@@ -293,7 +293,7 @@ class FilteredViewTest {
           world
               .network()
               .hold(call -> call.from().equals("app") && call.rpc().startsWith("segments."))) {
-        world.runFor(Basis.DEFAULT_TIMEOUT.dividedBy(6));
+        world.runFor(Basis.DEFAULT_TIMEOUT.dividedBy(3));
       }
     }
     assertThat(host.await(first).v()).isEqualTo("last");
@@ -335,7 +335,7 @@ class FilteredViewTest {
             call.reply() && call.to().equals("admin") && call.rpc().matches("(feed|log)\\..*"));
   }
 
-  private static Cluster.Node node(String name, Role role) {
+  static Cluster.Node node(String name, Role role) {
     Address address = new Address(name, 1);
     return new Cluster.Node(
         name, role, address, address, role == Role.STORAGE, role == Role.STORAGE);

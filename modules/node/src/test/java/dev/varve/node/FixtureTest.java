@@ -9,7 +9,7 @@ import dev.varve.api.Connection;
 import dev.varve.api.Export;
 import dev.varve.api.ExportRequest;
 import dev.varve.api.HistoryRequest;
-import dev.varve.audit.Verifier;
+import dev.varve.audit.verify.Verifier;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
 import dev.varve.model.ValueType;

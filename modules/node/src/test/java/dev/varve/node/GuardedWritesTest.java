@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What docs/rights.md says of writing, under its own policy. */
+/** What docs/operating/rights.md says of writing, under its own policy. */
 class GuardedWritesTest {
   private static final Viewer SUE = Viewer.of("sue", "adjusters", "north", "south");
 

@@ -8,8 +8,8 @@ import dev.varve.api.Connection;
 import dev.varve.model.Keyword;
 import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
-import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.QuorumClient;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
@@ -43,8 +43,7 @@ class LateRevocationTest {
   enum Source {
     WRITER,
     LOG,
-    RELAY,
-    RELAYS_FILE
+    RELAY
   }
 
   private final SimWorld world = new SimWorld(1);
@@ -79,10 +78,9 @@ class LateRevocationTest {
     assertThat(watches.get("peer-1").isRevoked("00")).isTrue();
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"RELAY", "RELAYS_FILE"})
-  void aWokenRelayServesItsOldBasisUntilItHasTheList(Source source) {
-    start(source);
+  @Test
+  void aWokenRelayServesItsOldBasisUntilItHasTheList() {
+    start(Source.RELAY);
     SimHost relay = hosts.get(cluster.nodes(Role.RELAY).getFirst().name());
     relay.pause();
     long after = revokeAndWrite();
@@ -96,7 +94,7 @@ class LateRevocationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"WRITER", "RELAY", "RELAYS_FILE"})
+  @EnumSource(names = {"WRITER", "RELAY"})
   void aPeerThatIsCutOffFromStorageGetsTheListWhereItGetsFacts(Source source) {
     start(source);
     world.network().partition(List.of("peer-1"), STORAGE);
@@ -147,8 +145,8 @@ class LateRevocationTest {
     List<Cluster.Node> nodes = new ArrayList<>();
     STORAGE.forEach(name -> nodes.add(node(name, Role.STORAGE)));
     nodes.add(node("writer", Role.TRANSACTOR));
-    if (source == Source.RELAY || source == Source.RELAYS_FILE) {
-      nodes.add(node(source == Source.RELAY ? "relay-2" : "relay-1", Role.RELAY));
+    if (source == Source.RELAY) {
+      nodes.add(node("relay-2", Role.RELAY));
     }
     cluster = new Cluster(new UUID(0, 1), nodes);
     for (Cluster.Node node : nodes) {
@@ -166,8 +164,6 @@ class LateRevocationTest {
     }
     peer = Peer.start(watched(world.host("peer-1", Role.PEER)), cluster, PeerConfig.defaults());
     world.runFor(Duration.ofSeconds(15));
-    assertThat(hosts.get("peer-1").metrics().values().getOrDefault("peer_shared", 0.0))
-        .isEqualTo(source == Source.RELAYS_FILE ? 1 : 0);
   }
 
   private SimHost watched(SimHost host) {

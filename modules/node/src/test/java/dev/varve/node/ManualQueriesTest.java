@@ -147,7 +147,7 @@ class ManualQueriesTest {
   }
 
   private static List<Path> pages() throws IOException {
-    try (Stream<Path> docs = Files.list(Path.of("../../docs"));
+    try (Stream<Path> docs = Files.walk(Path.of("../../docs"));
         Stream<Path> examples = Files.walk(Path.of("../../examples"))) {
       return Stream.concat(Stream.of(Path.of("../../README.md")), Stream.concat(docs, examples))
           .filter(path -> path.toString().matches(".*\\.(md|yaml|java)"))

@@ -230,7 +230,7 @@ record ManualReads(ManualRights model, Connection varve, Supplier<String> story)
                 .toList());
       }
       same(who, "refs to " + e, events(db.datoms(Index.VAET, e)), only(seen, f -> f.v().equals(e)));
-      // docs/pull.md: an entity with no facts gives null.
+      // docs/guide/pull.md: an entity with no facts gives null.
       List<Long> owners = attributes.isEmpty() ? List.of() : holders(seen, "parts", e);
       List<?> back =
           pulled(db, "[:x/_parts]", e).stream()

@@ -12,8 +12,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * What docs/rights.md says, written naively. Change it only from the manual's words. Ids are only
- * compared for equality.
+ * What docs/operating/rights.md says, written naively. Change it only from the manual's words. Ids
+ * are only compared for equality.
  *
  * @param history every assertion and retraction
  * @param withheld the assertions that are withheld
@@ -212,7 +212,7 @@ record ManualRights(
             || SOURCES.stream().allMatch(source -> gives(rule, Right.READ, source)));
   }
 
-  /** docs/data-model.md: renaming keeps the old name as an alias. */
+  /** docs/guide/data-model.md: renaming keeps the old name as an alias. */
   private boolean lists(List<String> patterns, String a) {
     return matches(patterns, namesOf(a).getLast())
         || namesOf(a).stream().anyMatch(patterns::contains);

@@ -16,8 +16,8 @@ import java.util.regex.Pattern;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /**
- * The claims and the policy of docs/rights.md. In its transactions, {@code $name} is the entity
- * that an earlier one made under that tempid.
+ * The claims and the policy of docs/operating/rights.md. In its transactions, {@code $name} is the
+ * entity that an earlier one made under that tempid.
  */
 final class Office implements AutoCloseable {
   static final String RULES =

@@ -9,6 +9,8 @@ import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
 import dev.varve.node.PolicyModel.Rule;
 import dev.varve.peer.PeerConfig;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimWorld;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -42,18 +44,20 @@ class RandomPolicyTest {
   @AutoClose private Connection varve;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 12));
+    return IntStream.range(0, Integer.getInteger("seeds", 16));
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void everyReadShowsWhatTheModelDoes(int seed, @TempDir Path dir) {
     random = new SplittableRandom(seed);
+    int indexAfter = seed % 2 == 0 ? 20 : 100_000;
+    SimWorld world = new SimWorld(seed);
     varve =
-        Embedded.open(
-            dir,
-            NodeConfig.embedded().withIndexAfter(seed % 2 == 0 ? 20 : 100_000),
-            PeerConfig.defaults());
+        seed % 16 < 12
+            ? Embedded.open(
+                dir, NodeConfig.embedded().withIndexAfter(indexAfter), PeerConfig.defaults())
+            : RelayedRightsTest.connect(world, world.host("app", Role.ADMIN), indexAfter);
     varve.transact(
         """
         [{:db/ident :claim/number :db/valueType :string :db/cardinality :one :db/unique :identity}

@@ -14,6 +14,7 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Era;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Line;
 import dev.varve.runtime.Refusal;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
@@ -524,6 +525,55 @@ class TlsNetworkTest {
 
   private boolean isAnswered(Host from) {
     return from.await(from.network().call(address, WHO, "", PATIENT).handle((_, e) -> e == null));
+  }
+
+  @Test
+  @Timeout(60)
+  void aRelayAnswersClaimsOnLoopsThatNoListHolds() {
+    server.close();
+    Host relay = serve(Role.RELAY);
+    Host peer =
+        track(
+            SystemHost.start(
+                "peer",
+                cluster,
+                null,
+                null,
+                authority.issue("peer", Role.PEER, List.of()),
+                Revocations.NONE));
+    Rpc<Unit, String> thread = Rpc.open("test.thread", Unit.class, String.class);
+    relay
+        .network()
+        .serve(
+            thread, (_, _) -> CompletableFuture.completedFuture(Thread.currentThread().getName()));
+    Line.Pool claims = peer.network().lines(peer, address, Line.Kind.CLAIMS);
+    // A pool's first calls share a connection, while one of their own is being opened.
+    for (String name = ""; !"server-claims".equals(name); ) {
+      try (Line line = claims.take()) {
+        name = line.call(thread, Unit.UNIT);
+      }
+    }
+    Rpc<Unit, Unit> list = Rpc.open("test.list", Unit.class, Unit.class);
+    CompletableFuture<Unit> released = new CompletableFuture<>();
+    CompletableFuture<String> holder = new CompletableFuture<>();
+    relay
+        .network()
+        .serve(
+            list,
+            (_, _) -> {
+              holder.complete(Thread.currentThread().getName());
+              return CompletableFuture.completedFuture(released.join());
+            });
+    CompletableFuture<Unit> listed =
+        peer.network().call(address, list, Unit.UNIT, Duration.ofMinutes(1));
+
+    try (Line line = claims.take()) {
+      assertThat(holder.join()).isEqualTo("server-network");
+      assertThat(line.call(ECHO, new byte[1 << 20])).hasSize(1 << 20);
+      assertThat(listed).isNotDone();
+    } finally {
+      released.complete(Unit.UNIT);
+    }
   }
 
   private Host serve(Role role) {

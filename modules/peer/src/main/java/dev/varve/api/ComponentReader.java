@@ -30,6 +30,7 @@ final class ComponentReader {
   private final Class<?> declared;
   private final Type item;
   private final Class<?> target;
+  private final boolean isRecord;
   private final Map<String, Object> constants = new HashMap<>();
   private final @Nullable Ident namespace;
 
@@ -39,6 +40,7 @@ final class ComponentReader {
     boolean holds = declared == List.class || declared == Set.class || declared == Optional.class;
     this.item = holds ? itemOf(component.getGenericType()) : component.getGenericType();
     this.target = holds ? classOf(item) : MethodType.methodType(declared).wrap().returnType();
+    this.isRecord = target.isRecord();
     this.namespace = target.getAnnotation(Ident.class);
     if (target.isEnum()) {
       for (Object constant : target.getEnumConstants()) {
@@ -60,13 +62,12 @@ final class ComponentReader {
   boolean takesTuples() {
     return (declared == List.class || declared == Set.class)
         && (Collection.class.isAssignableFrom(target)
-            || (target.isRecord()
-                && !target.getPackageName().equals(Keyword.class.getPackageName())));
+            || (isRecord && !target.getPackageName().equals(Keyword.class.getPackageName())));
   }
 
   /** A record would otherwise take several values for a tuple. */
   void checkTakesSeveral() {
-    if (target.isRecord() && declared != List.class && declared != Set.class) {
+    if (isRecord && declared != List.class && declared != Set.class) {
       throw refusal("has a list of values: declare it as List<" + target.getSimpleName() + ">");
     }
   }
@@ -116,8 +117,8 @@ final class ComponentReader {
             yield ident instanceof Keyword ? convert(ident, names) : null;
           }
           case Map<?, ?> ref when target == Long.class -> ref.get(ID);
-          case Map<?, ?> unused when target.isRecord() -> RecordShape.of(target).read(value, names);
-          case List<?> unused when target.isRecord() -> RecordShape.of(target).read(value, names);
+          case Map<?, ?> unused when isRecord -> RecordShape.of(target).read(value, names);
+          case List<?> unused when isRecord -> RecordShape.of(target).read(value, names);
           case Keyword keyword when target == String.class -> keyword.text();
           case Keyword keyword when isInNamespace(keyword) -> constants.get(plain(keyword.name()));
           case Long number when target == Integer.class && number == number.intValue() ->

@@ -1,6 +1,7 @@
 package dev.varve.api;
 
 import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
 
 /**
  * One transaction of an {@link Import}, not made yet. Items are made side by side, on other threads
@@ -13,6 +14,11 @@ public interface ImportItem {
   /** Says where it comes from, for an error. Items are numbered from 1. */
   default String place(long number) {
     return "transaction " + number;
+  }
+
+  /** Says where the part comes from that a refusal is about. */
+  default String place(long number, VarveException refusal) {
+    return place(number);
   }
 
   /** Returns how much memory it holds, if that is worth counting. */

@@ -14,12 +14,12 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,10 +39,12 @@ final class RecordShape {
   /**
    * One component.
    *
+   * @param own its key if an earlier component reads its attribute too, perhaps in another way
    * @param spellings the attributes that it may stand for, of which the first is preferred
    * @param columns the names that a query may give its column
    */
-  private record Component(List<Keyword> spellings, List<String> columns, ComponentReader reader) {
+  private record Component(
+      Keyword own, List<Keyword> spellings, List<String> columns, ComponentReader reader) {
     Keyword attribute(Schema schema, Schema newest) {
       for (Schema known : List.of(schema, newest)) {
         for (Keyword spelling : spellings) {
@@ -66,9 +68,13 @@ final class RecordShape {
       throw VarveException.invalid(type.getName() + " is not a record");
     }
     this.components =
-        Arrays.stream(declared)
-            .map(one ->
-                new Component(spellings(one), names(one.getName()), new ComponentReader(one)))
+        IntStream.range(0, declared.length)
+            .mapToObj(i ->
+                new Component(
+                    new Keyword("record/component" + i),
+                    spellings(declared[i]),
+                    names(declared[i].getName()),
+                    new ComponentReader(declared[i])))
             .toList();
     try {
       this.constructor =
@@ -110,7 +116,7 @@ final class RecordShape {
       String selection =
           names.indexOf(name) == i
               ? Edn.print(name)
-              : "[%s :as %s]".formatted(Edn.print(name), ownKey(i));
+              : "[%s :as %s]".formatted(Edn.print(name), components.get(i).own());
       if (!ref || !(reader.target().isRecord() || reader.takesKeywords())) {
         edn.append(selection).append(' ');
         continue;
@@ -138,16 +144,11 @@ final class RecordShape {
     edn.append(']');
   }
 
-  /** The key of a component whose attribute an earlier one reads too, perhaps in another way. */
-  private static Keyword ownKey(int component) {
-    return new Keyword("record/component" + component);
-  }
-
   Object read(@Nullable Object result, PulledNames names) {
     @Nullable Object[] values = new Object[components.size()];
     if (result instanceof Map<?, ?> map) {
       for (int i = 0; i < values.length; i++) {
-        Object value = valueIn(map, i, names);
+        Object value = valueIn(map, components.get(i), names);
         if (components.get(i).reader().target() == type && map.containsKey(WHOLE)) {
           refuseCycle(value);
         }
@@ -207,47 +208,59 @@ final class RecordShape {
   }
 
   /** Finds a component's value in a pulled entity, or in a row whose columns have names. */
-  private @Nullable Object valueIn(Map<?, ?> map, int place, PulledNames names) {
-    Component component = components.get(place);
+  private @Nullable Object valueIn(Map<?, ?> map, Component component, PulledNames names) {
+    Object key = keyIn(map, component, names);
+    if (key == null) {
+      refuseUnlessAbsent(map, component, names);
+      return null;
+    }
+    Object value = map.get(key);
+    if (map instanceof KeyedRow || !(value instanceof List<?> items)) {
+      return value;
+    }
+    // Only the schema tells several values from a tuple, which holds no pulled entity.
+    Keyword name = key instanceof Keyword given ? PulledEntity.nameOf(map, given) : null;
+    if (items.stream().anyMatch(Map.class::isInstance) || (name != null && names.isMany(name))) {
+      component.reader().checkTakesSeveral();
+    }
+    boolean isTuple = name != null && !items.isEmpty() && names.isOneTuple(name);
+    return isTuple && component.reader().takesTuples() ? List.of(value) : value;
+  }
+
+  /** Returns the first of the keys that may stand for a component which a map has, or null. */
+  private @Nullable Object keyIn(Map<?, ?> map, Component component, PulledNames names) {
     boolean isRow = map instanceof KeyedRow;
-    List<Object> keys = new ArrayList<>(List.of(ownKey(place)));
+    if (map.containsKey(component.own())) {
+      return component.own();
+    }
     for (Keyword spelling : component.spellings()) {
-      keys.add(isRow ? spelling.text() : spelling);
-      keys.add(names.atBasis(spelling));
+      Object key = isRow ? spelling.text() : spelling;
+      if (map.containsKey(key)) {
+        return key;
+      }
+      Keyword then = names.atBasis(spelling);
+      if (map.containsKey(then)) {
+        return then;
+      }
     }
     for (String column : component.columns()) {
       // Among attributes that have a namespace, one that has none is not a column of the same name,
       // as a key from :as is.
       Keyword key = new Keyword(column);
-      if (isRow
-          || !map.containsKey(key)
-          || !PulledEntity.nameOf(map, key).equals(key)
-          || hasOnlyBareKeys(map)) {
-        keys.add(column);
-        keys.add(key);
+      boolean has = map.containsKey(key);
+      if (isRow || !has || !PulledEntity.nameOf(map, key).equals(key) || hasOnlyBareKeys(map)) {
+        if (map.containsKey(column)) {
+          return column;
+        } else if (has) {
+          return key;
+        }
       }
     }
-    for (Object key : keys) {
-      if (map.containsKey(key)) {
-        Object value = map.get(key);
-        // Only the schema tells several values from a tuple, which holds no pulled entity.
-        if (!isRow
-            && value instanceof List<?> items
-            && (items.stream().anyMatch(Map.class::isInstance)
-                || (key instanceof Keyword name && names.isMany(PulledEntity.nameOf(map, name))))) {
-          component.reader().checkTakesSeveral();
-        }
-        if (!isRow
-            && component.reader().takesTuples()
-            && value instanceof List<?> slots
-            && !slots.isEmpty()
-            && key instanceof Keyword name
-            && names.isOneTuple(PulledEntity.nameOf(map, name))) {
-          return List.of(value);
-        }
-        return value;
-      }
-    }
+    return null;
+  }
+
+  /** Takes a component that a map has no key for, which is right only if it has no value. */
+  private void refuseUnlessAbsent(Map<?, ?> map, Component component, PulledNames names) {
     if (map instanceof PulledEntity pulled && pulled.isUnread()) {
       throw component
           .reader()
@@ -256,29 +269,42 @@ final class RecordShape {
                   .formatted(map.get(ComponentReader.ID)));
     }
     // A pull leaves out what has no value, so only a key that nothing takes shows a wrong name.
-    if (isRow || (hasOnlyBareKeys(map) && !map.keySet().stream().allMatch(this::isColumn))) {
+    if (map instanceof KeyedRow
+        || (hasOnlyBareKeys(map) && !map.keySet().stream().allMatch(this::isColumn))) {
       throw VarveException.invalid(
           "%s needs a column named %s, and the row has only %s"
               .formatted(type.getSimpleName(), component.columns().getLast(), map.keySet()));
     }
-    if (map instanceof PulledEntity pulled
-        && keys.stream()
-            .noneMatch(key ->
-                key instanceof Keyword name
-                    && (names.mayBeAttribute(name) || pulled.selects(name)))) {
+    if (map instanceof PulledEntity pulled && !isKnown(pulled, component, names)) {
       throw component
           .reader()
           .refusal("stands for the unknown attribute " + component.spellings().getFirst());
     }
-    return null;
+  }
+
+  private static boolean isKnown(PulledEntity pulled, Component component, PulledNames names) {
+    for (Keyword spelling : component.spellings()) {
+      if (pulled.selects(spelling) || names.mayBeAttribute(spelling)) {
+        return true;
+      }
+    }
+    return pulled.selects(component.own())
+        || component.columns().stream()
+            .map(Keyword::new)
+            .anyMatch(column ->
+                !((Map<?, ?>) pulled).containsKey(column)
+                    && (pulled.selects(column) || names.mayBeAttribute(column)));
   }
 
   private boolean hasOnlyBareKeys(Map<?, ?> map) {
-    return map.keySet().stream()
-        .noneMatch(key ->
-            key instanceof Keyword keyword
-                && (keyword.text().indexOf('/') > 0
-                    || components.stream().anyMatch(one -> one.spellings().contains(keyword))));
+    for (Object key : map.keySet()) {
+      if (key instanceof Keyword keyword
+          && (keyword.text().indexOf('/') > 0
+              || components.stream().anyMatch(one -> one.spellings().contains(keyword)))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean isColumn(Object key) {

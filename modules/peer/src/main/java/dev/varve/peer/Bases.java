@@ -140,8 +140,14 @@ public final class Bases {
     };
   }
 
-  void checkNotLost(Instant instant, Db db) {
-    checkNotLost(host, database, instant, db);
+  /** As the other, within a time limit. */
+  void checkNotLost(Instant instant, Db db, TimeLimit time) {
+    if (!numbering.forks.isEmpty()) {
+      time.read(() -> {
+        checkNotLost(host, database, instant, db);
+        return instant;
+      });
+    }
   }
 
   /**

@@ -64,7 +64,7 @@ record Cursor(long t, Matcher place, String speculation, @Nullable UUID database
     ByteWriter fact = new ByteWriter();
     for (Frame frame : snapshot.imaginedFrames()) {
       for (Frame.Cursor at = frame.cursor(); at.next(); ) {
-        if (rights != null && !rights.shows(at.datom())) {
+        if (rights != null && !rights.shows(at)) {
           continue;
         }
         fact.truncate(0);

@@ -45,11 +45,23 @@ final class Cut {
     return later;
   }
 
-  QueryProtocol.At at(long namesT) {
+  /**
+   * Returns the date that is still to be looked up in {@link #uncut}, or {@link Position#NEVER}.
+   */
+  long unknownMicros() {
+    return known == null ? instantMicros : Position.NEVER;
+  }
+
+  /** Returns the value if it is known, and otherwise the one from which it is cut. */
+  Db soFar() {
     Db db = known;
-    return db == null
-        ? new QueryProtocol.At(QueryProtocol.ENGINE, later.t(), instantMicros, namesT)
-        : new QueryProtocol.At(QueryProtocol.ENGINE, db.t(), Position.NEVER, namesT);
+    return db != null ? db : later;
+  }
+
+  QueryProtocol.At at(long namesT) {
+    // In this order, a date that is found meanwhile still ends the value at the same t.
+    long micros = unknownMicros();
+    return new QueryProtocol.At(QueryProtocol.ENGINE, soFar().t(), micros, namesT);
   }
 
   void foundAt(long t) {

@@ -4,7 +4,6 @@ import dev.varve.api.Export;
 import dev.varve.api.ExportRequest;
 import dev.varve.db.Db;
 import dev.varve.db.PastHolders;
-import dev.varve.index.root.StoredReader;
 import dev.varve.index.root.TreeReader;
 import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
@@ -36,17 +35,21 @@ final class Exports {
 
   private final Host host;
   private final List<Cluster.Node> notaries;
-  private final TreeReader tree;
+  private final LazyStorage stored;
   private final Semaphore slots = new Semaphore(MAX_AT_ONCE);
 
-  Exports(Host host, Cluster cluster, StoredReader stored) {
+  Exports(Host host, Cluster cluster, LazyStorage stored) {
     this.host = host;
     this.notaries = cluster.nodes(Role.INDEXER);
-    this.tree = new TreeReader(host, stored);
+    this.stored = stored;
   }
 
   Checkpoint checkpoint(long t) {
     return ask(NotaryProtocol.SIGN, t, NotaryProtocol.SIGN_TIMEOUT, "a checkpoint");
+  }
+
+  private TreeReader tree() {
+    return new TreeReader(host, stored.reader());
   }
 
   /** Asks the next notary as soon as the one before has refused, or has been slow. */
@@ -88,7 +91,7 @@ final class Exports {
   }
 
   Hash root(long size) {
-    return tree.root(size);
+    return tree().root(size);
   }
 
   Export export(Db db, ExportRequest request) {
@@ -122,7 +125,7 @@ final class Exports {
         signed.checkpoint(),
         entity,
         signed.transactions(),
-        since == null ? null : new Export.Consistency(since, tree.consistency(since, db.t())),
+        since == null ? null : new Export.Consistency(since, tree().consistency(since, db.t())),
         signed.attestation());
   }
 

@@ -231,7 +231,7 @@ public final class FilteredConnection implements Connection {
 
   private static boolean isShown(Frame frame, Rights rights) {
     for (Frame.Cursor at = frame.cursor(); at.next(); ) {
-      if (!rights.shows(at.datom())) {
+      if (!rights.shows(at)) {
         return false;
       }
     }

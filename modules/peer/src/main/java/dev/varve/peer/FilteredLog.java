@@ -73,7 +73,7 @@ final class FilteredLog implements Iterator<Transaction> {
       if ((judged - first) % Batches.SIZE == 0) {
         rights.prefetch(nextEntities(ahead));
       }
-      hidden.set(judged, !rights.shows(at.datom()));
+      hidden.set(judged, !rights.shows(at));
     }
     if (hidden.isEmpty()) {
       return transaction;

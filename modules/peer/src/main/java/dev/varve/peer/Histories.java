@@ -2,6 +2,7 @@ package dev.varve.peer;
 
 import dev.varve.api.Change;
 import dev.varve.api.Diff;
+import dev.varve.api.Fact;
 import dev.varve.api.HistoryRequest;
 import dev.varve.api.Provenance;
 import dev.varve.db.Db;
@@ -11,15 +12,21 @@ import dev.varve.db.changes.Changes;
 import dev.varve.db.changes.EarlierRows;
 import dev.varve.db.changes.HistoryQuery;
 import dev.varve.feed.QueryProtocol;
+import dev.varve.feed.QueryProtocol.HistoryRows;
 import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.ByteReader;
 import dev.varve.model.Datom;
+import dev.varve.model.Instants;
+import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
+import dev.varve.model.ValueCodec;
 import dev.varve.peer.relayed.RelayedQueries;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -71,11 +78,12 @@ final class Histories {
 
   private static HistoryRequest.Page page(
       PeerDatabase basis, HistoryQuery query, long firstT, int sumOfEarlier) {
-    HistoryQuery.Result<Provenance> result = fromRelay(basis, query);
-    Db db = basis.db();
-    if (result == null) {
-      result = query.run(db, Provenance::of);
+    HistoryRequest.Page relayed = fromRelay(basis, query);
+    if (relayed != null) {
+      return relayed;
     }
+    Db db = basis.db();
+    HistoryQuery.Result<Provenance> result = query.run(db, Provenance::of);
     List<Datom> rows = result.page().datoms();
     Changes.Start next = result.page().next();
     String sum =
@@ -85,16 +93,20 @@ final class Histories {
     return new HistoryRequest.Page(
         db.t(),
         changes(db.schema(), rows, result.stamps()),
-        next == null
-            ? null
-            : basis.numbering().cursor(Cursor.bare(db, next.t() + "-" + next.skipped() + sum)),
+        cursor(basis, next, sum),
         result.otherHolders());
   }
 
-  private static HistoryQuery.@Nullable Result<Provenance> fromRelay(
-      PeerDatabase basis, HistoryQuery query) {
+  private static @Nullable String cursor(
+      PeerDatabase basis, Changes.@Nullable Start next, String sum) {
+    return next == null
+        ? null
+        : basis.numbering().cursor(Cursor.bare(basis.db(), next.t() + "-" + next.skipped() + sum));
+  }
+
+  private static HistoryRequest.@Nullable Page fromRelay(PeerDatabase basis, HistoryQuery query) {
     RelayedQueries relays = basis.relays();
-    HistoryQuery.Result<List<Datom>> found =
+    HistoryRows found =
         relays == null
                 || Queries.encoded("", Arrays.asList(query.entity(), query.attribute())) == null
             ? null
@@ -103,9 +115,46 @@ final class Histories {
       return null;
     }
     basis.foundAt(found.t());
-    Map<Long, Provenance> provenances = HashMap.newHashMap(found.stamps().size());
-    found.stamps().forEach((t, facts) -> provenances.put(t, Provenance.of(t, facts)));
-    return new HistoryQuery.Result<>(found.t(), found.page(), provenances, found.otherHolders());
+    return new HistoryRequest.Page(
+        found.t(),
+        changes(basis.db().schema(), found),
+        cursor(basis, found.next(), ""),
+        found.otherHolders());
+  }
+
+  private static List<Change> changes(Schema schema, HistoryRows found) {
+    Change[] changes = new Change[found.count()];
+    ByteReader in = found.rows();
+    Provenance provenance = null;
+    long t = -1;
+    long e = 0;
+    for (int i = 0; i < changes.length; i++) {
+      long step = in.readVarLong();
+      t += step;
+      e += in.readSigned();
+      int head = in.readVarInt();
+      if (provenance == null || step > 0) {
+        provenance = provenance(found.stamps());
+      }
+      Keyword a = schema.attributeOf(head >> 1).ident();
+      changes[i] = new Change(new Fact(e, a, ValueCodec.read(in), t, (head & 1) != 0), provenance);
+    }
+    return Collections.unmodifiableList(Arrays.asList(changes));
+  }
+
+  private static Provenance provenance(ByteReader in) {
+    Instant instant = Instants.ofMicros(in.readSigned());
+    String author = "";
+    String user = null;
+    String reason = null;
+    for (int end = in.readLength() + in.position(); in.position() < end; ) {
+      int a = in.readVarInt();
+      String text = (String) ValueCodec.read(in);
+      author = a == BuiltIns.TX_AUTHOR ? text : author;
+      user = a == BuiltIns.TX_USER ? text : user;
+      reason = a == BuiltIns.TX_REASON ? text : reason;
+    }
+    return new Provenance(instant, author, user, reason);
   }
 
   /** A lookup ref whose value has passed to another entity leads from the one to the other. */

@@ -11,6 +11,7 @@ import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import java.time.Instant;
 import java.util.Iterator;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
@@ -46,6 +47,9 @@ public final class Numbering {
   private final @Nullable UUID configured;
   private final BooleanSupplier isPresent;
 
+  /** Oldest first. */
+  final List<DatabaseInfo.Fork> forks;
+
   /**
    * Takes the identity in the application's settings, if it has one, and refuses any but this
    * database's.
@@ -59,6 +63,7 @@ public final class Numbering {
     this.isPresent = isPresent;
     this.database = database;
     this.configured = configured;
+    this.forks = database.forks();
     if (configured != null) {
       requireOwn(configured);
     }
@@ -157,13 +162,13 @@ public final class Numbering {
 
   /** A cursor holds a basis, so a forked database signs its own with its identity. */
   String cursor(String bare) {
-    return database.forks().isEmpty() ? bare : bare + "@" + database.id();
+    return forks.isEmpty() ? bare : bare + "@" + database.id();
   }
 
   /** Returns where this history left the named one, or null if they are the same. */
   private DatabaseInfo.@Nullable Fork forkFrom(@Nullable UUID named) {
     if (named == null) {
-      return database.forks().isEmpty() ? null : database.forks().getFirst();
+      return forks.isEmpty() ? null : forks.getFirst();
     }
     if (named.equals(database.id())) {
       return null;

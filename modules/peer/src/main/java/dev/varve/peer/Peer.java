@@ -21,7 +21,7 @@ import dev.varve.feed.FeedWriter;
 import dev.varve.feed.Follower;
 import dev.varve.feed.Following;
 import dev.varve.index.root.StoredDatabase;
-import dev.varve.index.root.StoredReader;
+import dev.varve.index.run.format.Compression;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
@@ -44,10 +44,7 @@ import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
-import dev.varve.storage.Backoff;
-import dev.varve.storage.SegmentReader;
 import dev.varve.storage.access.AccessList;
-import dev.varve.storage.segment.SegmentClient;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.storage.tail.TailProtocol.Glanced;
 import dev.varve.tx.rules.TxRules;
@@ -84,7 +81,7 @@ public final class Peer implements Connection {
   private final Cluster cluster;
   private final DatabaseInfo info;
   private final TailClient tail;
-  private final StoredReader stored;
+  private final LazyStorage stored;
   private final Exports exports;
   private final LogFetcher logFetcher;
 
@@ -105,9 +102,9 @@ public final class Peer implements Connection {
     this.onClose = onClose;
     this.policies = new PolicyCache(host);
     this.tail = new TailClient(host, cluster);
-    SegmentReader segments = Backoff.around(host, new SegmentClient(host, cluster, tail));
+    Compression.load();
     if (cluster.nodes(Role.RELAY).isEmpty()) {
-      this.stored = new StoredReader(host, tail, tail, segments, config.runs());
+      this.stored = new LazyStorage(host, cluster, tail, config.runs());
       StoredDatabase.Opened root =
           open(
               () -> host.await(stored.newest().thenCompose(AccessVersion.of(host)::release)),
@@ -116,7 +113,7 @@ public final class Peer implements Connection {
       this.info = root.root().database();
       this.follower = Follower.start(host, cluster, stored, root, live, config.feed());
     } else {
-      this.stored = new StoredReader(host, tail, tail, segments, config.runs().besideRelay());
+      this.stored = new LazyStorage(host, cluster, tail, config.runs().besideRelay());
       RelayFollower relayed =
           RelayFollower.start(host, cluster, stored, config.db(), config.feed());
       this.follower = relayed;
@@ -146,7 +143,7 @@ public final class Peer implements Connection {
             bases,
             new Patterns(),
             new Queries(host, () -> follower.view().db().allowance(), config.queryLanes()),
-            follower instanceof RelayFollower relayed ? relayed.queries() : null,
+            follower instanceof RelayFollower relayed ? relayed : null,
             new TxRules(null, IdRanges.ALL, host, unused -> {}),
             this::frame,
             viewers,

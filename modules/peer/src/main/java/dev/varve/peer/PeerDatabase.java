@@ -14,6 +14,7 @@ import dev.varve.db.Db;
 import dev.varve.db.Lookups;
 import dev.varve.db.Snapshot;
 import dev.varve.db.ViewDb;
+import dev.varve.db.history.Key;
 import dev.varve.db.memory.Allowance;
 import dev.varve.db.pull.Pull;
 import dev.varve.db.pull.PullPattern;
@@ -36,6 +37,8 @@ import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
+import dev.varve.peer.relayed.EntityRead;
+import dev.varve.peer.relayed.RelayFollower;
 import dev.varve.peer.relayed.RelayedQueries;
 import dev.varve.query.ast.Source;
 import dev.varve.runtime.Host;
@@ -73,7 +76,7 @@ final class PeerDatabase implements Database {
       Bases bases,
       Patterns patterns,
       Queries queries,
-      @Nullable RelayedQueries relayed,
+      @Nullable RelayFollower relayed,
       TxRules rules,
       LongFunction<Frame> saved,
       Viewers viewers,
@@ -148,7 +151,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public Database asOf(long t) {
-    return time.read(() -> cutAt(unchecked().asOf(numbering().checked(t, shared.numbersFrom()))));
+    return cutAt(unchecked().asOf(numbering().checked(t, shared.numbersFrom())));
   }
 
   @Override
@@ -174,25 +177,23 @@ final class PeerDatabase implements Database {
 
   @Override
   public Database asOf(Instant instant) {
-    return time.read(() -> {
-      numbering().checkDate(instant, shared.numbersFrom());
-      long micros = Instants.toMicros(instant);
-      if (micros > origin.position().settledMicros()) {
-        throw Bases.notReady(origin.position(), new Position(0, micros, false));
+    numbering().checkDate(instant, shared.numbersFrom());
+    long micros = Instants.toMicros(instant);
+    if (micros > origin.position().settledMicros()) {
+      throw Bases.notReady(origin.position(), new Position(0, micros, false));
+    }
+    shared.bases().checkNotLost(instant, origin.db(), time);
+    Db db = unchecked();
+    long savedT = db.t() - speculative(db).size();
+    if (savedT < origin.db().t()) {
+      long t = time.read(() -> shared.host().await(origin.db().tAt(micros)));
+      if (t > savedT) {
+        throw VarveException.invalid(
+            "%s is outside this database value, which ends at t = %d: by then transaction %d had been saved"
+                .formatted(Instants.format(instant), savedT, t));
       }
-      shared.bases().checkNotLost(instant, origin.db());
-      Db db = unchecked();
-      long savedT = db.t() - speculative(db).size();
-      if (savedT < origin.db().t()) {
-        long t = shared.host().await(origin.db().tAt(micros));
-        if (t > savedT) {
-          throw VarveException.invalid(
-              "%s is outside this database value, which ends at t = %d: by then transaction %d had been saved"
-                  .formatted(Instants.format(instant), savedT, t));
-        }
-      }
-      return new PeerDatabase(shared, time, origin, new Cut(db, micros), sinceT, history);
-    });
+    }
+    return new PeerDatabase(shared, time, origin, new Cut(db, micros), sinceT, history);
   }
 
   @Override
@@ -305,18 +306,54 @@ final class PeerDatabase implements Database {
 
   @Override
   public @Nullable Map<Keyword, Object> pull(Object pattern, Object entity) {
-    return time.request(() -> {
-      requireReadable();
-      PullPattern parsed = shared.patterns().parse(pattern);
-      List<Scan> lookups = cut.isKnown() ? List.of() : Lookups.scans(origin.db(), List.of(entity));
-      long e = filtered(cut.db(shared.host(), lookups)).resolve(entity);
-      return Pull.pull(present("pull"), parsed, e);
-    });
+    return time.read(() -> pullInTime(pattern, entity));
+  }
+
+  /**
+   * Through relays, one call brings the date, the entity and those that it names, as far as rights
+   * need them. Keep this method whole: see {@link dev.varve.peer.relayed}.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private @Nullable Map<Keyword, Object> pullInTime(Object given, Object entity) {
+    requireReadable();
+    PullPattern pattern = shared.patterns().parse(given);
+    long micros = cut.unknownMicros();
+    Db later = cut.soFar();
+    RelayFollower relayed = shared.relayed();
+    if (relayed != null && (isView() || !whole(later).isSaved() || !relayed.db().callsForReads())) {
+      relayed = null;
+    }
+    Key value = relayed != null || micros != Position.NEVER ? Lookups.value(later, entity) : null;
+    long e = entity instanceof Long ? later.resolve(entity) : Ids.NONE;
+    if (relayed == null || (value == null && e == Ids.NONE)) {
+      Db db = cut.db(shared.host(), value == null ? List.of() : List.of(value.scan()));
+      e = filtered(db).resolve(entity);
+      return Pull.pull(present("pull"), pattern, e);
+    }
+    Rights rights = rights();
+    EntityRead read =
+        relayed
+            .db()
+            .start(
+                value != null ? value : Key.holding(e),
+                value != null,
+                rights != null ? rights.t() : later.t(),
+                micros,
+                rights != null && rights.followsRecords());
+    cut.foundAt(Math.min(read.t(), later.t()));
+    Db db = rights == null ? cut.soFar() : rights.filter(cut.soFar());
+    // The name may have meant something else on the date, or not have been unique.
+    if (value != null
+        && rights == null
+        && (db.schema() == later.schema() || value.equals(Lookups.value(db, entity)))) {
+      e = read.holder(value, db.t(), db.schema());
+    }
+    return read.pull(db, rights, pattern, e != Ids.NONE ? e : db.resolve(entity));
   }
 
   @Override
   public <R extends Record> @Nullable R pull(Class<R> type, Object entity) {
-    return time.request(() -> {
+    return time.read(() -> {
       Map<Keyword, Object> pulled = pull(patternOf(type), entity);
       return pulled == null ? null : Records.read(type, pulled, schema(), schema());
     });
@@ -355,7 +392,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public List<@Nullable Map<Keyword, Object>> pullMany(Object pattern, List<?> entities) {
-    return time.request(() -> {
+    return time.read(() -> {
       requireReadable();
       PullPattern parsed = shared.patterns().parse(pattern);
       boolean prefetches = entities.size() > 1 || !cut.isKnown();
@@ -374,7 +411,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public @Nullable Entity entity(Object entity) {
-    return time.request(() -> {
+    return time.read(() -> {
       Db db = present("read an entity");
       long e = db.resolve(entity);
       return e == Ids.NONE || !db.exists(e)
@@ -385,21 +422,21 @@ final class PeerDatabase implements Database {
 
   @Override
   public Iterable<Fact> datoms(Index index, Object... components) {
-    return time.request(() -> {
+    return time.read(() -> {
       return facts(Scans.of(visible(), index, components));
     });
   }
 
   @Override
   public Iterable<Fact> indexRange(Object attribute, @Nullable Object start, @Nullable Object end) {
-    return time.request(() -> {
+    return time.read(() -> {
       return facts(Scans.range(visible(), attribute, start, end));
     });
   }
 
   @Override
   public HistoryRequest.Page history(HistoryRequest request) {
-    return time.request(() -> {
+    return time.read(() -> {
       long afterT = numbering().checked(request.fromT() - 1, shared.numbersFrom());
       if (request.cursor() == null) {
         reached(afterT);
@@ -410,7 +447,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public Diff diff(Object entity, Database earlier) {
-    return time.request(() -> {
+    return time.read(() -> {
       long fromT = numbering().checked(((PeerDatabase) earlier).number());
       if (fromT > t()) {
         throw VarveException.invalid(
@@ -428,13 +465,13 @@ final class PeerDatabase implements Database {
   @Override
   public QueryResult query(Query query) {
     return new TimeLimit(shared.host(), query.timeout())
-        .request(() -> shared.queries().run(fixed(), withFixedSources(query)));
+        .read(() -> shared.queries().run(fixed(), withFixedSources(query)));
   }
 
   @Override
   public QueryResult stream(Query query) {
     return new TimeLimit(shared.host(), query.timeout())
-        .request(() -> shared.queries().stream(fixed(), withFixedSources(query)));
+        .read(() -> shared.queries().stream(fixed(), withFixedSources(query)));
   }
 
   @Override
@@ -502,8 +539,12 @@ final class PeerDatabase implements Database {
   /** Returns the relays, if there are any and this value shows all that was saved up to some t. */
   @Nullable RelayedQueries relays() {
     requireReadable();
-    return !isFiltered() && cut.uncut() instanceof Snapshot whole && whole.isSaved()
-        ? shared.relayed()
+    return shared.relayed() != null
+            && shared.relayed().db().callsForReads()
+            && !isFiltered()
+            && cut.uncut() instanceof Snapshot whole
+            && whole.isSaved()
+        ? shared.relayed().queries()
         : null;
   }
 
@@ -626,7 +667,7 @@ final class PeerDatabase implements Database {
   private Db unchecked() {
     return cut.isKnown()
         ? cut.db(shared.host(), List.of())
-        : time.request(() -> cut.db(shared.host(), List.of()));
+        : time.read(() -> cut.db(shared.host(), List.of()));
   }
 
   /** Returns what holds, which a history view does not say. */

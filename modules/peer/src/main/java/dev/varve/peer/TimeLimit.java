@@ -3,7 +3,6 @@ package dev.varve.peer;
 import dev.varve.api.Basis;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.peer.relayed.ReadLimiter;
 import dev.varve.runtime.Host;
 import java.time.Duration;
 import java.util.Iterator;
@@ -27,11 +26,6 @@ record TimeLimit(Host host, Duration limit) {
 
   static TimeLimit usual(Host host) {
     return new TimeLimit(host, Basis.DEFAULT_TIMEOUT);
-  }
-
-  /** Makes a read that starts new work, such as a pull or a query, and so may be shed. */
-  <T extends @Nullable Object> T request(Supplier<T> work) {
-    return host.deadline() != null ? work.get() : ReadLimiter.of(host).admit(() -> read(work));
   }
 
   /** Makes a read. One that is part of another has that one's deadline. */

@@ -31,8 +31,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Holds random queries against docs/queries.md, by a reference that was written from that page.
- * {@code -Dseeds=200} runs more.
+ * Holds random queries against docs/guide/queries.md, by a reference that was written from that
+ * page. {@code -Dseeds=200} runs more.
  */
 class ReferenceTest {
   private static final int SEEDS = Integer.getInteger("seeds", 4);

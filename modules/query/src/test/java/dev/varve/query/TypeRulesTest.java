@@ -26,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The rules of types in docs/queries.md, case by case. */
+/** The rules of types in docs/guide/queries.md, case by case. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class TypeRulesTest {
   private final Desk desk = new Desk(1, DbConfig.defaults());

@@ -1,6 +1,13 @@
 package dev.varve.quorum;
 
 import dev.varve.model.Frame;
+import dev.varve.quorum.admin.GroupAdmin;
+import dev.varve.quorum.admin.LogStatus;
+import dev.varve.quorum.client.GrowthGuard;
+import dev.varve.quorum.client.QuorumCall;
+import dev.varve.quorum.client.QuorumLog;
+import dev.varve.quorum.client.QuorumRefs;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
@@ -26,7 +33,7 @@ public final class QuorumClient {
   private final Host host;
   private final QuorumLog log;
   private final Refs refs;
-  final GroupAdmin admin;
+  public final GroupAdmin admin;
 
   public QuorumClient(Host host, Cluster cluster, LogConfig config) {
     GroupView view = GroupView.of(host, cluster);

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.VarveException;
+import dev.varve.quorum.admin.LogStatus;
+import dev.varve.quorum.journal.GivenUp;
+import dev.varve.quorum.journal.JournalFormat;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Role;

@@ -3,6 +3,7 @@ package dev.varve.quorum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.ErrorCode;
+import dev.varve.quorum.journal.StoppedLog;
 import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Disk;

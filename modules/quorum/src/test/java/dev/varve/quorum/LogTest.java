@@ -7,6 +7,7 @@ import dev.varve.model.Batch;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Position;
+import dev.varve.quorum.protocol.Protocol;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimNetwork;

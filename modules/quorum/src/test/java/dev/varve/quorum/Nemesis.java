@@ -1,5 +1,6 @@
 package dev.varve.quorum;
 
+import dev.varve.quorum.protocol.Protocol;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;

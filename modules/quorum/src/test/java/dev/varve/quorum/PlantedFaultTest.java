@@ -3,8 +3,12 @@ package dev.varve.quorum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.VarveException;
-import dev.varve.quorum.Protocol.Report;
-import dev.varve.quorum.Protocol.Vote;
+import dev.varve.quorum.protocol.Damage;
+import dev.varve.quorum.protocol.Mark;
+import dev.varve.quorum.protocol.Protocol;
+import dev.varve.quorum.protocol.Protocol.Report;
+import dev.varve.quorum.protocol.Protocol.Vote;
+import dev.varve.quorum.protocol.Stamp;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;

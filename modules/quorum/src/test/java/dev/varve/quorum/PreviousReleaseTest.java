@@ -6,6 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.quorum.FormerGroupTest.Grown;
+import dev.varve.quorum.admin.GroupAdmin;
+import dev.varve.quorum.journal.Journal;
+import dev.varve.quorum.journal.Replay;
+import dev.varve.quorum.journal.Store;
+import dev.varve.quorum.protocol.Protocol;
+import dev.varve.quorum.protocol.Stamp;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Footing;
 import dev.varve.runtime.Network;

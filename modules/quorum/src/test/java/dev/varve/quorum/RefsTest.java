@@ -5,6 +5,7 @@ import static dev.varve.quorum.Rig.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.ErrorCode;
+import dev.varve.quorum.protocol.Protocol;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.storage.Refs;

@@ -5,6 +5,7 @@ import static dev.varve.quorum.Rig.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.ErrorCode;
+import dev.varve.quorum.admin.LogStatus;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimDisk;

@@ -6,6 +6,8 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
+import dev.varve.quorum.admin.GroupAdmin;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -34,7 +36,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A log group and its clients in a simulated world. Nodes are s1, s2 and so on. */
-final class Rig {
+public final class Rig {
   static final LogConfig SMALL = LogConfig.defaults().withSizes(8 << 10, 1 << 10, 2 << 10);
 
   record Revoked(AccessList list, long accessVersion) {}
@@ -43,12 +45,12 @@ final class Rig {
   private static final Rpc<Unit, Revoked> REVOKED =
       Rpc.open("access.revoked", Unit.class, Revoked.class);
 
-  final SimWorld world;
-  final Cluster cluster;
+  public final SimWorld world;
+  public final Cluster cluster;
   private final UnaryOperator<Host> wrapper;
   private final Map<String, SimHost> hosts = new TreeMap<>();
 
-  Rig(long seed, int members, int spares) {
+  public Rig(long seed, int members, int spares) {
     this(seed, members, spares, UnaryOperator.identity());
   }
 
@@ -69,7 +71,7 @@ final class Rig {
   }
 
   /** Returns a group whose members all vote. */
-  static Rig of(int members) {
+  public static Rig of(int members) {
     Rig rig = new Rig(1, members, 0);
     rig.run(500);
     return rig;
@@ -107,22 +109,22 @@ final class Rig {
     start(name);
   }
 
-  void restartAll() {
+  public void restartAll() {
     cluster.nodes().forEach(node -> host(node.name()).powerLoss());
     cluster.nodes().forEach(node -> start(node.name()));
   }
 
-  SimHost host(String name) {
+  public SimHost host(String name) {
     return Objects.requireNonNull(hosts.get(name));
   }
 
-  QuorumClient client(String name, Role role) {
+  public QuorumClient client(String name, Role role) {
     SimHost host = world.host(name, role);
     hosts.put(name, host);
     return new QuorumClient(wrapper.apply(host), cluster, SMALL);
   }
 
-  QuorumClient admin() {
+  public QuorumClient admin() {
     return client("admin", Role.ADMIN);
   }
 
@@ -142,20 +144,20 @@ final class Rig {
                 : CompletableFuture.failedFuture(failure));
   }
 
-  LogWriter writer(String name) {
+  public LogWriter writer(String name) {
     return await(client(name, Role.TRANSACTOR).log().acquire(name, true));
   }
 
-  List<Group.Member> members(String... names) {
+  public List<Group.Member> members(String... names) {
     return Stream.of(names).map(n -> new Group.Member(n, cluster.node(n).address())).toList();
   }
 
-  <T> T await(CompletableFuture<T> future) {
+  public <T> T await(CompletableFuture<T> future) {
     return world.await(future);
   }
 
   /** Returns the code with which a future fails, or null if it succeeds. */
-  @Nullable ErrorCode failure(CompletableFuture<?> future) {
+  public @Nullable ErrorCode failure(CompletableFuture<?> future) {
     try {
       await(future);
       return null;
@@ -164,7 +166,7 @@ final class Rig {
     }
   }
 
-  void run(long millis) {
+  public void run(long millis) {
     world.runFor(Duration.ofMillis(millis));
   }
 
@@ -177,7 +179,7 @@ final class Rig {
   }
 
   /** Appends one transaction at a time, for each t in a range. */
-  void write(LogWriter writer, long fromT, long toT) {
+  public void write(LogWriter writer, long fromT, long toT) {
     for (long t = fromT; t <= toT; t++) {
       await(writer.append(batch(t, "x")));
     }
@@ -196,7 +198,7 @@ final class Rig {
     }
   }
 
-  static Frame frame(long t, long instantMicros, String text) {
+  public static Frame frame(long t, long instantMicros, String text) {
     return Frame.of(t, instantMicros, List.of(new Datom(1, 1, text, t, true)), Map.of(), 0);
   }
 

@@ -2,6 +2,7 @@ package dev.varve.quorum;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.quorum.journal.LogFiles;
 import dev.varve.simhost.SimDisk;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.Batch;
 import dev.varve.model.Position;
+import dev.varve.quorum.admin.LogStatus;
+import dev.varve.quorum.journal.StoppedLog;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;

@@ -2,22 +2,16 @@ package dev.varve.relay;
 
 import dev.varve.db.DbConfig;
 import dev.varve.index.run.RunConfig;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A relay's memory. None of it changes an answer.
  *
- * @param cacheBytes the memory outside the heap for recently written families and all that is
- *     shared
+ * @param cacheBytes the memory outside the heap for recently written families
  * @param indexBytes the heap for finding them
  * @param noveltyBytes the most heap for unindexed transactions
  * @param db the heap for other histories, single values and the holders of common values
  * @param runs the heap for blocks and filters
  * @param saveAfter the fewest transactions between two saves of the cache, or 0 with no disk
- * @param group a group whose members may read the cache, besides the relay's own user. Peers that
- *     run as other users then read its file and need not call, a gain that was not measured alone.
- *     There is none by default, because a member who learns the file's name needs no credentials.
- *     Name one if the peers on the machine run as other users. See journal/shared-files.md
  */
 public record RelayConfig(
     long cacheBytes,
@@ -25,14 +19,13 @@ public record RelayConfig(
     long noveltyBytes,
     DbConfig db,
     RunConfig runs,
-    long saveAfter,
-    @Nullable String group) {
+    long saveAfter) {
   /** A restart replays so many in a few seconds. */
   private static final long SAVE_AFTER = 300_000;
 
   public RelayConfig(
       long cacheBytes, long indexBytes, long noveltyBytes, DbConfig db, RunConfig runs) {
-    this(cacheBytes, indexBytes, noveltyBytes, db, runs, 0, null);
+    this(cacheBytes, indexBytes, noveltyBytes, db, runs, 0);
   }
 
   /**
@@ -55,22 +48,18 @@ public record RelayConfig(
   }
 
   public RelayConfig withCacheBytes(long bytes) {
-    return new RelayConfig(bytes, indexBytes, noveltyBytes, db, runs, saveAfter, group);
-  }
-
-  public RelayConfig withGroup(@Nullable String name) {
-    return new RelayConfig(cacheBytes, indexBytes, noveltyBytes, db, runs, saveAfter, name);
+    return new RelayConfig(bytes, indexBytes, noveltyBytes, db, runs, saveAfter);
   }
 
   /** Returns the same for a relay that has a data directory. */
   public RelayConfig withDisk() {
-    return new RelayConfig(cacheBytes, indexBytes, noveltyBytes, db, runs, SAVE_AFTER, group)
+    return new RelayConfig(cacheBytes, indexBytes, noveltyBytes, db, runs, SAVE_AFTER)
         .withDiskCacheBytes(Long.MAX_VALUE);
   }
 
   /** Limits the copies of segments, which in any case take no more disk than they leave free. */
   public RelayConfig withDiskCacheBytes(long bytes) {
     RunConfig copying = runs.withLocalCopies(bytes, runs.columnBytes());
-    return new RelayConfig(cacheBytes, indexBytes, noveltyBytes, db, copying, saveAfter, group);
+    return new RelayConfig(cacheBytes, indexBytes, noveltyBytes, db, copying, saveAfter);
   }
 }

@@ -1,5 +1,5 @@
 /**
- * The relay: a cache of the database that many peers share, on its machine or on others.
+ * The relay: a cache of the database that many peers share.
  *
  * <p>{@link dev.varve.relay.Relay} follows the feed into a {@code RelayDb}, which keeps the
  * recently written families in a {@code FamilyStore} outside the heap and everything else in a

@@ -9,6 +9,7 @@ import dev.varve.model.codec.Codec;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,28 +25,16 @@ public final class Dispatcher {
       ErrorCode code, String message, ConflictException.@Nullable Detail conflict) {}
 
   private record Route<Q, R>(Rpc<Q, R> rpc, Network.Handler<Q, R> handler) {
-    CompletableFuture<byte[]> run(Network.Caller caller, byte[] request, Dispatcher node) {
+    void run(Network.Caller caller, byte[] request, Dispatcher node, Consumer<ByteWriter> sink) {
       if (!rpc.callers().contains(caller.role())) {
         throw new VarveException(
             ErrorCode.FORBIDDEN, "a " + caller.role().label() + " may not call " + rpc.name());
       }
-      return handler
+      handler
           .handle(caller, rpc.request().decode(request))
-          .thenApply(reply -> {
-            ByteWriter out = SCRATCH.get();
-            out.truncate(0);
-            rpc.reply().write(out.writeByte(OK), reply);
-            node.writeTrailer(out);
-            if (out.size() > MOST_SCRATCH_BYTES) {
-              SCRATCH.remove();
-            }
-            if (out.size() > Network.MAX_MESSAGE) {
-              throw new VarveException(
-                  ErrorCode.TOO_LARGE,
-                  "the reply to " + rpc.name() + " would take " + out.size() + " bytes");
-            }
-            return out.toArray();
-          });
+          .whenComplete((reply, failure) ->
+              sink.accept(
+                  failure == null ? node.encode(rpc, reply) : node.encode(rpc.name(), failure)));
     }
   }
 
@@ -92,19 +81,27 @@ public final class Dispatcher {
 
   /** Returns the encoded outcome of a request. The future never fails. */
   public CompletableFuture<byte[]> dispatch(Network.Caller caller, String rpc, byte[] request) {
+    CompletableFuture<byte[]> outcome = new CompletableFuture<>();
+    dispatch(caller, rpc, request, out -> outcome.complete(out.toArray()));
+    return outcome;
+  }
+
+  /** Gives a sink the encoded outcome of a request, on any thread. It must copy what it keeps. */
+  public void dispatch(
+      Network.Caller caller, String rpc, byte[] request, Consumer<ByteWriter> sink) {
     try {
       Route<?, ?> route = routes.get(rpc);
       if (route == null) {
         throw new VarveException(ErrorCode.UNAVAILABLE, node + " is not serving " + rpc);
       }
-      return route.run(caller, request, this).exceptionally(failure -> encode(rpc, failure));
+      route.run(caller, request, this, sink);
     } catch (RuntimeException e) {
-      return CompletableFuture.completedFuture(encode(rpc, e));
+      sink.accept(encode(rpc, e));
     }
   }
 
   /** Returns the outcome of a call that was made, and whose reply there is no room to send. */
-  public byte[] droppedReply() {
+  public ByteWriter droppedReply() {
     return encode(
         "a call",
         new VarveException(
@@ -167,7 +164,28 @@ public final class Dispatcher {
         ErrorCode.UNKNOWN_OUTCOME, "no reply to " + rpc.name() + " from " + from + ": " + reason);
   }
 
-  private byte[] encode(String rpc, Throwable thrown) {
+  private <R> ByteWriter encode(Rpc<?, R> rpc, R reply) {
+    ByteWriter out = SCRATCH.get();
+    try {
+      out.truncate(0);
+      rpc.reply().write(out.writeByte(OK), reply);
+      writeTrailer(out);
+      if (out.size() > Network.MAX_MESSAGE) {
+        throw new VarveException(
+            ErrorCode.TOO_LARGE,
+            "the reply to " + rpc.name() + " would take " + out.size() + " bytes");
+      }
+      return out;
+    } catch (RuntimeException | Error e) {
+      return encode(rpc.name(), e);
+    } finally {
+      if (out.size() > MOST_SCRATCH_BYTES) {
+        SCRATCH.remove();
+      }
+    }
+  }
+
+  private ByteWriter encode(String rpc, Throwable thrown) {
     VarveException e = VarveException.from(thrown);
     if (e.code() == ErrorCode.INTERNAL) {
       LOG.error("{} failed", rpc, e);
@@ -183,6 +201,6 @@ public final class Dispatcher {
     if (own != Footing.UNSTATED) {
       out.writeVarLong(own);
     }
-    return out.toArray();
+    return out;
   }
 }

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -70,6 +69,11 @@ public interface Host extends AutoCloseable {
 
   /** Runs a long computation that may block, on a thread that the system can preempt. */
   <T> CompletableFuture<T> spawnHeavy(String name, Callable<T> task);
+
+  /**
+   * Asks that this platform thread, whose tasks are brief, need not wait for a core as it wakes.
+   */
+  default void favorThisThread() {}
 
   /** Runs an action after a delay. The action must not block. */
   Timer schedule(Duration delay, Runnable action);
@@ -172,56 +176,6 @@ public interface Host extends AutoCloseable {
 
   Network network();
 
-  /**
-   * Makes a call that changes nothing, and waits for the reply. Where it can, the calling thread
-   * itself writes to the socket and reads from it, which saves two hand-offs. It fails as {@link
-   * Network#call} does, and is sent again only if its connection broke, within the same time-out.
-   *
-   * @param stillWanted is asked now and then, on any thread, while no reply comes, and ends the
-   *     wait by saying no
-   */
-  default <Q, R> R exchange(
-      Address to, Rpc<Q, R> rpc, Q request, Duration timeout, BooleanSupplier stillWanted) {
-    NonBlockingAttempt.beforeSlowWork();
-    checkDeadline();
-    long timeoutNs = TimeUnit.NANOSECONDS.convert(timeout);
-    long patienceNs = Math.min(timeoutNs, timeLeftNs());
-    long startNs = nowNs();
-    // What a late call does is compiled apart from the usual way.
-    BooleanSupplier waits =
-        () -> nowNs() - startNs < patienceNs && Outlined.call(stillWanted::getAsBoolean);
-    R reply;
-    try {
-      reply = Outlined.<@Nullable R>call(() -> network().tryExchange(to, rpc, request, waits));
-    } catch (VarveException e) {
-      checkDeadline();
-      throw e;
-    }
-    if (reply != null) {
-      return reply;
-    }
-    long leftNs = timeoutNs - (nowNs() - startNs);
-    return Outlined.call(() -> callAndWait(to, rpc, request, leftNs, stillWanted));
-  }
-
-  private <Q, R> R callAndWait(
-      Address to, Rpc<Q, R> rpc, Q request, long leftNs, BooleanSupplier stillWanted) {
-    checkDeadline();
-    if (leftNs <= 0) {
-      throw Dispatcher.noReply(to, rpc, "nothing came in time");
-    }
-    long startNs = nowNs();
-    CompletableFuture<R> call = network().call(to, rpc, request, Duration.ofNanos(leftNs));
-    while (!call.isDone()) {
-      // It asks less and less often, or a backlog of callers would keep a slow machine busy.
-      awaitAtMost(Duration.ofMillis(25).plusNanos((nowNs() - startNs) / 16), call);
-      if (!call.isDone() && !stillWanted.getAsBoolean()) {
-        throw Dispatcher.noReply(to, rpc, "the caller has given up on it");
-      }
-    }
-    return await(call);
-  }
-
   /** Returns the node's data directory. Only storage nodes have one. */
   Disk disk();
 
@@ -229,9 +183,6 @@ public interface Host extends AutoCloseable {
   default ScratchFile scratchFile() {
     return new ScratchFile();
   }
-
-  /** Returns the memory that this node can share with the others on its machine. */
-  SharedMemory sharedMemory();
 
   Metrics metrics();
 

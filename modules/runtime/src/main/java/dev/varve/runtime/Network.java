@@ -74,15 +74,9 @@ public interface Network {
     return call(to, rpc, request, timeout);
   }
 
-  /**
-   * Makes a call on this thread, if a connection for that is at hand. For {@link Host#exchange}.
-   *
-   * @param stillWanted is asked now and then while no reply comes
-   * @return null if the call has to be made another way. It may have been delivered even so
-   */
-  default <Q, R> @Nullable R tryExchange(
-      Address to, Rpc<Q, R> rpc, Q request, BooleanSupplier stillWanted) {
-    return null;
+  /** Returns lines to a node, for the threads of this network's own host. */
+  default Line.Pool lines(Host host, Address to, Line.Kind kind) {
+    return () -> new SharedLine(host, to);
   }
 
   /** Starts answering a kind of call, at this node's address. */

@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class Outlined {
   /** Not final, since the compiler sees through a constant handle. */
   @SuppressWarnings({"FieldCanBeFinal", "NonFinalStaticField"})
-  private static MethodHandle get = findGet();
+  private static MethodHandle get = find(Supplier.class, "get");
+
+  @SuppressWarnings({"FieldCanBeFinal", "NonFinalStaticField"})
+  private static MethodHandle call = find(Line.class, "call", Rpc.class, Object.class);
 
   private Outlined() {}
 
@@ -32,6 +35,18 @@ public final class Outlined {
     }
   }
 
+  /** Makes a call on a line. A lambda around it would be two more copies of the way. */
+  @SuppressWarnings("unchecked")
+  public static <Q, R> @Nullable R call(Line line, Rpc<Q, R> rpc, Q request) {
+    try {
+      return (R) (Object) call.invokeExact(line, rpc, (Object) request);
+    } catch (RuntimeException | Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new AssertionError("a line threw a checked exception", e);
+    }
+  }
+
   public static void run(Runnable work) {
     call(() -> {
       work.run();
@@ -39,12 +54,12 @@ public final class Outlined {
     });
   }
 
-  private static MethodHandle findGet() {
+  private static MethodHandle find(Class<?> type, String name, Class<?>... parameters) {
     try {
       return MethodHandles.publicLookup()
-          .findVirtual(Supplier.class, "get", MethodType.methodType(Object.class));
+          .findVirtual(type, name, MethodType.methodType(Object.class, parameters));
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("Supplier has no get", e);
+      throw new LinkageError(type + " has no " + name, e);
     }
   }
 }

@@ -111,6 +111,8 @@ record Monitor(Server.Node node, Supplier<Connection> peer) {
             .with("role", sighting.node().role().label())
             .with("zone", sighting.node().zone())
             .with("up", sighting.problem() == null)
+            .withOptional(
+                "failing", "failing".equals(sighting.health().get("status")) ? true : null)
             .withOptional("problem", sighting.problem());
     return Figure.copy(sighting.health(), reply).build();
   }

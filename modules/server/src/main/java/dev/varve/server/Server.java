@@ -17,6 +17,7 @@ import dev.varve.server.http.ServerConfig;
 import dev.varve.server.http.WebConsole;
 import dev.varve.server.http.WriteRetry;
 import dev.varve.server.readlog.ReadsCall;
+import dev.varve.server.route.Request;
 import dev.varve.server.route.Route;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -56,7 +57,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,6 +109,11 @@ public final class Server implements AutoCloseable {
   private final Channel listener;
   private final Exchange.Stop firstStop;
   private final Startup startup;
+  private volatile Function<Request, Object> sql =
+      _ -> {
+        throw VarveException.invalid(
+            "This peer serves no SQL. Open the console of one that was started with --sql-port");
+      };
 
   /**
    * Starts listening. A peer's calls wait until it is given a connection.
@@ -148,8 +156,12 @@ public final class Server implements AutoCloseable {
     Monitor monitor = new Monitor(node, startup::connection);
     if (reads != null) {
       add(
-          new ApiRoutes(startup::connection)
-              .routes().stream().map(startup::delay).map(reads.log()::watch).toList());
+          Stream.concat(
+                  new ApiRoutes(startup::connection).routes().stream(),
+                  Stream.of(WebConsole.sql(request -> sql.apply(request))))
+              .map(startup::delay)
+              .map(reads.log()::watch)
+              .toList());
       add(List.of(reads.log().watch(reads.route())));
       add(List.of(monitor.cluster(), Monitor.token()));
       add(WebConsole.routes());
@@ -206,6 +218,11 @@ public final class Server implements AutoCloseable {
   /** Starts answering the database's calls. The connection stays the caller's to close. */
   public void serve(Connection peer) {
     startup.finish(peer);
+  }
+
+  /** Has the console's SQL page answered, by a module that this one does not depend on. */
+  public void serveSql(Function<Request, Object> handler) {
+    sql = handler;
   }
 
   public int port() {

@@ -3,6 +3,7 @@ package dev.varve.transactor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.TxResult;
+import dev.varve.transactor.pipeline.TransactorConfig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -20,13 +20,13 @@ import java.util.function.Supplier;
  * The shared log as one transactor reaches it: each call takes a millisecond each way, calls and
  * answers can be held up, and an instant far ahead of the true clock is refused.
  */
-final class DistantLog implements LogStore {
+public final class DistantLog implements LogStore {
   /** One direction of the link, which keeps order. */
-  final class Wire {
+  public final class Wire {
     private final Queue<Runnable> inTransit = new ArrayDeque<>();
     private boolean held;
 
-    void hold() {
+    public void hold() {
       held = true;
     }
 
@@ -51,7 +51,7 @@ final class DistantLog implements LogStore {
     }
   }
 
-  final Wire calls = new Wire();
+  public final Wire calls = new Wire();
   final Wire answers = new Wire();
   final List<Integer> groupSizes = new ArrayList<>();
   private final Host host;

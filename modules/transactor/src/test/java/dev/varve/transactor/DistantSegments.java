@@ -8,15 +8,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Segments whose answers take a while, so that reads can be seen to overlap. */
-final class DistantSegments implements SegmentReader {
+public final class DistantSegments implements SegmentReader {
 
   private final Host host;
   private final SegmentReader near;
   private int underWay;
-  int mostUnderWay;
-  Duration roundTrip = Duration.ofMillis(10);
+  public int mostUnderWay;
+  public Duration roundTrip = Duration.ofMillis(10);
 
-  DistantSegments(Host host, SegmentReader near) {
+  public DistantSegments(Host host, SegmentReader near) {
     this.host = host;
     this.near = near;
   }

@@ -15,6 +15,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.system.LocalNetwork;
 import dev.varve.storage.LogStore;
+import dev.varve.transactor.pipeline.TransactorConfig;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;

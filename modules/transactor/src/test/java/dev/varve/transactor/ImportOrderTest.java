@@ -16,6 +16,7 @@ import dev.varve.peer.imports.Importer.Input;
 import dev.varve.runtime.Era;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimNetwork;
+import dev.varve.transactor.pipeline.TransactorConfig;
 import dev.varve.tx.protocol.SavedKeys;
 import java.time.Duration;
 import java.util.Collections;

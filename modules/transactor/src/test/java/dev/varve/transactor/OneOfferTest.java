@@ -11,6 +11,7 @@ import dev.varve.model.text.Edn;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Rpc;
 import dev.varve.simhost.SimNetwork;
+import dev.varve.transactor.pipeline.TransactorConfig;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.List;

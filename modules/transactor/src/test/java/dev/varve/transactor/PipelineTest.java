@@ -7,6 +7,7 @@ import dev.varve.model.Position;
 import dev.varve.model.TxResult;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.transactor.pipeline.TransactorConfig;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -29,6 +29,7 @@ import dev.varve.simhost.SimWorld;
 import dev.varve.storage.SegmentReader;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.RevokedTokens;
+import dev.varve.transactor.pipeline.TransactorConfig;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.List;
@@ -40,7 +41,7 @@ import java.util.function.Supplier;
 /**
  * Two transactors, a and b, over storage in memory. It starts with a writing and a schema at t = 1.
  */
-final class Rig {
+public final class Rig {
   static final String SCHEMA =
       """
       {:db/ident :claim/number :db/valueType :string :db/cardinality :one :db/unique :identity}
@@ -90,9 +91,9 @@ final class Rig {
   }
 
   /** One life of one transactor. */
-  final class Node {
-    final SimHost host;
-    final DistantLog link;
+  public final class Node {
+    public final SimHost host;
+    public final DistantLog link;
     final Transactor transactor;
     final Tokens tokens = new Tokens();
     private final Address address;
@@ -101,7 +102,7 @@ final class Rig {
       this(name, segments, RunConfig.defaults());
     }
 
-    Node(String name, SegmentReader reader, RunConfig runs) {
+    public Node(String name, SegmentReader reader, RunConfig runs) {
       address = cluster.node(name).address();
       host = world.host(cluster.node(name));
       link = new DistantLog(host, peer, log);
@@ -109,7 +110,7 @@ final class Rig {
       transactor = Transactor.start(host, cluster, link, refs, segments, stored, tokens, config);
     }
 
-    CompletableFuture<TxResult> send(String key, String operations) {
+    public CompletableFuture<TxResult> send(String key, String operations) {
       return send(peer, key, operations, null);
     }
 
@@ -161,7 +162,7 @@ final class Rig {
     }
 
     /** Passes on a request that has just come over HTTP, and returns its outcome. */
-    String relay(String key, String operations, long attempt) {
+    public String relay(String key, String operations, long attempt) {
       return outcome(forward(key, operations, attempt));
     }
 
@@ -187,40 +188,40 @@ final class Rig {
           });
     }
 
-    TxResult commit(String key, String operations) {
+    public TxResult commit(String key, String operations) {
       return world.await(send(key, operations));
     }
 
-    <R> CompletableFuture<R> ask(Rpc<Unit, R> rpc) {
+    public <R> CompletableFuture<R> ask(Rpc<Unit, R> rpc) {
       return admin.network().call(address, rpc, Unit.UNIT, Duration.ofSeconds(20));
     }
 
-    long figure(String name) {
+    public long figure(String name) {
       return host.metrics().values().get(name).longValue();
     }
 
-    void awaitWriting() {
+    public void awaitWriting() {
       world.runUntil(transactor::active, Duration.ofSeconds(10));
     }
   }
 
-  final SimWorld world;
-  final MemoryLog log = new MemoryLog();
-  final SimHost peer;
-  final Node a;
-  final Node b;
-  final MemoryRefs refs = new MemoryRefs();
-  final MemorySegments segments = new MemorySegments();
+  public final SimWorld world;
+  public final MemoryLog log = new MemoryLog();
+  public final SimHost peer;
+  public final Node a;
+  public final Node b;
+  public final MemoryRefs refs = new MemoryRefs();
+  public final MemorySegments segments = new MemorySegments();
   private long attempts;
   final Cluster cluster = new Cluster(new UUID(0, 1), List.of(node("a"), node("b")));
   private final TransactorConfig config;
   final SimHost admin;
 
-  Rig() {
+  public Rig() {
     this(1, false, TransactorConfig.defaults());
   }
 
-  Rig(long seed, boolean importing, TransactorConfig config) {
+  public Rig(long seed, boolean importing, TransactorConfig config) {
     this.config = config;
     world = new SimWorld(seed);
     peer = world.host("peer-1", Role.PEER);
@@ -260,33 +261,33 @@ final class Rig {
     return new TxProtocol.Sent(offer, null, attempt, null, tokenHash, TxProtocol.Call.UNKNOWN);
   }
 
-  Node restart(String name) {
+  public Node restart(String name) {
     return new Node(name);
   }
 
   /** It caches no blocks, so the reader sees every fetch. */
-  Node restart(String name, SegmentReader reader) {
+  public Node restart(String name, SegmentReader reader) {
     return new Node(name, reader, RunConfig.defaults().withCaches(0, 0));
   }
 
-  SimHost startIndexer() {
+  public SimHost startIndexer() {
     SimHost host = world.host("indexer", Role.INDEXER);
     Indexer.start(host, log, refs, segments, IndexerConfig.defaults().withFlushAfterFacts(50));
     return host;
   }
 
-  void run(long millis) {
+  public void run(long millis) {
     world.runFor(Duration.ofMillis(millis));
   }
 
   /** Lets b in, as storage does when a has been silent. */
-  void failOver() {
+  public void failOver() {
     log.expireLease();
     b.awaitWriting();
   }
 
   /** Waits, and returns "t=" and the number, a conflict's reason or an error's code. */
-  String outcome(CompletableFuture<?> call) {
+  public String outcome(CompletableFuture<?> call) {
     try {
       Object reply = world.await(call);
       return "t=" + (reply instanceof Position position ? position.t() : ((TxResult) reply).t());
@@ -306,7 +307,7 @@ final class Rig {
         .toList();
   }
 
-  static Cluster.Node node(String name) {
+  public static Cluster.Node node(String name) {
     return new Cluster.Node(
         name, Role.TRANSACTOR, new Address(name, 1), new Address(name, 2), false, false);
   }

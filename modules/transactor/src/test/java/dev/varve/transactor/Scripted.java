@@ -13,14 +13,14 @@ public final class Scripted implements TxFunction {
   private static final Map<Object, Function<Db, List<?>>> SCRIPTS = new ConcurrentHashMap<>();
 
   /** Returns an operation that runs some code. */
-  static String call(Function<Db, List<?>> code) {
+  public static String call(Function<Db, List<?>> code) {
     String id = UUID.randomUUID().toString();
     SCRIPTS.put(id, code);
     return "[:test/scripted \"" + id + "\"]";
   }
 
   /** Returns the count of the claim C. */
-  static long count(Db db) {
+  public static long count(Db db) {
     long claim = db.resolve(List.of("claim/number", "C"));
     return (Long) db.facts(claim, db.attribute("claim/count").id()).getFirst().v();
   }

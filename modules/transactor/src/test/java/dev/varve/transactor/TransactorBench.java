@@ -29,6 +29,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.runtime.system.LocalNetwork;
+import dev.varve.transactor.pipeline.TransactorConfig;
 import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.protocol.TxProtocol;
 import dev.varve.tx.rules.Plan;

@@ -73,6 +73,7 @@ final class Crew {
     try {
       call = next();
       behind = call.intendedNs < clock.nowNs() - LATE_NS;
+      Anatomy.beforeSleep();
       due = clock.reach(call.intendedNs);
     } finally {
       handOver();

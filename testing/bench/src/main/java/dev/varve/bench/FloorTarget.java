@@ -7,6 +7,7 @@ import dev.varve.bench.floor.Facts;
 import dev.varve.bench.floor.FloorNode;
 import dev.varve.bench.floor.Link;
 import dev.varve.bench.floor.Pool;
+import dev.varve.bench.floor.RelayChoice;
 import dev.varve.bench.floor.Servers;
 import dev.varve.feed.RelayProtocol.Found;
 import dev.varve.model.Instants;
@@ -35,12 +36,12 @@ final class FloorTarget implements Target {
   private static final int RESULTS_IN_A_LIST = 8;
 
   private final Servers servers;
-  private final Pool relay;
+  private final RelayChoice<Pool> relay;
   private final AtomicReferenceArray<byte[]> cache = new AtomicReferenceArray<>(CACHED_CLAIMS);
 
   FloorTarget(Servers servers, int index) {
     this.servers = servers;
-    relay = servers.relays().get(index % servers.relays().size());
+    relay = RelayChoice.start(servers.relays(), index);
     for (int claim = 0; claim < CACHED_CLAIMS; claim++) {
       cache.set(claim, Facts.random(Facts.bytesOf(claim)));
     }
@@ -83,7 +84,11 @@ final class FloorTarget implements Target {
 
   @Override
   public Map<Cost, Long> costs() {
-    return Map.of(Cost.RELAY_CALLS, relay.calls(), Cost.BYTES_IN, relay.bytesIn());
+    return Map.of(
+        Cost.RELAY_CALLS,
+        servers.relays().stream().mapToLong(Pool::calls).sum(),
+        Cost.BYTES_IN,
+        servers.relays().stream().mapToLong(Pool::bytesIn).sum());
   }
 
   @Override
@@ -97,7 +102,8 @@ final class FloorTarget implements Target {
       return cache.get(Math.floorMod(claim, CACHED_CLAIMS));
     }
     Link.Verb verb = !own && luck < CACHED_SHARE + CLOSED_SHARE ? Link.Verb.CLOSED : Link.Verb.OPEN;
-    byte[] facts = relay.call(verb, claim, ByteBuffer.allocate(8).putLong(basis.minT()).array());
+    byte[] facts =
+        relay.current().call(verb, claim, ByteBuffer.allocate(8).putLong(basis.minT()).array());
     cache.set(random.nextInt(CACHED_CLAIMS), facts);
     return facts;
   }

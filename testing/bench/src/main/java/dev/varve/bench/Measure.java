@@ -21,7 +21,23 @@ enum Measure {
   VISIBLE_EVERYWHERE("commit to every peer"),
   VISIBLE("  to any one peer"),
   /** How old the peer's settled date is, at random moments. Needs clocks that agree. */
-  STALENESS("age of a peer's basis");
+  STALENESS("age of a peer's basis"),
+  /** A claim counts as open until another has taken its rank. Own writes are neither. */
+  OPEN("whole claim, open"),
+  CLOSED("whole claim, closed"),
+  COMPUTING("computing"),
+  QUEUED("for a core"),
+  PAUSED("collecting"),
+  /** No thread was free, or the timer was late, as when the host takes the core. */
+  LATE("starting late"),
+  /** Asleep in the call: for a relay, storage or a lock. */
+  BLOCKED("for a reply");
+
+  /** The largest part of the wait, for the whole claims in the sample of {@link Anatomy}. */
+  static final List<Measure> CAUSES = List.of(COMPUTING, QUEUED, PAUSED, LATE, BLOCKED);
+
+  /** Every whole claim counts under exactly one of these. */
+  static final List<Measure> KINDS = List.of(OPEN, CLOSED, OWN_WRITE);
 
   /** Every read counts under exactly one of these. */
   static final List<Measure> READS = List.of(CLAIM, DATALOG, HISTORY);

@@ -158,7 +158,12 @@ final class Reads {
     Measure novelty = markSeen(claim) ? Measure.READ_BEFORE : Measure.FIRST_READ;
     return kind < DATALOG_SHARE + HISTORY_SHARE
         ? new History(intendedNs, claim, basis)
-        : new WholeClaim(intendedNs, claim, basis, moment, novelty);
+        : new WholeClaim(intendedNs, claim, basis, moment, novelty, state(claim, ticks));
+  }
+
+  private Measure state(Claim claim, long ticks) {
+    int opened = seat.load().schedule().opened(claim.rank(), ticks);
+    return claim.generation() == opened - 1 ? Measure.OPEN : Measure.CLOSED;
   }
 
   private Basis past(long tick, Measure moment, Dice dice) {
@@ -218,7 +223,8 @@ final class Reads {
     @Override
     public void run() {
       try {
-        if (seat.clock().nowNs() > hopelessNs) {
+        long beganNs = seat.clock().nowNs();
+        if (beganNs > hopelessNs) {
           throw HOPELESS;
         }
         Basis owed = owed(basis);
@@ -230,6 +236,10 @@ final class Reads {
           doneNs = seat.clock().nowNs();
         } finally {
           stopwatch.lap(Cost.inside(measures[0]));
+        }
+        Measure cause = Anatomy.cause(beganNs - intendedNs, doneNs - intendedNs);
+        if (cause != null && measures[0] == Measure.CLAIM) {
+          seat.tally().waited(intendedNs, doneNs, cause);
         }
         if (!plan.floor()) {
           long t = check(owed, answer);
@@ -246,8 +256,9 @@ final class Reads {
   }
 
   private final class WholeClaim extends Read<Target.Pulled> {
-    WholeClaim(long intendedNs, Claim claim, Basis basis, Measure moment, Measure novelty) {
-      super(intendedNs, claim, basis, Measure.CLAIM, moment, novelty);
+    WholeClaim(
+        long intendedNs, Claim claim, Basis basis, Measure moment, Measure novelty, Measure state) {
+      super(intendedNs, claim, basis, Measure.CLAIM, moment, novelty, state);
     }
 
     @Override

@@ -68,6 +68,7 @@ record Report(
    * @param readsPerSecond those answered meanwhile, whenever they were due. Likewise for commits
    * @param promptPerSecond the reads that were answered within {@link #PROMPT_MS}
    * @param costs of all drivers' processes
+   * @param slowest how many of each measure's waits reached the p99 of whole claims
    */
   record Stretch(
       int from,
@@ -76,7 +77,8 @@ record Report(
       double readsPerSecond,
       double commitsPerSecond,
       double promptPerSecond,
-      Map<Cost, Long> costs) {
+      Map<Cost, Long> costs,
+      Map<Measure, Long> slowest) {
     int seconds() {
       return to - from;
     }
@@ -220,8 +222,12 @@ record Report(
         }
       }
       Map<Measure, Waits> waits = new EnumMap<>(Measure.class);
+      Map<Measure, Long> slowest = new EnumMap<>(Measure.class);
+      long slowMicros = sum.waits(Measure.CLAIM).getValueAtPercentile(99);
       for (Measure measure : Measure.values()) {
         waits.put(measure, Waits.of(sum.waits(measure)));
+        slowest.put(
+            measure, sum.waits(measure).getCountBetweenValues(slowMicros, Tally.FAILED_MICROS));
       }
       double seconds = to - from;
       return new Stretch(
@@ -234,7 +240,8 @@ record Report(
                   .mapToLong(kind -> sum.waits(kind).getCountBetweenValues(0, PROMPT_MS * 1000L))
                   .sum()
               / seconds,
-          sum.costs);
+          sum.costs,
+          slowest);
     }
   }
 }

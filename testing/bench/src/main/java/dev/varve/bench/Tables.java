@@ -46,18 +46,14 @@ final class Tables {
         "p99",
         "p99.9",
         "max");
-    whole
-        .waits()
-        .forEach((measure, w) ->
-            out.format(
-                "%-28s%,12d%,10d %8.2f %8.2f %8.2f %8.2f%n",
-                measure.label(),
-                w.count(),
-                w.failed(),
-                w.p50Ms(),
-                w.p99Ms(),
-                w.p999Ms(),
-                w.maxMs()));
+    for (Measure measure : Measure.values()) {
+      if (!Measure.CAUSES.contains(measure)) {
+        Report.Waits w = whole.of(measure);
+        out.format(
+            "%-28s%,12d%,10d %8.2f %8.2f %8.2f %8.2f%n",
+            measure.label(), w.count(), w.failed(), w.p50Ms(), w.p99Ms(), w.p999Ms(), w.maxMs());
+      }
+    }
     out.format(
         "Done a second: %,.0f reads, %,.0f commits%n",
         whole.readsPerSecond(), whole.commitsPerSecond());
@@ -115,8 +111,27 @@ final class Tables {
         each.applyAsDouble(Cost.FILE_READS),
         each.applyAsDouble(Cost.BYTES_IN) / 1e3,
         each.applyAsDouble(Cost.BYTES_OUT) / 1e3);
+    out.format("Slowest 1%% of claims / all, in %%:%s%n", shares(stretch, Measure.KINDS));
+    out.format("  mostly:%s%n", shares(stretch, Measure.CAUSES));
     out.format(
         "Driver us/read: %.0f (checking %.0f)%n", driver, micros.applyAsDouble(Cost.CHECKING));
+    return out.toString();
+  }
+
+  /** Returns each measure's share of the slowest claims and of all, among those that have one. */
+  private static String shares(Report.Stretch stretch, List<Measure> measures) {
+    ToDoubleFunction<Measure> slow = measure -> stretch.slowest().getOrDefault(measure, 0L);
+    ToDoubleFunction<Measure> all = measure -> stretch.of(measure).count();
+    Formatter out = new Formatter(Locale.ROOT);
+    for (Measure measure : measures) {
+      out.format(
+          " %s %.0f/%.0f;",
+          measure.label().replace("whole claim,", "").strip(),
+          100
+              * slow.applyAsDouble(measure)
+              / Math.max(1, measures.stream().mapToDouble(slow).sum()),
+          100 * all.applyAsDouble(measure) / Math.max(1, measures.stream().mapToDouble(all).sum()));
+    }
     return out.toString();
   }
 

@@ -34,6 +34,7 @@ class RateSearchTest {
         30,
         0,
         30,
+        Map.of(),
         Map.of());
   }
 }

@@ -51,6 +51,31 @@ class ReportTest {
   }
 
   @Test
+  void theSlowestClaimsAreSharedOutByKindAndByCause() throws IOException {
+    try (Tally tally = new Tally(PLAN, 0, dir.resolve("0"))) {
+      for (int i = 0; i < 100; i++) {
+        long doneNs = EARLY + (i < 98 ? 100_000 : 9_000_000);
+        tally.waited(EARLY, doneNs, Measure.CLAIM, i < 95 ? Measure.OPEN : Measure.CLOSED);
+        tally.waited(EARLY, doneNs, i < 99 ? Measure.BLOCKED : Measure.QUEUED);
+      }
+      tally.sampled(PLAN.endNs() - 1, 0, 0);
+    }
+    Summary summary = Summary.of(PLAN, List.of(dir.resolve("0")), Summary.WINDOW_SECONDS);
+
+    assertThat(Tables.of(Report.merge(List.of(summary), new Report.Range())))
+        .contains("open 0/95; closed 100/5;", "for a core 50/1;", "for a reply 50/99;");
+  }
+
+  @Test
+  void aLateStartIsPutDownToWhatExplainsIt() {
+    assertThat(new Anatomy.Clocks(1, 7, 0).largest(8, 12)).isEqualTo(Measure.QUEUED);
+    assertThat(new Anatomy.Clocks(1, 0, 7).largest(8, 12)).isEqualTo(Measure.PAUSED);
+    assertThat(new Anatomy.Clocks(1, 1, 0).largest(8, 12)).isEqualTo(Measure.LATE);
+    assertThat(new Anatomy.Clocks(1, 1, 0).largest(2, 12)).isEqualTo(Measure.BLOCKED);
+    assertThat(new Anatomy.Clocks(7, 1, 0).largest(2, 12)).isEqualTo(Measure.COMPUTING);
+  }
+
+  @Test
   void evidenceThatWasCutShortIsReadToItsLastWholeRecord() throws IOException {
     Path file = dir.resolve("cut");
     Evidence.Statement statement = new Evidence.Statement(true, new Claim(1, 2), 3, 4, 5);

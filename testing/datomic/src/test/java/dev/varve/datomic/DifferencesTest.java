@@ -84,7 +84,7 @@ class DifferencesTest {
 
   @Test
   void theManualListsExactlyThese() throws IOException {
-    String manual = Files.readString(Path.of("../../docs/datomic.md"));
+    String manual = Files.readString(Path.of("../../docs/reference/datomic.md"));
     String table = manual.substring(manual.indexOf("## Differences"), manual.indexOf("## How"));
     assertThat(
             table

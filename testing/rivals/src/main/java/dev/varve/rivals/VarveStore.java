@@ -1,5 +1,7 @@
 package dev.varve.rivals;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.alibaba.fastjson2.JSON;
 import com.alibaba.fastjson2.JSONObject;
 import dev.varve.api.Connection;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 
 /**
@@ -49,6 +52,9 @@ final class VarveStore implements Store {
     token = Files.readString(directory.resolve("token")).strip();
     connection = Varve.connect(directory);
     connection.transact(model.schema());
+    if (Boolean.getBoolean("writing")) {
+      keepWriting(Duration.ofMillis(5));
+    }
   }
 
   /** Transactions in flight commit in any order, so each waits for the one before on its claim. */
@@ -77,10 +83,19 @@ final class VarveStore implements Store {
    */
   @Override
   public long tidy() throws IOException, InterruptedException {
-    while (connection.status().indexedT() < connection.db().t() && connection.db().t() > 1) {
+    long t = connection.db().t();
+    while (connection.status().indexedT() < t && t > 1) {
       Thread.sleep(100);
     }
     return StoredBytes.of(directory);
+  }
+
+  /** Commits a small transaction through another peer every so often, until the process ends. */
+  private void keepWriting(Duration pause) {
+    Connection other = Varve.connect(directory);
+    Executors.newSingleThreadScheduledExecutor()
+        .scheduleAtFixedRate(
+            () -> other.transact("[{:db/doc \"beside\"}]"), 0, pause.toMillis(), MILLISECONDS);
   }
 
   @Override

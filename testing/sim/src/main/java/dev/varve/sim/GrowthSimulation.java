@@ -1,10 +1,10 @@
 package dev.varve.sim;
 
-import dev.varve.audit.CommitCheck;
-import dev.varve.audit.RedundancyCheck;
+import dev.varve.audit.verify.CommitCheck;
+import dev.varve.audit.verify.RedundancyCheck;
 import dev.varve.model.TxRequest;
 import dev.varve.peer.Peer;
-import dev.varve.quorum.EarlierGrowth;
+import dev.varve.quorum.admin.EarlierGrowth;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Era;

@@ -1,6 +1,6 @@
 package dev.varve.sim;
 
-/** What must hold. The numbers are those in docs/promises.md. */
+/** What must hold. The numbers are those in docs/reference/promises.md. */
 public enum Invariant {
   /** 1: a transaction is synced on a majority of the log group before it is acknowledged. */
   ACKNOWLEDGED_IS_DURABLE,

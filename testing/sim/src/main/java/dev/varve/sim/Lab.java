@@ -46,7 +46,8 @@ final class Lab extends ClassLoader {
     return play(GrowthSimulation.class, seed, only);
   }
 
-  private Outcome play(Class<?> simulation, long seed, Fault... only) {
+  /** Runs a public {@code LongFunction<Outcome>} that is constructed from the list of faults. */
+  Outcome play(Class<?> simulation, long seed, Fault... only) {
     try {
       return (Outcome)
           ((LongFunction<?>)

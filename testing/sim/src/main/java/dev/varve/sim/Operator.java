@@ -3,7 +3,7 @@ package dev.varve.sim;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.peer.write.WriterClient;
-import dev.varve.quorum.LogStatus;
+import dev.varve.quorum.admin.LogStatus;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;

@@ -37,20 +37,16 @@ public enum Plant {
   IGNORING_STORED_REFUSALS,
   /** A keeper counts no missing copy, and waits for its next pass to repair one. */
   RECOVERED_TOO_SOON,
-  /** A peer keeps a cached history current although its relay says that the key has changed. */
-  IGNORING_CHANGED_KEYS,
+  /** A peer answers from a cached history that stops short of the read's t. */
+  TRUSTING_A_SHORT_HISTORY,
   /** A relay stores a family as it was fetched, without the transactions that came since. */
   STORING_A_LATE_FETCH,
   /** A relay starts from a file or a copy, without the transactions that came since. */
-  RESTORING_WITHOUT_THE_LOG,
-  /**
-   * A relay leaves a family in its file although it has dropped it, and so no longer extends it.
-   */
-  SHARING_A_CHANGED_HISTORY;
+  RESTORING_WITHOUT_THE_LOG;
 
   List<Patch> patches() {
     ClassDesc feed = ClassDesc.of("dev.varve.feed.FeedServer");
-    ClassDesc committer = ClassDesc.of("dev.varve.transactor.Committer");
+    ClassDesc committer = ClassDesc.of("dev.varve.transactor.pipeline.Committer");
     return switch (this) {
       case NONE -> List.of();
       case WRITING_TO_A_FORMER_GROUP ->
@@ -75,24 +71,25 @@ public enum Plant {
                           .i2l()
                           .lmul()));
       case KEEPING_A_FORMER_JOURNAL ->
-          List.of(new Patch("dev.varve.quorum.Standing", "Store.hide", (code, _) -> code.pop()));
+          List.of(
+              new Patch("dev.varve.quorum.member.Standing", "Store.hide", (code, _) -> code.pop()));
       case BELIEVING_A_HUNG_MEMBER ->
           List.of(
               new Patch(
-                  "dev.varve.audit.RedundancyCheck",
+                  "dev.varve.audit.verify.RedundancyCheck",
                   "ofTail"::equals,
                   "Stream.noneMatch",
                   (code, _) -> code.pop2().iconst_1()),
               new Patch(
-                  "dev.varve.quorum.Store",
+                  "dev.varve.quorum.journal.Store",
                   "Journal.hasWaited",
                   (code, _) -> code.pop2().iconst_0()),
               new Patch(
-                  "dev.varve.audit.CommitCheck$Survey",
+                  "dev.varve.audit.verify.CommitCheck$Survey",
                   "Fitness.diskTrouble",
                   (code, _) -> code.pop().aconst_null()),
               new Patch(
-                  "dev.varve.audit.CommitCheck$Survey",
+                  "dev.varve.audit.verify.CommitCheck$Survey",
                   "fitMembers"::equals,
                   "Boolean.booleanValue",
                   (code, _) -> code.pop().iconst_1()));
@@ -103,14 +100,14 @@ public enum Plant {
       case FENCING_OFF ->
           List.of(
               new Patch(
-                  "dev.varve.quorum.Acceptor",
+                  "dev.varve.quorum.member.Acceptor",
                   Set.of("take", "hear", "vote")::contains,
                   "Store.promised",
                   (code, _) -> code.pop().lconst_0()));
       case ACKNOWLEDGING_BEFORE_SYNC ->
           List.of(
               new Patch(
-                  "dev.varve.quorum.Acceptor",
+                  "dev.varve.quorum.member.Acceptor",
                   "Store.saved",
                   (code, call) ->
                       code.pop()
@@ -119,9 +116,11 @@ public enum Plant {
       case PUBLISHING_BEFORE_COMMIT ->
           List.of(
               new Patch(
-                  "dev.varve.transactor.Committer", "FeedServer.publish", (code, _) -> code.pop2()),
+                  "dev.varve.transactor.pipeline.Committer",
+                  "FeedServer.publish",
+                  (code, _) -> code.pop2()),
               new Patch(
-                  "dev.varve.transactor.Committer",
+                  "dev.varve.transactor.pipeline.Committer",
                   "LogWriter.append",
                   (code, call) ->
                       code.dup()
@@ -136,7 +135,7 @@ public enum Plant {
       case VOTING_ON_AN_OLD_DISK ->
           List.of(
               new Patch(
-                  "dev.varve.quorum.Standing",
+                  "dev.varve.quorum.member.Standing",
                   "RestartRule.isMet",
                   (code, _) -> code.pop2().pop().iconst_1()));
       case IGNORING_MIN_T ->
@@ -145,13 +144,13 @@ public enum Plant {
       case FORGETTING_CONFLICTS ->
           List.of(
               new Patch(
-                  "dev.varve.transactor.Applier",
+                  "dev.varve.transactor.pipeline.Applier",
                   "RefusalGuard.refuse",
                   (code, _) -> code.swap().pop().swap().pop()));
       case IGNORING_STORED_REFUSALS ->
           List.of(
               new Patch(
-                  "dev.varve.transactor.Refusals",
+                  "dev.varve.transactor.refusals.Refusals",
                   "RefusalTables.level",
                   (code, _) -> code.pop2().loadConstant(-1L)));
       case RECOVERED_TOO_SOON ->
@@ -165,28 +164,24 @@ public enum Plant {
                   "Shortfall.size",
                   (code, _) -> code.pop().iconst_0()),
               new Patch("dev.varve.segments.Balancer", "Shortfall.doubt", (code, _) -> code.pop()));
-      case IGNORING_CHANGED_KEYS ->
+      case TRUSTING_A_SHORT_HISTORY ->
           List.of(
               new Patch(
-                  "dev.varve.peer.relayed.PeerCache",
-                  "FifoCache.peek",
-                  (code, _) -> code.pop2().aconst_null()));
+                  "dev.varve.peer.relayed.RelayedDb",
+                  "RelayedDb.isShared",
+                  (code, _) -> code.pop().iconst_1()));
       case STORING_A_LATE_FETCH ->
           List.of(
               new Patch(
-                  "dev.varve.relay.RelayDb",
+                  "dev.varve.relay.store.RelayDb",
                   "TieredDb.caughtUp",
                   (code, _) -> code.pop2().swap().pop().swap().pop()));
       case RESTORING_WITHOUT_THE_LOG ->
           List.of(
               new Patch(
-                  "dev.varve.relay.CacheRestore", "CacheRestore.runAll", (code, _) -> code.pop2()));
-      case SHARING_A_CHANGED_HISTORY ->
-          List.of(
-              new Patch(
-                  "dev.varve.relay.FamilyStore",
-                  "SharedTable.remove",
-                  (code, _) -> code.pop2().pop()));
+                  "dev.varve.relay.load.CacheRestore",
+                  "CacheRestore.runAll",
+                  (code, _) -> code.pop2()));
       case NO_WATERMARK ->
           Stream.of("dev.varve.peer.Bases", "dev.varve.peer.PeerDatabase")
               .map(name ->

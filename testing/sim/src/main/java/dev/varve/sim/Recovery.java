@@ -9,7 +9,7 @@ import dev.varve.index.root.Catalog;
 import dev.varve.index.run.RunRef;
 import dev.varve.model.Instants;
 import dev.varve.model.VarveException;
-import dev.varve.quorum.LogStatus;
+import dev.varve.quorum.admin.LogStatus;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimWorld;

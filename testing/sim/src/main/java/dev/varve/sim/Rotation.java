@@ -1,6 +1,6 @@
 package dev.varve.sim;
 
-import dev.varve.audit.RedundancyCheck;
+import dev.varve.audit.verify.RedundancyCheck;
 import dev.varve.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -11,7 +11,7 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
 import dev.varve.segments.SegmentConfig;
-import dev.varve.transactor.TransactorConfig;
+import dev.varve.transactor.pipeline.TransactorConfig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,8 +59,8 @@ record Setup(
         new Cluster(plain.cluster.database(), nodes), plain.peers, plain.nodes, plain.peer, false);
   }
 
-  /** The plain cluster, whose relays' caches are small enough for the simulation to share. */
-  static Setup sharing() {
+  /** The plain cluster, whose relays have a cache of 1 MiB. */
+  static Setup smallRelays() {
     Setup plain = plain();
     return new Setup(
         plain.cluster, plain.peers, plain.nodes.withRelayCache(1 << 20), plain.peer, false);

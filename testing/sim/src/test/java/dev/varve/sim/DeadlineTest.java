@@ -218,6 +218,7 @@ class DeadlineTest {
                     Stage.from("p1", Timed.READ.name()).and(m -> m.to().equals("r1")))) {
               assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(claim))).isTrue();
             }
+            stage.world.runFor(Duration.ofMillis(10));
             assertThat(stage.rig.figure("p1", "peer_relays_passed")).isEqualTo(1);
             stage.world.runFor(Duration.ofSeconds(10));
             assertThat(stage.rig.figure("p1", "peer_relays_passed")).isZero();

@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 class LagProbeTest {
   @Test
   void aPeerLeavesARelayThatIsBehindWithoutFetchingATransaction() {
-    Stage.playSharing(stage -> {
-      stage.until(() -> stage.rig.figure("p1", "peer_shared") == 1);
+    Stage.playWithSmallRelays(stage -> {
+      stage.until(() -> stage.rig.figure("r1", "relay_warm") == 1);
       stage.world.runFor(Duration.ofSeconds(3));
       long t = stage.rig.ledger.shownT();
       List<Batch> replies = new ArrayList<>();

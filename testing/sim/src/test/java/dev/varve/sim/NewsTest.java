@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A peer asks for the news only when somebody needs it, and then has it promptly. */
@@ -21,7 +22,7 @@ class NewsTest {
   void anIdlePeerPollsOnceASecondAndReadsNoLog() {
     Stage.play(stage -> {
       stage.restart("p1");
-      AtomicInteger polls = count(stage, "relay.fetch");
+      AtomicInteger polls = count(stage, "relay.news");
       AtomicInteger logReads = count(stage, "log.read");
       long startNs = stage.rig.host("p1").nowNs();
       stage.changeClaims(100);
@@ -36,7 +37,7 @@ class NewsTest {
   void aPeerThatOnlyWritesDoesNotFetchItsWrites() {
     Stage.play(stage -> {
       stage.world.runFor(Duration.ofSeconds(2));
-      AtomicInteger polls = count(stage, "relay.fetch");
+      AtomicInteger polls = count(stage, "relay.news");
       for (int i = 0; i < 30; i++) {
         stage.trial.write("p1", Claims.setReserve(0, i));
       }
@@ -98,7 +99,7 @@ class NewsTest {
   void aReadOfAWriteThatWasMadeOnAnotherPeerIsOneCall() {
     Stage.play(stage -> {
       stage.restart("p1");
-      AtomicInteger calls = count(stage, "relay.fetch");
+      AtomicInteger calls = count(stage, "relay.news", "relay.layers");
       for (int claim = 100; claim < 110; claim++) {
         stage.trial.write("p3", Claims.file(IntStream.of(claim), 1, "open"));
         for (int i = 0; i < 2; i++) {
@@ -117,10 +118,13 @@ class NewsTest {
   }
 
   /** Counts those of p1's calls whose names start so. */
-  private static AtomicInteger count(Stage stage, String rpc) {
+  private static AtomicInteger count(Stage stage, String... rpcs) {
     AtomicInteger calls = new AtomicInteger();
     stage.network.drop(message -> {
-      calls.addAndGet(message.from().equals("p1") && message.rpc().startsWith(rpc) ? 1 : 0);
+      calls.addAndGet(
+          message.from().equals("p1") && Stream.of(rpcs).anyMatch(message.rpc()::startsWith)
+              ? 1
+              : 0);
       return false;
     });
     return calls;

@@ -20,7 +20,7 @@ class RelayCacheRaceTest {
   @Test
   void aRelaysLoadLandsAfterItsNoveltyWasDropped() {
     Stage.play(stage -> {
-      stage.network.drop(Stage.from("r1", "relay.copy1").or(Stage.from("r1", "relay.pick1")));
+      stage.network.drop(Stage.from("r1", "relay.copy2").or(Stage.from("r1", "relay.pick2")));
       SimNetwork.Trap late = holdALoad(stage);
       stage.world.runFor(Duration.ofMillis(20));
       late.disarm();

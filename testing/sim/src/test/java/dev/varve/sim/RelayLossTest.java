@@ -39,7 +39,7 @@ class RelayLossTest {
   }
 
   @Test
-  void aPeerOnAStarvedMachineKeepsItsRelay() {
+  void aPeerOnAStarvedMachineReadsNoStorageAndIsSoonBackWithItsRelay() {
     Stage.play(stage -> {
       SimNetwork.Trap direct = settle(stage);
       for (int round = 0; round < 10; round++) {
@@ -47,20 +47,22 @@ class RelayLossTest {
         SimHost peer = stage.rig.host("p1");
         peer.pause();
         stage.world.schedule(STARVED.dividedBy(3), peer::resume);
-        assertThat(starve(stage, round, "r1")).isZero();
+        assertThat(starve(stage, round, "r1")).isLessThan(2);
       }
+      assertSoonBack(stage, direct);
       direct.close();
     });
   }
 
   @Test
-  void aRelayThatProvesSlowIsLeftOnlyOnce() {
+  void aRelayThatKeepsStallingIsLeftForAnotherAndThenGetsItsPeerBack() {
     Stage.play(stage -> {
       SimNetwork.Trap direct = settle(stage);
       assertThat(starve(stage, 0, "r1")).isEqualTo(1);
       for (int round = 1; round < 10; round++) {
-        assertThat(starve(stage, round, "r1")).isZero();
+        assertThat(starve(stage, round, "r1")).isLessThan(2);
       }
+      assertSoonBack(stage, direct);
       direct.close();
     });
   }
@@ -196,7 +198,7 @@ class RelayLossTest {
       settle(stage).close();
       try (var _ =
           stage.network.drop(
-              Stage.from("p1", RelayProtocol.READ.name()).and(m -> m.to().equals("r1")))) {
+              Stage.from("p1", RelayProtocol.NEWS.name()).and(m -> m.to().equals("r1")))) {
         stage.world.runFor(Duration.ofMillis(100));
         stage.trial.write("p1", Claims.setReserve(0, 5));
         assertThat(stage.answers("p1", Basis.NEWEST)).isTrue();
@@ -243,7 +245,7 @@ class RelayLossTest {
             relay
                 .network()
                 .serve(
-                    RelayProtocol.READ,
+                    RelayProtocol.NEWS,
                     (caller, _) -> {
                       polled.compareAndSet(false, caller.name().equals("p1"));
                       return failToConnect(relay);
@@ -321,6 +323,12 @@ class RelayLossTest {
     stage.world.runFor(RUNNING);
     assertThat(stage.world.await(answered)).isTrue();
     return passed;
+  }
+
+  private static void assertSoonBack(Stage stage, SimNetwork.Trap direct) {
+    stage.world.runFor(Duration.ofSeconds(5));
+    assertThat(stage.rig.figure("p1", "peer_relays_passed")).isZero();
+    assertThat(direct.caught()).isZero();
   }
 
   /** One late timer makes p1 as patient as it can be. */

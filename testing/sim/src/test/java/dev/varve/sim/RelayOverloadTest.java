@@ -4,23 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Database;
+import dev.varve.feed.Head;
 import dev.varve.feed.QueryProtocol;
 import dev.varve.feed.RelayLoad;
-import dev.varve.feed.RelayProtocol.Heard;
-import dev.varve.feed.RelayProtocol.Read;
 import dev.varve.feed.Timed;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Instants;
+import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.storage.Backoff;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -127,29 +125,6 @@ class RelayOverloadTest {
         });
   }
 
-  @Test
-  void fewOfAPeersCallsAskForTheNewsAtOnce() {
-    whileStorageStalls(stall -> {
-      List<Heard> asked = new ArrayList<>();
-      stall.stage.network.watch(
-          Timed.READ.name(),
-          (message, request, _) -> {
-            if (message.from().equals("p1")
-                && !message.reply()
-                && request instanceof Timed<?>(_, long _, _, Read read)) {
-              asked.add(read.heard());
-            }
-          });
-      List<CompletableFuture<?>> reads = stall.start(100, RelayOverloadTest::single);
-      assertThat(asked).hasSize(100);
-      assertThat(asked.stream().filter(Heard::wantsNews)).hasSize(1);
-      assertThat(asked.stream().filter(heard -> heard.schemaT() <= stall.stage.rig.ledger.shownT()))
-          .as("those that a change to the schema would be sent to")
-          .hasSize(1);
-      stall.finish(reads);
-    });
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aQueryThatIsDeclinedOrFailsIsAskedOfNoOtherRelayAndMovesNoPeer(boolean fails) {
@@ -172,7 +147,9 @@ class RelayOverloadTest {
                       if (fails) {
                         throw new VarveException(ErrorCode.UNAVAILABLE, "storage does not answer");
                       }
-                      return CompletableFuture.completedFuture(Optional.empty());
+                      return CompletableFuture.completedFuture(
+                          new QueryProtocol.Outcome<>(
+                              new Head(Position.start(false), 0, 0, 0), null));
                     });
           }
 

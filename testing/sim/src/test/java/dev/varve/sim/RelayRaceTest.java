@@ -74,14 +74,16 @@ class RelayRaceTest {
   }
 
   @Test
-  void aClaimCostsOneCallAndAnUnchangedOneNone() {
+  void aClaimCostsOneCallAndNoneWhileNothingIsWritten() {
     Stage.play(stage -> {
       restartRelayAndPeer(stage);
       assertThat(callsFor(stage, Question.claim(1))).isEqualTo(1);
+      stage.world.runFor(Duration.ofMillis(200));
+      assertThat(callsFor(stage, Question.claim(1))).isZero();
 
       stage.trial.write("p3", Claims.setReserve(2, 77));
       stage.world.runFor(Duration.ofMillis(200));
-      assertThat(callsFor(stage, Question.claim(1))).isZero();
+      assertThat(callsFor(stage, Question.claim(1))).isEqualTo(1);
 
       stage.trial.write("p3", Claims.setReserve(1, 78));
       stage.world.runFor(Duration.ofMillis(200));
@@ -188,6 +190,7 @@ class RelayRaceTest {
       SimNetwork.Trap storage = stage.network.drop(Stage.from("r1", "segments.read"));
       ask(stage, "p1", Basis.NEWEST, Question.history(Claims.claim(5)));
       assertThat(storage.caught()).isPositive();
+      stage.world.runFor(Duration.ofMillis(10));
       assertThat(stage.rig.figure("p1", "peer_relays_passed")).isEqualTo(1);
       storage.close();
     });

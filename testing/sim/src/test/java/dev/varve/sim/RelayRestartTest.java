@@ -3,7 +3,6 @@ package dev.varve.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
-import dev.varve.feed.Cell;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimNetwork;
@@ -15,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 /** A relay, r1, starts again. A new peer on its machine, p1, then reads every claim through it. */
@@ -60,7 +60,7 @@ class RelayRestartTest {
           stage.world.disk("r1").wipe();
           stage.rig.start("r1");
           for (int i = 0; i < 100 && stage.rig.figure("r1", "relay_warm") != 1; i++) {
-            try (var _ = stage.network.hold(SimNetwork.replies("relay.copy1"))) {
+            try (var _ = stage.network.hold(SimNetwork.replies("relay.copy2"))) {
               stage.changeClaims(2);
             }
           }
@@ -75,10 +75,10 @@ class RelayRestartTest {
   void aRelayThatMustLoadTakesFamiliesFromTheirOwnerAndAddsWhatCameSince() {
     Stage.play(stage -> {
       stage.until(() -> stage.rig.figure("r1", "relay_warm") == 1);
-      stage.network.drop(Stage.from("r2", "relay.copy1").and(message -> !message.reply()));
+      stage.network.drop(Stage.from("r2", "relay.copy2").and(message -> !message.reply()));
       stage.rig.host("r2").kill();
       stage.world.disk("r2").wipe();
-      try (var late = stage.network.hold(SimNetwork.replies("relay.pick1"))) {
+      try (var late = stage.network.hold(SimNetwork.replies("relay.pick2"))) {
         stage.rig.start("r2");
         stage.until(() -> late.caught() > 0);
         stage.changeClaims(2 * Claims.CLAIMS);
@@ -113,7 +113,9 @@ class RelayRestartTest {
       byte[] bytes = Objects.requireNonNull(saved(stage).files().get(FILE));
       // The first chunk starts with the database's id, after its length and checksum.
       ByteBuffer file = ByteBuffer.wrap(bytes).put(20, (byte) ~bytes[20]);
-      file.putInt(12, Cell.checksum(bytes, 16, 16 + file.getInt(8)));
+      CRC32C crc = new CRC32C();
+      crc.update(bytes, 16, file.getInt(8));
+      file.putInt(12, (int) crc.getValue());
       startsCold(stage, bytes);
     });
   }

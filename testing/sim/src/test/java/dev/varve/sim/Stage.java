@@ -22,7 +22,7 @@ final class Stage {
   final SimNetwork network;
   private long serial = 1_000_000;
 
-  private Stage(Trial trial) {
+  Stage(Trial trial) {
     this.trial = trial;
     rig = trial.rig;
     world = rig.world;
@@ -43,9 +43,9 @@ final class Stage {
     play(2, () -> Setup.plain(0), race);
   }
 
-  /** Plays it on a cluster whose relays share their files. */
-  static void playSharing(Consumer<Stage> race) {
-    play(2, Setup::sharing, race);
+  /** Plays it on a cluster whose relays have a cache of 1 MiB. */
+  static void playWithSmallRelays(Consumer<Stage> race) {
+    play(2, Setup::smallRelays, race);
   }
 
   static void play(int seeds, Supplier<Setup> setup, Consumer<Stage> race) {

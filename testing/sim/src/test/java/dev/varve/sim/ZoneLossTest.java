@@ -30,13 +30,28 @@ class ZoneLossTest {
 
   @Test
   void placementThatIgnoresZonesIsCaughtByWhatItLoses() {
+    assertThat(emptyAZone(Plant.IGNORING_ZONES))
+        .allSatisfy(outcome -> {
+          assertThat(outcome.coverage().get(EmptiedZone.LOST)).as("%s", outcome).isPositive();
+          assertThat(outcome.broken()).as("%s", outcome).isEqualTo(Invariant.READS_KEEP_WORKING);
+        });
+  }
+
+  @Test
+  void theRandomSimulationNoticesPlacementThatIgnoresZones() {
     Lab lab = new Lab(Plant.IGNORING_ZONES);
 
-    assertThat(
-            LongStream.rangeClosed(1, 50)
-                .mapToObj(lab::runInZones)
-                .anyMatch(outcome -> outcome.broken() == Invariant.READS_KEEP_WORKING))
-        .isTrue();
+    assertThat(LongStream.rangeClosed(1, 2).parallel().mapToObj(lab::runInZones))
+        .allMatch(outcome -> outcome.broken() != null);
+  }
+
+  @Test
+  void aZoneWithMostOfTheKeepersLosesNothingWithItsDisks() {
+    assertThat(emptyAZone(Plant.NONE))
+        .allSatisfy(outcome -> {
+          assertThat(outcome.broken()).as("%s", outcome).isNull();
+          assertThat(outcome.coverage()).containsEntry(EmptiedZone.LOST, 0L);
+        });
   }
 
   @Test
@@ -125,6 +140,14 @@ class ZoneLossTest {
           stage.until(() -> stage.rig.figure("s1", "log_trimmed_t") == stage.rig.ledger.shownT());
           down.forEach(stage.rig::start);
         });
+  }
+
+  private static List<Outcome> emptyAZone(Plant plant) {
+    Lab lab = new Lab(plant);
+    return LongStream.rangeClosed(1, 4)
+        .parallel()
+        .mapToObj(seed -> lab.play(EmptiedZone.class, seed))
+        .toList();
   }
 
   private static Duration commit(Stage stage) {

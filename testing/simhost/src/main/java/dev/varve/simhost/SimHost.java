@@ -1,6 +1,5 @@
 package dev.varve.simhost;
 
-import dev.varve.linux.MappedFile;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Deadline;
@@ -11,7 +10,6 @@ import dev.varve.runtime.Loop;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Network;
 import dev.varve.runtime.NonBlockingAttempt;
-import dev.varve.runtime.SharedMemory;
 import dev.varve.runtime.Timer;
 import dev.varve.runtime.system.Strand;
 import java.time.Duration;
@@ -94,7 +92,6 @@ public final class SimHost implements Host {
   private final SimNetwork.Endpoint endpoint;
   private final SimDisk disk;
   private final Disk mounted;
-  private final SharedMemory sharedMemory;
   private final RandomGenerator random;
   private final Metrics metrics = new Metrics();
   private final Map<Class<?>, Object> shared = new ConcurrentHashMap<>();
@@ -108,14 +105,11 @@ public final class SimHost implements Host {
       Scheduler scheduler,
       SimNetwork network,
       SimDisk disk,
-      SimSharedMemory sharedMemory,
       Network.Caller identity,
       @Nullable Address address) {
     this.scheduler = scheduler;
     this.identity = identity;
     this.disk = disk;
-    this.sharedMemory = sharedMemory;
-    shared.put(MappedFile.Factory.class, sharedMemory);
     random = scheduler.random.split();
     originNs = random.nextLong(-1L << 50, 1L << 50);
     endpoint = network.attach(this, address);
@@ -318,11 +312,6 @@ public final class SimHost implements Host {
   @Override
   public Disk disk() {
     return mounted;
-  }
-
-  @Override
-  public SharedMemory sharedMemory() {
-    return sharedMemory;
   }
 
   @Override

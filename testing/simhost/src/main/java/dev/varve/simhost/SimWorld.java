@@ -30,7 +30,6 @@ public final class SimWorld {
   private final RandomGenerator random;
   private final Map<String, SimHost> hosts = new HashMap<>();
   private final Map<String, SimDisk> disks = new HashMap<>();
-  private final SimSharedMemory sharedMemory = new SimSharedMemory();
   private final SimHost tester;
 
   public SimWorld(long seed) {
@@ -52,7 +51,7 @@ public final class SimWorld {
     if (earlier != null) {
       earlier.kill();
     }
-    SimHost host = new SimHost(scheduler, network, disk(name), sharedMemory, self, address);
+    SimHost host = new SimHost(scheduler, network, disk(name), self, address);
     hosts.put(name, host);
     return host;
   }

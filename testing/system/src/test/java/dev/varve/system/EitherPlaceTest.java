@@ -38,7 +38,6 @@ import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A peer whose queries run in a relay is told just what a peer without relays is. */
 class EitherPlaceTest {
@@ -254,9 +253,6 @@ class EitherPlaceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C185: every short query calls a relay",
-      withExceptions = AssertionError.class)
   void aQueryThatIsAskedVeryOftenComesToNeedNoCall() {
     Database now = relayed.db(Basis.NEWEST.atLeast(instants.size()));
     long before = count(Role.PEER, "peer_relay_calls");
@@ -354,13 +350,14 @@ class EitherPlaceTest {
             at, libraries, query, DataCodec.arguments(List.of()), 0, 10, 1 << 20, false);
     Host peer = hosts.get(Role.PEER);
     return peer.await(
-            peer.network()
-                .call(
-                    new Address("relay", 1),
-                    QueryProtocol.TIMED_QUERY,
-                    new Timed<>(Timed.UNKNOWN, Timed.Priority.LIST, ask),
-                    Duration.ofSeconds(1)))
-        .isPresent();
+                peer.network()
+                    .call(
+                        new Address("relay", 1),
+                        QueryProtocol.TIMED_QUERY,
+                        new Timed<>(Timed.UNKNOWN, Timed.Priority.LIST, ask),
+                        Duration.ofSeconds(1)))
+            .answer()
+        != null;
   }
 
   /** Reads on both peers at a random basis, and returns the one outcome. */

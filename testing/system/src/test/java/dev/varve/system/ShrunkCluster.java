@@ -2,7 +2,6 @@ package dev.varve.system;
 
 import dev.varve.api.Connection;
 import dev.varve.db.DbConfig;
-import dev.varve.feed.CacheFile;
 import dev.varve.feed.FeedConfig;
 import dev.varve.index.log.StretchWriter;
 import dev.varve.index.run.RunConfig;
@@ -13,7 +12,7 @@ import dev.varve.node.Nodes;
 import dev.varve.oracle.Dice;
 import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
-import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.relay.RelayConfig;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
@@ -21,7 +20,7 @@ import dev.varve.runtime.Role;
 import dev.varve.segments.SegmentConfig;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
-import dev.varve.transactor.TransactorConfig;
+import dev.varve.transactor.pipeline.TransactorConfig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,10 +117,10 @@ final class ShrunkCluster {
         usual.refusals());
   }
 
-  /** Half of them have a cache that is large enough to share. */
+  /** Half of them have a cache that holds only a few families. */
   private RelayConfig relay() {
-    int shared = (int) CacheFile.LEAST_BYTES;
-    int cacheBytes = dice.percent(50) ? size(512, shared) : size(shared, 1 << 20);
+    int few = 64 << 10;
+    int cacheBytes = dice.percent(50) ? size(512, few) : size(few, 1 << 20);
     return new RelayConfig(cacheBytes, size(256, 1 << 16), 16 << 20, db(), runs());
   }
 

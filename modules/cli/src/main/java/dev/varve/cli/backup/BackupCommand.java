@@ -1,10 +1,10 @@
 package dev.varve.cli.backup;
 
-import dev.varve.audit.Backup;
-import dev.varve.audit.ContinuousBackup;
-import dev.varve.audit.DatabaseSource;
-import dev.varve.audit.RunningSource;
-import dev.varve.audit.SalvagedSource;
+import dev.varve.audit.backup.Backup;
+import dev.varve.audit.backup.ContinuousBackup;
+import dev.varve.audit.source.DatabaseSource;
+import dev.varve.audit.source.RunningSource;
+import dev.varve.audit.source.SalvagedSource;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.DirOption;
 import dev.varve.cli.directory.RevocationList;

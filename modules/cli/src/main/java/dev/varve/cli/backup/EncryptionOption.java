@@ -1,7 +1,7 @@
 package dev.varve.cli.backup;
 
-import dev.varve.audit.EncryptedStore;
-import dev.varve.audit.ObjectStore;
+import dev.varve.audit.store.EncryptedStore;
+import dev.varve.audit.store.ObjectStore;
 import dev.varve.model.VarveException;
 import java.io.IOException;
 import java.io.InputStream;

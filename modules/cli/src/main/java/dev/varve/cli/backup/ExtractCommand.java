@@ -1,7 +1,7 @@
 package dev.varve.cli.backup;
 
 import dev.varve.api.Bookmark;
-import dev.varve.audit.StoredSnapshot;
+import dev.varve.audit.source.StoredSnapshot;
 import dev.varve.cli.client.DatabaseOption;
 import dev.varve.cli.data.Reads;
 import dev.varve.cli.directory.DirOption;

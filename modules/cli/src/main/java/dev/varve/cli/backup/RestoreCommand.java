@@ -1,10 +1,10 @@
 package dev.varve.cli.backup;
 
-import dev.varve.audit.BackedUpAccess;
-import dev.varve.audit.BackupSource;
 import dev.varve.audit.PassingFaults;
-import dev.varve.audit.Restore;
-import dev.varve.audit.RestorePoint;
+import dev.varve.audit.restore.Restore;
+import dev.varve.audit.restore.RestorePoint;
+import dev.varve.audit.source.BackedUpAccess;
+import dev.varve.audit.source.BackupSource;
 import dev.varve.cli.access.AccessSync;
 import dev.varve.cli.client.Client;
 import dev.varve.cli.client.DatabaseOption;

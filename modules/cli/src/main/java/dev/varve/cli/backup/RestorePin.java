@@ -1,7 +1,7 @@
 package dev.varve.cli.backup;
 
-import dev.varve.audit.BackupSource;
-import dev.varve.audit.RestorePoint;
+import dev.varve.audit.restore.RestorePoint;
+import dev.varve.audit.source.BackupSource;
 import dev.varve.cli.directory.ClusterDir;
 import java.io.IOException;
 import java.util.Base64;

@@ -1,6 +1,6 @@
 package dev.varve.cli.backup;
 
-import dev.varve.audit.ObjectStore;
+import dev.varve.audit.store.ObjectStore;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import java.time.Duration;

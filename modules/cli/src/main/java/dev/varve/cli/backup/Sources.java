@@ -1,13 +1,13 @@
 package dev.varve.cli.backup;
 
-import dev.varve.audit.Backup;
-import dev.varve.audit.BackupSource;
-import dev.varve.audit.DatabaseSource;
-import dev.varve.audit.FolderStore;
-import dev.varve.audit.ObjectStore;
-import dev.varve.audit.RunningSource;
-import dev.varve.audit.SalvagedSource;
-import dev.varve.audit.StoppedSource;
+import dev.varve.audit.backup.Backup;
+import dev.varve.audit.source.BackupSource;
+import dev.varve.audit.source.DatabaseSource;
+import dev.varve.audit.source.RunningSource;
+import dev.varve.audit.source.SalvagedSource;
+import dev.varve.audit.source.StoppedSource;
+import dev.varve.audit.store.FolderStore;
+import dev.varve.audit.store.ObjectStore;
 import dev.varve.cli.client.Client;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.output.Console;

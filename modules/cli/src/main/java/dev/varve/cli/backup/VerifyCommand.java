@@ -1,8 +1,8 @@
 package dev.varve.cli.backup;
 
-import dev.varve.audit.DatabaseSource;
-import dev.varve.audit.StoredSnapshot;
-import dev.varve.audit.Verifier;
+import dev.varve.audit.source.DatabaseSource;
+import dev.varve.audit.source.StoredSnapshot;
+import dev.varve.audit.verify.Verifier;
 import dev.varve.cli.data.Evidence;
 import dev.varve.cli.directory.AccessSeal;
 import dev.varve.cli.directory.ClusterDir;

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public record DataFile(String name, @Nullable Format given) {
   /** Ends the message of an error of syntax, if nothing has said what the format is. */
   public static final String FORMAT_ADVICE =
-      ". Files are JSON or EDN. If this is EDN, give --format edn";
+      ". If this is EDN, give --format edn. To save CSV, give --csv";
 
   private static final Set<String> REQUEST_FIELDS = Set.of("data", "key", "user", "reason");
 
@@ -89,6 +89,11 @@ public record DataFile(String name, @Nullable Format given) {
         : name;
   }
 
+  /** Tells whether its name says so, and no format is given. */
+  public boolean isCsv() {
+    return given == null && plainName().matches("(?is).*\\.[ct]sv");
+  }
+
   /** Returns null if none is given, and the name does not say. */
   public @Nullable Format format() {
     if (given != null) {
@@ -130,9 +135,7 @@ public record DataFile(String name, @Nullable Format given) {
   private static String notATransaction(@Nullable Object item) {
     return "a transaction is a list of operations, or an object with that list as \"data\", not "
         + Coercion.describe(item)
-        + (item instanceof Symbol
-            ? ". Files are JSON or EDN, and this looks like plain text or CSV"
-            : "");
+        + (item instanceof Symbol ? ". This looks like plain text. If it is CSV, give --csv" : "");
   }
 
   /** Returns the top-level values, of which there is at least one. */
@@ -217,7 +220,8 @@ public record DataFile(String name, @Nullable Format given) {
     };
   }
 
-  private Map<String, @Nullable Object> fields(Map<?, ?> object) {
+  /** Returns an object of this file, with strings for its keys. */
+  public Map<String, @Nullable Object> fields(Map<?, ?> object) {
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     object.forEach((key, value) -> fields.put(fieldName(key), value));
     if (fields.size() < object.size()) {

@@ -43,7 +43,7 @@ public final class DatabaseOption {
   }
 
   /** A request's file may say where its numbers come from, and nothing overrules it. */
-  void putIn(Map<String, @Nullable Object> fields) {
+  public void putIn(Map<String, @Nullable Object> fields) {
     Object own = fields.get("db");
     if (own != null && given != null && !given.toString().equalsIgnoreCase(own.toString())) {
       throw VarveException.invalid("it is for database " + own + ", and --db says " + given);

@@ -1,8 +1,8 @@
 package dev.varve.cli.cluster;
 
-import dev.varve.audit.CommitCheck;
-import dev.varve.audit.RedundancyCheck;
-import dev.varve.audit.SignerCheck;
+import dev.varve.audit.notary.SignerCheck;
+import dev.varve.audit.verify.CommitCheck;
+import dev.varve.audit.verify.RedundancyCheck;
 import dev.varve.cli.client.Client;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.DirOption;

@@ -5,7 +5,6 @@ import dev.varve.cli.directory.DirOption;
 import dev.varve.cli.node.LocalNodes;
 import dev.varve.cli.output.Console;
 import dev.varve.runtime.Cluster;
-import dev.varve.runtime.disk.SystemSharedMemory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,8 +29,6 @@ public final class Down implements Callable<Integer> {
       long stopped =
           local.stop(
               names.isEmpty() ? cluster.nodes() : names.stream().map(cluster::node).toList());
-      // A relay that was killed has left its cache in memory.
-      new SystemSharedMemory().sweep();
       Console.print("Stopped " + stopped + (stopped == 1 ? " node" : " nodes"));
     }
     return 0;

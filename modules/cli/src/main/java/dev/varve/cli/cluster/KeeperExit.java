@@ -1,6 +1,6 @@
 package dev.varve.cli.cluster;
 
-import dev.varve.audit.RedundancyCheck;
+import dev.varve.audit.verify.RedundancyCheck;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.output.Console;
 import dev.varve.runtime.Cluster;

@@ -1,7 +1,7 @@
 package dev.varve.cli.cluster;
 
-import dev.varve.audit.RedundancyCheck;
-import dev.varve.audit.ZoneCheck;
+import dev.varve.audit.source.ZoneCheck;
+import dev.varve.audit.verify.RedundancyCheck;
 import dev.varve.cli.access.AccessSync;
 import dev.varve.cli.client.Client;
 import dev.varve.cli.directory.AccessFiles;
@@ -13,9 +13,9 @@ import dev.varve.cli.node.LocalNodes;
 import dev.varve.cli.output.Console;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.quorum.LogConfig;
-import dev.varve.quorum.LogStatus;
 import dev.varve.quorum.QuorumClient;
+import dev.varve.quorum.admin.LogStatus;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;

@@ -1,7 +1,7 @@
 package dev.varve.cli.cluster;
 
 import dev.varve.audit.PassingFaults;
-import dev.varve.audit.Recovery;
+import dev.varve.audit.restore.Recovery;
 import dev.varve.cli.access.AccessSync;
 import dev.varve.cli.client.Client;
 import dev.varve.cli.client.DatabaseOption;
@@ -11,7 +11,7 @@ import dev.varve.cli.output.Console;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.quorum.LogStatus;
+import dev.varve.quorum.admin.LogStatus;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;

@@ -1,6 +1,6 @@
 package dev.varve.cli.cluster;
 
-import dev.varve.audit.Recovery;
+import dev.varve.audit.restore.Recovery;
 import dev.varve.cli.client.Client;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.DirOption;

@@ -251,7 +251,7 @@ public final class Up implements Callable<Integer> {
       throw VarveException.invalid(
           "this cluster has "
               + dir.nodes(Role.STORAGE).size()
-              + " storage nodes: \"varve member\" adds and removes them. To give a log of one or two members more, see \"Moving to a larger cluster\" in docs/operations.md");
+              + " storage nodes: \"varve member\" adds and removes them. To give a log of one or two members more, see \"Moving to a larger cluster\" in docs/operating/operations.md");
     }
     List<String> zoneNames = Zones.zonesOf(dir.nodes(), _ -> true);
     if (zones != null && zones != zoneNames.size()) {

@@ -1,6 +1,6 @@
 package dev.varve.cli.cluster;
 
-import dev.varve.audit.ZoneCheck;
+import dev.varve.audit.source.ZoneCheck;
 import dev.varve.cli.output.Console;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;

@@ -1,11 +1,16 @@
 package dev.varve.cli.data;
 
+import dev.varve.api.ImportItem;
 import dev.varve.cli.client.CallOptions;
 import dev.varve.cli.client.Client;
+import dev.varve.cli.client.DataFile;
+import dev.varve.cli.imports.CsvOptions;
+import dev.varve.cli.imports.ImportSource;
 import dev.varve.cli.output.Console;
 import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.server.format.Format;
 import dev.varve.tx.Verdicts;
@@ -13,11 +18,13 @@ import dev.varve.tx.protocol.TxProtocol;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,11 +40,12 @@ public final class Transact implements Callable<Integer> {
   private static final int MOST_SENT_ANEW = 5;
 
   @Mixin private final CallOptions options = new CallOptions();
+  @Mixin private final CsvOptions csv = new CsvOptions();
 
   @Parameters(
       paramLabel = "FILE",
       arity = "1..*",
-      description = "A .json or .edn file, or - for standard input.")
+      description = "A .json, .edn or .csv file, or - for standard input.")
   private List<String> files = new ArrayList<>();
 
   @Option(
@@ -55,10 +63,20 @@ public final class Transact implements Callable<Integer> {
   /**
    * A transaction of the input.
    *
+   * @param placeOf says where the part is that a refusal is about
    * @param number counts all of them from 1
    * @param isKeyless whether it came without a key
    */
-  record Item(String place, int number, boolean isKeyless, Map<String, @Nullable Object> fields) {
+  record Item(
+      String place,
+      Function<VarveException, String> placeOf,
+      int number,
+      boolean isKeyless,
+      Map<String, @Nullable Object> fields) {
+    Item(String place, int number, boolean isKeyless, Map<String, @Nullable Object> fields) {
+      this(place, unused -> place, number, isKeyless, fields);
+    }
+
     String key() {
       return String.valueOf(fields.get("key"));
     }
@@ -70,7 +88,15 @@ public final class Transact implements Callable<Integer> {
       throw VarveException.invalid("--key is empty");
     }
     Client client = new Client(options.dir.get());
-    List<Item> items = read();
+    List<DataFile> inputs = files.stream().map(options::file).toList();
+    List<Item> items = csv.takes(inputs) ? readCsv(inputs, client) : read(inputs);
+    if (items.isEmpty()) {
+      throw VarveException.invalid("the input has no transactions");
+    }
+    for (Item item : items) {
+      item.fields().putIfAbsent("user", user);
+      item.fields().putIfAbsent("reason", reason);
+    }
     String runKey = key != null ? key : RunKeys.DRAWN + UUID.randomUUID();
     RunKeys keys = giveKeys(client, runKey, items);
     if (items.size() == 1) {
@@ -91,7 +117,8 @@ public final class Transact implements Callable<Integer> {
         saved = true;
         Console.print(options.format(), reply);
       } catch (VarveException e) {
-        String message = item.place() + (saved ? " is saved, but " : ": ") + e.getMessage();
+        String message =
+            item.placeOf().apply(e) + (saved ? " is saved, but " : ": ") + e.getMessage();
         if (i > 0) {
           message +=
               ". The " + (i == 1 ? "transaction before it is" : i + " before it are") + " saved";
@@ -106,17 +133,37 @@ public final class Transact implements Callable<Integer> {
     return 0;
   }
 
-  private List<Item> read() throws IOException {
+  private List<Item> read(List<DataFile> inputs) throws IOException {
     List<Item> items = new ArrayList<>();
-    for (String file : files) {
-      List<Map<String, @Nullable Object>> transactions = options.file(file).transactions();
+    for (DataFile file : inputs) {
+      List<Map<String, @Nullable Object>> transactions = file.transactions();
       for (int i = 0; i < transactions.size(); i++) {
+        String place = file.name() + (transactions.size() == 1 ? "" : ", transaction " + (i + 1));
         Map<String, @Nullable Object> fields = transactions.get(i);
-        fields.putIfAbsent("user", user);
-        fields.putIfAbsent("reason", reason);
-        String place = transactions.size() == 1 ? file : file + ", transaction " + (i + 1);
         items.add(new Item(place, items.size() + 1, fields.get("key") == null, fields));
       }
+    }
+    return items;
+  }
+
+  private List<Item> readCsv(List<DataFile> inputs, Client client) throws IOException {
+    List<Item> items = new ArrayList<>();
+    try (ImportSource source = csv.open(inputs, client, options::limit)) {
+      for (ImportItem rows : source) {
+        int number = items.size() + 1;
+        TxRequest request;
+        try {
+          request = rows.request();
+        } catch (VarveException e) {
+          throw new VarveException(e.code(), rows.place(number, e) + ": " + e.getMessage(), e);
+        }
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        fields.put("data", request.data());
+        fields.put("user", request.user());
+        fields.put("reason", request.reason());
+        items.add(new Item(rows.place(number), e -> rows.place(number, e), number, true, fields));
+      }
+      source.reportChanges();
     }
     return items;
   }

@@ -208,7 +208,7 @@ public record AccessFiles(ClusterDir dir) {
    * from another copy of the directory.
    */
   public AccessList vouchedFor(AccessList list) {
-    List<String> added = dir.addedTokens().read();
+    Set<String> added = Set.copyOf(dir.addedTokens().read());
     return new AccessList(
         list.tokens().stream().filter(added::contains).toList(),
         list.revokedTokens(),

@@ -1,6 +1,6 @@
 package dev.varve.cli.directory;
 
-import dev.varve.audit.Backup;
+import dev.varve.audit.backup.Backup;
 import dev.varve.cli.output.Console;
 import dev.varve.index.root.Catalog;
 import dev.varve.model.ErrorCode;

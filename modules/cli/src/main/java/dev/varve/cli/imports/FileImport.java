@@ -11,6 +11,7 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.tx.Verdicts;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the import of some files, and tells the user how it goes. */
@@ -19,29 +20,32 @@ final class FileImport {
 
   private final Host host;
   private final Cluster cluster;
-  private final ImportFiles files;
+  private final ImportSource files;
+  private final String label;
   private final String name;
   private Import.Progress progress = Importer.NOTHING;
   private long notedNs = System.nanoTime();
   private long notedFacts;
 
-  FileImport(Host host, Cluster cluster, ImportFiles files, String name) {
+  FileImport(Host host, Cluster cluster, ImportSource files, String label, String name) {
     this.host = host;
     this.cluster = cluster;
     this.files = files;
+    this.label = label;
     this.name = name;
   }
 
   void run(boolean anyOrder) {
     try {
       report(anyOrder ? saveOnArrival() : checkAndSave());
+      files.reportChanges();
     } catch (VarveException e) {
       throw new VarveException(e.code(), e.getMessage() + outcome(e) + advice(e), e);
     }
   }
 
   private Import.Progress checkAndSave() {
-    Iterable<ImportItem> items = () -> files.read(this::hasRead);
+    Iterable<ImportItem> items = this::counted;
     return Importer.run(
         host,
         cluster,
@@ -56,7 +60,7 @@ final class FileImport {
         CompletableFuture.supplyAsync(
             () -> {
               try (queue) {
-                files.read(_ -> {}).forEachRemaining(queue::add);
+                files.forEach(queue::add);
                 return true;
               }
             },
@@ -64,6 +68,24 @@ final class FileImport {
     host.await(queue.ended());
     host.await(reading);
     return queue.flush();
+  }
+
+  private Iterator<ImportItem> counted() {
+    Iterator<ImportItem> items = files.iterator();
+    return new Iterator<>() {
+      private long given;
+
+      @Override
+      public boolean hasNext() {
+        return items.hasNext();
+      }
+
+      @Override
+      public ImportItem next() {
+        hasRead(++given);
+        return items.next();
+      }
+    };
   }
 
   private void hasRead(long transactions) {
@@ -85,7 +107,7 @@ final class FileImport {
   private void note(String text) {
     notedNs = System.nanoTime();
     notedFacts = progress.facts();
-    Console.note(files.name() + ": " + text);
+    Console.note(label + ": " + text);
   }
 
   private void report(Import.Progress done) {
@@ -93,7 +115,7 @@ final class FileImport {
     Console.print(
         "%s: imported %,d transactions and %,d facts%s%s%s"
             .formatted(
-                files.name(),
+                label,
                 done.saved().transactions() - done.repeated(),
                 done.facts(),
                 done.t() == 0 ? "" : ", up to t = " + done.t(),

@@ -3,6 +3,7 @@ package dev.varve.cli.imports;
 import static dev.varve.audit.PassingFaults.patiently;
 
 import dev.varve.api.Basis;
+import dev.varve.cli.client.Client;
 import dev.varve.cli.client.DataFile;
 import dev.varve.cli.client.DatabaseOption;
 import dev.varve.cli.directory.ClusterDir;
@@ -14,8 +15,10 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.peer.Numbering;
-import dev.varve.quorum.LogConfig;
+import dev.varve.peer.Peer;
+import dev.varve.peer.PeerConfig;
 import dev.varve.quorum.QuorumClient;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
@@ -55,7 +58,7 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "FILE",
-      description = "JSON, JSON lines or EDN, gzipped or not, or - for standard input.")
+      description = "JSON, JSON lines, EDN or CSV, gzipped or not, or - for standard input.")
   private List<String> files = new ArrayList<>();
 
   @Option(
@@ -77,6 +80,8 @@ public final class ImportCommand implements Callable<Integer> {
           "The format of the input. Default: edn if its name ends with .edn, or else json.")
   private @Nullable Format format;
 
+  @Mixin private final CsvOptions csv = new CsvOptions();
+
   @Mixin private final DatabaseOption database = new DatabaseOption();
 
   @Spec private @Nullable CommandSpec spec;
@@ -85,6 +90,11 @@ public final class ImportCommand implements Callable<Integer> {
       names = "--finish",
       description = "Go live: from now on instants follow the clock. This cannot be undone.")
   private boolean finish;
+
+  @Option(
+      names = "--dry-run",
+      description = "Try the whole input on the database, list its first faults, and save nothing.")
+  private boolean dryRun;
 
   @Override
   public Integer call() throws IOException {
@@ -95,8 +105,13 @@ public final class ImportCommand implements Callable<Integer> {
       if (!inputs.isEmpty()) {
         // With no --key the name makes no key, and only tells the writer's sessions apart.
         String name = key == null ? UUID.randomUUID().toString() : key;
-        try (ImportFiles input = new ImportFiles(inputs, format, key == null)) {
-          new FileImport(host, cluster, input, name).run(anyOrder);
+        String label = inputs.size() == 1 ? inputs.getFirst().name() : inputs.size() + " files";
+        try (ImportSource input = open(inputs)) {
+          if (dryRun) {
+            tryOut(host, cluster, input, label, name);
+          } else {
+            new FileImport(host, cluster, input, label, name).run(anyOrder);
+          }
         }
       }
       if (finish) {
@@ -104,6 +119,38 @@ public final class ImportCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /** It reads storage itself, where each look-up through a relay would be a round trip. */
+  private void tryOut(Host host, Cluster cluster, ImportSource input, String label, String name)
+      throws IOException {
+    Cluster direct =
+        new Cluster(
+            cluster.database(),
+            cluster.nodes().stream().filter(node -> node.role() != Role.RELAY).toList());
+    try (Peer peer = Peer.start(host, direct, PeerConfig.defaults().withDatabase(database.get()));
+        ScratchStore store = new ScratchStore()) {
+      new DryRun(host, peer, store, label).run(cluster, input, name);
+    }
+  }
+
+  private ImportSource open(List<DataFile> inputs) throws IOException {
+    if (!csv.takes(inputs)) {
+      return new ImportFiles(inputs, key == null);
+    }
+    if (key == null || anyOrder) {
+      throw usage(
+          anyOrder
+              ? "CSV is checked whole and saved in order, so leave out --any-order"
+              : "CSV needs --key NAME. Give the same NAME to go on with it, and a new one for other data");
+    }
+    return csv.open(
+        inputs,
+        new Client(dirOption.get()),
+        fields -> {
+          database.putIn(fields);
+          return PATIENCE;
+        });
   }
 
   /** Returns the judge of which database an import must name. */
@@ -120,6 +167,9 @@ public final class ImportCommand implements Callable<Integer> {
     if (files.isEmpty() && (!finish || key != null)) {
       throw usage(finish ? "--key needs a FILE to import" : "Give a FILE to import, or --finish");
     }
+    if (dryRun && (finish || anyOrder)) {
+      throw usage("--dry-run does not go with --finish or --any-order");
+    }
     if (key != null && key.isBlank()) {
       throw usage("--key is empty");
     }
@@ -133,7 +183,7 @@ public final class ImportCommand implements Callable<Integer> {
         throw usage(name + " is given twice");
       }
     }
-    return files.stream().map(DataFile::new).toList();
+    return files.stream().map(name -> new DataFile(name, format)).toList();
   }
 
   private ParameterException usage(String problem) {

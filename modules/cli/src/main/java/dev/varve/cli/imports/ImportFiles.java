@@ -2,44 +2,34 @@ package dev.varve.cli.imports;
 
 import dev.varve.api.ImportItem;
 import dev.varve.cli.client.DataFile;
-import dev.varve.server.format.Format;
-import java.io.Closeable;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** The files of one import, which count as one input. Each is opened when it is first reached. */
-final class ImportFiles implements Closeable {
+final class ImportFiles implements ImportSource {
   private final List<DataFile> files;
-  private final @Nullable Format format;
   private final boolean needsKeys;
   private final List<ImportInput> opened = new CopyOnWriteArrayList<>();
 
-  ImportFiles(List<DataFile> files, @Nullable Format format, boolean needsKeys) {
+  ImportFiles(List<DataFile> files, boolean needsKeys) {
     this.files = files;
-    this.format = format;
     this.needsKeys = needsKeys;
   }
 
-  String name() {
-    return files.size() == 1 ? files.getFirst().name() : files.size() + " files";
-  }
-
-  boolean hasPipe() {
+  @Override
+  public boolean hasPipe() {
     return !files.stream().allMatch(DataFile::isRegular);
   }
 
-  /** Starts a pass, and tells the counter how many transactions it has given. */
-  Iterator<ImportItem> read(LongConsumer counter) {
+  @Override
+  public Iterator<ImportItem> iterator() {
     return new Iterator<>() {
       private Iterator<ImportItem> current = Collections.emptyIterator();
       private int reached;
-      private long given;
 
       @Override
       public boolean hasNext() {
@@ -58,7 +48,6 @@ final class ImportFiles implements Closeable {
         if (!hasNext()) {
           throw new NoSuchElementException();
         }
-        counter.accept(++given);
         return current.next();
       }
     };
@@ -76,7 +65,7 @@ final class ImportFiles implements Closeable {
       if (number == opened.size()) {
         opened.add(ImportInput.checked(files.get(number)));
       }
-      return new TransactionFile(opened.get(number), format, needsKeys);
+      return new TransactionFile(opened.get(number), files.get(number).given(), needsKeys);
     } catch (IOException e) {
       throw files.get(number).invalid("it cannot be read: " + e);
     }

@@ -38,10 +38,19 @@ final class ImportInput implements Closeable {
   }
 
   static ImportInput checked(DataFile file) throws IOException {
+    return open(file, false);
+  }
+
+  /** As {@link #checked}, but any pipe is copied, so that it can be read again. */
+  static ImportInput stored(DataFile file) throws IOException {
+    return open(file, true);
+  }
+
+  private static ImportInput open(DataFile file, boolean copiesPipe) throws IOException {
     InputStream raw = new BufferedInputStream(file.open());
     ImportInput input = new ImportInput(file, raw, firstTwo(raw) == GZIP_MAGIC);
     try {
-      input.check();
+      input.check(copiesPipe);
       return input;
     } catch (IOException | RuntimeException e) {
       input.close();
@@ -86,13 +95,13 @@ final class ImportInput implements Closeable {
     }
   }
 
-  private void check() throws IOException {
+  private void check(boolean copiesPipe) throws IOException {
     if (file.isRegular()) {
       stored = FileChannel.open(Path.of(file.name()));
-    } else if (gzipped) {
+    } else if (gzipped || copiesPipe) {
       stored =
           FileChannel.open(
-              Files.createTempFile("varve-import-", ".gz"),
+              Files.createTempFile("varve-import-", ".pipe"),
               StandardOpenOption.READ,
               StandardOpenOption.WRITE,
               StandardOpenOption.DELETE_ON_CLOSE);

@@ -73,7 +73,10 @@ final class TransactionFile implements Iterator<ImportItem> {
     public TxRequest request() {
       List<Object> values = values();
       if (values.size() != 1) {
-        throw VarveException.invalid("this is not one transaction");
+        throw VarveException.invalid(
+            text.startsWith("\u001b")
+                ? "this is U+001B, which starts a terminal's colour code"
+                : "this is not one transaction");
       }
       TxRequest request = DataFile.asRequest(values.getFirst());
       if (needsKeys && request.key() == null) {

@@ -1,8 +1,8 @@
 package dev.varve.cli.node;
 
 import dev.varve.api.Connection;
-import dev.varve.audit.NodeMemo;
-import dev.varve.audit.Notary;
+import dev.varve.audit.notary.Notary;
+import dev.varve.audit.source.NodeMemo;
 import dev.varve.cli.client.Client;
 import dev.varve.cli.client.Trust;
 import dev.varve.cli.directory.ClusterDir;
@@ -11,6 +11,7 @@ import dev.varve.cli.directory.PidFile;
 import dev.varve.cli.directory.RevocationList;
 import dev.varve.cli.output.Logging;
 import dev.varve.linux.DirectoryDisk;
+import dev.varve.linux.TimeSlice;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.node.KeyFiles;
@@ -110,20 +111,13 @@ public class RunNode implements Callable<Integer> {
             "The most disk for copies of the index, such as 50g. Default, and upper limit: half of the room that other files leave.")
     private @Nullable String diskCache;
 
-    @Option(
-        names = "--cache-group",
-        paramLabel = "GROUP",
-        description =
-            "Let peers in this group read the cache's file. Default: only the relay's user.")
-    private @Nullable String cacheGroup;
-
     Relay() {
       super(Role.RELAY);
     }
 
     @Override
     NodeConfig configure(NodeConfig defaults) {
-      RelayConfig relay = defaults.relay().withGroup(cacheGroup);
+      RelayConfig relay = defaults.relay();
       if (cache != null) {
         relay = relay.withCacheBytes(bytes("--cache", cache));
       }
@@ -336,7 +330,10 @@ public class RunNode implements Callable<Integer> {
     TokenFile tokenFile = tokens != null ? new TokenFile(tokens) : beside.tokens();
 
     Revocations revoked = Revocations.awaitingCluster(file);
-    Host host = keep(SystemHost.start(self, cluster, listen, disk, credentials, revoked, era));
+    Host host =
+        keep(
+            SystemHost.start(self, cluster, listen, disk, credentials, revoked, era)
+                .favoringBy(TimeSlice::shorten));
     host.metrics()
         .gauge(
             "keeper_list_format",
@@ -422,8 +419,9 @@ public class RunNode implements Callable<Integer> {
       parts.remove(server);
       keep(peer);
       if (sql != null && reads != null) {
-        keep(
-            new SqlServer(sql, tls(credentials), authenticator, reads.log(), peer, host.metrics()));
+        SqlServer port =
+            new SqlServer(sql, tls(credentials), authenticator, reads.log(), peer, host.metrics());
+        server.serveSql(keep(port)::answer);
       }
       keep(server).serve(peer);
     }

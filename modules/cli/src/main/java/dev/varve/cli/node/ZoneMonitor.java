@@ -1,9 +1,9 @@
 package dev.varve.cli.node;
 
-import dev.varve.audit.ZoneCheck;
+import dev.varve.audit.source.ZoneCheck;
 import dev.varve.model.VarveException;
-import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.QuorumClient;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
 import dev.varve.runtime.Host;

@@ -67,6 +67,8 @@ class TransactionFileTest {
           a      | UTF-8      | [{:a 1}]                | give --format edn
           a      | UTF-8      | [{"a":true,}]           | JSON at line 1
           a.json | UTF-8      | [1, \uFEFF2]            | byte order mark
+          a.edn  | UTF-8      | []~\u001B[0m[]          | colour code
+          a.edn  | UTF-8      | [{:a/b\u00A01 2}]       | U+00A0
           a.edn  | UTF-8      | [] #_                   | after the #_ on line 1
           a.edn  | UTF-8      | ^:meta [{:a 1}]         | ^ belongs only in a hint
           a.json | UTF-8      | {"a/b": 1}              | a transaction is a list of operations

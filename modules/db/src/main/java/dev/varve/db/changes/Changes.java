@@ -82,7 +82,7 @@ public final class Changes {
    *     Allowance#take} does
    */
   public static Page history(Db db, long e, int a, boolean components, Start start, int limit) {
-    if (limit < 1 || start.t() < 0 || start.skipped() < 0) {
+    if (!isValid(start, limit)) {
       throw VarveException.invalid(
           "a page of history needs a limit of at least 1 and a start of at least 0");
     }
@@ -111,6 +111,10 @@ public final class Changes {
           rows.from(to).hold(limit) ? rows.from(to) : ReadAhead.Rows.NONE);
       return new Page(page, next);
     }
+  }
+
+  static boolean isValid(Start start, int limit) {
+    return limit >= 1 && start.t() >= 0 && start.skipped() >= 0;
   }
 
   /** Reads a page, and as far beyond it as some spare memory holds, if that can be had. */
@@ -166,7 +170,10 @@ public final class Changes {
       return WholeHistory.read(batches, Map.of(e, Periods.ALWAYS), listeners);
     }
     L heard = listeners.get();
-    batches.db.history(Scan.entity(e, a), heard.firstT() - 1).forEachRemaining(heard);
+    for (Scan part : WholeHistory.parts(batches, Scan.entity(e, a))) {
+      Iterator<Datom> rows = batches.db.history(part, heard.firstT() - 1);
+      (part.a() == Scan.ANY ? rows : WholeHistory.whileWanted(rows, heard)).forEachRemaining(heard);
+    }
     return heard;
   }
 
@@ -214,18 +221,28 @@ public final class Changes {
   public static <S> Map<Long, S> stamps(
       Db db, List<Datom> rows, BiFunction<Long, List<Datom>, S> make) {
     LongHashSet seen = new LongHashSet();
-    LongArrayList entities = new LongArrayList();
+    LongArrayList transactions = new LongArrayList();
     long lastT = -1;
     for (Datom row : rows) {
       if (row.t() != lastT && seen.add(row.t())) {
-        entities.add(Ids.transaction(row.t()));
+        transactions.add(row.t());
       }
       lastT = row.t();
+    }
+    return stamps(db, transactions, HeapSize.ofDatoms(rows), make);
+  }
+
+  /** As above, for distinct transactions whose rows take so many bytes. */
+  public static <S> Map<Long, S> stamps(
+      Db db, LongArrayList transactions, long rowBytes, BiFunction<Long, List<Datom>, S> make) {
+    LongArrayList entities = new LongArrayList(transactions.size());
+    for (int i = 0; i < transactions.size(); i++) {
+      entities.add(Ids.transaction(transactions.get(i)));
     }
     Map<Long, S> stamps = HashMap.newHashMap(entities.size());
     try (Allowance ofRows = db.allowance();
         Allowance allowance = ofRows.part()) {
-      ofRows.take(HeapSize.ofDatoms(rows));
+      ofRows.take(rowBytes);
       Batches batches = new Batches(db, allowance);
       batches.forEach(
           entities,

@@ -55,7 +55,13 @@ public record HistoryQuery(
     return of == null ? 0 : EarlierRows.sumOf(db, of.firstE(), of.a(), components, firstT, start);
   }
 
-  private @Nullable Scan scan(Db db) {
+  /** Tells whether {@link Changes#history} takes its start and limit. */
+  public boolean isValid() {
+    return Changes.isValid(start, limit);
+  }
+
+  /** Returns its entity and attribute, or null if either does not exist in a value. */
+  public @Nullable Scan scan(Db db) {
     Attribute only = attribute == null ? null : db.attribute(attribute);
     long e = subject(db, entity);
     return e == Ids.NONE || (attribute != null && only == null)

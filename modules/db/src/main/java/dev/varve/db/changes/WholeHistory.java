@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The history of a whole: an entity with its components at any depth, as a pull of {@code *} shows
@@ -82,7 +83,7 @@ final class WholeHistory {
 
   private WholeHistory(Batches batches) {
     this.batches = batches;
-    this.at = new Attributes(batches.db.t(), batches.db.schema());
+    this.at = new Attributes(batches.db.t());
   }
 
   /**
@@ -153,7 +154,42 @@ final class WholeHistory {
     if (belongs.flip(0) > listener.lastT() || isOverBefore(e, belongs, listener.firstT())) {
       return;
     }
-    Iterator<Datom> datoms = batches.db.history(Scan.entity(e, Scan.ANY), -1);
+    boolean isSettled = belongs.flip(belongs.flips() - 1) < listener.firstT();
+    for (Scan part : parts(batches, Scan.entity(e, Scan.ANY))) {
+      // What came earlier matters only to a later join or departure, and for finding the members.
+      boolean standsAlone =
+          part.a() != Scan.ANY
+              && batches.db.schema().attributeOf(part.a()).componentFlips().isEmpty();
+      long afterT = standsAlone && isSettled ? listener.firstT() - 1 : -1;
+      Iterator<Datom> datoms = batches.db.history(part, afterT);
+      visit(belongs, standsAlone ? whileWanted(datoms, listener) : datoms, listener);
+    }
+  }
+
+  /**
+   * Divides the scan of a giant entity by attribute. The runs can start each of those at any
+   * transaction, and it can be left at any, so the cost follows the rows that are wanted.
+   */
+  static List<Scan> parts(Batches batches, Scan scan) {
+    Snapshot whole = batches.snapshot;
+    long e = scan.firstE();
+    return scan.a() != Scan.ANY || whole == null || !whole.historyOf(e).isGiant()
+        ? List.of(scan)
+        : whole.maybeUsedByGiant(e).stream().map(used -> Scan.entity(e, used.id())).toList();
+  }
+
+  /** Ends the history of one attribute where it stops mattering. */
+  static Iterator<Datom> whileWanted(Iterator<Datom> datoms, Listener listener) {
+    return new Datoms.Source() {
+      @Override
+      public @Nullable Datom advance() {
+        Datom next = Datoms.poll(datoms);
+        return next == null || next.t() > listener.lastT() ? null : next;
+      }
+    };
+  }
+
+  private void visit(Periods belongs, Iterator<Datom> datoms, Listener listener) {
     for (Datom datom = Datoms.poll(datoms); datom != null; ) {
       Attribute attribute = batches.db.schema().attributeOf(datom.a());
       boolean leadsOn = !attribute.componentFlips().isEmpty();
@@ -224,11 +260,13 @@ final class WholeHistory {
       return false;
     }
     at.open(history, e);
-    Attribute attribute = at.next();
-    while (attribute != null && attribute.componentFlips().isEmpty()) {
-      attribute = at.next();
+    for (int a; (a = at.next()) != Attributes.END; ) {
+      Attribute attribute = snapshot.schema().attribute(a);
+      if (attribute != null && !attribute.componentFlips().isEmpty()) {
+        return false;
+      }
     }
-    return attribute == null;
+    return true;
   }
 
   private void noteLink(Datom row) {

@@ -9,10 +9,11 @@ import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
-import dev.varve.model.Search;
 import dev.varve.model.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -81,7 +82,8 @@ public final class History {
     if (layers.length == 0 || later.layers.length == 0 || count > MOST_UNMERGED) {
       return plus(later);
     }
-    Layer[] all = Arrays.copyOf(layers, count);
+    Layer[] all = new Layer[count];
+    System.arraycopy(layers, 0, all, 0, layers.length);
     System.arraycopy(later.layers, 0, all, layers.length, later.layers.length);
     return new History(all);
   }
@@ -99,16 +101,26 @@ public final class History {
 
   /** Returns the layers that end at or before t. */
   public History layersUpTo(long t) {
-    return of(layers().subList(0, countUpTo(t)));
+    return between(0, countUpTo(t));
   }
 
   /** Returns the layers that end after t. The first may begin before it. */
   public History layersAfter(long t) {
-    return isGiant() || t < 0 ? this : of(layers().subList(countUpTo(t), layers.length));
+    return isGiant() || t < 0 ? this : between(countUpTo(t), layers.length);
   }
 
   private int countUpTo(long t) {
-    return Search.first(layers.length, i -> layers[i].lastT > t);
+    int count = layers.length;
+    while (count > 0 && layers[count - 1].lastT > t) {
+      count--;
+    }
+    return count;
+  }
+
+  private History between(int from, int to) {
+    Layer[] some = new Layer[to - from];
+    System.arraycopy(layers, from, some, 0, some.length);
+    return new History(some);
   }
 
   /** Reads {@link PackedLayers} that lie one after another, or the mark of a giant. */
@@ -118,7 +130,7 @@ public final class History {
     }
     List<Layer> layers = new ArrayList<>();
     for (ByteReader in = new ByteReader(packed); in.remaining() > 0; ) {
-      layers.add(PackedLayers.read(in));
+      layers.add(Layer.read(in));
     }
     return of(layers);
   }
@@ -159,10 +171,10 @@ public final class History {
     if (whole == layers.length) {
       return this;
     }
-    History before = layersUpTo(t);
+    History before = between(0, whole);
     return layers[whole].firstT > t
         ? before
-        : before.plus(of(List.of(layers[whole])).changes(Scan.all(Index.EAVT), -1, t));
+        : before.plus(between(whole, whole + 1).changes(Scan.all(Index.EAVT), -1, t));
   }
 
   /** Speeds up a walk through every entity that follows at once. */
@@ -180,6 +192,15 @@ public final class History {
     return datoms;
   }
 
+  /** Counts the entities, each once for every layer that has it. */
+  public int entities() {
+    int entities = 0;
+    for (Layer layer : layers) {
+      entities += layer.entities.length;
+    }
+    return entities;
+  }
+
   public int heapBytes() {
     int bytes = 0;
     for (Layer layer : layers) {
@@ -191,10 +212,13 @@ public final class History {
   /** Lists the attributes for which an entity has datoms, which need not hold at t. */
   public List<Attribute> attributesOf(long e, long t, Schema schema) {
     List<Attribute> attributes = new ArrayList<>();
-    Attributes at = new Attributes(t, schema);
+    Attributes at = new Attributes(t);
     at.open(this, e);
-    for (Attribute attribute; (attribute = at.next()) != null; ) {
-      attributes.add(attribute);
+    for (int a; (a = at.next()) != Holdings.END; ) {
+      Attribute attribute = schema.attribute(a);
+      if (attribute != null) {
+        attributes.add(attribute);
+      }
     }
     return attributes;
   }
@@ -227,6 +251,25 @@ public final class History {
       }
     }
     return null;
+  }
+
+  /** Tells whether an entity has a value of an attribute at t. */
+  public boolean holds(long e, Attribute attribute, Object value, long t) {
+    Attributes at = new Attributes(t);
+    at.open(this, e);
+    int a = at.next();
+    while (a < attribute.id()) {
+      a = at.next();
+    }
+    if (a != attribute.id()) {
+      return false;
+    }
+    if (!attribute.many()) {
+      return Values.compare(at.value(attribute), value) == 0;
+    }
+    return Collections.binarySearch(
+            at.values(attribute, 0, Integer.MAX_VALUE), value, Values::compare)
+        >= 0;
   }
 
   private Layer.@Nullable Groups groups(long e) {
@@ -273,6 +316,22 @@ public final class History {
     int[] places = placesOf(scan.firstE());
     for (Layer.Groups newest; (newest = nextEntity(places, scan.lastE(), Sieve.OPEN)) != null; ) {
       addChanges(newest, scan.a(), afterT, upToT, out);
+    }
+    return out;
+  }
+
+  /** Returns the datoms of some attributes up to t. Only those of one field are in any order. */
+  public List<Datom> changes(BitSet attributes, long upToT) {
+    List<Datom> out = new ArrayList<>();
+    Layer.Groups at = new Layer.Groups(null);
+    for (Layer layer : layers) {
+      for (int place = 0; place < layer.entities.length; place++) {
+        for (at.open(layer, place).next(); at.a != Layer.Groups.END; at.next()) {
+          if (attributes.get(at.a)) {
+            at.changes(-1, upToT, out);
+          }
+        }
+      }
     }
     return out;
   }
@@ -332,10 +391,11 @@ public final class History {
 
   private static void addFacts(
       Layer.Groups newest, int only, long t, Schema schema, List<Datom> out) {
-    Attributes at = new Attributes(newest, t, schema);
-    for (Attribute attribute;
-        (attribute = at.next()) != null && (only == Scan.ANY || attribute.id() <= only); ) {
-      if (only == Scan.ANY || attribute.id() == only) {
+    Attributes at = new Attributes(newest, t);
+    int last = only == Scan.ANY ? Holdings.END - 1 : only;
+    for (int a; (a = at.next()) <= last; ) {
+      Attribute attribute = only == Scan.ANY || a == only ? schema.attribute(a) : null;
+      if (attribute != null) {
         at.addFacts(attribute, out);
       }
     }

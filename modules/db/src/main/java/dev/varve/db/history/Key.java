@@ -20,9 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Names a set of datoms that is linked, fetched and cached as one.
  *
  * <p>Novelty and the cache know a key by its hash alone, which can be taken from a frame without
- * decoding it. Whoever follows a hash checks what it finds, so a collision costs only time. Relays
- * tell peers which keys changed by these hashes, so a change to them needs a new name for that
- * call.
+ * decoding it. Whoever follows a hash checks what it finds, so a collision costs only time.
  *
  * @param id the family, the slice, the entity, the attribute or the entity referred to
  */
@@ -36,7 +34,9 @@ public record Key(Kind kind, long id, @Nullable Object value, long hash) {
     /** The datoms of one attribute with one value. */
     VALUE,
     /** The refs to one entity, through any attribute. */
-    REFS
+    REFS,
+    /** See {@link #owners}. */
+    OWNERS
   }
 
   private static final int SLICE_BITS = 10;
@@ -44,7 +44,7 @@ public record Key(Kind kind, long id, @Nullable Object value, long hash) {
 
   /** In the order of their numbers on the wire. */
   private static final List<Kind> KINDS =
-      List.of(Kind.FAMILY, Kind.SLICE, Kind.ENTITY, Kind.VALUE, Kind.REFS);
+      List.of(Kind.FAMILY, Kind.SLICE, Kind.ENTITY, Kind.VALUE, Kind.REFS, Kind.OWNERS);
 
   public static Key family(long family) {
     return new Key(Kind.FAMILY, family, null, hash(Kind.FAMILY, family));
@@ -74,6 +74,14 @@ public record Key(Kind kind, long id, @Nullable Object value, long hash) {
 
   public static Key refs(long target) {
     return new Key(Kind.REFS, target, null, hash(Kind.REFS, target));
+  }
+
+  /**
+   * Returns a key whose history is empty only if no entity of another family has ever referred to a
+   * member of this one by an attribute that has been a component's. Otherwise it is giant.
+   */
+  public static Key owners(long family) {
+    return new Key(Kind.OWNERS, family, null, hash(Kind.OWNERS, family));
   }
 
   /** Reads what {@link #write} wrote. */
@@ -162,13 +170,14 @@ public record Key(Kind kind, long id, @Nullable Object value, long hash) {
     return HeapSize.ofValue(value);
   }
 
+  /** Tells whether it names datoms by their values, and so of any entities. */
   public boolean isLookup() {
-    return kind == Kind.VALUE || kind == Kind.REFS;
+    return kind == Kind.VALUE || kind == Kind.REFS || kind == Kind.OWNERS;
   }
 
   public boolean mayHoldBuiltIns() {
     return switch (kind) {
-      case FAMILY -> id == Ids.SCHEMA_FAMILY;
+      case FAMILY, OWNERS -> id == Ids.SCHEMA_FAMILY;
       case SLICE -> id == 0;
       case VALUE -> BuiltIns.shapesSchema((int) id);
       case ENTITY, REFS -> id < Ids.FIRST_USER_MEMBER;
@@ -182,6 +191,7 @@ public record Key(Kind kind, long id, @Nullable Object value, long hash) {
       case ENTITY -> Scan.entity(id, Scan.ANY);
       case VALUE -> Scan.value((int) id, Objects.requireNonNull(value));
       case REFS -> Scan.refsTo(id, Scan.ANY);
+      case OWNERS -> Scan.refsBetween(Ids.of(id, 0), Ids.of(id + 1, 0) - 1);
     };
   }
 

@@ -9,10 +9,10 @@ import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Search;
 import dev.varve.model.ValueCodec;
+import dev.varve.model.Values;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,8 +74,8 @@ public final class Layer {
         lastT);
   }
 
-  /** Reads a layer, from its head and then so many bytes of its body. */
-  static Layer read(ByteReader head, IntFunction<byte[]> body) {
+  /** Reads one of {@link PackedLayers}. */
+  static Layer read(ByteReader head) {
     long[] entities = new long[head.readLength()];
     int datoms = head.readVarInt();
     long firstT = head.readVarLong();
@@ -87,28 +87,14 @@ public final class Layer {
       entities[i] = e;
       starts[i + 1] = starts[i] + head.readVarInt();
     }
-    byte[] bytes = body.apply(starts[entities.length]);
+    byte[] bytes = PackedLayers.body(head, starts[entities.length]);
     return new Layer(entities, starts, bytes, datoms, firstT, lastT);
   }
 
-  /**
-   * As {@link #read}, for its first entity alone, or null if that is not the one wanted. The counts
-   * and times are still those of the whole layer.
-   */
-  static @Nullable Layer readFirst(ByteReader head, IntFunction<byte[]> body, long wanted) {
-    int count = head.readLength();
-    int datoms = head.readVarInt();
-    long firstT = head.readVarLong();
-    long lastT = head.readVarLong();
-    if (head.readVarLong() != wanted) {
-      return null;
-    }
-    int length = head.readVarInt();
-    for (int i = 2; i < 2 * count; i++) {
-      head.readVarLong();
-    }
-    return new Layer(
-        new long[] {wanted}, new int[] {0, length}, body.apply(length), datoms, firstT, lastT);
+  /** Takes one entity's bytes out of a layer that has these times. */
+  public static Layer ofEntity(long e, byte[] bytes, long firstT, long lastT) {
+    int mostDatoms = bytes.length / 2;
+    return new Layer(new long[] {e}, new int[] {0, bytes.length}, bytes, mostDatoms, firstT, lastT);
   }
 
   void writeHead(ByteWriter out) {
@@ -214,7 +200,9 @@ public final class Layer {
 
   /** Opens the entity at a place, in front of the same entity in older layers. */
   Groups groups(int place, @Nullable Groups older) {
-    return new Groups(older).open(this, place);
+    Groups groups = new Groups(older).open(this, place);
+    groups.next();
+    return groups;
   }
 
   /**
@@ -236,7 +224,11 @@ public final class Layer {
 
   int bytesOf(long e) {
     int place = find(e);
-    return place < 0 ? 0 : starts[place + 1] - starts[place];
+    return place < 0 ? 0 : bytesAt(place);
+  }
+
+  int bytesAt(int place) {
+    return starts[place + 1] - starts[place];
   }
 
   public int heapBytes() {
@@ -249,8 +241,7 @@ public final class Layer {
 
   /** Walks one entity's attributes. For one thread. */
   static final class Groups {
-    /** The attribute after the last. */
-    static final int END = Integer.MAX_VALUE;
+    static final int END = Holdings.END;
 
     private static final Layer UNOPENED = new Layer(new long[0], new int[1], new byte[0], 0, 0, 0);
     private static final ByteReader UNREAD = new ByteReader(UNOPENED.bytes);
@@ -283,7 +274,7 @@ public final class Layer {
       this.older = older;
     }
 
-    /** Moves to the first attribute of the entity at a place. */
+    /** Moves to before the first attribute of the entity at a place. */
     @SuppressWarnings("ReferenceEquality")
     Groups open(Layer opened, int place) {
       if (layer != opened) {
@@ -293,7 +284,7 @@ public final class Layer {
       e = layer.entities[place];
       end = layer.starts[place];
       entityEnd = layer.starts[place + 1];
-      next();
+      a = -1;
       return this;
     }
 
@@ -311,12 +302,17 @@ public final class Layer {
         a = (bytes[at] & 0x7F) | (bytes[at + 1] << 7);
         bodyStart = at + 3;
       } else {
-        a = in.moveTo(at).readVarInt();
-        head = in.readVarInt();
-        bodyStart = in.position();
+        head = readLongHead();
       }
       revised = (head & 1) != 0;
       end = bodyStart + (head >>> 1);
+    }
+
+    private int readLongHead() {
+      a = in.moveTo(start).readVarInt();
+      int head = in.readVarInt();
+      bodyStart = in.position();
+      return head;
     }
 
     /** Moves this and the older layers past an attribute, and returns the next that any has. */
@@ -341,10 +337,60 @@ public final class Layer {
       }
     }
 
+    /** Applies this attribute's datoms up to t to some values, which stay in order. */
+    void applyTo(List<Object> values, long t) {
+      for (entries(); in.position() < end && (stamp = in.readVarLong()) >>> 1 <= t; ) {
+        Object value = ValueCodec.read(in);
+        // A new value is nearly always the highest.
+        int place = values.size();
+        int order = 1;
+        while (place > 0 && (order = Values.compare(value, values.get(place - 1))) < 0) {
+          place--;
+        }
+        if (order == 0) {
+          values.remove(--place);
+        }
+        if ((stamp & 1) != 0) {
+          values.add(place, value);
+        }
+      }
+    }
+
+    int bytes() {
+      return end - bodyStart;
+    }
+
+    /** Returns the size of the value of the entry that was found. */
+    int valueBytes() {
+      int valueStart = in.position();
+      ValueCodec.skip(in);
+      return in.position() - valueStart;
+    }
+
     /** Finds this attribute's last entry up to t, and tells whether there is one. */
     boolean seekLast(long t) {
-      stamp = in.moveTo(revised ? open() : bodyStart).readVarLong();
-      return stamp >>> 1 <= t || (revised && seekEarlier(t));
+      if (revised) {
+        return seekRevision(t);
+      }
+      // Every value has a stamp of several bytes, and the reader's checks of each cost a pull 3%.
+      byte[] bytes = in.buffer();
+      int at = bodyStart;
+      long read = 0;
+      int shift = 0;
+      byte next;
+      do {
+        next = bytes[at++];
+        read |= (next & 0x7FL) << shift;
+        shift += 7;
+      } while (next < 0);
+      in.moveTo(at);
+      stamp = read;
+      return read >>> 1 <= t;
+    }
+
+    private boolean seekRevision(long t) {
+      stamp = in.moveTo(open()).readVarLong();
+      return stamp >>> 1 <= t || seekEarlier(t);
     }
 
     /** Returns the value of the entry that was found, or null if that is a retraction. */
@@ -370,6 +416,16 @@ public final class Layer {
           ValueCodec.skip(in);
         }
       }
+    }
+
+    /** Returns a reader at this attribute's first entry. They go on to {@link #end}. */
+    ByteReader entries() {
+      open();
+      return in.moveTo(entriesStart);
+    }
+
+    int end() {
+      return end;
     }
 
     /** Returns a number that this attribute's retractions do not exceed. */
@@ -542,9 +598,7 @@ public final class Layer {
     }
 
     private void takeEntries(Groups group) {
-      group.open();
-      group.moveToMark(0);
-      for (ByteReader in = group.in; in.position() < group.end; ) {
+      for (ByteReader in = group.entries(); in.position() < group.end; ) {
         long stamp = in.readVarLong();
         int start = in.position();
         ValueCodec.skip(in);

@@ -11,8 +11,6 @@ import dev.varve.model.Ids;
 import dev.varve.model.VarveException;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The form in which a relay keeps, saves and sends a {@link Layer}. A change to it needs a new name
@@ -27,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PackedLayers {
   /** A smaller layer is soon merged and rewritten, and saves too little to pay for that. */
-  private static final int LEAST_COMPRESSED_BYTES = 2560;
+  public static final int LEAST_COMPRESSED_BYTES = 2560;
 
   private static final int LEVEL = 1;
 
@@ -43,7 +41,7 @@ public final class PackedLayers {
     out.writeVarLong(layer.bytes.length).writeByte(0).writeRaw(layer.bytes);
   }
 
-  /** Writes a layer, and returns how many of those bytes {@link #readFirstMember} needs. */
+  /** Writes a layer, and returns after how many of those bytes its first member ends. */
   public static int write(Layer layer, ByteWriter out) {
     int start = out.size();
     int plain = Ids.member(layer.entities[0]) == 0 ? layer.bytesOf(layer.entities[0]) : 0;
@@ -62,21 +60,6 @@ public final class PackedLayers {
     return out.size() - rest - start;
   }
 
-  public static Layer read(ByteReader in) {
-    return Layer.read(in, length -> body(in, length));
-  }
-
-  /** Reads a family's first member alone, as {@link Layer#readFirst} does. */
-  public static @Nullable Layer readFirstMember(ByteReader in, long family) {
-    IntFunction<byte[]> plain =
-        length -> {
-          in.readVarInt();
-          in.readVarInt();
-          return in.readRaw(length);
-        };
-    return Layer.readFirst(in, plain, Ids.of(family, 0));
-  }
-
   private static int compress(byte[] body, int from, byte[] into) {
     ZstdCompressCtx idle = COMPRESSORS.poll();
     ZstdCompressCtx context = idle != null ? idle : new ZstdCompressCtx().setLevel(LEVEL);
@@ -87,7 +70,7 @@ public final class PackedLayers {
     }
   }
 
-  private static byte[] body(ByteReader in, int length) {
+  static byte[] body(ByteReader in, int length) {
     int plain = in.readVarInt();
     int stored = in.readVarInt();
     if (stored == 0) {

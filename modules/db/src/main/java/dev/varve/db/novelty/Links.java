@@ -1,6 +1,7 @@
 package dev.varve.db.novelty;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
 import dev.varve.db.history.Datoms;
 import dev.varve.db.history.Key;
 import dev.varve.model.BuiltIns;
@@ -28,6 +29,9 @@ public final class Links {
   /** The attribute of each datom. */
   final IntArrayList attributes = new IntArrayList();
 
+  /** The families of which the frame gives a member an owner outside. */
+  public final LongArrayList breached = new LongArrayList();
+
   public boolean shapesSchema;
   public long lastFamily;
 
@@ -39,6 +43,7 @@ public final class Links {
   public void read(Frame frame, Schema schema, BitSet linked) {
     size = 0;
     attributes.elementsCount = 0;
+    breached.elementsCount = 0;
     shapesSchema = false;
     lastFamily = 0;
     byte[] bytes = frame.bytes();
@@ -69,9 +74,17 @@ public final class Links {
         if (Datoms.isRef(a, schema)) {
           long target = new ByteReader(bytes, at.valueStart() + 1, at.valueEnd()).readSigned();
           add(Key.hash(Key.Kind.REFS, target), at, 1);
+          if (Ids.family(target) != Ids.family(e) && mayOwn(a, schema)) {
+            breached.add(Ids.family(target));
+          }
         }
       }
     }
+  }
+
+  /** Tells whether an attribute is a component's, or has been. */
+  public static boolean mayOwn(int a, Schema schema) {
+    return !schema.attributeOf(a).componentFlips().isEmpty();
   }
 
   /** Lets go of what a large frame needed, which is in no budget. */
@@ -80,6 +93,7 @@ public final class Links {
       wide = new long[64 * WIDE];
       narrow = new int[64 * NARROW];
       attributes.release();
+      breached.release();
       size = 0;
     }
   }

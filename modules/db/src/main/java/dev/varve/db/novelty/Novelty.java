@@ -200,6 +200,10 @@ public record Novelty(Chunk[] chunks, BitSet linked, long fullBytes) {
       for (; link >= 0 && chunk.t(link) > afterT; link = chunk.previous(link)) {
         if (chunk.t(link) <= upToT) {
           scan = scan == null ? wanted.get() : scan;
+          if (scan.a() != Scan.ANY && chunk.datomsOf(scan.a()) == 0) {
+            // An entity that is written all the time has many links to its other attributes.
+            break;
+          }
           if (!chunk.decode(link, scan, visitor)) {
             return;
           }

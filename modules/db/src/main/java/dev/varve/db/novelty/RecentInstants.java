@@ -49,15 +49,4 @@ public final class RecentInstants {
     int earlier = Search.first(count, place -> held.at(place) > instantMicros);
     return earlier == 0 ? -1 : held.firstT + earlier - 1;
   }
-
-  /** Returns the instants in ({@code afterT}, {@code upToT}], or none unless it has them all. */
-  public long[] between(long afterT, long upToT) {
-    if (upToT > lastT) {
-      return new long[0];
-    }
-    Pages held = pages;
-    long[] micros = new long[afterT + 1 < held.firstT ? 0 : (int) Math.max(0, upToT - afterT)];
-    Arrays.setAll(micros, i -> held.at((int) (afterT + 1 + i - held.firstT)));
-    return micros;
-  }
 }

@@ -28,17 +28,17 @@ final class Columns {
     this.heads = scans.stream().map(Datoms::poll).toArray(Datom[]::new);
   }
 
-  /** Opens what a plan reads of the holders of some refs, or returns null if that does not pay. */
-  static @Nullable Columns of(Db db, @Nullable PullPlan plan, List<Datom> refs) {
-    if (plan == null || !plan.isFlat || refs.size() < LEAST_ENTITIES) {
+  /** Opens what a plan reads of some entities, or returns null if that does not pay. */
+  static @Nullable Columns of(Db db, @Nullable PullPlan plan, List<Object> entities) {
+    if (plan == null || !plan.isFlat || entities.size() < LEAST_ENTITIES) {
       return null;
     }
     List<Scan> scans = new ArrayList<>();
     for (int a : plan.selected) {
-      scans.add(Scan.attribute(a).entities(refs.getFirst().e(), refs.getLast().e()));
+      scans.add(Scan.attribute(a).entities((Long) entities.getFirst(), (Long) entities.getLast()));
     }
     long datoms = scans.stream().mapToLong(db::estimate).sum();
-    return datoms > (long) DATOMS_PER_LOOKUP * refs.size() * scans.size()
+    return datoms > (long) DATOMS_PER_LOOKUP * entities.size() * scans.size()
         ? null
         : new Columns(scans.stream().map(db::scan).toList());
   }

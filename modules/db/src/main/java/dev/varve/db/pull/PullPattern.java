@@ -80,6 +80,9 @@ public final class PullPattern {
       int limit,
       @Nullable Object fallback,
       @Nullable Transform transform) {
+    /** Those of what a wildcard reads, whose key is not used. */
+    static final Options NONE = new Options(ID, 0, Integer.MAX_VALUE, null, null);
+
     /** As in Datomic, a default is not transformed, and stands in for what a transform drops. */
     @Nullable Object complete(@Nullable Object value) {
       Object transformed = transform == null ? value : transform.apply(value);

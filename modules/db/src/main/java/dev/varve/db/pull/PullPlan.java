@@ -1,6 +1,7 @@
 package dev.varve.db.pull;
 
 import dev.varve.db.Db;
+import dev.varve.db.history.Holdings;
 import dev.varve.model.Attribute;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
@@ -8,13 +9,18 @@ import dev.varve.model.VarveException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A pull pattern whose names have been resolved against one database value. */
 final class PullPlan {
+  private static final PullPattern.Selection NO_SELECTION =
+      new PullPattern.Selection("", PullPattern.ID, PullPattern.Options.NONE, null, 0);
+
   /** What a component gets when the pattern says nothing about it. */
   static final PullPlan EVERYTHING = new PullPlan(true, new Step[0], Schema.BUILT_IN);
 
@@ -25,17 +31,20 @@ final class PullPlan {
   final Step[] steps;
   final RowShape shape;
 
-  /** The attributes that steps read forwards, in rising order. */
+  /** Reads no attribute, and leads to this plan. */
+  final Step toRoot = new Step(NO_SELECTION, null, false, this, -1);
+
+  /** The steps that read an attribute forwards, by its id, and then one that reads none. */
+  final Step[] forward;
+
+  /** The attributes of those, in rising order. */
   final int[] selected;
 
-  /** For each of those, how many of its first values the steps' offsets and limits reach. */
-  final int[] mostRead;
+  /** The highest attribute that is read forwards. */
+  final int lastAttribute;
 
   /** Whether a step's key can already be in the row, and must then replace that value. */
   final boolean keysMayRepeat;
-
-  /** Whether several steps read one attribute forwards. */
-  final boolean repeatsAttributes;
 
   /** Whether it reads only single values that are not refs, so that a row is the same anywhere. */
   final boolean isFlat;
@@ -53,23 +62,38 @@ final class PullPlan {
   /** Whether {@code db/id} is selected, which is all that is left where a recursion ends. */
   final boolean selectsId;
 
-  /**
-   * One selection.
-   *
-   * @param attribute null for {@code db/id}, and for an attribute created after the basis
-   * @param place where the attribute is among those selected, if it is read forwards
-   */
-  record Step(
-      PullPattern.Selection selection,
-      @Nullable Attribute attribute,
-      boolean reverse,
-      @Nullable PullPlan nested,
-      int place) {
-    Step among(int[] selected) {
-      return attribute == null
-          ? this
-          : new Step(
-              selection, attribute, reverse, nested, Arrays.binarySearch(selected, attribute.id()));
+  /** One selection. */
+  static final class Step {
+    final Keyword name;
+    final PullPattern.Options options;
+    final int recursion;
+
+    /** Null for {@code db/id}, and for an attribute created after the basis. */
+    final @Nullable Attribute attribute;
+
+    final boolean reverse;
+    final @Nullable PullPlan nested;
+
+    /** Where it stands in its plan. */
+    final int place;
+
+    /** The attribute that it reads forwards, or {@link Holdings#END}. */
+    final int a;
+
+    Step(
+        PullPattern.Selection selection,
+        @Nullable Attribute attribute,
+        boolean reverse,
+        @Nullable PullPlan nested,
+        int place) {
+      this.name = selection.name();
+      this.options = selection.options();
+      this.recursion = selection.recursion();
+      this.attribute = attribute;
+      this.reverse = reverse && attribute != null;
+      this.nested = nested;
+      this.place = place;
+      this.a = attribute == null || reverse ? Holdings.END : attribute.id();
     }
   }
 
@@ -80,52 +104,38 @@ final class PullPlan {
 
   private PullPlan(boolean wildcard, Step[] steps, Schema schema) {
     this.wildcard = wildcard;
-    selected =
-        Arrays.stream(steps)
-            .filter(step -> step.attribute() != null && !step.reverse())
-            .mapToInt(step -> Objects.requireNonNull(step.attribute()).id())
-            .sorted()
-            .distinct()
-            .toArray();
-    this.steps = Arrays.stream(steps).map(step -> step.among(selected)).toArray(Step[]::new);
-    repeatsAttributes =
-        Arrays.stream(steps).filter(step -> step.attribute() != null && !step.reverse()).count()
-            > selected.length;
-    mostRead = new int[selected.length];
-    for (Step step : this.steps) {
-      if (step.attribute != null && !step.reverse) {
-        PullPattern.Options options = step.selection.options();
-        mostRead[step.place] =
-            Math.clamp(
-                (long) options.offset() + options.limit(), mostRead[step.place], Integer.MAX_VALUE);
-      }
-    }
-    List<Keyword> keys = Arrays.stream(steps).map(step -> step.selection.options().key()).toList();
-    shape =
-        new RowShape(
-            keys,
-            Arrays.stream(steps)
-                .map(
-                    step -> step.attribute == null ? step.selection.name() : step.attribute.ident())
-                .toList(),
-            wildcard);
-    keysMayRepeat =
-        Set.copyOf(keys).size() < keys.size()
-            || (wildcard && keys.stream().anyMatch(key -> isWildcardKey(key, schema)));
-    mark = steps.length == 0 ? 0 : steps[0].selection.place().hashCode();
+    this.steps = steps;
+    List<Keyword> keys = new ArrayList<>();
+    List<Keyword> names = new ArrayList<>();
+    TreeSet<Integer> read = new TreeSet<>();
     boolean flat = !wildcard;
     boolean backward = false;
     boolean id = wildcard;
     boolean components = wildcard;
     boolean recursion = false;
     for (Step step : steps) {
-      flat &= step.attribute() == null || !(step.attribute().isRef() || step.attribute().many());
-      recursion |= step.selection().recursion() > 0;
-      id |= step.selection().name().equals(PullPattern.ID);
-      components |= step.attribute() != null && step.attribute().component() && !step.reverse();
-      backward |= step.attribute() != null && step.reverse();
+      keys.add(step.options.key());
+      names.add(step.attribute == null ? step.name : step.attribute.ident());
+      if (step.attribute != null && !step.reverse) {
+        read.add(step.a);
+        components |= step.attribute.component();
+      }
+      flat &= step.attribute == null || !(step.attribute.isRef() || step.attribute.many());
+      recursion |= step.recursion > 0;
+      id |= step.name.equals(PullPattern.ID);
+      backward |= step.reverse;
     }
-    readsFacts = wildcard || selected.length > 0;
+    selected = read.stream().mapToInt(Integer::intValue).toArray();
+    lastAttribute = wildcard ? Holdings.END - 1 : read.isEmpty() ? -1 : read.last();
+    forward = Arrays.copyOf(steps, steps.length + 1);
+    forward[steps.length] = toRoot;
+    Arrays.sort(forward, Comparator.comparingInt(step -> step.a));
+    shape = new RowShape(List.copyOf(keys), List.copyOf(names), wildcard);
+    keysMayRepeat =
+        Set.copyOf(keys).size() < keys.size()
+            || (wildcard && keys.stream().anyMatch(key -> isWildcardKey(key, schema)));
+    mark = keys.hashCode();
+    readsFacts = lastAttribute >= 0;
     isFlat = flat;
     readsRefs = backward;
     selectsId = id;
@@ -133,30 +143,42 @@ final class PullPlan {
     recurses = recursion;
   }
 
-  /** Resolves every name, so that an unknown one is an error whatever the data. */
+  /** Returns a pattern's plan for a schema, or null if it takes {@link #resolve}. */
   @SuppressWarnings("ReferenceEquality")
-  static PullPlan of(Db db, PullPattern pattern) {
-    Schema schema = db.schema();
+  static @Nullable PullPlan kept(PullPattern pattern, Schema schema) {
+    Resolved known = pattern.resolved[(int) schema.t() & (KEPT - 1)];
+    return known != null && known.schema.get() == schema && known.laterNames.isEmpty()
+        ? known.plan
+        : null;
+  }
+
+  /**
+   * Resolves every name, so that an unknown one is an error whatever the data.
+   *
+   * @param db is asked about the names that the schema lacks
+   */
+  @SuppressWarnings("ReferenceEquality")
+  static PullPlan resolve(PullPattern pattern, Schema schema, Supplier<Db> db) {
     int slot = (int) schema.t() & (KEPT - 1);
     Resolved known = pattern.resolved[slot];
     // Every database shares its first schema, and each has names of its own after that.
-    if (known == null || known.schema().get() != schema || schema == Schema.BUILT_IN) {
+    if (known == null || known.schema.get() != schema || schema == Schema.BUILT_IN) {
       List<Keyword> laterNames = new ArrayList<>(0);
-      known =
-          new Resolved(new WeakReference<>(schema), resolve(db, pattern, laterNames), laterNames);
-      pattern.resolved[slot] = known;
-    } else if (!known.laterNames().isEmpty()) {
-      known.laterNames().forEach(db::attribute);
+      PullPlan plan = plan(pattern, schema, db, laterNames);
+      pattern.resolved[slot] = new Resolved(new WeakReference<>(schema), plan, laterNames);
+      return plan;
     }
-    return known.plan();
+    known.laterNames.forEach(name -> db.get().attribute(name));
+    return known.plan;
   }
 
-  private static PullPlan resolve(Db db, PullPattern pattern, List<Keyword> laterNames) {
+  private static PullPlan plan(
+      PullPattern pattern, Schema schema, Supplier<Db> db, List<Keyword> laterNames) {
     Step[] steps = new Step[pattern.selections.size()];
     for (int i = 0; i < steps.length; i++) {
-      steps[i] = step(db, pattern.selections.get(i), laterNames);
+      steps[i] = step(pattern.selections.get(i), i, schema, db, laterNames);
     }
-    return new PullPlan(pattern.wildcard, steps, db.schema());
+    return new PullPlan(pattern.wildcard, steps, schema);
   }
 
   /** Tells whether a wildcard may give a key. It leaves the selected attributes to their steps. */
@@ -166,24 +188,29 @@ final class PullPlan {
         || (named != null && Arrays.binarySearch(selected, named.id()) < 0);
   }
 
-  private static Step step(Db db, PullPattern.Selection selection, List<Keyword> laterNames) {
+  private static Step step(
+      PullPattern.Selection selection,
+      int place,
+      Schema schema,
+      Supplier<Db> db,
+      List<Keyword> laterNames) {
     Keyword name = selection.name();
     if (name.equals(PullPattern.ID)) {
-      return new Step(selection, null, false, null, -1);
+      return new Step(selection, null, false, null, place);
     }
     String text = name.text();
     int local = text.indexOf('/') + 1;
-    boolean reverse = text.startsWith("_", local) && db.schema().attribute(name) == null;
+    boolean reverse = text.startsWith("_", local) && schema.attribute(name) == null;
     Keyword forwards =
         reverse ? new Keyword(text.substring(0, local) + text.substring(local + 1)) : name;
-    if (db.schema().attribute(forwards) == null) {
+    Attribute attribute = schema.attribute(forwards);
+    if (attribute == null) {
       laterNames.add(forwards);
-    }
-    Attribute attribute;
-    try {
-      attribute = db.attribute(forwards);
-    } catch (VarveException e) {
-      throw new VarveException(e.code(), selection.place() + ": " + e.getMessage(), e);
+      try {
+        attribute = db.get().attribute(forwards);
+      } catch (VarveException e) {
+        throw new VarveException(e.code(), selection.place() + ": " + e.getMessage(), e);
+      }
     }
     PullPattern nested = selection.pattern();
     if (attribute != null
@@ -201,7 +228,7 @@ final class PullPlan {
         attribute == null ? selection : selection.forValuesOf(attribute.type()),
         attribute,
         reverse,
-        nested == null ? null : resolve(db, nested, laterNames),
-        -1);
+        nested == null ? null : plan(nested, schema, db, laterNames),
+        place);
   }
 }

@@ -2,7 +2,6 @@ package dev.varve.db.rights;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,24 +18,14 @@ import java.util.function.Predicate;
  * read them, this works out which rules cover each. It reads nothing, and is for one thread.
  */
 final class Ancestry {
-  /**
-   * How the narrow rules stand at an entity. The sets do not change once it has been solved.
-   *
-   * @param barred those that except a ref somewhere above it
-   * @param open those for which some chain down to it has no entity that fails the condition
-   * @param covering those that cover it, and those that cover everything
-   */
-  record Verdict(BitSet barred, BitSet open, BitSet covering) {}
-
   private record Link(Node owner, int a, Node part) {}
 
   static final class Node {
     final long e;
-    final BitSet meets = new BitSet();
-    final BitSet fails = new BitSet();
+    Verdict.Trial trial = Verdict.Trial.NEITHER;
     private final List<Link> links = new ArrayList<>(1);
     private final List<Link> parts = new ArrayList<>(1);
-    private Verdict verdict = new Verdict(new BitSet(), new BitSet(), new BitSet());
+    private Verdict verdict = new Verdict();
     private boolean isSettled;
     private boolean isTop;
 
@@ -84,13 +73,14 @@ final class Ancestry {
 
   void solve() {
     markTops();
-    spread(this::bar);
+    spread(link -> link.part.verdict.barBelow(link.owner.verdict, link.a, grants));
     for (Node node : nodes) {
       if (node.isTop && !node.isSettled) {
-        var unused = cover(node, grants.narrow, grants.unconditional);
+        node.verdict.coverAsTop(node.trial, grants);
       }
     }
-    spread(this::cover);
+    spread(
+        link -> link.part.verdict.coverBelow(link.owner.verdict, link.a, link.part.trial, grants));
   }
 
   private Node node(long e) {
@@ -152,33 +142,5 @@ final class Ancestry {
         }
       }
     }
-  }
-
-  private boolean bar(Link link) {
-    BitSet barred = link.part.verdict.barred;
-    int before = barred.cardinality();
-    barred.or(link.owner.verdict.barred);
-    barred.or(grants.excepting.of(link.a));
-    return barred.cardinality() > before;
-  }
-
-  private boolean cover(Link link) {
-    Verdict owner = link.owner.verdict;
-    boolean isReadable = owner.covering.intersects(grants.readers.of(link.a));
-    return cover(link.part, owner.open, isReadable ? owner.covering : grants.everywhere);
-  }
-
-  /** Gives an entity the rules that are open, and that cover, on one more way down to it. */
-  private boolean cover(Node node, BitSet open, BitSet covering) {
-    Verdict own = node.verdict;
-    int before = own.open.cardinality() + own.covering.cardinality();
-    own.open.or(open);
-    own.open.andNot(node.fails);
-    own.covering.or(covering);
-    own.covering.or(node.meets);
-    own.covering.and(own.open);
-    own.covering.andNot(own.barred);
-    own.covering.or(grants.everywhere);
-    return own.open.cardinality() + own.covering.cardinality() > before;
   }
 }

@@ -3,33 +3,43 @@ package dev.varve.db.rights;
 import com.carrotsearch.hppc.BitMixer;
 import dev.varve.db.Batches;
 import dev.varve.db.Db;
+import dev.varve.db.Snapshot;
+import dev.varve.db.history.Datoms;
+import dev.varve.db.history.History;
 import dev.varve.db.memory.Allowance;
 import dev.varve.db.rights.Ancestry.Node;
-import dev.varve.db.rights.Ancestry.Verdict;
+import dev.varve.db.rights.FamilyTree.Judged;
+import dev.varve.db.rights.Verdict.Trial;
 import dev.varve.model.Datom;
+import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.Viewer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out which of a viewer's rules cover each entity of one database value, as docs/rights.md
- * defines that. Thread-safe.
+ * Works out which of a viewer's rules cover each entity of one database value, as
+ * docs/operating/rights.md defines that. Thread-safe.
  *
- * <p>It climbs from an entity through all its owners, as far as those that it has lately judged.
- * Only a read's memory limits a climb, and that refuses.
+ * <p>Nearly every family is judged whole, as a {@link FamilyTree}. Otherwise this climbs from an
+ * entity through all its owners, as far as those that it has lately judged. Only a read's memory
+ * limits a climb, and that refuses.
  */
 final class Coverage {
   private static final int FEWEST_KNOWN = 64;
   private static final int MOST_KNOWN = 1 << 14;
   private static final int NODE_BYTES = 640;
+  private static final int FEWEST_FAMILIES = 16;
+  private static final int MOST_FAMILIES = 1 << 10;
+  private static final @Nullable Verdict[] NO_VERDICTS = new Verdict[0];
 
   /** An entity's verdict. Where it says all about what lies above, it {@code isFinal}. */
   record Known(long e, Verdict verdict, boolean isFinal) {}
@@ -46,6 +56,8 @@ final class Coverage {
   /** A race only repeats some work. */
   private volatile @Nullable Known[] known = new Known[0];
 
+  private volatile @Nullable Judged[] families = new Judged[FEWEST_FAMILIES];
+
   Coverage(Db db, Grants grants, Viewer viewer) {
     this.db = db;
     this.grants = grants;
@@ -55,10 +67,69 @@ final class Coverage {
 
   /** Returns the rules that cover an entity. */
   BitSet of(long e) {
-    return judge(e).verdict.covering();
+    Verdict inTree = inTree(e);
+    return (inTree != null ? inTree : climbFrom(e).verdict).covering();
   }
 
   Known judge(long e) {
+    Verdict inTree = inTree(e);
+    return inTree != null ? new Known(e, inTree, true) : climbFrom(e);
+  }
+
+  @Nullable Verdict inTree(long e) {
+    Judged family = recallFamily(Ids.family(e));
+    return family != null ? family.of(e) : takesFamily(e) ? judgeFamily(Ids.family(e)).of(e) : null;
+  }
+
+  /** A family may be large, so none is fetched for this unless a condition would read it anyway. */
+  private boolean takesFamily(long e) {
+    return Ids.isOrdinary(e)
+        && db instanceof Snapshot whole
+        && (!grants.conditionals.isEmpty() || whole.isInMemory(e));
+  }
+
+  private Judged judgeFamily(long family) {
+    History history = ((Snapshot) db).enclosed(family);
+    if (history.isGiant() || history.entities() > FamilyTree.MOST_MEMBERS) {
+      return keep(new Judged(family, NO_VERDICTS));
+    }
+    FamilyTree tree = new FamilyTree(family);
+    for (Datom datom : history.changes(grants.judged, db.t())) {
+      if (grants.tried.get(datom.a())) {
+        tree.tryBy(datom);
+      }
+      if (grants.owning.get(datom.a())) {
+        tree.link(datom.e(), datom.a(), (Long) datom.v());
+      }
+    }
+    return judge(tree);
+  }
+
+  /** Judges a family whose datoms have been gathered, and keeps the verdicts for a while. */
+  Judged judge(FamilyTree tree) {
+    return keep(tree.judge(grants, own -> tryConditions(a -> valuesAmong(own, a))));
+  }
+
+  private @Nullable Judged recallFamily(long family) {
+    @Nullable Judged[] slots = families;
+    Judged last = slots[(int) family & (slots.length - 1)];
+    return last != null && last.family() == family ? last : null;
+  }
+
+  private Judged keep(Judged family) {
+    @Nullable Judged[] slots = families;
+    slots[(int) family.family() & (slots.length - 1)] = family;
+    return family;
+  }
+
+  /** Makes room for the verdicts of a batch's families. */
+  void expectMany() {
+    if (families.length < MOST_FAMILIES) {
+      families = new Judged[MOST_FAMILIES];
+    }
+  }
+
+  private Known climbFrom(long e) {
     Known last = recall(e);
     if (last != null) {
       return last;
@@ -71,8 +142,24 @@ final class Coverage {
     return remember(ancestry.nodes);
   }
 
-  /** Starts to fetch together what judging some entities will first read. */
+  /** Fetches together what judging some entities will first read. */
   void prefetch(Collection<Long> entities) {
+    Set<Long> unjudged = new LinkedHashSet<>();
+    for (long e : entities) {
+      if (recallFamily(Ids.family(e)) == null && takesFamily(e)) {
+        unjudged.add(Ids.family(e));
+      }
+    }
+    if (unjudged.size() > FEWEST_FAMILIES / 2) {
+      expectMany();
+    }
+    if (db instanceof Snapshot whole) {
+      whole.prefetchEnclosed(unjudged);
+    }
+    prefetchClimbs(entities.stream().filter(e -> inTree(e) == null).distinct().toList());
+  }
+
+  private void prefetchClimbs(List<Long> entities) {
     List<Scan> scans = new ArrayList<>();
     for (long e : entities) {
       if (!grants.conditionals.isEmpty()) {
@@ -120,46 +207,56 @@ final class Coverage {
           batch.add(node);
         }
       }
-      prefetch(batch.stream().map(node -> node.e).toList());
+      prefetchClimbs(batch.stream().map(node -> node.e).toList());
       for (Node node : batch) {
-        tryConditions(node);
+        node.trial = tryConditions(a -> valuesOf(node.e, a));
         owners.of(node.e, memory).forEach(link -> ancestry.link(node, link.e(), link.a()));
       }
     }
   }
 
-  private void tryConditions(Node node) {
-    Map<Integer, Values> byAttribute = new HashMap<>();
+  /** Takes the entity's values of each attribute. */
+  private Trial tryConditions(IntFunction<Values> values) {
+    Trial trial = new Trial(new BitSet(), new BitSet());
     for (Grants.Conditional rule : grants.conditionals) {
-      Values own =
-          byAttribute.computeIfAbsent(
-              rule.condition().path().getFirst().id(), a -> valuesOf(node.e, a));
+      Values own = values.apply(rule.condition().path().getFirst().id());
       if (own.facts.isEmpty()) {
         continue;
       }
       if (!leads(own.facts, rule.condition(), 0, new HashSet<>())) {
-        node.fails.set(rule.bit());
+        trial.fails().set(rule.bit());
       } else if (own.areHeld) {
-        node.meets.set(rule.bit());
+        trial.meets().set(rule.bit());
       }
     }
+    return trial;
   }
 
   private Values valuesOf(long e, int a) {
     List<Datom> held = db.facts(e, a);
-    if (!held.isEmpty()) {
-      return new Values(held, true);
-    }
+    return held.isEmpty() ? lost(db.history(Scan.entity(e, a), -1)) : new Values(held, true);
+  }
+
+  /** As {@link #valuesOf}, from an entity's datoms. */
+  private static Values valuesAmong(List<Datom> datoms, int a) {
+    List<Datom> changes = new ArrayList<>(datoms);
+    changes.removeIf(datom -> datom.a() != a);
+    List<Datom> held = new ArrayList<>(changes);
+    Datoms.keepHolding(held, 0);
+    return held.isEmpty() ? lost(changes.iterator()) : new Values(held, true);
+  }
+
+  /** Takes the history of a field that has no value. */
+  private static Values lost(Iterator<Datom> changes) {
     List<Datom> last = new ArrayList<>();
-    db.history(Scan.entity(e, a), -1)
-        .forEachRemaining(change -> {
-          if (!last.isEmpty() && change.t() > last.getFirst().t()) {
-            last.clear();
-          }
-          if (last.isEmpty() || change.t() == last.getFirst().t()) {
-            last.add(change);
-          }
-        });
+    changes.forEachRemaining(change -> {
+      if (!last.isEmpty() && change.t() > last.getFirst().t()) {
+        last.clear();
+      }
+      if (last.isEmpty() || change.t() == last.getFirst().t()) {
+        last.add(change);
+      }
+    });
     return new Values(last, false);
   }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -150,7 +151,7 @@ public final class FilteredDb implements Filtering {
   }
 
   @Override
-  public CompletableFuture<Db> pinned(List<Scan> scans, int[] soon, Allowance allowance) {
+  public CompletableFuture<Db> pinned(List<Scan> scans, Supplier<int[]> soon, Allowance allowance) {
     rights.prefetch(
         scans.stream()
             .filter(scan -> scan.firstE() == scan.lastE() && rights.dependsOnEntity(scan.a()))

@@ -4,13 +4,13 @@ import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
+import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.Viewer;
 import java.util.BitSet;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -88,30 +88,33 @@ public final class Rights {
     return reads(datom.e(), datom.a()) && !withholds(datom);
   }
 
+  /** Decodes the value, which may be large, only if some of its field's are withheld. */
+  public boolean shows(Frame.Cursor at) {
+    return reads(at.e(), at.a()) && !(mayWithhold(at.e(), at.a()) && withheld.hides(at.datom()));
+  }
+
   /** Tells whether the viewer sees a field's facts, other than those that are withheld. */
   public boolean reads(long e, int a) {
     return covers(grants.readers.of(a), e) || isDocOfAttribute(e, a);
   }
 
-  /** Returns a quicker way for one thread to ask {@link #reads} of an entity's fields in turn. */
-  public FieldTest fieldTest() {
-    return new FieldTest();
+  /**
+   * Returns attributes, by id, of which {@link #reads} holds for every entity. Do not change it.
+   */
+  public BitSet readEverywhere() {
+    return grants.readEverywhere;
   }
 
-  /** Remembers which rules cover the last entity. */
-  public final class FieldTest {
-    private long entity = Ids.NONE;
-    private BitSet covering = grants.everywhere;
-
-    /** Does all the reading that an entity takes, so that asking of its fields only computes. */
-    public void open(long e) {
-      entity = e;
-      covering = dependsOnEntity(Scan.ANY) ? coverage.of(e) : grants.everywhere;
+  /**
+   * As {@link #readEverywhere}, with at least the attribute asked about if {@link #reads} holds.
+   */
+  public BitSet readOf(long e, int a) {
+    BitSet read = dependsOnEntity(a) ? grants.readBy(coverage.of(e)) : grants.readEverywhere;
+    if (isDocOfAttribute(e, a)) {
+      read = (BitSet) read.clone();
+      read.set(a);
     }
-
-    public boolean reads(int a) {
-      return grants.readers.of(a).intersects(covering) || isDocOfAttribute(entity, a);
-    }
+    return read;
   }
 
   private boolean isDocOfAttribute(long e, int a) {
@@ -214,16 +217,22 @@ public final class Rights {
   }
 
   /** Tells whether judging facts of an attribute, or of {@link Scan#ANY}, reads their entities. */
-  boolean dependsOnEntity(int a) {
+  public boolean dependsOnEntity(int a) {
     return a == Scan.ANY
         ? !grants.readsAll && !grants.narrow.isEmpty()
-        : !grants.readers.of(a).isEmpty() && !grants.everywhere.intersects(grants.readers.of(a));
+        : !grants.readEverywhere.get(a) && !grants.readers.of(a).isEmpty();
   }
 
-  /** Starts to fetch together what judging some entities will read. */
+  /** Tells whether {@link #prefetch} is likely to have nothing to do for a range of entities. */
+  public boolean hasJudged(long first, long last) {
+    return !dependsOnEntity(Scan.ANY)
+        || (Ids.family(first) == Ids.family(last) && coverage.inTree(last) != null);
+  }
+
+  /** Fetches together what judging some entities will read. */
   public void prefetch(List<Long> entities) {
     if (dependsOnEntity(Scan.ANY)) {
-      coverage.prefetch(new LinkedHashSet<>(entities));
+      coverage.prefetch(entities);
     }
   }
 

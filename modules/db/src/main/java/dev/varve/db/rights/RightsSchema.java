@@ -61,6 +61,7 @@ public final class RightsSchema {
 
   /** Tells whether an ident is one of those that {@link #DEFINITIONS} gives. */
   public static boolean defines(Keyword ident) {
-    return ident.equals(RULES) || ident.equals(WITHHELD) || ident.equals(ValueType.POLICY);
+    return ident.text().startsWith("db")
+        && (ident.equals(RULES) || ident.equals(WITHHELD) || ident.equals(ValueType.POLICY));
   }
 }

@@ -12,10 +12,15 @@ import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
 import dev.varve.db.FakeStorage;
 import dev.varve.db.Ledger;
+import dev.varve.db.history.History;
+import dev.varve.db.history.Timeline;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
+import dev.varve.model.ValueCodec;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
 import java.math.BigDecimal;
@@ -113,8 +118,27 @@ class WholeHistoryTest {
         .containsExactly(3L, "another");
   }
 
+  @Test
+  void aPageOrADiffOfAMuchRevisedEntityCostsWhatItReturns() {
+    for (int i = 0; i < 2000; i++) {
+      ledger.set(FIRST, BODY, "text " + i).set(FIRST, AMOUNT, BigDecimal.valueOf(i)).commit();
+    }
+    Db db = open(new DbConfig(1 << 24, 1 << 20, 100, 1 << 10, 1 << 14, 1 << 24));
+
+    for (boolean components : List.of(false, true)) {
+      for (long fromT : List.of(0L, 1000L)) {
+        Changes.Start start = Changes.Start.at(fromT);
+        assertThat(Changes.history(db, FIRST, Scan.ANY, components, start, 20).datoms())
+            .hasSize(20)
+            .allMatch(row -> row.t() >= fromT && row.t() <= fromT + 7);
+      }
+    }
+    assertThat(Changes.diff(db.asOf(1000), db.asOf(1010), FIRST)).hasSize(4);
+    assertThat(storage.scanned).hasValueLessThan(500);
+  }
+
   static IntStream seeds() {
-    return IntStream.range(0, 40);
+    return IntStream.range(0, 90);
   }
 
   @ParameterizedTest
@@ -125,10 +149,10 @@ class WholeHistoryTest {
       commitAtRandom(random);
     }
     // With little memory, what is read ahead of a page ends within the history.
-    Db db =
-        seed % 2 == 0
-            ? open()
-            : open(new DbConfig(1 << 24, 1 << 20, 1 << 14, 1 << 10, 1 << 14, 8000));
+    // In a third of the seeds, nearly every entity is a giant.
+    int mostDatoms = seed % 3 == 2 ? 4 : 1 << 14;
+    long readBytes = seed % 2 == 0 ? DbConfig.defaults().readBytes() : 8000;
+    Db db = open(new DbConfig(1 << 24, 1 << 20, mostDatoms, 1 << 10, 1 << 14, readBytes));
 
     for (int i = 0; i < ENTITIES; i++) {
       long root = entity(i);
@@ -151,6 +175,67 @@ class WholeHistoryTest {
       }
       assertThat(built).isEqualTo(wholes.get(toT));
     }
+  }
+
+  @Test
+  void aTimelineIsTheHistoryOfAWholeThatHasOnlyGrownAndNoneIsMadeOfAnother() {
+    int made = 0;
+    for (int seed = 0; seed < 300; seed++) {
+      made += new WholeHistoryTest().checkTimelines(new Random(seed));
+    }
+    assertThat(made).isBetween(1000, 5000);
+  }
+
+  /** Grows a whole, with a slip now and then, and counts the moments that have a timeline. */
+  private int checkTimelines(Random random) {
+    long last = FIRST;
+    History family = History.EMPTY;
+    ledger.set(FIRST, NUMBER, "C-1");
+    for (int i = 0; i < 20; i++) {
+      long old = random.nextLong(FIRST, last + 1);
+      long other = random.nextLong(FIRST, last + 3);
+      ledger.set(old, BODY, "text " + i).set(old, TAGS, (long) -i).set(old, TAGS, 1L + i);
+      switch (random.nextInt(40)) {
+        case 0 -> ledger.set(old, NOTES, other);
+        case 1 ->
+            ledger.facts(Scan.entity(old, NOTES), ledger.t()).stream()
+                .limit(1)
+                .forEach(link -> ledger.retract(old, NOTES, link.v()));
+        case 2 -> ledger.set(++last, BODY, "an orphan");
+        case 3 -> ledger.set(old, NOTES, SECOND).set(SECOND, BODY, "far " + i);
+        case 4 -> ledger.set(FRIENDS, BuiltIns.IS_COMPONENT, random.nextBoolean());
+        case 5, 6 -> ledger.set(old, FRIENDS, other);
+        case 7 -> ledger.set(old, NOTES, ++last);
+        default -> ledger.set(old, NOTES, ++last).set(last, BODY, "new");
+      }
+      ledger.commit();
+      family =
+          family.plus(
+              ledger.frames.getLast().datoms().stream()
+                  .filter(datom -> Ids.family(datom.e()) == Ids.family(FIRST))
+                  .toList());
+    }
+    Db newest = open();
+    int made = 0;
+    for (long t = 1; t <= newest.t(); t++) {
+      Db db = newest.asOf(t);
+      int a = random.nextInt(4) == 0 ? BODY : Scan.ANY;
+      long fromT = random.nextBoolean() ? 0 : random.nextLong(t + 1);
+      Timeline rows = Timeline.of(family, FIRST, a, fromT, t, db.schema());
+      if (rows != null) {
+        made++;
+        assertThat(IntStream.range(0, rows.size()).mapToObj(row -> datom(rows, row)).toList())
+            .isEqualTo(Changes.history(db, FIRST, a, true, Changes.Start.at(fromT), 999).datoms());
+      }
+    }
+    return made;
+  }
+
+  private static Datom datom(Timeline rows, int row) {
+    ByteWriter value = new ByteWriter();
+    rows.writeValue(row, value);
+    Object v = ValueCodec.read(new ByteReader(value.toArray()));
+    return new Datom(rows.e(row), rows.a(row), v, rows.t(row), rows.added(row));
   }
 
   /** Links and unlinks at will, so that wholes nest, share members and contain themselves. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.node.CertificateAuthority;
 import dev.varve.runtime.Acquaintances;
 import dev.varve.runtime.Address;
@@ -11,6 +12,7 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Era;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Line;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
@@ -22,6 +24,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -61,15 +64,17 @@ class TlsSessionTest {
   @ValueSource(booleans = {true, false})
   void messagesArriveWholeWhereverRecordsEnd(boolean boringSsl) throws IOException {
     try (Host server = SystemHost.start("server", cluster, address, null, serving);
-        BlockingConnection connection = connection(boringSsl)) {
+        TlsChannel connection = connection(boringSsl)) {
       server.network().serve(ECHO, (_, bytes) -> CompletableFuture.completedFuture(bytes));
-      connection.open();
+      connection.openBlocking();
       for (int around :
           new int[] {20, TlsSession.PLAIN_BYTES, 16 << 10, 4 * TlsSession.PLAIN_BYTES, 1 << 20}) {
         for (int size = around - 20; size <= around; size++) {
           byte[] sent = new byte[size];
           new Random(size).nextBytes(sent);
-          ByteReader outcome = connection.call("echo", ECHO.request().encode(sent), () -> true);
+          ByteWriter request = TlsChannel.startRequest(new ByteWriter(), size, "echo");
+          ByteReader outcome = new ByteReader(connection.exchange(request.writeBytes(sent)));
+          assertThat(outcome.readVarLong()).isEqualTo(size);
           assertThat(outcome.readByte()).isZero();
           assertThat(Arrays.equals(outcome.readBytes(), sent)).as("%d bytes", size).isTrue();
         }
@@ -85,8 +90,8 @@ class TlsSessionTest {
     Credentials trusting =
         new Credentials(foreign.certificate(), calling.authority(), foreign.key());
     try (Host _ = SystemHost.start("server", cluster, address, null, trusting);
-        BlockingConnection connection = connection(boringSsl)) {
-      assertThatThrownBy(connection::open)
+        TlsChannel connection = connection(boringSsl)) {
+      assertThatThrownBy(connection::openBlocking)
           .extracting(Wire::reason)
           .isEqualTo("the two ends hold credentials from different clusters");
     }
@@ -106,7 +111,7 @@ class TlsSessionTest {
                     .context()
                     .getServerSocketFactory()
                     .createServerSocket(address.port(), 1, InetAddress.getLoopbackAddress());
-        BlockingConnection connection = connection(boringSsl)) {
+        TlsChannel connection = connection(boringSsl)) {
       old.setEnabledProtocols(new String[] {"TLSv1.2"});
       CompletableFuture<Integer> firstByte =
           client.spawn(() -> {
@@ -114,14 +119,17 @@ class TlsSessionTest {
               return socket.getInputStream().read();
             }
           });
-      assertThatThrownBy(connection::open).isInstanceOf(IOException.class);
+      assertThatThrownBy(connection::openBlocking).isInstanceOf(IOException.class);
       assertThatThrownBy(firstByte::join).hasCauseInstanceOf(SSLException.class);
     }
   }
 
-  private BlockingConnection connection(boolean boringSsl) throws IOException {
+  private TlsChannel connection(boolean boringSsl) throws IOException {
     Greeting greeting = new Greeting(cluster.database(), Era.ANY, Acquaintances.of(client));
-    return new BlockingConnection(
-        new Connector(client, greeting, calling, Revocations.NONE, boringSsl), address);
+    return new TlsChannel(
+        new Connector(client, greeting, calling, Revocations.NONE, boringSsl),
+        address,
+        Line.Kind.CLAIMS,
+        Duration.ofSeconds(20));
   }
 }

@@ -213,7 +213,7 @@ final class ImportEncoder {
         encoded.add(Entry.of(item, number, request));
         bytes += request.body().length;
       } catch (VarveException e) {
-        String message = item.place(number) + ": " + e.getMessage();
+        String message = item.place(number, e) + ": " + e.getMessage();
         return new Batch(encoded, keyless, bytes, new VarveException(e.code(), message, e));
       } catch (RuntimeException e) {
         return new Batch(encoded, keyless, bytes, e);

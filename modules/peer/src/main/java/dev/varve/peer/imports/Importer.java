@@ -1,6 +1,7 @@
 package dev.varve.peer.imports;
 
 import dev.varve.api.Import;
+import dev.varve.api.ImportItem;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
@@ -12,6 +13,7 @@ import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.Verdicts;
+import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.protocol.SavedKeys;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -77,6 +80,7 @@ public final class Importer {
   private final Deque<Sent> inFlight = new ArrayDeque<>();
   private Import.Progress progress = NOTHING;
   private @Nullable RuntimeException sourceFailure;
+  private boolean onlyChecks;
   private long progressNs;
   private volatile int writer;
   private long session;
@@ -120,6 +124,20 @@ public final class Importer {
     }
   }
 
+  /**
+   * Compares an ordered import with the database as {@link #run} does, in one pass that writes
+   * nothing. It hands on what that would send, and returns how many are saved before those.
+   */
+  public static long check(
+      Host host, Cluster cluster, Import job, BiConsumer<ImportItem, EncodedRequest> unsaved) {
+    Importer importer = new Importer(host, cluster, job.name(), job.listener());
+    importer.onlyChecks = true;
+    ImportCheck check = new ImportCheck(host, job, importer);
+    long saved = check.passSaved().repeated();
+    check.checkRest(batch -> batch.forEach(entry -> unsaved.accept(entry.item(), entry.request())));
+    return saved;
+  }
+
   private Import.Progress goOn(
       Import.Progress passed, Supplier<ImportEncoder.@Nullable Entry> rest) {
     progress = passed;
@@ -147,6 +165,9 @@ public final class Importer {
 
   /** Has a key {@link PlaceKeys#isShutOut shut out}, unless it is saved. Blocks. */
   void shutOut(String key) {
+    if (onlyChecks) {
+      return;
+    }
     TxProtocol.Submit invalid =
         new TxProtocol.Submit(TxRequest.of(PlaceKeys.NO_OPERATION).withKey(key), null);
     ConflictException.Detail known = refuse(invalid, TxProtocol.Relayed.INQUIRY).conflict();
@@ -306,7 +327,8 @@ public final class Importer {
     }
     VarveException refusal = loaded.refusal().toException("");
     if (!isPassing(refusal)) {
-      String place = oldest.entries().get(loaded.saved()).place() + ": ";
+      ImportEncoder.Entry refused = oldest.entries().get(loaded.saved());
+      String place = refused.item().place(refused.number(), refusal) + ": ";
       boolean changed =
           refusal instanceof ConflictException conflict
               && conflict.detail().reason() == ConflictException.Reason.KEY_REUSED;

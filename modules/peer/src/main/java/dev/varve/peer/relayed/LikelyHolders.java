@@ -1,33 +1,34 @@
 package dev.varve.peer.relayed;
 
-import dev.varve.db.history.Key;
 import dev.varve.model.Ids;
-import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * The families that relays sent for unique values lately. An entry may be out of date, or another
- * value's, so the caller checks it against the family. Thread-safe.
+ * The entities that were lately found to hold unique values, by the values' hashes. An entry may be
+ * out of date, or after a race another value's, so the caller checks it against the entity.
  */
 final class LikelyHolders {
-  private static final int SLOT_BITS = 16;
-  private static final long FAMILY_MASK = 0xFFFF_FFFFL;
+  private static final int BUCKET_BITS = 15;
 
-  /** Each has the low half of a hash above a family. */
-  private final AtomicLongArray slots = new AtomicLongArray(1 << SLOT_BITS);
+  /** Each bucket has two hashes, the later first, and each is followed by its entity. */
+  private final long[] slots = new long[4 << BUCKET_BITS];
 
-  /** Returns the first member of a value's family, or {@link Ids#NONE}. */
-  long get(Key value) {
-    long entry = slots.get(slotOf(value));
-    return entry != 0 && (entry & ~FAMILY_MASK) == value.hash() << Integer.SIZE
-        ? Ids.of(entry & FAMILY_MASK, 0)
-        : Ids.NONE;
+  /** Returns an entity, or {@link Ids#NONE}. */
+  long get(long hash) {
+    int at = bucketOf(hash);
+    return slots[at] == hash ? slots[at + 1] : slots[at + 2] == hash ? slots[at + 3] : Ids.NONE;
   }
 
-  void put(Key value, long family) {
-    slots.set(slotOf(value), value.hash() << Integer.SIZE | family);
+  void put(long hash, long e) {
+    int at = bucketOf(hash);
+    if (slots[at] != hash) {
+      slots[at + 2] = slots[at];
+      slots[at + 3] = slots[at + 1];
+    }
+    slots[at] = hash;
+    slots[at + 1] = e;
   }
 
-  private static int slotOf(Key value) {
-    return (int) (value.hash() >>> (Long.SIZE - SLOT_BITS));
+  private static int bucketOf(long hash) {
+    return 4 * (int) (hash >>> (Long.SIZE - BUCKET_BITS));
   }
 }

@@ -1,14 +1,15 @@
 package dev.varve.peer.relayed;
 
+import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
 import dev.varve.db.memory.ReadMemory;
 import dev.varve.feed.FeedConfig;
 import dev.varve.feed.FeedWriter;
 import dev.varve.feed.Follower;
 import dev.varve.feed.Following;
-import dev.varve.feed.RelayProtocol.Read;
-import dev.varve.feed.RelayProtocol.Reply;
-import dev.varve.feed.RelayProtocol.Wait;
+import dev.varve.feed.RelayProtocol;
+import dev.varve.feed.RelayProtocol.News;
+import dev.varve.feed.RelayProtocol.Poll;
 import dev.varve.feed.Timed;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.DatabaseInfo;
@@ -18,7 +19,6 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
-import dev.varve.runtime.Refusal;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -31,12 +31,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a peer that reads through relays up to date. Reads bring the news with their replies, so it
- * polls only for a read of the newest basis that finds none recent, for one who waits for a
- * position, and after a second without any.
- *
- * <p>If the relay shares its file, the news is read from there, by the threads that ask for the
- * view. The poll of each second then shows that the relay still answers this peer.
+ * Keeps a peer that reads through relays up to date. Every reply has a head, so it polls only for a
+ * read of the newest basis that finds none recent, for one who waits for a position, and once a
+ * second for the status.
  */
 public final class RelayFollower implements Following {
   private static final Logger LOG = LoggerFactory.getLogger(RelayFollower.class);
@@ -44,24 +41,14 @@ public final class RelayFollower implements Following {
   /**
    * The share of the cache that is left for what relays send, while the peer also reads for itself.
    */
-  private static final int RELAYED_SHARE = 3;
+  private static final int RELAYED_SHARE = 8;
 
-  /**
-   * A view that is asked for is first brought up to date from the file, if it is older than this.
-   */
-  private static final long GLANCE_NS = Duration.ofMillis(10).toNanos();
-
-  /** A file that has stood still for this long may be that of a relay which has stopped. */
-  private static final long STILL_FILE_NS = Duration.ofMillis(50).toNanos();
-
-  /** A commit reaches the relay's file within about two round trips to the writer. */
-  private static final long WATCH_NS = Duration.ofMillis(6).toNanos();
-
-  private static final Duration WATCH_PACE = Duration.ofNanos(200_000);
+  /** How closely the moment of the last read is kept. */
+  private static final long READ_GRAIN_NS = Duration.ofMillis(10).toNanos();
 
   private static final long IDLE_POLL_NS = Duration.ofSeconds(1).toNanos();
 
-  /** The loop also looks after the choice of relay. */
+  /** The loop also notices when no relay is in use. */
   private static final long LONGEST_REST_NS = Duration.ofMillis(500).toNanos();
 
   private static final int MOST_POLLING_WAITERS = 4;
@@ -73,9 +60,9 @@ public final class RelayFollower implements Following {
   private final FeedConfig config;
   private final long cacheBytes;
   private final Relays relays;
-  private final LagDetector lag;
   private final Direct direct;
   private final RelayedDb db;
+  private final RelayedQueries queries;
   private final Loop loop;
   private final LongAdder polls;
 
@@ -84,11 +71,9 @@ public final class RelayFollower implements Following {
 
   private volatile CompletableFuture<Refresh> nextRefresh = new CompletableFuture<>();
   private volatile long refreshedNs;
+  private volatile long polledNs;
   private volatile long ownT;
-  private volatile boolean followsFile;
   private volatile boolean closed;
-  private volatile long glancedNs;
-  private volatile long heardFromFileNs;
 
   private RelayFollower(
       Host host, Cluster cluster, StoredDatabase stored, DbConfig dbConfig, FeedConfig config) {
@@ -97,91 +82,94 @@ public final class RelayFollower implements Following {
     cacheBytes = dbConfig.cacheBytes();
     DbConfig directConfig = dbConfig.withCacheBytes(cacheBytes - cacheBytes / RELAYED_SHARE);
     ReadMemory memory = new ReadMemory(dbConfig.readBytes(), host);
-    relays = new Relays(host, cluster, this::goal);
-    lag = new LagDetector(host, stored, relays);
+    relays = new Relays(host, cluster, stored, this::position);
     direct = new Direct(host, cluster, stored, directConfig, config, memory);
     db = new RelayedDb(host, relays, direct, cacheBytes, memory);
+    queries = new RelayedQueries(relays, db);
     loop = host.newLoop("follower");
     polls = host.metrics().counter("peer_news_polls", "Calls that asked relays only for the news");
-    glancedNs = host.nowNs();
-    heardFromFileNs = glancedNs - STILL_FILE_NS;
-    refreshedNs = glancedNs;
+    refreshedNs = host.nowNs();
+    polledNs = refreshedNs;
   }
 
   /** Starts following. Its view is at t = 0 until {@link #open} has returned. */
   public static RelayFollower start(
       Host host, Cluster cluster, StoredDatabase stored, DbConfig dbConfig, FeedConfig config) {
     RelayFollower follower = new RelayFollower(host, cluster, stored, dbConfig, config);
-    follower.lag.watch(() -> follower.db.state().view().position(), () -> follower.closed);
+    follower.db.busy.onStart(follower::askForNews);
+    follower.relays.start();
     follower.loop.repeat(follower::step);
     return follower;
   }
 
+  public RelayedDb db() {
+    return db;
+  }
+
   public RelayedQueries queries() {
-    return new RelayedQueries(relays);
+    return queries;
   }
 
   /** Blocks until it has a first position, from a relay or else from storage. */
   public DatabaseInfo open() {
-    return relays.read(
-        relay -> {
-          DatabaseInfo database = relay.call(Timed.OPEN, Unit.UNIT);
-          Read poll = db.poll(new Wait(Position.start(false), 0, false));
-          while (!db.hear(poll, relay.call(Timed.READ, poll))) {
-            host.await(db.access.release(Unit.UNIT));
-          }
-          return database;
-        },
-        () -> {
-          Direct.Opened opened = direct.open();
-          db.hear(opened.follower());
-          return opened.database();
-        });
+    DatabaseInfo database =
+        relays.read(Timed.Priority.LIST, Timed.OPEN, Unit.UNIT, info -> info, this::openDirectly);
+    host.await(db.newest.access.release(Unit.UNIT));
+    if (!relays.usesRelay()) {
+      return openDirectly();
+    } else if (!poll(Position.start(false), 0, false, false)) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, "the relay has sent no news");
+    }
+    return database;
+  }
+
+  private DatabaseInfo openDirectly() {
+    Direct.Opened opened = direct.open();
+    db.newest.hear(opened.follower());
+    return opened.database();
   }
 
   @Override
   public Follower.View view() {
-    glanceIfDue();
-    return db.state().view();
+    return db.newest.view();
   }
 
   /**
    * News that is a pace old is asked for again, and a reader waits for that once it is a third
-   * older. A relay that is silent holds up readers only for the first pace, and one that was asked
-   * in time not at all. Nor do they wait while the peer is shedding reads.
+   * older. A relay that is silent holds up readers only for the first pace. They do not wait while
+   * the peer is shedding reads.
    */
   @Override
   public void refresh(Duration limit) {
     long nowNs = host.nowNs();
     long paceNs = config.pace().toNanos();
     // Writing this for every read would pass its cache line from core to core.
-    if (nowNs - refreshedNs > GLANCE_NS) {
+    if (nowNs - refreshedNs > READ_GRAIN_NS) {
       refreshedNs = nowNs;
     }
-    long ageNs = nowNs - db.heardNs();
-    if (ageNs <= paceNs || relays.inUse() == null) {
+    long ageNs = nowNs - db.newest.heardNs();
+    if (ageNs <= paceNs || !polls()) {
       return;
     }
-    glanceIfDue();
-    if (followsFile && nowNs - heardFromFileNs < STILL_FILE_NS) {
-      return;
-    }
-    CompletableFuture<Refresh> next = nextRefresh;
-    next.complete(new Refresh(nowNs, new CompletableFuture<>()));
-    Refresh refresh = next.resultNow();
+    Refresh refresh = askForNews();
     long waitNs =
         Math.min(
             refresh.startNs + paceNs - nowNs,
             Math.min(TimeUnit.NANOSECONDS.convert(limit), host.timeLeftNs()) / 2);
-    long staleNs = nowNs - ageNs + paceNs + paceNs / 3;
-    boolean mayWait = !followsFile && !ReadLimiter.of(host).isShedding();
-    if (mayWait && nowNs - staleNs > 0 && waitNs > 0 && !db.awaitsNewsSince(staleNs)) {
+    if (ageNs > paceNs + paceNs / 3 && waitNs > 0 && !relays.isShedding()) {
       try {
         host.awaitAtMost(Duration.ofNanos(waitNs), refresh.done);
       } catch (VarveException e) {
         LOG.debug("A read goes on without the news: {}", e.getMessage());
       }
     }
+  }
+
+  /** Wakes the loop, unless that has been done. */
+  private Refresh askForNews() {
+    CompletableFuture<Refresh> next = nextRefresh;
+    next.complete(new Refresh(host.nowNs(), new CompletableFuture<>()));
+    return next.resultNow();
   }
 
   @Override
@@ -191,19 +179,19 @@ public final class RelayFollower implements Following {
 
   @Override
   public @Nullable FeedWriter writer() {
-    return db.state().status().writer();
+    return db.newest.status().writer();
   }
 
   @Override
   public CompletableFuture<Position> when(Predicate<Position> goal) {
-    return db.progress().when(goal);
+    return db.newest.progress.when(goal);
   }
 
-  /** It is fetched ahead only for a peer that is being read, and will not find it in a file. */
+  /** It is fetched ahead only for a peer that is being read. */
   @Override
   public void expect(long t) {
     ownT = t;
-    if (db.file.reader() == null && host.nowNs() - refreshedNs < IDLE_POLL_NS) {
+    if (host.nowNs() - refreshedNs < IDLE_POLL_NS) {
       Following.super.expect(t);
     }
   }
@@ -216,49 +204,40 @@ public final class RelayFollower implements Following {
   @Override
   public void await(Position goal, Duration limit) {
     long startNs = host.nowNs();
-    if (goal.isAfter(db.state().view().position())) {
-      glance();
-    }
-    int place = relays.current();
-    if (place < relays.size()
+    if (polls()
         && limit.compareTo(config.hold()) > 0
         && goal.isAfter(position())
         && waiterPolling.tryAcquire()) {
       try {
-        if (!watchFile(goal, startNs)) {
-          boolean presented = goal.t() > ownT && goal.settledMicros() == Position.NEVER;
-          poll(place, new Wait(goal, holdMs(), true, presented), limit);
-        }
+        boolean presented = goal.t() > ownT && goal.settledMicros() == Position.NEVER;
+        host.limited(
+            limit,
+            () -> new VarveException(ErrorCode.TIMEOUT, "the relay is silent"),
+            () -> poll(goal, holdMs(), true, presented));
       } catch (VarveException e) {
-        LOG.debug("No news from {}: {}", relays.at(place).node(), e.getMessage());
+        LOG.debug("No news: {}", e.getMessage());
       } finally {
         waiterPolling.release();
       }
     }
-    db.progress().await(host, goal, limit.minusNanos(host.nowNs() - startNs));
+    db.newest.progress.await(host, goal, limit.minusNanos(host.nowNs() - startNs));
   }
 
   @Override
   public long indexedT() {
-    return db.state().status().indexedT();
+    return db.newest.status().indexedT();
   }
 
   @Override
   public long noveltyDatoms() {
-    return db.state().status().noveltyDatoms();
+    return db.newest.status().noveltyDatoms();
   }
 
   @Override
   public void close() {
     closed = true;
-    relays.watchdog().close();
+    relays.close();
     direct.close();
-    db.file.close();
-  }
-
-  /** Returns what a relay must have reached to be worth turning to. */
-  private Position goal() {
-    return db.state().view().position().max(lag.missed());
   }
 
   private void step() {
@@ -267,13 +246,13 @@ public final class RelayFollower implements Following {
       return;
     }
     try {
-      db.limitCache(direct.isOpen() ? cacheBytes / RELAYED_SHARE : cacheBytes);
-      int place = relays.current();
-      relays.probe();
-      if (place == relays.size()) {
-        followDirectly();
-      } else {
-        followRelay(place);
+      db.limitCache(
+          direct.isOpen() && !db.busy.isStarting() ? cacheBytes / RELAYED_SHARE : cacheBytes);
+      db.busy.endIfDue();
+      if (polls()) {
+        followRelay();
+      } else if (!followDirectly() && relays.usesRelay()) {
+        poll(position(), 0, false, false);
       }
     } catch (RuntimeException e) {
       LOG.debug("Cannot follow past {}", position(), e);
@@ -281,100 +260,67 @@ public final class RelayFollower implements Following {
     }
   }
 
-  private void followDirectly() {
-    // This loop also probes the relays, so it must not wait for storage.
-    Direct.Opened opened = direct.openWithin(config.hold());
-    if (opened == null) {
-      return;
-    }
-    Follower own = opened.follower();
-    own.await(justAfter(position()), config.hold());
-    db.hear(own);
-    host.awaitAtMost(config.pace(), db.progress().wanted());
+  /** Tells whether its position comes from the relays' replies, and not from its own feed. */
+  private boolean polls() {
+    return relays.usesRelay() && !db.busy.isOn();
   }
 
-  private void followRelay(int place) {
-    CompletableFuture<Unit> wanted = db.progress().wanted();
-    long restNs = nextRefresh.isDone() ? 0 : IDLE_POLL_NS - (host.nowNs() - db.heardNs());
+  /** Takes what its own feed has, and tells whether that was anything new. */
+  private boolean followDirectly() {
+    // A relay may come back, so this must not wait for storage.
+    Direct.Opened opened = direct.openWithin(config.hold());
+    if (opened == null) {
+      return false;
+    }
+    Position before = position();
+    Follower own = opened.follower();
+    CompletableFuture<Unit> wanted = db.newest.progress.wanted();
+    host.await(
+        CompletableFuture.anyOf(own.within(justAfter(before), config.hold(), false), wanted));
+    if (wanted.isDone()) {
+      own.await(justAfter(before), config.hold());
+    }
+    db.newest.hear(own);
+    endRefresh();
+    return position().isAfter(before);
+  }
+
+  private void followRelay() {
+    CompletableFuture<Unit> wanted = db.newest.progress.wanted();
+    long restNs = nextRefresh.isDone() ? 0 : IDLE_POLL_NS - (host.nowNs() - polledNs);
     if (restNs > 0 && !wanted.isDone()) {
       CompletableFuture<?> woken = CompletableFuture.anyOf(wanted, nextRefresh);
       host.awaitAtMost(Duration.ofNanos(Math.min(restNs, LONGEST_REST_NS)), woken);
       // This unlinks the wait from the refresh, which may not come for days.
       wanted.complete(Unit.UNIT);
-    } else if (restNs <= 0 || !glance()) {
-      Wait until = new Wait(justAfter(position()), restNs > 0 ? holdMs() : 0, wanted.isDone());
-      long sentNs = host.nowNs();
-      try {
-        poll(place, until, relays.watchdog().grace());
-      } catch (VarveException e) {
-        db.file.permit(false);
-        // Silence is for the watchdog to judge.
-        if (!isSilence(e, host.nowNs() - sentNs)) {
-          relays.leave(place, String.valueOf(e.getMessage()));
-        }
-      }
+    } else {
+      poll(justAfter(position()), restNs > 0 ? holdMs() : 0, wanted.isDone(), false);
     }
     direct.closeIfIdle();
-  }
-
-  /** A call that times out while its connection is being opened fails as unavailable. */
-  private static boolean isSilence(VarveException failure, long tookNs) {
-    return failure.code() == ErrorCode.UNKNOWN_OUTCOME
-        || (failure.code() == ErrorCode.UNAVAILABLE
-            && !Refusal.caused(failure)
-            && tookNs > LONGEST_REST_NS);
-  }
-
-  /**
-   * Looks at the relay's file again and again for a moment, and tells whether it has reached a
-   * position. A few short sleeps cost less than a call, which wakes three threads.
-   */
-  private boolean watchFile(Position goal, long startNs) {
-    while (db.file.reader() != null && host.nowNs() - startNs < WATCH_NS) {
-      host.awaitAtMost(WATCH_PACE, new CompletableFuture<>());
-      glance();
-      if (!goal.isAfter(db.state().view().position())) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void glanceIfDue() {
-    if (host.nowNs() - glancedNs > GLANCE_NS) {
-      glance();
-    }
-  }
-
-  /** Takes the news from the relay's file, and tells whether the position has moved. */
-  private boolean glance() {
-    long startNs = host.nowNs();
-    Position before = db.state().view().position();
-    followsFile = db.hearFromFile();
-    // Any sooner, and other readers would count on news that has not been applied yet.
-    glancedNs = startNs;
-    boolean moved = followsFile && db.state().view().position().isAfter(before);
-    if (moved) {
-      heardFromFileNs = startNs;
-      relays.watchdog().heard(true);
-    }
-    return moved;
   }
 
   private int holdMs() {
     return (int) config.pace().toMillis();
   }
 
-  private void poll(int place, Wait until, Duration limit) {
+  /** Asks for the news once, and tells whether it came and could be taken. See {@link Poll}. */
+  private boolean poll(Position goal, int holdMs, boolean urgent, boolean bringsWritten) {
     polls.increment();
-    Read poll = db.poll(until);
-    Reply reply = relays.poll(place, poll, limit);
-    if (!db.hear(poll, reply)) {
-      host.awaitAtMost(config.hold(), db.access.whenHeld());
-      return;
+    Db held = view().db();
+    Poll poll = new Poll(held.t(), held.schema().t(), goal, holdMs, urgent, bringsWritten);
+    News news = relays.poll(RelayProtocol.NEWS, poll, Duration.ofMillis(holdMs));
+    if (news == null) {
+      return false;
     }
-    db.keepWritten(reply);
+    // These come first, since others may read at the new position at once.
+    db.keepWritten(news);
+    if (!db.newest.hear(news)) {
+      host.awaitAtMost(config.hold(), db.newest.access.whenHeld());
+      return false;
+    }
+    polledNs = host.nowNs();
     endRefresh();
+    return true;
   }
 
   private synchronized void endRefresh() {

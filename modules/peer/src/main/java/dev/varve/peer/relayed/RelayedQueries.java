@@ -1,15 +1,14 @@
 package dev.varve.peer.relayed;
 
-import dev.varve.db.changes.HistoryQuery;
 import dev.varve.feed.QueryProtocol;
 import dev.varve.feed.QueryProtocol.Answered;
 import dev.varve.feed.QueryProtocol.Ask;
 import dev.varve.feed.QueryProtocol.AskHistory;
+import dev.varve.feed.QueryProtocol.HistoryRows;
+import dev.varve.feed.QueryProtocol.Outcome;
 import dev.varve.feed.Timed;
-import dev.varve.model.Datom;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.flow.FifoCache;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -30,38 +29,47 @@ public final class RelayedQueries {
   }
 
   private final Relays relays;
+  private final RelayedDb db;
 
   /** By hash, since a collision only changes where a query runs. */
   private final FifoCache<Integer, Declines> declined =
       new FifoCache<>(MOST_REMEMBERED, each -> 1, (key, each) -> {});
 
-  RelayedQueries(Relays relays) {
+  RelayedQueries(Relays relays, RelayedDb db) {
+    this.db = db;
     this.relays = relays;
   }
 
   public Optional<Answered> query(Ask ask) {
-    return offer(ask.query().hashCode(), QueryProtocol.TIMED_QUERY, ask);
+    int hash = ask.query().hashCode();
+    Optional<Answered> answer = offer(hash, QueryProtocol.TIMED_QUERY, ask);
+    if (answer.isPresent()) {
+      db.busy.countQuery(hash);
+    }
+    return answer;
   }
 
-  public Optional<HistoryQuery.Result<List<Datom>>> history(AskHistory ask) {
+  public Optional<HistoryRows> history(AskHistory ask) {
     return offer(ask.query().entity().hashCode(), QueryProtocol.TIMED_HISTORY, ask);
   }
 
-  private <Q, R> Optional<R> offer(int key, Rpc<Timed<Q>, Optional<R>> rpc, Q request) {
+  private <Q, R> Optional<R> offer(int key, Rpc<Timed<Q>, Outcome<R>> rpc, Q request) {
     Declines known = declined.get(key);
-    if (relays.inUse() == null || (known != null && known.callsToKeep.getAndDecrement() > 0)) {
+    if (!relays.usesRelay() || (known != null && known.callsToKeep.getAndDecrement() > 0)) {
       return Optional.empty();
     }
-    Optional<R> reply = relays.offer(rpc, request);
+    Outcome<R> reply = relays.call(Timed.Priority.LIST, rpc, request);
     if (reply == null) {
       return Optional.empty();
-    } else if (reply.isEmpty()) {
+    }
+    db.newest.hear(reply.head());
+    if (reply.answer() == null) {
       Declines now = known == null ? new Declines() : known;
       now.callsToKeep.set((1 << Math.min(now.count.getAndIncrement(), MOST_DOUBLINGS)) - 1);
       declined.merge(key, now, (old, newer) -> newer);
     } else if (known != null) {
       declined.remove(key);
     }
-    return reply;
+    return Optional.ofNullable(reply.answer());
   }
 }

@@ -1,11 +1,16 @@
 /**
  * How a peer reads in a cluster that has relays.
  *
- * <p>{@link dev.varve.peer.relayed.RelayedDb} answers from the {@code PeerCache}, and otherwise by
- * one call from the reading thread to the relay that {@code Relays} has chosen. Each reply also
- * brings the news, and {@link dev.varve.peer.relayed.RelayFollower} asks for it when no read has.
- * For long scans, and while no relay answers, {@code Direct} opens the runs and follows the whole
- * feed.
+ * <p>A pull of one entity is an {@link dev.varve.peer.relayed.EntityRead}: the {@code PeerCache}
+ * has its layers, or the {@code Fetcher} gets the rest by one call through {@code Relays}, on the
+ * reading thread. {@link dev.varve.peer.relayed.RelayedDb} gives the engine the same two. Each
+ * reply tells {@code Newest} how far the database has got, and {@link
+ * dev.varve.peer.relayed.RelayFollower} asks when no read has. For long scans, and while no relay
+ * answers, {@code Direct} opens the runs and follows the whole feed.
+ *
+ * <p>Every peer's JVM compiles this path, and its compiler copies each short method into all of its
+ * callers. It copies none of over 325 bytes, so each stage is one such method. {@code
+ * CompiledUnitsTest} holds them to that, and journal/short-path.md has the figures.
  */
 @NullMarked
 package dev.varve.peer.relayed;

@@ -12,6 +12,7 @@ import dev.varve.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -37,9 +38,8 @@ class LoadBalancerTest {
         new Cluster(new UUID(0, 0), IntStream.range(0, 4).mapToObj(this::relay).toList());
     for (int i = 0; i < PEERS; i++) {
       SimHost host = world.host((i < PEERS / 2 ? "a-" : "b-") + i + "-peer", Role.PEER);
-      Relays relays = new Relays(host, cluster, () -> Position.start(false));
-      LoadBalancer balancer = new LoadBalancer(host, relays);
-      host.newLoop("reads").every(Duration.ofMillis(100), () -> balancer.step(host.nowNs()));
+      Relays relays = new Relays(host, cluster, new SilentStorage(), () -> Position.start(false));
+      relays.start();
       peers.add(relays);
     }
     world.runFor(Duration.ofMinutes(5));
@@ -47,11 +47,11 @@ class LoadBalancerTest {
 
   @Test
   void peersFindTheirZoneByItsRoundTripAndThenStay() {
-    assertThat(peers.subList(0, PEERS / 2)).allMatch(peer -> peer.current() < 2);
-    assertThat(peers.subList(PEERS / 2, PEERS)).allMatch(peer -> peer.current() >= 2);
-    List<Integer> settled = peers.stream().map(Relays::current).toList();
+    assertThat(peers.subList(0, PEERS / 2)).allMatch(peer -> place(peer) < 2);
+    assertThat(peers.subList(PEERS / 2, PEERS)).allMatch(peer -> place(peer) >= 2);
+    List<Integer> settled = peers.stream().map(LoadBalancerTest::place).toList();
     world.runFor(Duration.ofMinutes(1));
-    assertThat(peers.stream().map(Relays::current)).isEqualTo(settled);
+    assertThat(peers.stream().map(LoadBalancerTest::place)).isEqualTo(settled);
   }
 
   @Test
@@ -79,9 +79,9 @@ class LoadBalancerTest {
   void aFullZoneSpillsOverWithoutFlappingAndGetsItsPeersBack() {
     capacity[0] = capacity[1] = 16;
     world.runFor(Duration.ofMinutes(2));
-    List<Integer> settled = peers.stream().map(Relays::current).toList();
+    List<Integer> settled = peers.stream().map(LoadBalancerTest::place).toList();
     world.runFor(Duration.ofMinutes(1));
-    assertThat(peers.stream().map(Relays::current)).isEqualTo(settled);
+    assertThat(peers.stream().map(LoadBalancerTest::place)).isEqualTo(settled);
     assertThat(share(0) + share(1)).isBetween(24L, 30L);
 
     capacity[0] = capacity[1] = 50;
@@ -114,7 +114,11 @@ class LoadBalancerTest {
     return node;
   }
 
+  private static int place(Relays peer) {
+    return NAMES.indexOf(Objects.requireNonNull(peer.choice.inUse()).address.host());
+  }
+
   private long share(int place) {
-    return peers.stream().filter(peer -> peer.current() == place).count();
+    return peers.stream().filter(peer -> place(peer) == place).count();
   }
 }

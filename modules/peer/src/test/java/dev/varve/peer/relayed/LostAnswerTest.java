@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.db.DbConfig;
 import dev.varve.feed.FeedConfig;
 import dev.varve.feed.RelayLoad;
-import dev.varve.index.root.StoredDatabase;
-import dev.varve.model.Batch;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
@@ -15,33 +13,17 @@ import dev.varve.simhost.SimWorld;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A full heap can lose the callback that would have ended a wait. */
 class LostAnswerTest {
-  private static final class Lost implements StoredDatabase {
-    int opens;
-
-    @Override
-    public CompletableFuture<Opened> newest() {
-      opens++;
-      return new CompletableFuture<>();
-    }
-
-    @Override
-    public CompletableFuture<Batch> log(long afterT, int maxBytes) {
-      return new CompletableFuture<>();
-    }
-  }
-
   @Test
   void aPeerWhoseOpeningOfStorageIsLostTriesAgainAndLooksForItsRelay() {
     SimWorld world = new SimWorld(1);
     Cluster.Node relay =
         new Cluster.Node("r", Role.RELAY, new Address("r", 1), new Address("r", 2), false, false);
     SimHost host = world.host("peer", Role.PEER);
-    Lost stored = new Lost();
+    SilentStorage stored = new SilentStorage();
     RelayFollower.start(
         host,
         new Cluster(new UUID(0, 0), List.of(relay)),

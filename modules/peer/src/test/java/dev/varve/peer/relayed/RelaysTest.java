@@ -3,27 +3,19 @@ package dev.varve.peer.relayed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.feed.RelayLoad;
-import dev.varve.feed.RelayProtocol;
-import dev.varve.feed.RelayProtocol.Heard;
-import dev.varve.feed.RelayProtocol.News;
-import dev.varve.feed.RelayProtocol.Read;
-import dev.varve.feed.RelayProtocol.Reply;
-import dev.varve.feed.RelayProtocol.Status;
-import dev.varve.feed.RelayProtocol.Wait;
-import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
-import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -34,13 +26,7 @@ import org.junit.jupiter.api.Test;
 class RelaysTest {
   private static final int PEERS = 25;
   private static final Position NOW = new Position(1, 1, true);
-  private static final Read POLL =
-      new Read(new Heard(1, 0, new BitSet()), new Wait(NOW, 0, false), List.of(), null);
-  private static final Reply REPLY =
-      new Reply(
-          new News(new Status(NOW, 0, 0, 0, null, true), List.of(), null, new long[0]),
-          List.of(),
-          -1);
+  private static final Rpc<Unit, Unit> POLL = Rpc.open("poll", Unit.class, Unit.class);
 
   private final SimWorld world = new SimWorld(1);
 
@@ -54,10 +40,7 @@ class RelaysTest {
                     name, Role.RELAY, new Address(name, 1), new Address(name, 2), false, false))
             .toList();
     List<SimHost> relays = nodes.stream().map(world::host).toList();
-    relays.forEach(relay ->
-        relay
-            .network()
-            .serve(RelayProtocol.READ, (_, _) -> CompletableFuture.completedFuture(REPLY)));
+    relays.forEach(relay -> relay.network().serve(POLL, (_, _) -> Unit.done()));
     relays.forEach(relay ->
         relay
             .network()
@@ -92,15 +75,11 @@ class RelaysTest {
   }
 
   private static Relays start(SimHost host, Cluster cluster) {
-    Relays relays = new Relays(host, cluster, () -> NOW);
+    Relays relays = new Relays(host, cluster, new SilentStorage(), () -> NOW);
+    relays.start();
     host.<Unit>spawn(() -> {
       while (true) {
-        relays.probe();
-        try {
-          relays.poll(relays.current(), POLL, Duration.ofSeconds(2));
-        } catch (VarveException e) {
-          assertThat(e.code()).isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
-        }
+        var _ = relays.poll(POLL, Unit.UNIT, Duration.ZERO);
         host.await(host.delay(Duration.ofMillis(30)));
       }
     });
@@ -110,6 +89,8 @@ class RelaysTest {
   private static Map<String, Long> shares(List<Relays> peers) {
     return peers.stream()
         .collect(
-            Collectors.groupingBy(peer -> peer.at(peer.current()).host(), Collectors.counting()));
+            Collectors.groupingBy(
+                peer -> Objects.requireNonNull(peer.choice.inUse()).address.host(),
+                Collectors.counting()));
   }
 }

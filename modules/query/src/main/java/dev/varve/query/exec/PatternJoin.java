@@ -394,7 +394,7 @@ final class PatternJoin implements Step {
       scans.add(scan(probe));
     }
     firstSought = firstSought == null ? scans.getFirst() : firstSought;
-    Db near = budget.fetch(db, scans, soon(probes));
+    Db near = budget.fetch(db, scans, () -> soon(probes));
     for (int i = 0; i < scans.size(); i++) {
       Probe probe = probes.get(i);
       Scan scan = scans.get(i);

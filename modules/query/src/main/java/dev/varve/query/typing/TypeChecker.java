@@ -28,7 +28,7 @@ import java.util.function.UnaryOperator;
 
 /**
  * Refuses a query whose types cannot meet, and otherwise rewrites it so that each input has one
- * type. The rules are in docs/queries.md.
+ * type. The rules are in docs/guide/queries.md.
  *
  * <p>{@link Inference} finds the types of the variables. Then each clause is held against those,
  * which tells every {@link Input} what it meets. A {@link Reader} converts the inputs last.

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * Writes clauses that test a variable, each by a rule of docs/queries.md.
+ * Writes clauses that test a variable, each by a rule of docs/guide/queries.md.
  *
  * @param stored binds a new variable to stored values of a type
  * @param isBare whether such variables take the place of inputs

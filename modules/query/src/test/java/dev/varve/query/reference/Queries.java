@@ -10,7 +10,9 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Draws a query that docs/queries.md accepts, and with it mistakes that the manual refuses. */
+/**
+ * Draws a query that docs/guide/queries.md accepts, and with it mistakes that the manual refuses.
+ */
 public final class Queries {
   /** How closely a query keeps to the rules. */
   public enum Manner {

@@ -22,6 +22,8 @@ public record Greeting(UUID database, Era era, Acquaintances known) {
   /** The 7 of 0.7.0. It comes last, where 0.6.0 passes over it. */
   private static final int RELEASE = 7;
 
+  private static final int FOR_CLAIMS = 1;
+
   private static final int ERA_AND_ORIGIN_BYTES = 3 * Long.BYTES;
   private static final UUID UNKNOWN = new UUID(0, 0);
 
@@ -76,6 +78,11 @@ public record Greeting(UUID database, Era era, Acquaintances known) {
     era.require(theirEra, "it");
     return new Network.Caller(
         sender.name(), sender.role(), theirEra, origin, isPrevious, sender.isRevoked());
+  }
+
+  /** Reads what is left of a caller's greeting after {@link #check}. */
+  static boolean isForClaims(ByteReader rest) {
+    return rest.remaining() >= 2 && rest.buffer()[rest.position() + 1] == FOR_CLAIMS;
   }
 
   /** Throws if the other end is of another database, which this one may have learnt only since. */

@@ -21,13 +21,19 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
-/** Takes the connections to a node's address, and serves them on Netty's loops. */
+/**
+ * Takes the connections to a node's address, and serves them on Netty's loops. A relay answers most
+ * reads on those. So its claims have loops of their own, which no list or handshake holds up. So
+ * have a storage node's appends, which would otherwise wait while an indexer's segment is read.
+ */
 final class Listener implements AutoCloseable {
   private static final WriteBufferWaterMark UNSENT_REPLIES =
       new WriteBufferWaterMark(4 << 20, 8 << 20);
 
   private final EventLoopGroup loops;
+  private final @Nullable EventLoopGroup briefLoops;
 
   Listener(
       TransportHost host,
@@ -41,15 +47,26 @@ final class Listener implements AutoCloseable {
             SslContextBuilder.forServer(credentials.key(), credentials.certificate())
                 .clientAuth(ClientAuth.REQUIRE),
             credentials);
-    // A relay answers most reads on these threads.
-    int threads =
-        credentials.holder().role() == Role.RELAY
-            ? Math.max(2, host.cores())
-            : Math.clamp(host.cores() / 2, 2, 4);
-    loops = new NetworkLoops(threads, host.name() + "-network");
-    Inbound.Refusals refusals = new Inbound.Refusals(host.metrics());
-    UnsentReplies unsent =
-        new UnsentReplies(Runtime.getRuntime().maxMemory() / 4, System::nanoTime);
+    boolean isRelay = credentials.holder().role() == Role.RELAY;
+    // A relay's loops leave a core to the collector, the compiler and the feed.
+    int threads = isRelay ? Math.max(1, host.cores() / 2) : Math.clamp(host.cores() / 2, 2, 4);
+    loops = new NetworkLoops(threads, host.name() + "-network", () -> {});
+    briefLoops =
+        switch (credentials.holder().role()) {
+          case RELAY -> briefLoops(host, Math.max(1, host.cores() - 1 - threads), "-claims");
+          case STORAGE -> briefLoops(host, 2, "-appends");
+          default -> null;
+        };
+    Inbound.Shared node =
+        new Inbound.Shared(
+            greeting,
+            revoked,
+            dispatcher,
+            new Inbound.Refusals(host.metrics()),
+            new UnsentReplies(Runtime.getRuntime().maxMemory() / 4, System::nanoTime),
+            briefLoops,
+            Wire.sentBytes(host.metrics()),
+            Wire.receivedBytes(host.metrics()));
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
@@ -60,8 +77,7 @@ final class Listener implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    new Inbound(greeting, revoked, host.metrics(), dispatcher, refusals, unsent)
-                        .install(channel, tls.newHandler(channel.alloc()));
+                    Inbound.install(node, channel, tls.newHandler(channel.alloc()));
                   }
                 })
             .bind(address.host(), address.port())
@@ -75,8 +91,19 @@ final class Listener implements AutoCloseable {
     }
   }
 
+  private static EventLoopGroup briefLoops(TransportHost host, int count, String name) {
+    return new NetworkLoops(count, host.name() + name, host::favorThisThread);
+  }
+
   @Override
   public void close() {
+    stop(loops);
+    if (briefLoops != null) {
+      stop(briefLoops);
+    }
+  }
+
+  private static void stop(EventLoopGroup loops) {
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
   }
 

@@ -14,14 +14,21 @@ import java.util.concurrent.ThreadFactory;
  * the application around a peer may catch its own and go on.
  */
 final class NetworkLoops extends MultiThreadIoEventLoopGroup {
-  NetworkLoops(int count, String name) {
-    super(count, threads(name), EpollIoHandler.newFactory());
+  /** Takes what each thread does first. */
+  NetworkLoops(int count, String name, Runnable first) {
+    super(count, threads(name, first), EpollIoHandler.newFactory());
   }
 
   /** Netty pools buffers and small objects without locks only on its own kind of thread. */
-  private static ThreadFactory threads(String name) {
+  private static ThreadFactory threads(String name, Runnable first) {
     return task -> {
-      Thread thread = new FastThreadLocalThread(task, name);
+      Thread thread =
+          new FastThreadLocalThread(
+              () -> {
+                first.run();
+                task.run();
+              },
+              name);
       thread.setDaemon(true);
       return thread;
     };

@@ -6,6 +6,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.AccessVersion;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Dispatcher;
+import dev.varve.runtime.Line;
 import dev.varve.runtime.Refusal;
 import dev.varve.runtime.Rpc;
 import java.io.IOException;
@@ -186,7 +187,7 @@ final class Outbound implements Runnable {
   }
 
   private void carryCalls() {
-    try (TlsChannel own = new TlsChannel(connector, address, CONNECT_TIMEOUT)) {
+    try (TlsChannel own = new TlsChannel(connector, address, Line.Kind.SHARED, CONNECT_TIMEOUT)) {
       try {
         adopt(own);
         while (!own.open()) {

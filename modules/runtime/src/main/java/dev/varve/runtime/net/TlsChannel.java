@@ -4,6 +4,7 @@ import dev.varve.model.ByteReader;
 import dev.varve.model.ByteWriter;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Line;
 import dev.varve.runtime.Network;
 import java.io.EOFException;
 import java.io.IOException;
@@ -31,11 +32,12 @@ import org.jspecify.annotations.Nullable;
  * The calling end of a connection: the messages of {@link Wire}, over TLS, over a socket.
  *
  * <p>One thread at a time owns it, and opens it, receives, waits and closes it. Any thread may send
- * once it is open, and may wake or abort it. Only {@link #await} blocks.
+ * once it is open, and may wake or abort it. Few of its methods block, and those say so.
  */
 final class TlsChannel implements AutoCloseable {
   private static final Duration LOOK_UP_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
+  private static final byte[] NO_BODY = new byte[0];
   private static final long STALLED_NS = Duration.ofSeconds(2).toNanos();
 
   private enum Stage {
@@ -69,6 +71,7 @@ final class TlsChannel implements AutoCloseable {
 
   private final Connector connector;
   private final Address to;
+  private final Line.Kind kind;
   private final Duration connectTimeout;
   private final CompletableFuture<InetAddress> ip;
   private final Selector selector;
@@ -96,9 +99,11 @@ final class TlsChannel implements AutoCloseable {
   private boolean closed;
   private volatile boolean hasUnsent;
 
-  TlsChannel(Connector connector, Address to, Duration connectTimeout) throws IOException {
+  TlsChannel(Connector connector, Address to, Line.Kind kind, Duration connectTimeout)
+      throws IOException {
     this.connector = connector;
     this.to = to;
+    this.kind = kind;
     this.connectTimeout = connectTimeout;
     ip = connector.resolver.resolve(to.host());
     buffers = TlsSession.Buffers.take();
@@ -173,7 +178,36 @@ final class TlsChannel implements AutoCloseable {
 
   /** Sends a request. What the socket does not take at once is left to {@link #await}. */
   void request(long id, String rpc, byte[] arguments) throws IOException {
-    send(new ByteWriter(48).writeInt(0).writeVarLong(id).writeString(rpc), arguments);
+    send(startRequest(new ByteWriter(48), id, rpc), arguments);
+  }
+
+  /** Writes what comes before a request's arguments. */
+  static ByteWriter startRequest(ByteWriter out, long id, String rpc) {
+    return out.writeInt(0).writeVarLong(id).writeString(rpc);
+  }
+
+  /** Blocks until it is open, and makes it a channel for {@link #exchange} alone. */
+  void openBlocking() throws IOException {
+    while (!open()) {
+      await(Long.MAX_VALUE);
+    }
+    selector.close();
+    socket.configureBlocking(true);
+  }
+
+  /** Sends a whole request, and blocks until the next message has come. */
+  byte[] exchange(ByteWriter request) throws IOException {
+    requireNotRevoked();
+    send(request, NO_BODY);
+    while (hasUnsent) {
+      flush();
+    }
+    byte[] reply;
+    do {
+      fill();
+      reply = next();
+    } while (reply == null);
+    return reply;
   }
 
   /** Sends more of what is queued, and waits until there may be something to do. */
@@ -252,6 +286,16 @@ final class TlsChannel implements AutoCloseable {
     wake();
   }
 
+  /** As {@link #abort}, but it ends an {@link #exchange} too, which nothing else can wake. */
+  void hangUp() {
+    abort();
+    try {
+      socket.close();
+    } catch (IOException ignored) {
+      // It counts as closed all the same.
+    }
+  }
+
   @Override
   public synchronized void close() {
     if (closed) {
@@ -275,6 +319,7 @@ final class TlsChannel implements AutoCloseable {
     stageEndsNs = System.nanoTime() + limit.toNanos();
   }
 
+  @SuppressWarnings("EnumOrdinal") // The order of the kinds is part of the wire's format.
   private void greet() throws IOException {
     X509Certificate certificate = stage == Stage.HANDSHAKE ? handshake() : null;
     if (certificate != null) {
@@ -283,8 +328,10 @@ final class TlsChannel implements AutoCloseable {
       serial = certificate.getSerialNumber();
       ByteWriter head = new ByteWriter().writeInt(0);
       send(
-          isRevoked() ? head.writeInt(Greeting.REVOKED) : connector.greeting.write(head),
-          new byte[0]);
+          isRevoked()
+              ? head.writeInt(Greeting.REVOKED)
+              : connector.greeting.write(head).writeByte(kind.ordinal()),
+          NO_BODY);
       requireNotRevoked();
     }
     byte[] theirs = stage == Stage.GREETING ? next() : null;

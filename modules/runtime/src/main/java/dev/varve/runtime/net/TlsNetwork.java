@@ -1,6 +1,5 @@
 package dev.varve.runtime.net;
 
-import dev.varve.model.ByteReader;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.AccessVersion;
@@ -8,11 +7,12 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Dispatcher;
 import dev.varve.runtime.Era;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Line;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Rpc;
 import io.netty.handler.ssl.OpenSsl;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.time.Duration;
@@ -22,18 +22,18 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Calls between processes, over one TCP connection for each address called, and a few more for
- * {@link #tryExchange calls on the calling thread}.
+ * {@link #lines lines}.
  *
  * <p>Every connection uses mutual TLS, on loopback too. A node is known by the name that the
  * cluster's authority signed, not by its host name, so nodes can move. A request is sent only if
@@ -64,8 +64,7 @@ public final class TlsNetwork implements Transport {
   private final LongAdder renewals;
   private final Map<Address, Route> routes = new ConcurrentHashMap<>();
   private final Map<Address, Route> sideRoutes = new ConcurrentHashMap<>();
-  private final Map<Address, BlockingPool> pools = new ConcurrentHashMap<>();
-  private volatile @Nullable BlockingPool lastPool;
+  private final List<LinePool> pools = new CopyOnWriteArrayList<>();
   private volatile boolean closed;
 
   public TlsNetwork(
@@ -116,61 +115,33 @@ public final class TlsNetwork implements Transport {
   private <Q, R> CompletableFuture<R> call(
       Map<Address, Route> ways, Address to, Rpc<Q, R> rpc, Q request, Duration timeout) {
     byte[] bytes = rpc.request().encode(request);
-    if (bytes.length > MAX_MESSAGE) {
-      return CompletableFuture.failedFuture(
-          new VarveException(
-              ErrorCode.TOO_LARGE,
-              "the request takes " + bytes.length + " bytes, and the limit is " + MAX_MESSAGE));
-    }
     CompletableFuture<R> reply = new CompletableFuture<>();
     try {
+      requireSendable(bytes.length);
       ways.computeIfAbsent(to, Route::new).call(rpc, bytes, timeout, reply);
+    } catch (VarveException e) {
+      reply.completeExceptionally(e);
     } catch (RejectedExecutionException e) {
       reply.completeExceptionally(host.closedError());
     }
     return reply;
   }
 
-  @Override
-  public <Q, R> @Nullable R tryExchange(
-      Address to, Rpc<Q, R> rpc, Q request, BooleanSupplier stillWanted) {
-    byte[] bytes = rpc.request().encode(request);
-    if (closed || bytes.length > BlockingConnection.MAX_REQUEST_BYTES) {
-      return null;
+  static void requireSendable(int requestBytes) {
+    if (requestBytes > MAX_MESSAGE) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "the request takes " + requestBytes + " bytes, and the limit is " + MAX_MESSAGE);
     }
-    BlockingPool pool = pool(to);
-    BlockingConnection connection = pool.take();
-    if (connection == null) {
-      return null;
-    }
-    ByteReader outcome = null;
-    try {
-      if (!connection.isRevoked()) {
-        outcome = connection.call(rpc.name(), bytes, stillWanted);
-      }
-    } catch (IOException e) {
-      if (Thread.currentThread().isInterrupted()) {
-        throw new VarveException(ErrorCode.TIMEOUT, "the wait was interrupted", e);
-      } else if (e instanceof InterruptedIOException && !stillWanted.getAsBoolean()) {
-        throw Dispatcher.noReply(to, rpc, "nothing came in time");
-      }
-      // An idle connection may have broken long ago, which says nothing about the node now.
-    } finally {
-      if (outcome == null) {
-        pool.discard(connection);
-      } else {
-        pool.giveBack(connection);
-      }
-    }
-    return outcome == null ? null : dispatcher.reply(rpc, outcome);
   }
 
-  @SuppressWarnings("ReferenceEquality") // A peer calls the same relay again and again.
-  private BlockingPool pool(Address to) {
-    BlockingPool pool = lastPool;
-    if (pool == null || pool.address != to) {
-      pool = pools.computeIfAbsent(to, unused -> new BlockingPool(host, connector, to));
-      lastPool = pool;
+  @Override
+  public Line.Pool lines(Host own, Address to, Line.Kind kind) {
+    Line.Pool shared = Transport.super.lines(own, to, kind);
+    LinePool pool = new LinePool(host, connector, dispatcher, to, kind, shared);
+    pools.add(pool);
+    if (closed) {
+      pool.close();
     }
     return pool;
   }
@@ -209,7 +180,7 @@ public final class TlsNetwork implements Transport {
   @Override
   public void close() {
     closed = true;
-    pools.values().forEach(BlockingPool::close);
+    pools.forEach(LinePool::close);
     routes.values().forEach(Route::abandon);
     sideRoutes.values().forEach(Route::abandon);
     connector.resolver.close();

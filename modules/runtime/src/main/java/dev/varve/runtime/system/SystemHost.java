@@ -19,11 +19,9 @@ import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.runtime.Pauses;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
-import dev.varve.runtime.SharedMemory;
 import dev.varve.runtime.ThreadScoped;
 import dev.varve.runtime.Timer;
 import dev.varve.runtime.Unit;
-import dev.varve.runtime.disk.SystemSharedMemory;
 import dev.varve.runtime.net.Greeting;
 import dev.varve.runtime.net.TlsNetwork;
 import dev.varve.runtime.net.Transport;
@@ -44,8 +42,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledFuture;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -72,7 +68,7 @@ public final class SystemHost implements TransportHost {
 
   /** A timer's action that is set again whenever it runs out of memory. */
   private final class SureAction implements Runnable {
-    private static final long RETRY_MS = 100;
+    private static final Duration RETRY = Duration.ofMillis(100);
 
     private final Runnable action;
 
@@ -85,7 +81,7 @@ public final class SystemHost implements TransportHost {
       boolean settled = runLogged(action);
       while (!settled && !closed) {
         try {
-          timers.schedule(this, RETRY_MS, TimeUnit.MILLISECONDS);
+          timers.schedule(RETRY, this);
           settled = true;
         } catch (OutOfMemoryError ignored) {
           // Each try waits for a collection.
@@ -101,13 +97,14 @@ public final class SystemHost implements TransportHost {
   private final HeapBudget.Account heap;
   private final @Nullable DataDirectory disk;
   private final Transport network;
-  private final ScheduledThreadPoolExecutor timers;
+  private final TimerThread timers;
   private final ExecutorService cheapThreads;
   private final ExecutorService heavyThreads;
-  private final Set<ExecutorService> executors = ConcurrentHashMap.newKeySet();
+  private final Set<TimerThread> loops = ConcurrentHashMap.newKeySet();
   private final Map<Thread, CompletableFuture<?>> awaited = new ConcurrentHashMap<>();
   private final LongAdder limitedWaits = new LongAdder();
   private volatile boolean closed;
+  private volatile Runnable favor = () -> {};
 
   public SystemHost(
       String name,
@@ -130,8 +127,6 @@ public final class SystemHost implements TransportHost {
             ? Executors.newCachedThreadPool(threads("task"))
             : Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name(name + "-task").factory());
     this.heavyThreads = Executors.newCachedThreadPool(threads("worker"));
-    executors.add(cheapThreads);
-    executors.add(heavyThreads);
     try {
       this.network = connect.apply(this);
     } catch (RuntimeException e) {
@@ -237,7 +232,7 @@ public final class SystemHost implements TransportHost {
 
   @Override
   public Loop newLoop(String loopName) {
-    ScheduledThreadPoolExecutor thread = scheduler(loopName);
+    TimerThread thread = scheduler(loopName);
     return new Loop() {
       private volatile boolean stopped;
 
@@ -251,21 +246,17 @@ public final class SystemHost implements TransportHost {
         return after(thread, delay, unlessStopped(task));
       }
 
-      // The executor repeats a task without allocating, so a full heap does not end this.
       @Override
       public void every(Duration pause, Runnable task) {
-        long pauseNs = Math.max(1, TimeUnit.NANOSECONDS.convert(pause));
         Runnable step = unlessStopped(task);
-        thread.scheduleWithFixedDelay(
+        thread.every(
+            pause,
             () -> {
               runLogged(step);
               if (closed) {
                 thread.shutdown();
               }
-            },
-            pauseNs,
-            pauseNs,
-            TimeUnit.NANOSECONDS);
+            });
       }
 
       @Override
@@ -285,7 +276,7 @@ public final class SystemHost implements TransportHost {
       public void close() {
         stopped = true;
         thread.shutdown();
-        executors.removeIf(ExecutorService::isTerminated);
+        loops.removeIf(TimerThread::isTerminated);
       }
     };
   }
@@ -310,6 +301,17 @@ public final class SystemHost implements TransportHost {
         });
   }
 
+  /** Says how to {@link #favorThisThread favor a thread}, which Java 21 has no call for. */
+  public SystemHost favoringBy(Runnable way) {
+    favor = way;
+    return this;
+  }
+
+  @Override
+  public void favorThisThread() {
+    favor.run();
+  }
+
   @Override
   public Timer schedule(Duration delay, Runnable action) {
     return after(timers, delay, action);
@@ -317,8 +319,7 @@ public final class SystemHost implements TransportHost {
 
   @Override
   public void scheduleSurely(Duration delay, Runnable action) {
-    timers.schedule(
-        new SureAction(action), TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
+    timers.schedule(delay, new SureAction(action));
   }
 
   @Override
@@ -400,11 +401,6 @@ public final class SystemHost implements TransportHost {
   }
 
   @Override
-  public SharedMemory sharedMemory() {
-    return new SystemSharedMemory();
-  }
-
-  @Override
   public ThreadFactory threads(String purpose) {
     return Thread.ofPlatform().daemon().name(name + "-" + purpose).factory();
   }
@@ -415,18 +411,23 @@ public final class SystemHost implements TransportHost {
   }
 
   private void release() {
-    executors.forEach(ExecutorService::shutdown);
+    cheapThreads.shutdown();
+    heavyThreads.shutdown();
+    loops.forEach(TimerThread::shutdown);
     awaited.values().forEach(wait -> wait.completeExceptionally(closedError()));
     long deadlineNs = nowNs() + CLOSE_PATIENCE.toNanos();
     // An interrupt does not cut this short, or a task could still write after the disk is unlocked.
     boolean interrupted = false;
-    for (ExecutorService executor : executors) {
-      while (!OWNER.isBound() && !executor.isTerminated() && deadlineNs - nowNs() > 0) {
-        try {
-          executor.awaitTermination(deadlineNs - nowNs(), TimeUnit.NANOSECONDS);
-        } catch (InterruptedException ignored) {
-          interrupted = true;
+    for (boolean over = OWNER.isBound(); !over; ) {
+      try {
+        var unused = cheapThreads.awaitTermination(deadlineNs - nowNs(), TimeUnit.NANOSECONDS);
+        unused = heavyThreads.awaitTermination(deadlineNs - nowNs(), TimeUnit.NANOSECONDS);
+        for (TimerThread loop : loops) {
+          loop.awaitTermination(deadlineNs - nowNs());
         }
+        over = true;
+      } catch (InterruptedException ignored) {
+        interrupted = true;
       }
     }
     heap.close();
@@ -471,21 +472,17 @@ public final class SystemHost implements TransportHost {
     }
   }
 
-  private ScheduledThreadPoolExecutor scheduler(String purpose) {
-    ScheduledThreadPoolExecutor executor = new TimerThread(threads(purpose));
-    executors.add(executor);
-    return executor;
+  private TimerThread scheduler(String purpose) {
+    TimerThread thread = new TimerThread(threads(purpose));
+    loops.add(thread);
+    if (closed) {
+      thread.shutdown();
+    }
+    return thread;
   }
 
-  private Timer after(ScheduledThreadPoolExecutor executor, Duration delay, Runnable task) {
-    ScheduledFuture<?> scheduled =
-        executor.schedule(
-            () -> {
-              runLogged(task);
-            },
-            TimeUnit.NANOSECONDS.convert(delay),
-            TimeUnit.NANOSECONDS);
-    return () -> scheduled.cancel(false);
+  private Timer after(TimerThread thread, Duration delay, Runnable task) {
+    return thread.schedule(delay, () -> runLogged(task));
   }
 
   /** Runs a task and logs its failure. Returns false if it ran out of memory. Never throws. */

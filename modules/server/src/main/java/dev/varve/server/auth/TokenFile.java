@@ -10,7 +10,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file of bearer tokens.
@@ -18,34 +20,59 @@ import java.util.stream.Collectors;
  * <p>The file is text, so that it can be reviewed: the line {@code varve-tokens 1}, then a line for
  * each {@link Token}. A missing file holds no tokens.
  */
-public record TokenFile(Path path) {
+public final class TokenFile {
   private static final String HEADER = "varve-tokens 1";
-  private static final String LINE = "[\\w.@%*~?&=-]+ (read|write|admin) [0-9a-f]{64}";
+  private static final Pattern LINE =
+      Pattern.compile("[\\w.@%*~?&=-]+ (read|write|admin) [0-9a-f]{64}");
+
+  private record Parsed(String text, List<String> tokens) {}
+
+  private final Path path;
+
+  /** Nodes read the file several times a second, and it seldom changes. */
+  private volatile @Nullable Parsed last;
+
+  public TokenFile(Path path) {
+    this.path = path;
+  }
+
+  public Path path() {
+    return path;
+  }
 
   /** Returns each token's line. */
   public List<String> read() {
-    List<String> lines;
+    String text;
     try {
-      lines = Files.readAllLines(path);
+      text = Files.readString(path);
     } catch (NoSuchFileException e) {
       return List.of();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    Parsed known = last;
+    if (known == null || !known.text.equals(text)) {
+      known = new Parsed(text, parse(text.lines().toList()));
+      last = known;
+    }
+    return known.tokens;
+  }
+
+  private List<String> parse(List<String> lines) {
     if (lines.isEmpty() || !lines.getFirst().equals(HEADER)) {
       throw VarveException.invalid(path + " does not begin with the line \"" + HEADER + "\"");
     }
     List<String> tokens = new ArrayList<>();
     for (int i = 1; i < lines.size(); i++) {
       String line = lines.get(i).strip();
-      if (line.matches(LINE) || line.equals(AccessList.RIGHTS_REQUIRED)) {
+      if (LINE.matcher(line).matches() || line.equals(AccessList.RIGHTS_REQUIRED)) {
         tokens.add(line);
       } else if (!line.isEmpty()) {
         throw VarveException.invalid(
             path + ", line " + (i + 1) + ", is not a name, a role and a hash");
       }
     }
-    return tokens;
+    return List.copyOf(tokens);
   }
 
   public void write(List<String> lines) throws IOException {

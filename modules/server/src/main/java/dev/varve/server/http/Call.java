@@ -98,17 +98,8 @@ final class Call {
     }
   }
 
-  boolean isStillAdmitted() {
-    try {
-      checkToken();
-      return true;
-    } catch (VarveException _) {
-      return false;
-    }
-  }
-
   boolean isWorthHurrying() {
-    return route.hurried() && bodyBytes <= MAX_HURRIED_BODY_BYTES && isStillAdmitted();
+    return route.hurried() && bodyBytes <= MAX_HURRIED_BODY_BYTES;
   }
 
   /** Reads the fields, once. */

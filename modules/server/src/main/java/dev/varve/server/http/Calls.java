@@ -31,12 +31,12 @@ public final class Calls {
 
   private record Share(Semaphore slots, LongConsumer timer) {}
 
-  /** Where a call's thread sends its reply. */
+  /** Where a call's reply goes. */
   interface Outlet {
     /** Sends a part of a stream, and blocks until the connection has taken it. */
     void part(Response response);
 
-    /** Sends the reply, or what remains of it. Called exactly once. */
+    /** Sends the reply, or what remains of it, and does not block. Called exactly once. */
     void last(Response response);
   }
 
@@ -68,53 +68,53 @@ public final class Calls {
     this.failed = metrics.counter("http_server_errors", "Replies with a status of 500 or more");
   }
 
-  /** Answers a call from memory on this thread, or returns null if it has to be started. */
-  @Nullable Response hurry(Call call) {
-    long startNs = System.nanoTime();
-    Response response =
-        call.isWorthHurrying() ? NonBlockingAttempt.attempt(() -> run(call, startNs, null)) : null;
-    if (response != null && !call.isStillAdmitted()) {
-      response.body().close();
-      return null;
-    }
-    if (response != null) {
-      Objects.requireNonNull(shares.get(call.route.kind()))
-          .timer()
-          .accept(System.nanoTime() - startNs);
-    }
-    return response;
-  }
-
-  /** Starts a call whose body is complete. Takes any reply that {@link #hurry} has made. */
-  Thread start(Call call, @Nullable Response ready, Outlet outlet) {
+  /**
+   * Starts a call whose body is complete, and returns its thread. One that can be answered from
+   * memory needs none: it runs on this thread, and the log of reads passes its reply on.
+   */
+  @Nullable Thread start(Call call, Outlet outlet) {
     Share share = Objects.requireNonNull(shares.get(call.route.kind()));
     if (!share.slots().tryAcquire()) {
-      if (ready != null) {
-        ready.body().close();
-      }
       throw new VarveException(
           ErrorCode.OVERLOADED,
           "this peer has " + config.maxCalls() + " such calls in progress: try again");
     }
     long startNs = System.nanoTime();
+    Response atOnce =
+        call.isWorthHurrying() ? NonBlockingAttempt.attempt(() -> run(call, startNs, null)) : null;
+    if (atOnce != null) {
+      finish(call, atOnce, share, startNs, outlet);
+      return null;
+    }
     return Thread.startVirtualThread(() -> {
-      Response response;
+      Response reply;
       try {
-        response = onceLogged(call, ready != null ? ready : run(call, startNs, outlet));
-      } catch (VarveException e) {
-        response = Response.error(call.replyFormat, e);
-      } finally {
-        call.release();
-        share.slots().release();
+        reply = run(call, startNs, outlet);
+      } catch (Error e) {
+        reply = failure(call, e);
       }
-      if (ready == null) {
-        share.timer().accept(System.nanoTime() - startNs);
-      }
-      outlet.last(response);
+      finish(call, reply, share, startNs, outlet);
     });
   }
 
-  /** Holds a reply, or its first part, until the log of reads has its row. */
+  /** Sends a reply, or what remains of it, once the log of reads has its row. */
+  private static void finish(Call call, Response reply, Share share, long startNs, Outlet outlet) {
+    share.timer().accept(System.nanoTime() - startNs);
+    call.mayReply()
+        .whenComplete((_, failure) -> {
+          call.release();
+          share.slots().release();
+          if (failure != null) {
+            reply.body().close();
+          }
+          outlet.last(
+              failure == null
+                  ? reply
+                  : Response.error(call.replyFormat, VarveException.from(failure)));
+        });
+  }
+
+  /** Holds a part of a reply until the log of reads has its row. */
   private static Response onceLogged(Call call, Response response) {
     try {
       call.mayReply().get();
@@ -150,19 +150,23 @@ public final class Calls {
       }
       return encode(call, data);
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError thrown) {
-      VarveException e = VarveException.from(thrown);
-      if ((e.code() == ErrorCode.INTERNAL || e.code() == ErrorCode.CORRUPT)
-          && !Thread.currentThread().isInterrupted()) {
-        LOG.error("{} failed", call.route.path(), e);
-      }
-      Request request = call.request();
-      if (request != null && call.route.kind() == Route.Kind.READ) {
-        request.found().addMessage(e.getMessage());
-      }
-      ErrorCode code = outside(e.code(), call.route.kind());
-      return Response.error(
-          call.replyFormat, code == e.code() ? e : new VarveException(code, e.getMessage()));
+      return failure(call, thrown);
     }
+  }
+
+  private static Response failure(Call call, Throwable thrown) {
+    VarveException e = VarveException.from(thrown);
+    if ((e.code() == ErrorCode.INTERNAL || e.code() == ErrorCode.CORRUPT)
+        && !Thread.currentThread().isInterrupted()) {
+      LOG.error("{} failed", call.route.path(), e);
+    }
+    Request request = call.request();
+    if (request != null && call.route.kind() == Route.Kind.READ) {
+      request.found().addMessage(e.getMessage());
+    }
+    ErrorCode code = outside(e.code(), call.route.kind());
+    return Response.error(
+        call.replyFormat, code == e.code() ? e : new VarveException(code, e.getMessage()));
   }
 
   /** Sends all parts but the last. The next is made only once the one before has gone. */

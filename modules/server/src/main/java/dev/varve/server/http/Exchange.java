@@ -81,7 +81,7 @@ public final class Exchange extends ChannelInboundHandlerAdapter {
   private static final HttpHeadersFactory OWN_HEADERS =
       DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
-  private record Running(Call call, Thread thread) {}
+  private record Running(Call call, @Nullable Thread thread) {}
 
   private final Map<String, Route> routes;
   private final Authenticator.Visitor gate;
@@ -421,13 +421,7 @@ public final class Exchange extends ChannelInboundHandlerAdapter {
   }
 
   private void run(ChannelHandlerContext context, Call call) {
-    Response atOnce = calls.hurry(call);
-    if (atOnce != null && call.mayReply().state() == Future.State.SUCCESS) {
-      dropBody();
-      send(context, atOnce, null);
-      return;
-    }
-    Thread thread = calls.start(call, atOnce, new Delivery(context, call));
+    Thread thread = calls.start(call, new Delivery(context, call));
     receiving = null;
     running = new Running(call, thread);
     watch(context, call, calls.config.grace());
@@ -497,7 +491,9 @@ public final class Exchange extends ChannelInboundHandlerAdapter {
 
   /** Gives up on the running call. A write goes on, since it may already be saved. */
   private void abandon() {
-    if (running != null && running.call().route.kind() == Route.Kind.READ) {
+    if (running != null
+        && running.thread() != null
+        && running.call().route.kind() == Route.Kind.READ) {
       running.thread().interrupt();
     }
     stopWatching();
@@ -631,7 +627,7 @@ public final class Exchange extends ChannelInboundHandlerAdapter {
     return headers;
   }
 
-  /** Passes a call's reply from its thread to the connection's, unless the call was abandoned. */
+  /** Passes a call's reply from any thread to the connection's, unless the call was abandoned. */
   private final class Delivery implements Calls.Outlet {
     private final ChannelHandlerContext context;
     private final Call call;
@@ -666,21 +662,23 @@ public final class Exchange extends ChannelInboundHandlerAdapter {
 
     @SuppressWarnings("ReferenceEquality")
     private void pass(Response response, Runnable send, Runnable dropped) {
-      gate.renewal().join();
       Runnable drop =
           () -> {
             response.body().close();
             dropped.run();
           };
-      try {
-        context
-            .executor()
-            .execute(() ->
-                (running != null && running.call() == call && mayGoOn(context, call) ? send : drop)
-                    .run());
-      } catch (RejectedExecutionException stopped) {
-        drop.run();
-      }
+      Runnable deliver =
+          () ->
+              (running != null && running.call() == call && mayGoOn(context, call) ? send : drop)
+                  .run();
+      gate.renewal()
+          .thenRun(() -> {
+            try {
+              context.executor().execute(deliver);
+            } catch (RejectedExecutionException stopped) {
+              drop.run();
+            }
+          });
     }
   }
 }

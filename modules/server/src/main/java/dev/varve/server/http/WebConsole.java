@@ -1,5 +1,7 @@
 package dev.varve.server.http;
 
+import dev.varve.server.auth.Access;
+import dev.varve.server.route.Request;
 import dev.varve.server.route.Route;
 import java.io.IOException;
 import java.io.InputStream;
@@ -7,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -61,6 +64,7 @@ public final class WebConsole {
           "shape.js",
           "sign-in.js",
           "spellings.js",
+          "sql.js",
           "suggestions.js",
           "timeline.js",
           "token.js",
@@ -76,6 +80,12 @@ public final class WebConsole {
             Stream.of(route("/", "index.html")),
             FILES.stream().map(file -> route("/" + FOLDER + file, file)))
         .toList();
+  }
+
+  /** Returns the one call that is the console's own. Programs use the SQL port. */
+  public static Route sql(Function<Request, Object> handler) {
+    List<String> fields = List.of("sql", "asOf", "db", "timeZone", "limit", "timeoutMs");
+    return new Route("POST", "/" + FOLDER + "sql", Route.Kind.READ, Access.READ, fields, handler);
   }
 
   public static boolean isNotPart(String path) {

@@ -147,7 +147,8 @@ public final class ReadFiles {
 
   private static void force(Path path) {
     try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
+      // That covers the length of a file and the names in a folder, and leaves out only times.
+      channel.force(false);
     } catch (NoSuchFileException _) {
       // It was the oldest, and has been deleted.
     } catch (IOException e) {

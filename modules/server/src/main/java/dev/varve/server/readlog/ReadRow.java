@@ -38,7 +38,7 @@ final class ReadRow {
   private static final int MAX_PARSED_HEAP_BYTES = 1 << 20;
   private static final int MAX_QUERY_LENGTH = 65_536;
   private static final String REQUEST = ",\"request\":";
-  private static final String FOUND = ",\"found\":\" ";
+  private static final String FOUND = ",\"found\":\"";
   private static final String FOUND_MORE = ",\"foundMore\":true";
   private static final String SPELLED = ",\"spelled\":";
 
@@ -99,26 +99,21 @@ final class ReadRow {
 
   /** Adds what a reply showed, unless that is nothing. */
   static Reply withFound(Reply row, Found found) {
-    String hashes = " " + String.join(" ", found.hashes()) + " ";
-    return row.withOptional("found", hashes.isBlank() ? null : hashes)
+    String hashes = found.encode();
+    return row.withOptional("found", hashes.isEmpty() ? null : hashes)
         .withOptional("foundMore", found.hasMore() ? true : null);
   }
 
   /** Tells whether a line's reply may have shown a value with any of these hashes. */
-  static boolean mayHaveFound(String line, Set<String> hashes) {
+  static boolean mayHaveFound(String line, Set<Integer> hashes) {
     int sent = sentAt(line);
     if (line.lastIndexOf(FOUND_MORE, sent) >= 0) {
       return true;
     }
     int field = line.lastIndexOf(FOUND, sent);
-    for (int at = field + FOUND.length(); field >= 0 && line.charAt(at) != '"'; ) {
-      int end = line.indexOf(' ', at);
-      if (hashes.contains(line.substring(at, end))) {
-        return true;
-      }
-      at = end + 1;
-    }
-    return false;
+    int from = field + FOUND.length();
+    return field >= 0
+        && Found.decode(line.substring(from, line.indexOf('"', from))).anyMatch(hashes::contains);
   }
 
   /** Returns a line without its hashes, which only a search needs. */

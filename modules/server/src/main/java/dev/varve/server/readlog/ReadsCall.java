@@ -128,7 +128,7 @@ public record ReadsCall(ReadLog log, Others others) {
             .distinct()
             .map(ReadsCall::inJson)
             .toList();
-    Set<String> hashes =
+    Set<Integer> hashes =
         given.stream()
             .flatMap(one -> Found.hashesOf(Objects.requireNonNullElse(one, "")).stream())
             .collect(Collectors.toSet());

@@ -18,19 +18,20 @@ public final class Spellings {
 
   /** Returns any text but a decimal, an instant or a UUID as it is. */
   public static String usual(String text) {
-    if (text.length() > MAX_LENGTH
-        || text.isEmpty()
-        || (Character.digit(text.charAt(0), 16) < 0 && text.charAt(0) != '-')) {
+    // Every text of a reply comes here, so a glance at each spares most of them the patterns.
+    if (text.length() > MAX_LENGTH) {
       return text;
     }
-    if (DECIMAL.matcher(text).matches()) {
+    if (text.endsWith("0") && text.indexOf('.') > 0 && DECIMAL.matcher(text).matches()) {
       return new BigDecimal(text).stripTrailingZeros().toPlainString();
     }
-    if (UUID.matcher(text).matches()) {
+    if (text.startsWith("-", 8) && UUID.matcher(text).matches()) {
       return text.toLowerCase(Locale.ROOT);
     }
     try {
-      return INSTANT.matcher(text).matches() ? Instants.format(Instants.parse(text)) : text;
+      return text.startsWith(":", 13) && INSTANT.matcher(text).matches()
+          ? Instants.format(Instants.parse(text))
+          : text;
     } catch (VarveException _) {
       return text;
     }

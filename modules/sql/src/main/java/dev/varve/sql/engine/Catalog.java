@@ -133,7 +133,8 @@ final class Catalog {
 
   /** Applies {@code rewrites.sql} to a statement that names the catalog. */
   static List<Token> rewritten(List<Token> given) {
-    if (given.stream().noneMatch(token -> is(token, Kind.WORD, OWN))) {
+    if (given.stream()
+        .noneMatch(token -> token.kind() == Kind.WORD && token.text().startsWith("pg_"))) {
       return given;
     }
     List<Token> result = new ArrayList<>();

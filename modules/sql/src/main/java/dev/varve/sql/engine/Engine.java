@@ -1,6 +1,7 @@
 package dev.varve.sql.engine;
 
 import dev.varve.sql.engine.Syntax.Query;
+import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -12,8 +13,9 @@ import org.h2.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs queries. A prepared one keeps only its text: each run translates it anew, for its own
- * database and arguments, and makes its whole answer before it gives the first row.
+ * Runs queries. A prepared one keeps only its text, and its syntax while memory lasts: each run
+ * translates it anew, for its own database and arguments, and makes its whole answer before it
+ * gives the first row.
  */
 public final class Engine implements Session {
   private static final Memory SHARED = new Memory(Runtime.getRuntime().maxMemory() / 4);
@@ -46,7 +48,7 @@ public final class Engine implements Session {
               // A parameter may have been used before it met its type.
               columns = new Translator(run, types, List.of()).table(query, null).columns();
             }
-            return new Statement(sql, types, columns);
+            return new Statement(sql, query, types, columns);
           }
         });
   }
@@ -82,10 +84,12 @@ public final class Engine implements Session {
 
   private final class Statement implements Prepared {
     private final String sql;
+    private final SoftReference<Query> parsed;
     private final List<SqlType> parameters;
     private final List<Column> columns;
 
-    Statement(String sql, List<SqlType> parameters, List<Column> columns) {
+    Statement(String sql, Query query, List<SqlType> parameters, List<Column> columns) {
+      this.parsed = new SoftReference<>(query);
       this.sql = sql;
       this.parameters = parameters;
       this.columns = columns;
@@ -111,7 +115,8 @@ public final class Engine implements Session {
           context,
           run -> {
             Translator translator = new Translator(run, parameters, arguments);
-            Translator.Table table = translator.table(QueryParser.parse(sql), null);
+            Query query = Objects.requireNonNullElseGet(parsed.get(), () -> QueryParser.parse(sql));
+            Translator.Table table = translator.table(query, null);
             if (!table.columns().equals(columns)) {
               throw new SqlException("0A000", "cached plan must not change result type");
             }

@@ -36,6 +36,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -395,6 +396,24 @@ final class Functions {
         INT4,
         INT4,
         INT4);
+    defineIso("to_date", DATE, "YYYY-MM-DD", "[-\\d]+");
+    defineIso("to_timestamp", TIMESTAMPTZ, "YYYY-MM-DD HH24:MI:SS.US", "[-\\d]+ [:.\\d]+");
+  }
+
+  /** Defines a function that reads a moment in the one format that tools write. */
+  private static void defineIso(String name, SqlType type, String format, String texts) {
+    Pattern served = Pattern.compile(texts);
+    define(
+        name,
+        type,
+        a -> {
+          if (!a.text(1).equals(format) || !served.matcher(a.text(0)).matches()) {
+            throw SqlException.unsupported(name + " of anything but " + format);
+          }
+          return Texts.parse(type, a.text(0), a.zone());
+        },
+        TEXT,
+        TEXT);
   }
 
   private static void defineSession() {

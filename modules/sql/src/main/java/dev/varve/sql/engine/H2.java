@@ -41,6 +41,12 @@ public final class H2 {
   private static final BlockingQueue<JdbcConnection> IDLE = new ArrayBlockingQueue<>(16);
   private static final ScopedValue<Run> RUN = ScopedValue.newInstance();
 
+  static {
+    // H2 would hash each number and text into a cache that all callers share, at a twelfth of a
+    // scan.
+    System.setProperty("h2.objectCache", "false");
+  }
+
   private final Run run;
   private final Map<String, Prepared> plans = new HashMap<>();
   private @Nullable SessionLocal session;

@@ -116,6 +116,8 @@ final class H2Table extends VirtualTable {
         SortOrder order,
         AllColumnsForPlan columns,
         boolean isSelect) {
+      // H2 may try thousands of orders of the tables, each over every condition.
+      relation.run.check();
       if (keys.length == 0) {
         return ROWS;
       }

@@ -21,7 +21,9 @@ import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Parses the part of PostgreSQL's grammar for queries that docs/sql.md lists, and no more. */
+/**
+ * Parses the part of PostgreSQL's grammar for queries that docs/guide/sql.md lists, and no more.
+ */
 final class QueryParser {
   private static final Set<String> WRITES =
       Tokens.words(

@@ -36,7 +36,7 @@ final class Relation {
   /** The columns that the query equates with something. */
   final BitSet keys = new BitSet();
 
-  private final Run run;
+  final Run run;
   private final Source source;
   private final Map<BitSet, Hashed> hashed = new HashMap<>();
   private Value[] current = {};

@@ -78,7 +78,7 @@ final class Run {
       throw new SqlException("57014", "canceling statement due to user request");
     }
     if ((++steps & 15) == 0 && System.nanoTime() - startNanos > limitNanos) {
-      throw new SqlException("57014", "canceling statement due to statement timeout");
+      throw SqlException.timeout();
     }
   }
 

@@ -31,7 +31,7 @@ public interface Session extends AutoCloseable {
    *
    * @param db a viewer's database, at the statement's basis
    * @param start what {@code now()} gives
-   * @param limit the time that it may spend in the engine's calls, in all
+   * @param limit the time that one call of the engine may take
    * @param setting gives a setting's value, or throws, as {@code current_setting} does
    */
   record Context(

@@ -30,6 +30,10 @@ import java.util.regex.Pattern;
 public final class Texts {
   private static final Pattern DECIMAL =
       Pattern.compile("[-+]?(\\d++\\.?\\d*+|\\.\\d++)(e[-+]?\\d{1,4})?", Pattern.CASE_INSENSITIVE);
+  private static final Pattern WHOLE = Pattern.compile("[-+]?\\d+");
+  private static final Pattern HEX = Pattern.compile("\\\\x\\w*");
+  private static final Pattern UUID_FORM = Pattern.compile("\\w{8}(-\\w{4}){3}-\\w{12}");
+  private static final Pattern TRUTH = Pattern.compile("(?i)t|true|y|yes|on|1|f|false|n|no|off|0");
   private static final String CLOCK = "\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,6})?)?";
   private static final Pattern MOMENT =
       Pattern.compile(
@@ -72,11 +76,11 @@ public final class Texts {
       return switch (type) {
         case TEXT -> given;
         case BOOL -> truth(text);
-        case BYTEA -> HexFormat.of().parseHex(require(given, "\\\\x\\w*").substring(2));
-        case INT2, INT4, INT8 -> type.whole(decimal(require(text, "[-+]?\\d+")).longValueExact());
+        case BYTEA -> HexFormat.of().parseHex(require(given, HEX).substring(2));
+        case INT2, INT4, INT8 -> type.whole(decimal(require(text, WHOLE)).longValueExact());
         case NUMERIC -> Numbers.checked(decimal(text));
         case FLOAT4, FLOAT8 -> floating(type, text);
-        case UUID -> UUID.fromString(require(text, "\\w{8}(-\\w{4}){3}-\\w{12}"));
+        case UUID -> UUID.fromString(require(text, UUID_FORM));
         case DATE, TIMESTAMP, TIMESTAMPTZ -> moment(type, text, zone);
         case INTERVAL -> span(text.toLowerCase(Locale.ROOT));
       };
@@ -95,15 +99,15 @@ public final class Texts {
         state, "%s for type %s: \"%.100s\"".formatted(what, type.sqlName(), text));
   }
 
-  private static String require(String text, String pattern) {
-    if (!text.matches(pattern)) {
+  private static String require(String text, Pattern pattern) {
+    if (!pattern.matcher(text).matches()) {
       throw new IllegalArgumentException();
     }
     return text;
   }
 
   private static boolean truth(String text) {
-    return require(text, "(?i)t|true|y|yes|on|1|f|false|n|no|off|0").matches("(?i)[ty1].*|on");
+    return require(text, TRUTH).matches("(?i)[ty1].*|on");
   }
 
   private static BigDecimal decimal(String text) {

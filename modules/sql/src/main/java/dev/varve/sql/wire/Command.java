@@ -10,6 +10,12 @@ sealed interface Command {
 
   record End(boolean commit) implements Command {}
 
+  record Savepoint(String name) implements Command {}
+
+  record Release(String name) implements Command {}
+
+  record RollbackTo(String name) implements Command {}
+
   /** Sets a transaction's modes, of which only those that always hold are taken. */
   record SetModes() implements Command {}
 

@@ -75,11 +75,7 @@ final class Portal implements AutoCloseable {
       if (row != null) {
         sent++;
         add(row, part, limit != 0);
-        for (int i = 0; i < row.length && !request.found().hasMore(); i++) {
-          request
-              .found()
-              .add(row[i] instanceof Integer small ? (Object) small.longValue() : row[i]);
-        }
+        Reads.noteShown(request, row);
       }
       more = row != null && sent - before != limit;
       if (!more || part.size() >= Link.PART_BYTES) {
@@ -116,7 +112,7 @@ final class Portal implements AutoCloseable {
     Session.Context again =
         run(
             new Session.Context(
-                now.db(), old.user(), old.zone(), old.start(), old.limit(), old.setting()));
+                now.db(), old.user(), old.zone(), old.start(), now.limit(), old.setting()));
     for (long i = 0; i < sent && rows != null; i++) {
       @Nullable Object[] row = next(outlet);
       if (row != null) {

@@ -21,12 +21,6 @@ final class Protocol implements AutoCloseable {
   private static final Kept.Kind PORTALS = new Kept.Kind("portal", 16, "42P03", "34000");
   private static final String UNNAMED = "";
 
-  /** A word or sign may be one byte long, and the lexer takes no more of them than this. */
-  private static final int MAX_WORDS = 100_000;
-
-  private static final int HEAP_PER_WORD = 200;
-  private static final int HEAP_PER_BYTE = 6;
-
   private final SqlServer server;
   private final Conversation conversation;
   private final Replies out;
@@ -79,6 +73,7 @@ final class Protocol implements AutoCloseable {
   }
 
   void ready() {
+    reads.endStatement();
     char status = transaction.settle();
     settings.report(out);
     out.add('Z', body -> body.writeByte(status));
@@ -97,8 +92,7 @@ final class Protocol implements AutoCloseable {
 
   private boolean attempt(Message message, Runnable step) {
     try {
-      working.add(
-          HEAP_PER_BYTE * message.size() + HEAP_PER_WORD * Math.min(message.size(), MAX_WORDS));
+      working.addToParse(message.size());
       step.run();
       return true;
     } catch (RuntimeException e) {
@@ -244,10 +238,12 @@ final class Protocol implements AutoCloseable {
       }
       portal.isObeyed = true;
       obey(command, portal);
+      reads.endStatement();
       return;
     }
     long startNs = System.nanoTime();
     Request request = portal.begin(reads);
+    reads.endStatement();
     long rows = logged(request, () -> portal.fetch(request, reads, limit, conversation));
     if (limit != 0 && rows == limit) {
       out.add('s');
@@ -273,6 +269,18 @@ final class Protocol implements AutoCloseable {
         out.complete(begin.tag());
       }
       case Command.End end -> out.complete(transaction.end(end.commit(), out));
+      case Command.Savepoint(String name) -> {
+        transaction.save(name);
+        out.complete("SAVEPOINT");
+      }
+      case Command.Release(String name) -> {
+        transaction.release(name);
+        out.complete("RELEASE");
+      }
+      case Command.RollbackTo(String name) -> {
+        transaction.rollBackTo(name);
+        out.complete("ROLLBACK");
+      }
       case Command.SetModes _ -> out.complete("SET");
       case Command.Set set -> {
         transaction.set(Setting.named(set.name()), set.value(), set.local());

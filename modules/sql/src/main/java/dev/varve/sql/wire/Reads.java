@@ -2,6 +2,7 @@ package dev.varve.sql.wire;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Bookmark;
+import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.model.VarveException;
 import dev.varve.peer.FilteredConnection;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,7 @@ final class Reads {
           Setting.AT_LEAST, "minT",
           Setting.DB, "db",
           Setting.TIME_ZONE, "timeZone");
+  private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
   private static final Route ROUTE =
       new Route(
           "SQL",
@@ -53,6 +56,7 @@ final class Reads {
   private final String authorization;
   private @Nullable Bookmark transaction;
   private @Nullable Long lastT;
+  private @Nullable Long beganNs;
 
   Reads(SqlServer server, Settings settings, String authorization) {
     this.server = server;
@@ -68,11 +72,30 @@ final class Reads {
   }
 
   private static Object typed(String text) {
-    return text.matches("[0-9]{1,18}") ? (Object) Long.valueOf(text) : text;
+    return NUMBER.matcher(text).matches() ? (Object) Long.valueOf(text) : text;
   }
 
   private static Basis basisOf(Request request) {
     return request.basis(request.moment("asOf"));
+  }
+
+  /** Returns the settings that a call over HTTP stands for. */
+  static Settings settingsOf(Request request) {
+    Map<String, String> given = new HashMap<>(Map.of("database", Settings.DATABASE));
+    given.put(Setting.STATEMENT_TIMEOUT.label, request.timeout().toMillis() + "ms");
+    FIELDS.forEach((setting, field) -> {
+      if (request.optional(field) != null) {
+        given.put(setting.label, request.required(field).toString());
+      }
+    });
+    return new Settings(given);
+  }
+
+  /** Notes a row for the log of reads. */
+  static void noteShown(Request request, @Nullable Object[] row) {
+    for (int i = 0; i < row.length && !request.found().hasMore(); i++) {
+      request.found().add(row[i]);
+    }
   }
 
   /** Returns the caller, or throws if the token is no longer accepted. */
@@ -89,7 +112,13 @@ final class Reads {
         fields.put(field, typed(settings.get(setting)));
       }
     });
-    return new Request(ROUTE, fields, admit(), System.nanoTime(), null);
+    beganNs = beganNs == null ? System.nanoTime() : beganNs;
+    return new Request(ROUTE, fields, admit(), beganNs, null);
+  }
+
+  /** As in PostgreSQL, the steps up to an execution or a Sync share one time limit. */
+  void endStatement() {
+    beganNs = null;
   }
 
   /** Returns the transaction's basis under the newest rights. The first to ask chooses it. */
@@ -101,11 +130,21 @@ final class Reads {
 
   /** Returns a basis under the newest rights. Null is the one that the settings ask for. */
   Session.Context at(Request request, @Nullable Bookmark chosen) {
-    Duration limit = Setting.timeout(settings.get(Setting.STATEMENT_TIMEOUT));
-    Database db =
-        new FilteredConnection(server.peer, request.client().viewer())
-            .withFixedRights(chosen == null ? basisOf(request) : Basis.NEWEST.asOf(chosen))
-            .within(limit);
+    return context(server.peer, settings, request, chosen);
+  }
+
+  static Session.Context context(
+      Connection peer, Settings settings, Request request, @Nullable Bookmark chosen) {
+    Database fixed =
+        new FilteredConnection(peer, request.client().viewer())
+            .withFixedRights(chosen == null ? basisOf(request) : Basis.NEWEST.asOf(chosen));
+    Duration limit =
+        Setting.timeout(settings.get(Setting.STATEMENT_TIMEOUT))
+            .minus(request.elapsedMicros(), ChronoUnit.MICROS);
+    if (!limit.isPositive()) {
+      throw SqlException.timeout();
+    }
+    Database db = fixed.within(limit);
     // A portal may go on after the settings have changed.
     Map<Setting, String> then = new EnumMap<>(Setting.class);
     for (Setting setting : Setting.values()) {
@@ -120,7 +159,7 @@ final class Reads {
         name ->
             switch (name.toLowerCase(Locale.ROOT)) {
               case T -> Long.toString(db.t());
-              case CURRENT_DB -> server.peer.info().id().toString();
+              case CURRENT_DB -> peer.info().id().toString();
               default -> Objects.requireNonNull(then.get(Setting.named(name)));
             });
   }

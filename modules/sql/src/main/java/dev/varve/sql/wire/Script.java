@@ -67,7 +67,14 @@ final class Script {
       }
       case "commit", "end", "rollback", "abort" -> {
         takeAny("work", "transaction");
-        yield new Command.End(is(first, "commit") || is(first, "end"));
+        yield is(first, "rollback") && takeAny("to savepoint", "to")
+            ? new Command.RollbackTo(identifier())
+            : new Command.End(is(first, "commit") || is(first, "end"));
+      }
+      case "savepoint" -> new Command.Savepoint(identifier());
+      case "release" -> {
+        take("savepoint");
+        yield new Command.Release(identifier());
       }
       case "set" -> set();
       case "reset" ->

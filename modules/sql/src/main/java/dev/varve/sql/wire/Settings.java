@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection's settings. As in PostgreSQL, a change lasts only if its transaction commits. */
 final class Settings {
-  private static final String DATABASE = "varve";
+  static final String DATABASE = "varve";
 
   /** In the options, a backslash makes the next character part of the word. */
   private static final Pattern OPTION =
@@ -72,6 +72,17 @@ final class Settings {
   void set(Setting setting, String value, boolean isLocal) {
     local.remove(setting);
     (isLocal ? local : uncommitted).put(setting, value);
+  }
+
+  /** Returns what puts back the transaction's changes as they are now. */
+  Runnable save() {
+    Map<Setting, String> lasting = new EnumMap<>(uncommitted);
+    Map<Setting, String> passing = new EnumMap<>(local);
+    return () -> {
+      endTransaction(false);
+      uncommitted.putAll(lasting);
+      local.putAll(passing);
+    };
   }
 
   void endTransaction(boolean commit) {

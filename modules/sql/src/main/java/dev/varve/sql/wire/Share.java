@@ -7,6 +7,12 @@ import java.util.concurrent.Semaphore;
  * A connection's share of a budget of memory. A little is its own, so others cannot shut it out.
  */
 final class Share {
+  /** A word or sign may be one byte long, and the lexer takes no more of them than this. */
+  private static final int MAX_WORDS = 100_000;
+
+  private static final int HEAP_PER_WORD = 200;
+  private static final int HEAP_PER_BYTE = 6;
+
   private final Semaphore budget;
   private final int ownBytes;
   private int bytes;
@@ -18,6 +24,11 @@ final class Share {
 
   int bytes() {
     return bytes;
+  }
+
+  /** Takes what a text of some length may need to be parsed, or throws. */
+  void addToParse(int length) {
+    add(HEAP_PER_BYTE * length + HEAP_PER_WORD * Math.min(length, MAX_WORDS));
   }
 
   /** Takes more, or throws. A negative number gives back. */

@@ -10,6 +10,7 @@ import dev.varve.server.auth.Authenticator;
 import dev.varve.server.http.Lobby;
 import dev.varve.server.http.WriteRetry;
 import dev.varve.server.readlog.ReadLog;
+import dev.varve.server.route.Request;
 import dev.varve.sql.engine.SqlException;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -50,7 +51,7 @@ public final class SqlServer implements AutoCloseable {
   /** One read may hold thousands of messages, each of which takes more heap than it has bytes. */
   private static final int READ_BYTES = 4 << 10;
 
-  private static final long WATCH_MS = 200;
+  static final long WATCH_MS = 200;
   private static final Duration LAST_WORD = Duration.ofSeconds(2);
 
   final Authenticator gate;
@@ -132,6 +133,11 @@ public final class SqlServer implements AutoCloseable {
 
   public int port() {
     return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  /** Answers a query of the console's SQL page. */
+  public Object answer(Request request) {
+    return ConsoleQuery.answer(this, request);
   }
 
   /** Counts a conversation in, and returns the key by which it is cancelled and leaves. */

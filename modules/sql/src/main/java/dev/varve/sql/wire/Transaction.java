@@ -1,6 +1,9 @@
 package dev.varve.sql.wire;
 
+import dev.varve.model.Coercion;
 import dev.varve.sql.engine.SqlException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,25 +17,33 @@ final class Transaction {
     FAILED
   }
 
+  private record Savepoint(String name, Runnable restore) {}
+
+  private static final int MAX_SAVEPOINTS = 100;
+  private static final int MAX_NAME_LENGTH = 63;
+
+  private final List<Savepoint> savepoints = new ArrayList<>();
   private final Settings settings;
   private final Reads reads;
-  private final Runnable atEnd;
+  private final Runnable closePortals;
   private State state = State.IMPLICIT;
 
-  Transaction(Settings settings, Reads reads, Runnable atEnd) {
+  Transaction(Settings settings, Reads reads, Runnable closePortals) {
     this.settings = settings;
     this.reads = reads;
-    this.atEnd = atEnd;
+    this.closePortals = closePortals;
   }
 
   boolean isExplicit() {
     return state != State.IMPLICIT;
   }
 
-  /** Throws if the transaction has failed, unless the command ends it. Null is a query. */
+  /** Throws if the transaction has failed, unless the command undoes that. Null is a query. */
   void admit(@Nullable Command command) {
     if (state == State.FAILED
-        && !(command instanceof Command.End || command instanceof Command.Empty)) {
+        && !(command instanceof Command.End
+            || command instanceof Command.RollbackTo
+            || command instanceof Command.Empty)) {
       throw new SqlException(
           "25P02",
           "current transaction is aborted, commands ignored until end of transaction block");
@@ -59,8 +70,49 @@ final class Transaction {
   }
 
   void fail() {
-    finish(false);
+    if (savepoints.isEmpty()) {
+      finish(false);
+    }
+    // A fetch that failed may have passed rows that the client never got.
+    closePortals.run();
     state = isExplicit() ? State.FAILED : State.IMPLICIT;
+  }
+
+  void save(String name) {
+    if (!isExplicit()) {
+      throw new SqlException("25P01", "SAVEPOINT can only be used after BEGIN");
+    }
+    if (savepoints.size() == MAX_SAVEPOINTS || name.length() > MAX_NAME_LENGTH) {
+      throw new SqlException(
+          "54000",
+          "a transaction may have %d savepoints, with names of %d characters"
+              .formatted(MAX_SAVEPOINTS, MAX_NAME_LENGTH));
+    }
+    savepoints.add(new Savepoint(name, settings.save()));
+  }
+
+  void release(String name) {
+    savepoints.subList(placeOf(name), savepoints.size()).clear();
+  }
+
+  /** The basis stays, unless this undoes the setting that chose it. */
+  void rollBackTo(String name) {
+    savepoints.subList(placeOf(name) + 1, savepoints.size()).clear();
+    List<String> chosenBy = Setting.OF_BASIS.stream().map(settings::get).toList();
+    savepoints.getLast().restore().run();
+    if (!Setting.OF_BASIS.stream().map(settings::get).toList().equals(chosenBy)) {
+      reads.forgetBasis();
+      closePortals.run();
+    }
+    state = State.OPEN;
+  }
+
+  private int placeOf(String name) {
+    int place = savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
+    if (place < 0) {
+      throw new SqlException("3B001", "savepoint " + Coercion.describe(name) + " does not exist");
+    }
+    return place;
   }
 
   /** Ends an implicit transaction, and returns the status for ReadyForQuery. */
@@ -100,8 +152,9 @@ final class Transaction {
   }
 
   private void finish(boolean commit) {
+    savepoints.clear();
     settings.endTransaction(commit);
     reads.forgetBasis();
-    atEnd.run();
+    closePortals.run();
   }
 }

@@ -1,4 +1,4 @@
--- What psql and JDBC ask of the catalog in forms that the engine lacks, as FORM => ITS MEANING HERE.
+-- What the tested tools ask of the catalog in forms that the engine lacks, as FORM => ITS MEANING HERE.
 -- A form that ends in __ is the start of a whole statement.
 
 OPERATOR(pg_catalog.~) => ~;
@@ -19,6 +19,8 @@ pg_catalog.obj_description(c.oid, 'pg_class') => NULL;
 pg_catalog.array_to_string(c.reloptions || array(select 'toast.' || x from pg_catalog.unnest(tc.reloptions) x), ', ') => '';
 c.reloftype::pg_catalog.regtype::pg_catalog.text => NULL;
 pg_catalog.pg_get_expr(d.adbin, d.adrelid, true) => NULL;
+pg_catalog.pg_get_expr(d.adbin, d.adrelid) => NULL;
+pg_get_expr(d.adbin, d.adrelid) => NULL;
 pg_catalog.pg_get_expr(def.adbin, def.adrelid) => NULL;
 pg_catalog.array_to_string(d.datacl, E'\n') => NULL;
 (pg_catalog.current_schemas(true))[1] => 'pg_catalog';
@@ -45,3 +47,27 @@ SELECT typinput='pg_catalog.array_in'::regproc as is_array, typtype, typname, pg
   SELECT false is_array, typtype, typname, oid FROM pg_catalog.pg_type;
 SELECT t.typlen FROM pg_catalog.pg_type t, pg_catalog.pg_namespace n WHERE t.typnamespace=n.oid AND t.typname='name' __ => SELECT 64 typlen;
 SELECT string_agg(word, ',') FROM pg_catalog.pg_get_keywords() WHERE word <> ALL __ => SELECT 'do,ilike,isnull,limit,notnull,offset,returning,variadic';
+
+-- psqlODBC asks for keys and indexes too.
+SELECT ta.attname, ia.attnum, ic.relname, n.nspname, __ => SELECT '' attname, 0 attnum, '' relname, '' nspname, '' relname WHERE false;
+SELECT 'varve'::name AS "PKTABLE_CAT", n2.nspname AS "PKTABLE_SCHEM", __ =>
+  SELECT '' "PKTABLE_CAT", '' "PKTABLE_SCHEM", '' "PKTABLE_NAME", '' "PKCOLUMN_NAME", '' "FKTABLE_CAT", '' "FKTABLE_SCHEM",
+    '' "FKTABLE_NAME", '' "FKCOLUMN_NAME", 0 "KEY_SEQ", 0 "UPDATE_RULE", 0 "DELETE_RULE", '' "FK_NAME", '' "PK_NAME", 0 "DEFERRABILITY" WHERE false;
+SELECT c.relname, i.indkey, i.indisunique, __ =>
+  SELECT '' relname, '' indkey, false indisunique, false indisclustered, '' amname, false relhasrules, '' nspname, 0 oid, 0 relhasoids, '' indoption WHERE false;
+
+-- SQLAlchemy, which Superset uses, asks for sequences, domains, enums, keys, indexes and constraints. No connection has a process.
+pg_backend_pid() => NULL;
+(SELECT json_build_object('always', a.attidentity = 'a', 'start', s.seqstart, 'increment', s.seqincrement, 'minvalue', s.seqmin,
+    'maxvalue', s.seqmax, 'cache', s.seqcache, 'cycle', s.seqcycle)
+  FROM pg_catalog.pg_sequence s JOIN pg_catalog.pg_class c ON s.seqrelid = c."oid"
+  WHERE c.relkind = 'S' AND a.attidentity != ''
+    AND s.seqrelid = pg_catalog.pg_get_serial_sequence(a.attrelid::regclass::text, a.attname)::regclass::oid) => NULL;
+SELECT t.typname AS "name", pg_catalog.format_type(t.typbasetype, __ => SELECT NULL WHERE false;
+SELECT t.typname AS "name", pg_catalog.pg_type_is_visible(t.oid) AS "visible", n.nspname AS "schema", e.enumlabel __ => SELECT NULL WHERE false;
+SELECT a.attname FROM pg_attribute a JOIN (SELECT unnest(ix.indkey) __ => SELECT NULL WHERE false;
+SELECT conname FROM pg_catalog.pg_constraint r __ => SELECT NULL WHERE false;
+SELECT r.conname, pg_catalog.pg_get_constraintdef(r.oid, true) __ => SELECT NULL WHERE false;
+SELECT i.relname AS relname, ix.indisunique, ix.indexprs, __ => SELECT NULL WHERE false;
+SELECT cons.conname AS name, cons.conkey AS key, __ => SELECT NULL WHERE false;
+SELECT cons.conname AS name, pg_get_constraintdef(cons.oid) __ => SELECT NULL WHERE false;

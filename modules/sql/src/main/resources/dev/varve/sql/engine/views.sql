@@ -22,7 +22,7 @@ SELECT *, 10 nspowner FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (13000,
 pg_catalog.pg_class =>
 SELECT attrelid oid, relname, 2200 relnamespace, 10 relowner, 'r' relkind, 'p' relpersistence, 'd' relreplident,
   0 relam, 0 relchecks, 0 reloftype, 0 reltablespace, 0 reltoastrelid, false relhasindex, false relhasrules,
-  false relhastriggers, false relrowsecurity, false relforcerowsecurity, false relispartition
+  false relhastriggers, false relrowsecurity, false relforcerowsecurity, false relispartition, false relhassubclass
 FROM pg_catalog.varve_columns WHERE attnum = 1;
 
 pg_catalog.pg_attribute =>
@@ -34,7 +34,7 @@ pg_catalog.pg_description =>
 SELECT attrelid objoid, 1259 classoid, attnum objsubid, description FROM pg_catalog.varve_columns WHERE description IS NOT NULL;
 
 pg_catalog.pg_type =>
-SELECT oid, typname, 11 typnamespace, typlen, 'b' typtype, false typnotnull, -1 typtypmod, 0 typbasetype, 0 typrelid, 0 typcollation
+SELECT oid, typname, 11 typnamespace, typlen, 'b' typtype, false typnotnull, -1 typtypmod, 0 typbasetype, 0 typrelid, 0 typcollation, 0 typarray
 FROM pg_catalog.varve_types;
 
 pg_catalog.pg_settings =>

@@ -70,7 +70,7 @@ class ManualReportsTest {
                 .withReason("Review"));
       }
       List<List<String>> answers =
-          reports(Path.of("../../docs/sql.md")).stream()
+          reports(Path.of("../../docs/guide/sql.md")).stream()
               .map(sql -> Books.ask(varve.db(), sql))
               .toList();
       assertThat(answers.get(0))

@@ -61,6 +61,8 @@ class RefusalsTest {
         "SELECT 'abc'::varchar(2)",
         "SELECT '1 day 2 hours'::interval day",
         "SELECT to_char(now(), 'Month')",
+        "SELECT to_date('2024-01-02', 'YYYY-DD-MM')",
+        "SELECT to_timestamp('2024-01-02 03:04:05.6-04', 'YYYY-MM-DD HH24:MI:SS.US')",
         "SELECT last_value(_id) OVER (ORDER BY doc) FROM db",
         "SELECT DISTINCT now() - now()");
     refuses("22023", "SELECT now() AT TIME ZONE 'EST'", "SELECT now() AT TIME ZONE '+05'");
@@ -149,6 +151,18 @@ class RefusalsTest {
             "SELECT strpos(repeat('a', 900000), repeat('a', 400000) || 'b')")) {
       assertThat(refusal(sql)).hasMessageContaining("statement timeout");
     }
+  }
+
+  /** Left to itself, H2 would weigh 5,040 orders of these tables, and then overflow its stack. */
+  @Test
+  void planningEndsAtTheLimitToo() {
+    String sql =
+        "SELECT 1 FROM db a, db b, db c, db d, db e, db f, db g WHERE a._id = b._id"
+            + " AND a._id <> 1".repeat(15_000);
+    var query = new Engine(new Memory(1L << 30)).prepare(context(), sql, List.of());
+    limit = Duration.ofSeconds(1);
+    assertThat(catchThrowableOfType(SqlException.class, () -> query.run(context(), List.of())))
+        .hasMessageContaining("statement timeout");
   }
 
   @Test

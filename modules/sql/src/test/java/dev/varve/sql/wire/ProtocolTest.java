@@ -98,6 +98,29 @@ class ProtocolTest {
   }
 
   @Test
+  void aSavepointUndoesAnErrorAndLaterSettings() throws IOException {
+    try (RawClient client = raw()) {
+      assertThat(client.query("SAVEPOINT a")).isEqualTo("E25P01 ZI");
+      assertThat(client.query("BEGIN; SET varve.as_of = 2; SAVEPOINT a; SAVEPOINT b; SELECT 1/0"))
+          .endsWith("E22012 ZE");
+      assertThat(client.query("RELEASE a")).isEqualTo("E25P02 ZE");
+      assertThat(client.query("ROLLBACK TO a;" + RESERVE))
+          .isEqualTo("ROLLBACK T [10.50] SELECT 1 ZT");
+      assertThat(client.query("RELEASE b")).isEqualTo("E3B001 ZE");
+      assertThat(client.query("ROLLBACK TO SAVEPOINT a; RELEASE a; ROLLBACK TO a"))
+          .isEqualTo("ROLLBACK RELEASE E3B001 ZE");
+      assertThat(client.query("ROLLBACK; BEGIN; SAVEPOINT a; SET varve.as_of = 2;" + RESERVE))
+          .endsWith("[10.50] SELECT 1 ZT");
+      assertThat(client.query("ROLLBACK TO a;" + RESERVE)).endsWith("[99.00] SELECT 1 ZT");
+
+      String basis = client.query("SHOW varve.t");
+      client.query("SELECT 1/0");
+      port.set("C-1", "");
+      assertThat(client.query("ROLLBACK TO a; SHOW varve.t")).isEqualTo("ROLLBACK " + basis);
+    }
+  }
+
+  @Test
   void aSettingThatWouldNotBeHonouredIsRefused() throws Exception {
     try (Connection abe = port.connect("abe")) {
       Map.of(
@@ -231,6 +254,17 @@ class ProtocolTest {
       assertThat(run(abe, RESERVE)).isEqualTo("99.00");
       run(abe, "SET statement_timeout = 200");
       assertThat(refusal(() -> run(abe, "SELECT count(*) " + ENDLESS))).isEqualTo("57014");
+    }
+  }
+
+  @Test
+  void aStatementsStepsShareItsTimeLimit() throws Exception {
+    try (RawClient client = raw()) {
+      client.query("SELECT 1; SET statement_timeout = 300");
+      client.bind("late", "SELECT 1");
+      Thread.sleep(1000);
+      assertThat(client.send('E', "late", 0).send('S').replies()).contains("E57014");
+      assertThat(client.query("SET statement_timeout = 0; SELECT 1")).contains("[1]");
     }
   }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -117,6 +118,10 @@ class RightsTest {
     }
   }
 
+  private static List<Integer> found(String row) {
+    return Found.decode(row.replaceFirst(".*\"found\":\"([^\"]*).*", "$1")).boxed().toList();
+  }
+
   @Test
   void eachQueryAndFetchIsInTheLogBeforeItsReply() throws Exception {
     try (Connection ann = port.connect("ann", "options", "-c varve.as_of=2");
@@ -129,7 +134,7 @@ class RightsTest {
           .asString()
           .contains("\"client\":\"ann\",\"call\":\"sql\"", "\"t\":2", "\"asOf\":2")
           .contains("reserve > $1", "\"parameters\":[\"15\"]")
-          .contains(Found.hashesOf("C-2"));
+          .satisfies(row -> assertThat(found(row)).containsAll(Found.hashesOf("C-2")));
       assertThat(refusal(() -> run(ann, "DELETE FROM claim"))).isEqualTo("25006");
       assertThat(port.logged().getLast()).contains("DELETE FROM claim", "\"error\":\"25006\"");
     }
@@ -137,9 +142,21 @@ class RightsTest {
       rest(ann);
       assertThat(port.logged().getLast())
           .contains("\"afterRows\":1")
-          .contains(Found.hashesOf("C-2"));
+          .satisfies(row -> assertThat(found(row)).containsAll(Found.hashesOf("C-2")));
       ann.query("SELECT c0.number FROM " + String.join(", ", ProtocolTest.aliases(13)));
       assertThat(port.logged().getLast()).contains("\"foundMore\":true");
+    }
+  }
+
+  @Test
+  void aWholeNumberIsFoundInTheLogWhateverItsType() throws Exception {
+    try (Connection abe = port.connect("abe")) {
+      for (String type : List.of("smallint", "integer", "bigint", "numeric")) {
+        run(abe, "SELECT 'a', (4000 + 242)::" + type);
+        assertThat(found(port.logged().getLast()))
+            .as(type)
+            .containsAnyElementsOf(Found.hashesOf(4242L));
+      }
     }
   }
 

@@ -477,9 +477,11 @@ public final class CurrentValueCache implements LiveDb {
     }
     loads.add(families.size());
     IntPredicate isUnique = summary::isUnique;
-    LongArrayList hinted = new LongArrayList();
+    LongArrayList values = new LongArrayList();
+    LongArrayList entities = new LongArrayList();
     List<Family> level = families.stream().filter(reader::catchUp).toList();
-    level.forEach(family -> family.listHolders(isUnique, hinted));
+    level.forEach(family -> family.listHolders(isUnique, values, entities));
+    Table.use(summary.hints.touchNewest(values));
     synchronized (this) {
       for (Family family : level) {
         long lastT = changedT[cell(family.id)];
@@ -488,8 +490,8 @@ public final class CurrentValueCache implements LiveDb {
           summary.families.used(family, usedT);
         }
       }
-      for (int i = 0; i < hinted.size(); i += 2) {
-        summary.hints.put(hinted.get(i), hinted.get(i + 1));
+      for (int i = 0; i < values.size(); i++) {
+        summary.hints.put(values.get(i), entities.get(i));
       }
     }
   }
@@ -649,7 +651,7 @@ public final class CurrentValueCache implements LiveDb {
     Summary empty =
         new Summary(
             families,
-            new HolderHints(limitBytes * 3 / 16, background, this::probablyKeeps),
+            new HolderHints(limitBytes * 3 / 16, background),
             new SeenValues(limitBytes * 3 / 16, background),
             new long[0]);
     usedT = db.t();
@@ -657,10 +659,6 @@ public final class CurrentValueCache implements LiveDb {
     startT = db.t();
     unchecked = new Unchecked(db.t());
     return under(db.schema(), db.schema(), empty, db.t());
-  }
-
-  private boolean probablyKeeps(long family) {
-    return summary.families.probablyHas(family);
   }
 
   boolean isUnique(int a) {

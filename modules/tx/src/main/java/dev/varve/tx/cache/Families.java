@@ -67,11 +67,6 @@ final class Families implements Iterable<Family> {
     return sum;
   }
 
-  /** Is cheaper than {@link #get}, and may be wrong. */
-  boolean probablyHas(long id) {
-    return chains.get(chain(id)) != null;
-  }
-
   private int chain(long id) {
     return (int) id & (chains.length() - 1);
   }

@@ -216,8 +216,9 @@ final class Family {
     return names.toArray();
   }
 
-  /** Adds the {@link ValueHash} and then the entity of each value of some attributes. */
-  synchronized void listHolders(IntPredicate attributes, LongArrayList pairs) {
+  /** Adds the {@link ValueHash} and the entity of each value of some attributes. */
+  synchronized void listHolders(
+      IntPredicate attributes, LongArrayList hashes, LongArrayList entities) {
     for (int member = 0; member < members; member++) {
       ByteReader in = new ByteReader(bytes, start(member), ends[member]);
       while (in.remaining() > 0) {
@@ -225,7 +226,8 @@ final class Family {
         int from = in.position();
         ValueCodec.skip(in);
         if (attributes.test(a)) {
-          pairs.add(ValueHash.of(a, bytes, from, in.position()), Ids.of(id, member));
+          hashes.add(ValueHash.of(a, bytes, from, in.position()));
+          entities.add(Ids.of(id, member));
         }
       }
     }

@@ -3,26 +3,23 @@ package dev.varve.tx.cache;
 import com.carrotsearch.hppc.LongArrayList;
 import dev.varve.model.Ids;
 import java.util.concurrent.Executor;
-import java.util.function.LongPredicate;
 
 /**
  * Guesses which entity holds a unique value. A guess may be missing, stale or wrong, and its user
  * checks it against the entity's facts, so readers take no lock. One thread at a time writes.
  *
- * <p>A cell is an entity id under a fingerprint. When a bucket is full, a hint gives way if its
- * family is no longer kept.
+ * <p>A cell is an entity id under a fingerprint. In a full bucket the oldest family's hint gives
+ * way, and a later member's before a first member's: a component is mostly found through its owner.
+ * That choice reads nothing but the bucket, since the serial stage waits for it.
  */
 final class HolderHints {
   private static final long ID_MASK = Ids.FIRST_TRANSACTION - 1;
   private static final int BUCKET = 8;
 
   private final Tables tables;
-  private final LongPredicate isKept;
 
-  /** Takes a test of whether a family is probably kept. */
-  HolderHints(long bytes, Executor background, LongPredicate isKept) {
+  HolderHints(long bytes, Executor background) {
     this.tables = new Tables(bytes, background);
-    this.isKept = isKept;
   }
 
   /** Returns about how many it can hold. */
@@ -51,21 +48,21 @@ final class HolderHints {
     tables.count(added, table.cells() / 2);
   }
 
-  private int cellFor(Table table, long hash) {
+  private static int cellFor(Table table, long hash) {
     int bucket = bucket(table, hash);
+    int least = bucket;
     for (int i = bucket; i < bucket + BUCKET; i++) {
       if (table.get(i) == 0 || matches(table.get(i), hash)) {
         return i;
       }
+      least = worth(table.get(i)) < worth(table.get(least)) ? i : least;
     }
-    int cell = bucket;
-    for (int i = 0; i < BUCKET; i++) {
-      cell = bucket + ((int) (hash + i) & (BUCKET - 1));
-      if (!isKept.test(Ids.family(table.get(cell) & ID_MASK))) {
-        break;
-      }
-    }
-    return cell;
+    return least;
+  }
+
+  private static long worth(long cell) {
+    long e = cell & ID_MASK;
+    return Ids.member(e) == 0 ? ID_MASK + e : e;
   }
 
   private static boolean matches(long cell, long hash) {

@@ -97,18 +97,18 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
    * Checks the database after a frame. Unless an {@link InterimIndex} serves, it reads the whole
    * attribute if there was no survey, or what that found has been mended.
    *
-   * @throws NotPrepared instead, if {@link Surveys#mustBeAhead}
+   * @return false instead, with no verdict, if {@link Surveys#mustBeAhead}
    */
-  void check(Reads before, Frame frame, Surveys surveys) {
+  boolean check(Reads before, Frame frame, Surveys surveys) {
     Surveys.Finding found = surveys.findings.get(subject());
     if (surveys.mustBeAhead
         && lacksIndex(before)
         && !surveys.needsIndex.containsKey(attribute.id())) {
-      throw new NotPrepared();
+      return false;
     }
     requireIndexIfLarge(before, surveys);
     if (surveys.mustBeAhead && found == null) {
-      throw new NotPrepared();
+      return false;
     }
     Db after = before.db.with(frame);
     Clash known = found == null ? null : found.clash();
@@ -120,7 +120,7 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
     Set<Long> suspects = lacksIndex(before) ? suspects(before, frame) : null;
     if (suspects != null) {
       checkAmong(after, suspects);
-      return;
+      return true;
     }
     if (found != null
         && known == null
@@ -136,18 +136,19 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
       }
       if (!lacksIndex(before)) {
         checkSince(after, found.t());
-        return;
+        return true;
       }
       suspects = suspectsSince(after, found);
       if (suspects != null) {
         checkAmong(after, suspects);
-        return;
+        return true;
       }
     }
     if (surveys.mustBeAhead) {
-      throw new NotPrepared();
+      return false;
     }
     check(after, everything());
+    return true;
   }
 
   private void requireIndexIfLarge(Reads reads, Surveys surveys) {

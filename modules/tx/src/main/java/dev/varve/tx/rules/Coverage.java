@@ -47,9 +47,9 @@ record Coverage(Keyword ident, Subject subject, Place place) {
   /**
    * Judges some changes that follow a database.
    *
-   * @throws NotPrepared if {@link Surveys#mustBeAhead}, and no survey holds for that database
+   * @return false, with no verdict, if {@link Surveys#mustBeAhead} and no survey holds for it
    */
-  void check(Db db, List<Change> changes, Surveys surveys, RecentChanges recent) {
+  boolean check(Db db, List<Change> changes, Surveys surveys, RecentChanges recent) {
     if (subject.composite() == null
         && changes.stream().anyMatch(one -> one.added() && subject.sources().contains(one.a()))) {
       throw refusal();
@@ -57,13 +57,14 @@ record Coverage(Keyword ident, Subject subject, Place place) {
     Finding found = surveys.coverage.get(subject);
     if (found == null || !stands(found, db, recent)) {
       if (surveys.mustBeAhead) {
-        throw new NotPrepared();
+        return false;
       }
       found = survey(db, surveys);
     }
     if (found.lacking() != Ids.NONE) {
       throw refusal();
     }
+    return true;
   }
 
   private boolean stands(Finding found, Db db, RecentChanges recent) {

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Judges one transaction's net changes by the rules of docs/rights.md, "Writing". */
+/** Judges one transaction's net changes by the rules of docs/operating/rights.md, "Writing". */
 final class GuardedChanges {
   private final Db db;
   private final Db later;

@@ -84,7 +84,7 @@ final class SchemaRules {
         throw change
             .place()
             .invalid(
-                "%s cannot be retracted or change its %s: facts of the past depend on it"
+                "%s cannot be retracted or change its %s, which is fixed once it is saved. Rename it, and define a new attribute"
                     .formatted(schema.ident(change.e()), change.attribute().ident()));
       }
     }

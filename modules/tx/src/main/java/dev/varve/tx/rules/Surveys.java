@@ -45,6 +45,6 @@ public final class Surveys {
 
   @Nullable Holders holders;
 
-  /** Whether applying the request throws {@link NotPrepared} rather than read an attribute. */
+  /** Whether applying the request gives up rather than read an attribute. */
   boolean mustBeAhead;
 }

@@ -72,12 +72,12 @@ public final class Turns {
       boolean goesBack =
           plan.isPrepared ? plan.checksSlowly && plan.draft != null : plan.checksSlowly || isLong;
       if (goesBack && !TxRules.stands(plan, reading, recent)) {
-        throw reading.giveUp();
+        return Optional.empty();
       }
       plan.surveys.mustBeAhead = true;
-      return Optional.of(rules.apply(db, reading, plan, stamp, recent));
+      return rules.apply(db, reading, plan, stamp, recent);
     } catch (RuntimeException e) {
-      if (e instanceof NotPrepared || reading.hasGivenUp()) {
+      if (reading.hasGivenUp()) {
         return Optional.empty();
       }
       throw e;
@@ -196,11 +196,12 @@ public final class Turns {
     Reads reads = rules.reads(db, reading, plan);
     try {
       Judged judged = rules.judge(reads, plan, stamp, recent);
+      if (judged == null) {
+        return false;
+      }
       if (!judged.changesRules()) {
         TxRules.draft(reads, plan, judged.resolver(), judged.changes(), true);
       }
-    } catch (NotPrepared ignored) {
-      return false;
     } catch (KeyIsSaved ignored) {
       // Its turn finds that too.
     } catch (VarveException e) {

@@ -39,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -432,7 +433,7 @@ public final class TxRules {
   public Outcome apply(Db db, Plan plan, Stamp stamp, RecentChanges recent) {
     plan.surveys.mustBeAhead = false;
     plan.answers.allowHeavy();
-    return apply(db, beside(db, plan), plan, stamp, recent);
+    return apply(db, beside(db, plan), plan, stamp, recent).orElseThrow();
   }
 
   static boolean stands(Plan plan, @Nullable Reading now, RecentChanges recent) {
@@ -442,18 +443,21 @@ public final class TxRules {
         && (draft.read == null || (now != null && now.repeats(draft.read)));
   }
 
-  Outcome apply(Db db, @Nullable Reading reading, Plan plan, Stamp stamp, RecentChanges recent) {
+  /** Returns nothing if the plan needs a survey, or more than the reading gives. */
+  Optional<Outcome> apply(
+      Db db, @Nullable Reading reading, Plan plan, Stamp stamp, RecentChanges recent) {
     if (stands(plan, reading, recent) && !hasGivenUp(reading)) {
-      return requireNonNull(plan.draft)
-          .apply(db.t() + 1, db.nextFamily(), db.schema(), stamp, recent);
+      return Optional.of(
+          requireNonNull(plan.draft)
+              .apply(db.t() + 1, db.nextFamily(), db.schema(), stamp, recent));
     }
     plan.notes.advance(db.t(), recent);
     Judged judged = judge(reads(db, reading, plan), plan, stamp, recent);
-    if (hasGivenUp(reading)) {
-      throw new NotPrepared();
+    if (judged == null || hasGivenUp(reading)) {
+      return Optional.empty();
     }
     recent.changed(RecentChanges.hashes(judged.changes, plan.key, Long.MAX_VALUE), db.t() + 1);
-    return new Outcome(judged.frame, judged.changesRules, false);
+    return Optional.of(new Outcome(judged.frame, judged.changesRules, false));
   }
 
   private static boolean hasGivenUp(@Nullable Reading reading) {
@@ -464,7 +468,8 @@ public final class TxRules {
     return plan.key == null ? Ids.NONE : reads.holder(BuiltIns.TX_KEY, plan.key);
   }
 
-  Judged judge(Reads reads, Plan plan, Stamp stamp, RecentChanges recent) {
+  /** Returns null if the plan lacks a survey that {@link Surveys#mustBeAhead must be ahead}. */
+  @Nullable Judged judge(Reads reads, Plan plan, Stamp stamp, RecentChanges recent) {
     long saved = savedAs(reads, plan);
     if (saved != Ids.NONE) {
       throw new KeyIsSaved(Ids.t(saved));
@@ -485,7 +490,7 @@ public final class TxRules {
     }
   }
 
-  private Judged runRules(Reads reads, Plan plan, Stamp stamp, RecentChanges recent) {
+  private @Nullable Judged runRules(Reads reads, Plan plan, Stamp stamp, RecentChanges recent) {
     Db db = reads.db;
     long t = db.t() + 1;
     Resolver resolver = new Resolver(reads, plan);
@@ -511,11 +516,15 @@ public final class TxRules {
       Limits.check(db.schema().size(), schema.size());
       SchemaRights.checkShare(db.schema(), schema, toSchema, stamp.author());
       for (Coverage coverage : rules.newUniqueComposites()) {
-        coverage.check(db, changes, plan.surveys, recent);
+        if (!coverage.check(db, changes, plan.surveys, recent)) {
+          return null;
+        }
       }
       for (Constraint constraint : rules.newConstraints()) {
         reads.guard.checkConstraint(constraint.attribute());
-        constraint.check(reads, frame, plan.surveys);
+        if (!constraint.check(reads, frame, plan.surveys)) {
+          return null;
+        }
       }
     }
     reads.guard.checkChanges(changes, () -> frame);

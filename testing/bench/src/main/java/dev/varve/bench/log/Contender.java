@@ -1,9 +1,9 @@
 package dev.varve.bench.log;
 
 import dev.varve.node.Nodes;
-import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.LogNode;
 import dev.varve.quorum.QuorumClient;
+import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.storage.LogStore;

@@ -7,7 +7,6 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Network;
-import dev.varve.runtime.SharedMemory;
 import dev.varve.runtime.Timer;
 import java.time.Duration;
 import java.util.Map;
@@ -128,10 +127,5 @@ final class InlineHost implements Host {
   @Override
   public Disk disk() {
     throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public SharedMemory sharedMemory() {
-    throw new UnsupportedOperationException("a replay shares no memory");
   }
 }

@@ -216,7 +216,7 @@ public final class App {
     }
   }
 
-  /** By docs/java.md, only one code leaves a write open. */
+  /** By docs/guide/java.md, only one code leaves a write open. */
   private static Answer failure(Throwable thrown, Map<Object, @Nullable Object> partial) {
     String code = thrown instanceof VarveException e ? e.code().label() : "not-a-varve-exception";
     Map<Object, @Nullable Object> error = object("code", code, "message", thrown.toString());
@@ -323,7 +323,7 @@ public final class App {
     };
   }
 
-  // Results, in the shapes of docs/http.md.
+  // Results, in the shapes of docs/reference/http.md.
 
   private static List<?> changes(List<Change> changes) {
     return changes.stream().map(change -> with(shown(change.fact()), change.provenance())).toList();

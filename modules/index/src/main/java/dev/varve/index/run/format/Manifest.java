@@ -72,7 +72,7 @@ public record Manifest(
       throw new VarveException(ErrorCode.TOO_LARGE, "a manifest takes " + body.size() + " bytes");
     }
     ByteWriter out = new ByteWriter().writeInt(MAGIC).writeByte(VERSION);
-    try (Columns columns = new Columns()) {
+    try (Columns columns = new Columns(true)) {
       columns.write(out, body);
     }
     List<Block> blocks = new ArrayList<>();

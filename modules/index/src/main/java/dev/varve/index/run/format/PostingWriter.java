@@ -8,7 +8,7 @@ public final class PostingWriter implements AutoCloseable {
   private final TextPartition partition;
   private final int blockBytes;
   private final PageSink out;
-  private final Columns columns = new Columns();
+  private final Columns columns = new Columns(true);
   private final ByteWriter words = new ByteWriter();
   private final ByteWriter entities = new ByteWriter();
   private byte[] firstKey = {};

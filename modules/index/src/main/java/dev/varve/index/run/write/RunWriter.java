@@ -33,6 +33,12 @@ public final class RunWriter {
 
   private static final int MOST_CHUNK_BYTES = 2 << 20;
 
+  /**
+   * So large a flush comes of an import or a backlog, and is soon merged. Compressing it would be a
+   * fifth of its cost. See journal/import-rate.md.
+   */
+  private static final int LEAST_UNCOMPRESSED = 1 << 20;
+
   public final FullTextFlags fullText = new FullTextFlags();
 
   private final Host host;
@@ -95,7 +101,8 @@ public final class RunWriter {
             frames.getFirst().instantMicros(),
             frames.getLast().instantMicros());
     RunOutput output = new RunOutput(host, store, config, job, span.datoms(), Throttle.NONE);
-    return new RunBuilder(output, schemaAfter, sorted, counts, flushMemory)
+    return new RunBuilder(
+            output, schemaAfter, sorted, counts, flushMemory, span.datoms() < LEAST_UNCOMPRESSED)
         .build(job, span, fullText.among(counts.keySet(), schemaAfter, List.of()), host.cores());
   }
 
@@ -148,7 +155,7 @@ public final class RunWriter {
             runs.getFirst().firstInstantMicros,
             runs.getLast().lastInstantMicros);
     RunOutput output = new RunOutput(host, store, config, job, span.datoms(), throttle);
-    return new RunBuilder(output, schema, sources, counts, memory)
+    return new RunBuilder(output, schema, sources, counts, memory, true)
         .build(
             job, span, fullText.among(counts.keySet(), schema, runs), throttle.share(host.cores()));
   }

@@ -1,0 +1,44 @@
+package dev.varve.audit.notary;
+
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Says whether exports can still be signed without some indexers. */
+public record SignerCheck(Host admin) {
+  /** Succeeds if the notary's ledger reaches the sealed log as soon as an export would need. */
+  static final Rpc<Unit, Unit> READY = Rpc.restricted("notary.ready", Unit.class, Unit.class);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /** Returns the reason why some indexers must stay, if only they are ready. Blocks. */
+  public List<String> objections(List<Cluster.Node> going, List<Cluster.Node> staying) {
+    List<String> causes = new ArrayList<>();
+    for (Cluster.Node other : staying) {
+      Optional<String> cause = whyNotReady(other);
+      if (cause.isEmpty()) {
+        return List.of();
+      }
+      causes.add(cause.get());
+    }
+    return going.stream().allMatch(node -> whyNotReady(node).isPresent())
+        ? List.of()
+        : List.of("no other indexer can sign exports yet: " + String.join("; ", causes));
+  }
+
+  private Optional<String> whyNotReady(Cluster.Node indexer) {
+    try {
+      admin.await(admin.network().call(indexer.address(), READY, Unit.UNIT, TIMEOUT));
+      return Optional.empty();
+    } catch (VarveException e) {
+      // Waiting would change nothing for one that is meant not to sign.
+      return Optional.of(e.getMessage()).filter(_ -> !READY.isNotServed(e));
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package dev.varve.cli.imports;
+
+import dev.varve.api.Basis;
+import dev.varve.api.Import;
+import dev.varve.api.ImportItem;
+import dev.varve.cli.output.Console;
+import dev.varve.db.Db;
+import dev.varve.model.Coercion;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
+import dev.varve.model.IdRanges;
+import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
+import dev.varve.peer.Peer;
+import dev.varve.peer.WholeDb;
+import dev.varve.peer.imports.Importer;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.tx.Verdicts;
+import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.rules.KeyIsSaved;
+import dev.varve.tx.rules.TxRules;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.stream.StreamSupport;
+import org.h2.mvstore.MVMap;
+import org.h2.mvstore.type.LongDataType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks an input as an import does, and then tries each new transaction by the writer's own rules.
+ * One with a fault is left out, and the rest go on.
+ */
+final class DryRun {
+  private static final int MOST_FAULTS = 100;
+  private static final long NOTE_EVERY_NS = Duration.ofSeconds(2).toNanos();
+
+  private record Fault(long number, String text) {}
+
+  /** An item that has been made. It keeps its number, whatever has been left out before it. */
+  private record Made(ImportItem item, long number, TxRequest request) implements ImportItem {
+    @Override
+    public String place(long unused) {
+      return item.place(number);
+    }
+
+    @Override
+    public int bytes() {
+      return item.bytes();
+    }
+  }
+
+  private final Host host;
+  private final ScratchStore store;
+  private final String label;
+  private final TxRules rules;
+  private final long realT;
+  private final boolean isLive;
+
+  /** The digest of each request that was accepted, by its t. */
+  private final MVMap<Long, Long> digests;
+
+  /** The first ones, in order. Items are made well ahead of being tried. */
+  private final List<Fault> faults = new ArrayList<>();
+
+  private TriedDb db;
+  private long read;
+  private long facts;
+  private long notedNs = System.nanoTime();
+
+  DryRun(Host host, Peer peer, ScratchStore store, String label) {
+    Db real = WholeDb.of(peer, Basis.NEWEST.synced().within(Duration.ofSeconds(30)));
+    this.host = host;
+    this.store = store;
+    this.label = label;
+    rules = new TxRules(null, IdRanges.ALL, host, unused -> {});
+    realT = real.t();
+    isLive = peer.status().position().live();
+    digests = store.map("digests", LongDataType.INSTANCE, LongDataType.INSTANCE);
+    db = TriedDb.after(real, new TriedFacts(store));
+  }
+
+  void run(Cluster cluster, ImportSource files, String name) {
+    long savedBefore = 0;
+    try {
+      savedBefore =
+          Importer.check(
+              host,
+              cluster,
+              Import.of(name, () -> made(files)),
+              (item, request) -> store.reading(() -> attempt(item, request)));
+      files.reportChanges();
+    } catch (CancellationException e) {
+      // All that could be listed have been found.
+    } catch (VarveException e) {
+      if (!Verdicts.isVerdict(e)) {
+        throw e;
+      }
+      add(Long.MAX_VALUE, e.getMessage() + ". The dry run stopped here");
+    }
+    faults.forEach(fault -> Console.print(fault.text()));
+    if (!faults.isEmpty()) {
+      throw new VarveException(
+          ErrorCode.INVALID,
+          "the dry run %s %s. Nothing was saved"
+              .formatted(
+                  faults.size() < MOST_FAULTS ? "found" : "stopped at",
+                  Console.count(faults.size(), "fault")));
+    }
+    Console.print(
+        "%s: no faults. The import would save %s and %s%s"
+            .formatted(
+                label,
+                Console.count(db.t() - realT, "transaction"),
+                Console.count(facts, "fact"),
+                savedBefore == 0 ? "" : "; %,d were saved before".formatted(savedBefore)));
+  }
+
+  private Iterator<ImportItem> made(ImportSource files) {
+    return StreamSupport.stream(files.spliterator(), false)
+        .takeWhile(unused -> faults.size() < MOST_FAULTS)
+        .map(this::make)
+        .filter(Objects::nonNull)
+        .iterator();
+  }
+
+  private @Nullable ImportItem make(ImportItem item) {
+    read++;
+    if (System.nanoTime() - notedNs > NOTE_EVERY_NS) {
+      notedNs = System.nanoTime();
+      Console.note(
+          "%s: %,d transactions read, %s"
+              .formatted(label, read, Console.count(faults.size(), "fault")));
+    }
+    try {
+      return new Made(item, read, item.request());
+    } catch (VarveException e) {
+      add(item, read, e);
+      for (Throwable other : e.getSuppressed()) {
+        add(item, read, (VarveException) other);
+      }
+      return null;
+    }
+  }
+
+  private void attempt(ImportItem item, EncodedRequest request) {
+    Made made = (Made) item;
+    if (faults.size() == MOST_FAULTS && faults.getLast().number() < made.number()) {
+      throw new CancellationException();
+    }
+    try {
+      Frame frame =
+          rules.speculate(
+              db, made.request().withKey(request.key()), host.name(), host.wallMicros(), isLive);
+      db = db.accept(frame);
+      digests.put(frame.t(), frame.requestDigest());
+      facts += frame.datomCount();
+    } catch (KeyIsSaved e) {
+      // The import's check has compared those that are really saved.
+      if (e.t() > realT && !Objects.equals(digests.get(e.t()), request.digest())) {
+        add(
+            made.number(),
+            "%s: an earlier transaction has the key %s, with other data, user or reason"
+                .formatted(made.place(0), Coercion.describe(request.key())));
+      }
+    } catch (VarveException e) {
+      if (!Verdicts.isVerdict(e)) {
+        throw e;
+      }
+      add(made.item(), made.number(), e);
+    }
+  }
+
+  private void add(ImportItem item, long number, VarveException fault) {
+    add(number, item.place(number, fault) + ": " + fault.getMessage());
+  }
+
+  private void add(long number, String text) {
+    faults.add(new Fault(number, text));
+    faults.sort(Comparator.comparingLong(Fault::number));
+    if (faults.size() > MOST_FAULTS) {
+      faults.removeLast();
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package dev.varve.cli.imports;
+
+import dev.varve.api.ImportItem;
+import java.io.Closeable;
+
+/** The transactions of a command's files. Each iterator is a pass over them. */
+public interface ImportSource extends Iterable<ImportItem>, Closeable {
+  /** Tells whether it allows only one pass. */
+  default boolean hasPipe() {
+    return false;
+  }
+
+  /** Tells the user what the last pass has had to change. */
+  default void reportChanges() {}
+}

@@ -1,0 +1,145 @@
+package dev.varve.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CsvImportTest {
+  private static final String SCHEMA =
+      """
+      [{:db/ident :claim/id :db/valueType "long" :db/cardinality "one" :db/unique "identity"}
+       {:db/ident :claim/status :db/valueType "keyword" :db/cardinality "one"}
+       {:db/ident :claim/exposures :db/valueType "ref" :db/cardinality "many" :db/isComponent true}
+       {:db/ident :exposure/id :db/valueType "long" :db/cardinality "one" :db/unique "identity"}
+       {:db/ident :exposure/reserve :db/valueType "bigdec" :db/cardinality "one"}]
+      """;
+
+  /** The manual's. */
+  private static final String MAPPING =
+      """
+      {"transaction": "txid", "instant": "at", "user": "who", "key": "id", "empty": "retract",
+       "change": {"column": "op", "insert": "I", "update": "U", "delete": "D"},
+       "files": {
+         "claim.csv":    {"columns": {"id": "claim/id", "status": "claim/status", "legacy_code": null}},
+         "exposure.csv": {"columns": {"id": "exposure/id", "claim_id": "claim/_exposures by claim/id", "reserve": "exposure/reserve"}}}}
+      """;
+
+  private static final String CLAIMS =
+      """
+      txid,at,who,op,id,status,legacy_code
+      7,2022-01-01 02:00:00+00,batch,I,1,open,x
+      8,2022-01-01 02:00:00+00,batch,I,2,open,y
+      11,2022-03-01 09:00:00+00,ann,U,1,,x
+      12,2022-04-01 09:00:00+00,bo,D,2,open,y
+      """;
+
+  private static final String EXPOSURES =
+      """
+      txid,at,who,op,id,claim_id,reserve
+      7,2022-01-01 02:00:00+00,batch,I,10,1,100.00
+      8,2022-01-01 02:00:00+00,batch,I,20,2,20.00
+      11,2022-03-01 09:00:00+00,ann,U,10,1,150.50
+      """;
+
+  private static final String RESERVES =
+      "[:find (sum ?r) . :with ?e :where [_ :claim/exposures ?e] [?e :exposure/reserve ?r]]";
+
+  @TempDir Path home;
+
+  @Test
+  void aHistoryLoadsFromOneFileForEachTable() throws Exception {
+    Shell varve = new Shell(home);
+    try {
+      varve.ok(
+          "up",
+          "--importing",
+          "--port",
+          "0",
+          "--storage",
+          "1",
+          "--transactors",
+          "1",
+          "--peers",
+          "1");
+      varve.ok("transact", file("schema.edn", SCHEMA));
+      String[] load = {
+        "--key",
+        "h",
+        "--mapping",
+        file("m.json", MAPPING),
+        file("claim.csv", CLAIMS),
+        "exposure.csv"
+      };
+      file("exposure.csv", EXPOSURES.replace("150.50", "$150"));
+      assertThat(varve.run("import", load).err())
+          .contains("exposure.csv, line 4", "$150", "saved nothing");
+      file("exposure.csv", EXPOSURES.replace("U,10,1", "U,10,3"));
+      assertThat(varve.run("import", load).err())
+          .contains("exposure.csv, line 4", ":claim/id 3", "1 to 2 are saved");
+      file("exposure.csv", EXPOSURES.replace("U,10,1", "I,10,1"));
+      assertThat(varve.run("import", load).err())
+          .contains("exposure.csv, line 4", "is 10, not absent");
+      file("exposure.csv", EXPOSURES);
+      Shell.Result done = varve.ok("import", load);
+      assertThat(done.out()).contains("imported 2 ", "2 were saved before");
+      assertThat(done.err()).contains("1 of the transactions had to move");
+      varve.ok("import", "--finish");
+
+      assertThat(varve.ok("query", RESERVES, "--as-of", "2022-01-01T02:00:00Z").out())
+          .contains("100.00");
+      assertThat(varve.ok("query", RESERVES, "--as-of", "2022-03-31T00:00:00Z").out())
+          .contains("170.50");
+      assertThat(varve.ok("query", RESERVES, "--sync").out()).contains("150.50");
+      assertThat(varve.ok("pull", "claim/id=1").out()).doesNotContain("claim/status");
+      assertThat(varve.ok("history", "claim/id=1").out()).contains("\"batch\"", "\"ann\"");
+    } finally {
+      varve.run("down");
+    }
+  }
+
+  @Test
+  void bothCommandsMakeTheSameTransactionsOfEveryType() throws Exception {
+    String types =
+        "string keyword symbol boolean long bigint bigdec double float instant date uuid uri bytes";
+    String row =
+        "Zoë,a/b,c,t,1,99999999999999999999,1.50,0.1,0.1,2024-03-01 09:30:00.123456+01,2024-03-01,"
+            + "00000000-0000-0000-0000-00000000000A,https://example.com/a,\\x00ff\n";
+    file("all.csv", "x/" + types.replace(" ", ",x/") + "\n" + row + row);
+    file(
+        "schema.edn",
+        Stream.of(types.split(" "))
+            .map(t ->
+                "{:db/ident :x/%s :db/valueType \"%s\" :db/cardinality \"one\"}".formatted(t, t))
+            .collect(Collectors.joining(" ", "[", "]")));
+    Shell varve = new Shell(home);
+    try {
+      varve.ok("up", "--port", "0", "--storage", "1", "--transactors", "1", "--peers", "1");
+      assertThat(varve.run("import", "--key", "k", "schema.edn", "all.csv").err())
+          .contains("after its schema");
+      assertThat(varve.run("transact", "all.csv").err()).contains("line 1", "x/string");
+      varve.ok("transact", "schema.edn");
+      varve.ok("transact", "--key", "k", "all.csv");
+      assertThat(varve.ok("import", "--key", "k", "all.csv").out())
+          .contains("imported 0 ", "2 were saved before");
+      assertThat(varve.ok("query", "[:find (pull ?e [*]) :where [?e :x/long]]", "--sync").out())
+          .contains(
+              "Zoë", "1.50", "99999999999999999999", "08:30:00.123456Z", "AP8=", "\"x/float\":0.1");
+    } finally {
+      varve.run("down");
+    }
+  }
+
+  private String file(String name, String text) throws IOException {
+    Files.writeString(home.resolve(name), text);
+    return name;
+  }
+}

@@ -1,0 +1,144 @@
+package dev.varve.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class DryRunTest {
+  private static final String SCHEMA =
+      """
+      [{:db/ident :x/id :db/valueType "long" :db/cardinality "one" :db/unique "identity"}
+       {:db/ident :x/code :db/valueType "long" :db/cardinality "one" :db/unique "value"}
+       {:db/ident :x/n :db/valueType "long" :db/cardinality "one"}
+       {:db/ident :x/friend :db/valueType "ref" :db/cardinality "one"}
+       {:db/ident :x/parts :db/valueType "ref" :db/cardinality "many" :db/isComponent true}]
+      """;
+
+  /** A and B are numbers, and C is 0 or 1. */
+  private static final List<String> FORMS =
+      List.of(
+          "[{:x/id A :x/n C}]",
+          "[{:x/id A :x/code B}]",
+          "[{:x/id A :x/parts [{:x/id B}]}]",
+          "[{:x/id A :x/friend [:x/id B]}]",
+          "[{:x/id A :x/_parts [:x/code B]}]",
+          "[[:db/cas [:x/id A] :x/n C 0]]",
+          "[[:db/cas [:x/id A] :x/friend nil [:x/id B]]]",
+          "[[:db/retract [:x/id A] :x/code]]",
+          "[[:db/unchangedSince [:x/id A] 1A0]]",
+          "[[:db/retractEntity [:x/id A]]]");
+
+  @TempDir Path home;
+  private Shell varve;
+
+  @BeforeEach
+  void start() throws Exception {
+    varve = new Shell(home);
+    varve.ok("up", "--port", "0", "--storage", "1", "--transactors", "1", "--peers", "1");
+    varve.ok("transact", file("schema.edn", List.of(SCHEMA)));
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    varve.run("down");
+  }
+
+  /** Each fault stops a real import, at the same line and with the same words. */
+  @Test
+  void itFindsWhatTheWriterRefuses() throws Exception {
+    Random random = new Random(59);
+    for (String round : List.of("empty", "filled")) {
+      List<String> lines = new ArrayList<>();
+      IntStream.range(0, 10).forEach(i -> lines.add("[{:x/id %d :x/n 0}]".formatted(i)));
+      Stream.generate(() ->
+              FORMS
+                  .get(random.nextInt(FORMS.size()))
+                  .replace("A", "" + random.nextInt(10))
+                  .replace("B", "" + random.nextInt(10))
+                  .replace("C", "" + random.nextInt(2)))
+          .limit(150)
+          .forEach(lines::add);
+      lines.add("[[:db/add :x/n :db/unique :db.unique/value]]");
+      lines.add(
+          "[{:db/ident :y/%s :db/valueType \"long\" :db/cardinality \"one\"}]".formatted(round));
+      lines.add("[{:y/%s 1}]".formatted(round));
+      List<String> faults = dryRun(round, file("all.edn", lines)).out().lines().toList();
+      assertThat(faults).hasSizeBetween(20, 99);
+
+      Set<Integer> faulty = faults.stream().map(DryRunTest::line).collect(Collectors.toSet());
+      for (int i = 0; i < faults.size(); i += 8) {
+        String fault = faults.get(i);
+        int line = line(fault);
+        assertThat(varve.run("import", "--key", round, without(lines, faulty, line)).err())
+            .contains("line " + line + " ", fault.substring(fault.indexOf("): ")));
+      }
+      String sound = without(lines, faulty, 0);
+      String foretold = dryRun(round, sound).out().replaceAll("(?s).*would save (.*facts).*", "$1");
+      assertThat(varve.ok("import", "--key", round, sound).out()).contains("imported " + foretold);
+    }
+  }
+
+  @Test
+  void itListsTheFirstHundredFaultsInOrderAndLeavesNoTrace() throws Exception {
+    List<String> rows =
+        new ArrayList<>(List.of("x/id,x/n,x/friend by x/id", "1,1,", "a,b,", "2,2,1"));
+    IntStream.range(3, 3000).forEach(i -> rows.add(i + (i % 2 == 0 ? ",?," : ",1,0")));
+    Shell.Result tried = dryRun("k", file("a.csv", rows));
+    assertThat(tried.status()).isEqualTo(1);
+    assertThat(tried.err()).contains("stopped at 100 faults");
+    assertThat(tried.out().lines().map(DryRunTest::line))
+        .containsExactlyElementsOf(
+            IntStream.concat(IntStream.of(3, 3), IntStream.range(5, 103)).boxed().toList());
+
+    String keyed = "{:key \"own\" :data [{:x/id %d}]}";
+    file("keyed.edn", List.of(keyed.formatted(1), keyed.formatted(1), keyed.formatted(2)));
+    assertThat(dryRun("k", "keyed.edn").out().lines())
+        .singleElement()
+        .asString()
+        .contains("line 3", "\"own\"");
+
+    // An import would have shut this key out.
+    assertThat(varve.ok("transact", "--key", "k", file("one.edn", List.of("[{:x/id 1}]"))).out())
+        .contains("\"t\":2");
+    varve.ok("import", "--key", "l", file("b.csv", List.of("x/id", "5")));
+    assertThat(dryRun("l", file("b.csv", List.of("x/id", "6"))).out()).contains("has changed");
+  }
+
+  private Shell.Result dryRun(String key, String file) throws Exception {
+    return varve.run("import", "--dry-run", "--key", key, file);
+  }
+
+  private static int line(String fault) {
+    return Integer.parseInt(fault.replaceAll("^[^ ]* line (\\d+).*", "$1"));
+  }
+
+  /** Blanks the faulty lines but one. */
+  private String without(List<String> lines, Set<Integer> faulty, int kept) throws IOException {
+    return file(
+        "all.edn",
+        IntStream.rangeClosed(1, lines.size())
+            .mapToObj(line -> faulty.contains(line) && line != kept ? "" : lines.get(line - 1))
+            .toList());
+  }
+
+  private String file(String name, List<String> lines) throws IOException {
+    Files.write(home.resolve(name), lines);
+    return name;
+  }
+}

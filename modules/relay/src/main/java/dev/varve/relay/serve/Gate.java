@@ -1,0 +1,178 @@
+package dev.varve.relay.serve;
+
+import dev.varve.db.history.History;
+import dev.varve.db.history.Key;
+import dev.varve.feed.Follower;
+import dev.varve.feed.RelayLoad;
+import dev.varve.feed.Timed;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.relay.store.RelayDb;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Rpc;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * What a peer's call must pass before a relay works on it: it has not queued for too long, the
+ * relay has its transaction, and there is room for its kind of work. Each kind has room of its own,
+ * so lists and guesses never keep a claim out. Thread-safe.
+ */
+public final class Gate {
+  /** What a task is taken to hold, besides what it fetches. */
+  static final int TASK_BYTES = 256 << 10;
+
+  /** What the blocks for one short read of the runs take. */
+  static final int FETCH_BYTES = 64 << 10;
+
+  /** How long a relay that is a little behind its peer may take to catch up. */
+  private static final Duration CATCH_UP = Duration.ofMillis(400);
+
+  /** How long one that is asked for its load may take. */
+  private static final Duration BRIEF_CATCH_UP = Duration.ofMillis(100);
+
+  /**
+   * Of the network threads' time. The fetches and compiling that calls cause take as much again.
+   */
+  private static final double SHARE_WHILE_LOADING = 0.125;
+
+  private static final int ROOM_BYTES = 64 << 20;
+  private static final int GUESS_SHARE = 8;
+
+  /** A history is fetched as datoms, which take several times its packed size. */
+  private static final int DECODED_PER_PACKED = 4;
+
+  private static final int HISTORIES_AVERAGED = 64;
+
+  /** Fetches for requests of a few keys. */
+  final Admission claims;
+
+  final Admission lists;
+
+  /** Fetches of what nobody has asked for yet. */
+  final Admission guesses;
+
+  private final Host host;
+  private final RelayDb db;
+  private final Follower follower;
+  private final BooleanSupplier isWarm;
+  private final QueueDelay queue;
+  private final DutyCycle whileLoading;
+  private final LongAdder refusals;
+
+  /** Of the histories fetched lately. An update that is lost in a race does no harm. */
+  private volatile long meanHistoryBytes;
+
+  public Gate(Host host, RelayDb db, Follower follower, BooleanSupplier isWarm) {
+    this.isWarm = isWarm;
+    this.host = host;
+    this.db = db;
+    this.follower = follower;
+    queue = new QueueDelay(host.nowNs());
+    whileLoading = new DutyCycle(SHARE_WHILE_LOADING * host.cores(), host.nowNs());
+    refusals = host.metrics().counter("relay_refusals", "Requests refused as overload");
+    host.metrics()
+        .gauge(
+            "relay_queue_seconds",
+            "How long calls have lately queued, on average",
+            () -> queue.lastingNs(host.nowNs()) / 1e9);
+    LongAdder skipped =
+        host.metrics().counter("relay_guesses_skipped", "Fetches ahead of need that found no room");
+    BooleanSupplier isLoading = this::isLoading;
+    claims = new Admission(host, "reads of storage", ROOM_BYTES, refusals, isLoading);
+    lists = new Admission(host, "lists", ROOM_BYTES, refusals, isLoading);
+    guesses = new Admission(host, "guesses", ROOM_BYTES / GUESS_SHARE, skipped, isLoading);
+  }
+
+  /** Starts answering a call, unless it has queued for too long. */
+  public <Q, R> void serve(Rpc<Timed<Q>, R> rpc, Function<Timed<Q>, CompletableFuture<R>> handler) {
+    host.network()
+        .serve(
+            rpc,
+            (_, call) -> {
+              Admission.requireAwaited(host, call);
+              shedIfLate(call);
+              return call.sentNs() != Timed.UNKNOWN && isLoading()
+                  ? besideLoading(() -> handler.apply(call))
+                  : handler.apply(call);
+            });
+  }
+
+  /** Nothing is loaded during an import. */
+  private boolean isLoading() {
+    return !isWarm.getAsBoolean() && follower.position().live();
+  }
+
+  private <T> T besideLoading(Supplier<T> work) {
+    long startNs = host.nowNs();
+    if (!whileLoading.hasRoom(startNs)) {
+      refusals.increment();
+      throw VarveException.shed(host.name() + " is loading, and serves only some reads");
+    }
+    try {
+      return work.get();
+    } finally {
+      whileLoading.worked(startNs, host.nowNs());
+    }
+  }
+
+  private void shedIfLate(Timed<?> call) {
+    long nowNs = host.nowNs();
+    if (call.sentNs() != Timed.UNKNOWN
+        && !queue.admits(call.priority(), call.waitedNs(nowNs), nowNs)) {
+      refusals.increment();
+      throw VarveException.shed(host.name() + " is asked for more reads than it can serve");
+    }
+  }
+
+  /** Reports the relay's load, once it has reached a position or has had a moment to. */
+  public CompletableFuture<RelayLoad> report(Position goal) {
+    return follower
+        .within(goal, BRIEF_CATCH_UP, false)
+        .thenApply(_ -> {
+          long nowNs = host.nowNs();
+          return new RelayLoad(
+              nowNs,
+              !goal.isAfter(follower.position()),
+              isWarm.getAsBoolean(),
+              queue.lastingNs(nowNs));
+        });
+  }
+
+  /** Completes with the newest view once that has reached t, or fails as not ready. */
+  CompletableFuture<Follower.View> reach(long t) {
+    return follower
+        .within(new Position(t, Position.NEVER, false), CATCH_UP, true)
+        .thenApply(_ -> {
+          Follower.View newest = follower.view();
+          if (newest.db().t() < t) {
+            throw new VarveException(
+                ErrorCode.NOT_READY,
+                host.name() + " is at transaction " + newest.db().t() + ", and lacks " + t);
+          }
+          return newest;
+        });
+  }
+
+  /** Fetches histories up to t, if there is room for ones of the size that has been usual. */
+  CompletableFuture<Map<Key, History>> load(
+      Admission room, Timed<?> call, Collection<Key> keys, long t) {
+    long bytes = keys.size() * Math.max(FETCH_BYTES, DECODED_PER_PACKED * meanHistoryBytes);
+    return room.admit(call, bytes, () -> db.tiered.load(keys, t))
+        .thenApply(loaded -> {
+          long mean = meanHistoryBytes;
+          for (History history : loaded.values()) {
+            mean += (history.heapBytes() - mean) / HISTORIES_AVERAGED;
+          }
+          meanHistoryBytes = mean;
+          return loaded;
+        });
+  }
+}

@@ -1,0 +1,125 @@
+package dev.varve.relay.store;
+
+import static dev.varve.relay.store.StampCache.PAGE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.db.DbConfig;
+import dev.varve.db.TieredDb;
+import dev.varve.index.run.format.PackedDatoms;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.ByteWriter;
+import dev.varve.model.Datom;
+import dev.varve.model.Frame;
+import dev.varve.model.Ids;
+import dev.varve.model.Instants;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimWorld;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class StampCacheTest {
+  private static final long LAST_T = 5 * PAGE + 7;
+
+  @Test
+  void itGivesATransactionsOwnStampOrNoneHoweverOftenItHasFilled() {
+    for (long bytes : new long[] {0, 1 << 20, 1 << 30}) {
+      StampCache cache = new StampCache(bytes, 0);
+      for (long t = 1; t <= LAST_T; t++) {
+        add(cache, t);
+        add(cache, t);
+        assertRight(cache, t, LAST_T);
+      }
+      assertThat(cache.now().has(1)).isEqualTo(bytes == 1 << 30);
+      for (long t = 1; t <= LAST_T; t++) {
+        if (cache.now().has(t)) {
+          assertRight(cache, t, LAST_T);
+        } else {
+          assertThat(cache.now().tAt(micros(t), LAST_T)).isIn(-1L, t);
+        }
+      }
+      assertThat(cache.now().has(LAST_T + 1)).isFalse();
+      assertThat(cache.now().tAt(micros(LAST_T), LAST_T + 1)).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void itGrowsBackToTheFirstTransaction() {
+    TieredDb db = TieredDb.empty(new SimWorld(1).host("r", Role.RELAY), DbConfig.defaults());
+    for (long t = 1; t <= LAST_T; t++) {
+      db.append(frame(t));
+    }
+    StampCache cache = new StampCache(1 << 30, 2 * PAGE + 100);
+    for (long t = 2 * PAGE + 101; t <= LAST_T; t++) {
+      add(cache, t);
+    }
+    assertThat(cache.now().tAt(micros(5), LAST_T)).isEqualTo(-1);
+
+    int loads = 0;
+    while (cache.loadEarlier(db.latest())) {
+      loads++;
+    }
+
+    assertThat(loads).isEqualTo(3);
+    for (long t = 1; t <= LAST_T; t++) {
+      assertRight(cache, t, LAST_T);
+    }
+    assertThat(cache.now().has(0)).isFalse();
+    assertThat(cache.now().tAt(micros(1) - 1, LAST_T)).isZero();
+    assertThat(cache.now().tAt(micros(9), 4)).isEqualTo(4);
+  }
+
+  @Test
+  void itDoesNotLoadAgainWhatItHadToDrop() {
+    TieredDb db = TieredDb.empty(new SimWorld(1).host("r", Role.RELAY), DbConfig.defaults());
+    StampCache cache = new StampCache(1 << 20, 0);
+    for (long t = 1; t <= LAST_T; t++) {
+      db.append(frame(t));
+      add(cache, t);
+    }
+
+    assertThat(cache.loadEarlier(db.latest())).isFalse();
+  }
+
+  private static void assertRight(StampCache cache, long t, long lastT) {
+    StampCache.Pages now = cache.now();
+    assertThat(now.tAt(micros(t) + 9, t)).isEqualTo(t);
+    assertThat(now.tAt(micros(t), lastT)).isIn(-1L, t);
+    assertThat(now.has(t)).isEqualTo(!isLong(t));
+    if (!isLong(t)) {
+      ByteWriter out = new ByteWriter();
+      now.write(t, out);
+      assertThat(out.toArray()).isEqualTo(StampCache.write(stamp(t)).toArray());
+    }
+  }
+
+  private static void add(StampCache cache, long t) {
+    cache.add(t, micros(t), PackedDatoms.of(frame(t)));
+  }
+
+  /** What a transaction says of another is no part of either stamp. */
+  private static Frame frame(long t) {
+    List<Datom> datoms = new ArrayList<>(stamp(t));
+    if (t > 1) {
+      datoms.addFirst(new Datom(Ids.transaction(t - 1), BuiltIns.TX_USER, "later", t, true));
+    }
+    return Frame.of(t, micros(t), datoms, Map.of(), 0);
+  }
+
+  private static List<Datom> stamp(long t) {
+    long e = Ids.transaction(t);
+    String reason = Changes.noise(t, isLong(t) ? 5000 : (int) (t % 200));
+    return List.of(
+        new Datom(e, BuiltIns.TX_INSTANT, Instants.ofMicros(micros(t)), t, true),
+        new Datom(e, BuiltIns.TX_REASON, reason, t, true));
+  }
+
+  private static boolean isLong(long t) {
+    return t % 1000 == 0;
+  }
+
+  private static long micros(long t) {
+    return 10 * t;
+  }
+}

@@ -1,0 +1,133 @@
+package dev.varve.transactor.failover;
+
+import dev.varve.tx.protocol.TxProtocol.Shortfall;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out from a term's answers whether the writer is behind its load: for several seconds on
+ * end, many requests have waited, and each for long. Thread-safe.
+ */
+public final class SlowWriterDetector {
+  private static final long SAMPLE_NS = Duration.ofSeconds(1).toNanos();
+  private static final long WINDOW_NS = Duration.ofSeconds(5).toNanos();
+  private static final long LATE_NS = Duration.ofMillis(250).toNanos();
+
+  /** Fewer requests may each be slow for reasons of their own, on any writer. */
+  private static final int LEAST_WAITING = 16;
+
+  /** Unless so much is waiting for the log all the time, and it takes them slowly. */
+  private static final long LEAST_WAITING_BYTES = 1 << 20;
+
+  private static final long GOOD_BYTES_A_SECOND = 8 << 20;
+
+  /** What the counters showed at some moment. */
+  private record Totals(
+      long atNs, long served, long shed, long waitNs, long logWaitNs, long bytes, long logByteMs) {
+    Totals minus(Totals earlier) {
+      return new Totals(
+          atNs - earlier.atNs,
+          served - earlier.served,
+          shed - earlier.shed,
+          waitNs - earlier.waitNs,
+          logWaitNs - earlier.logWaitNs,
+          bytes - earlier.bytes,
+          logByteMs - earlier.logByteMs);
+    }
+
+    boolean isCrowded() {
+      long ms = TimeUnit.NANOSECONDS.toMillis(atNs);
+      boolean logIsNarrow =
+          logWaitNs >= atNs
+              && logByteMs >= LEAST_WAITING_BYTES * ms
+              && 1000 * bytes < GOOD_BYTES_A_SECOND * ms;
+      return waitNs >= LEAST_WAITING * atNs || logIsNarrow || isShedding();
+    }
+
+    boolean isShedding() {
+      return shed > served / 4;
+    }
+  }
+
+  private final LongSupplier nowNs;
+  private final LongAdder served = new LongAdder();
+  private final LongAdder shed = new LongAdder();
+  private final LongAdder waitNs = new LongAdder();
+  private final LongAdder logWaitNs = new LongAdder();
+  private final LongAdder bytes = new LongAdder();
+  private final LongAdder logByteMs = new LongAdder();
+
+  // Guarded by this.
+  private final Deque<Totals> samples = new ArrayDeque<>();
+  private Totals windowStart;
+  private @Nullable Totals firstLate;
+  private long bestRate;
+
+  public SlowWriterDetector(LongSupplier nowNs) {
+    this.nowNs = nowNs;
+    this.windowStart = totals();
+    samples.add(windowStart);
+  }
+
+  /** Counts an answer, with how long it took in all and how much of that went on the log. */
+  public void served(long tookNs, long forLogNs, int requestBytes) {
+    served.increment();
+    waitNs.add(tookNs);
+    logWaitNs.add(forLogNs);
+    bytes.add(requestBytes);
+    logByteMs.add(requestBytes * TimeUnit.NANOSECONDS.toMillis(forLogNs));
+  }
+
+  /** Counts a request that was turned away because it had queued for too long. */
+  public void shed() {
+    shed.increment();
+  }
+
+  /** Counts one that queued until its caller's time was up, unless that was very short. */
+  public void expired(long waitedNs) {
+    if (waitedNs > LATE_NS) {
+      shed();
+    }
+  }
+
+  /** Call it often. While the writer is behind, about one call a second says how far. */
+  public synchronized @Nullable Shortfall sample() {
+    Totals now = totals();
+    Totals latest = now.minus(samples.getLast());
+    // A slow link answers in bursts, so a second with no answer shows nothing.
+    if (latest.atNs < (latest.served + latest.shed == 0 ? WINDOW_NS : SAMPLE_NS)) {
+      return null;
+    }
+    samples.add(now);
+    while (now.atNs - samples.getFirst().atNs >= WINDOW_NS) {
+      windowStart = samples.removeFirst();
+    }
+    Totals window = now.minus(windowStart);
+    long rate = window.served * SAMPLE_NS / Math.max(WINDOW_NS, window.atNs);
+    bestRate = Math.max(bestRate, rate);
+    if (latest.waitNs <= latest.served * LATE_NS && !latest.isShedding()) {
+      firstLate = null;
+      return null;
+    }
+    firstLate = firstLate == null ? now : firstLate;
+    return window.isCrowded() && now.atNs - firstLate.atNs >= WINDOW_NS
+        ? new Shortfall(rate, bestRate, 2 * window.logWaitNs > window.waitNs)
+        : null;
+  }
+
+  private Totals totals() {
+    return new Totals(
+        nowNs.getAsLong(),
+        served.sum(),
+        shed.sum(),
+        waitNs.sum(),
+        logWaitNs.sum(),
+        bytes.sum(),
+        logByteMs.sum());
+  }
+}

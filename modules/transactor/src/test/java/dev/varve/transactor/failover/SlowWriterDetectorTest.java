@@ -1,0 +1,52 @@
+package dev.varve.transactor.failover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.tx.protocol.TxProtocol.Shortfall;
+import org.junit.jupiter.api.Test;
+
+class SlowWriterDetectorTest {
+  private static final long MS = 1_000_000;
+
+  private long nowNs;
+  private final SlowWriterDetector detector = new SlowWriterDetector(() -> nowNs);
+
+  @Test
+  void aFewLargeRequestsThatKeepWaitingForTheLogShowASlowWriter() {
+    assertThat(afterOneASecond(1 << 20, 4000, 3900)).matches(Shortfall::waitsForLog);
+  }
+
+  @Test
+  void aFewSmallOnesDoNot() {
+    assertThat(afterOneASecond(1000, 4000, 3900)).isNull();
+  }
+
+  @Test
+  void norDoLargeOnesThatAreSlowToPrepare() {
+    assertThat(afterOneASecond(1 << 20, 4000, 20)).isNull();
+  }
+
+  @Test
+  void norThoseThatTheLogTakesAtAGoodRate() {
+    assertThat(afterOneASecond(30 << 20, 4000, 3900)).isNull();
+  }
+
+  @Test
+  void norCallersWhoGiveItNoTime() {
+    for (int second = 0; second < 10; second++) {
+      nowNs += 1000 * MS;
+      detector.expired(20 * MS);
+      assertThat(detector.sample()).isNull();
+    }
+  }
+
+  private Shortfall afterOneASecond(int bytes, long tookMs, long forLogMs) {
+    Shortfall last = null;
+    for (int second = 0; second < 10; second++) {
+      nowNs += 1000 * MS;
+      detector.served(tookMs * MS, forLogMs * MS, bytes);
+      last = detector.sample();
+    }
+    return last;
+  }
+}
