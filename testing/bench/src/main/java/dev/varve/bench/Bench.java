@@ -150,7 +150,8 @@ public final class Bench {
     Plan plan = out.folder().plan();
     try (Target target =
             plan.floor()
-                ? new FloorTarget(FloorCommand.servers(access.cluster, access.credentials), index)
+                ? new FloorTarget(
+                    FloorCommand.servers(access.cluster, access.credentials), index, plan.scale())
                 : url == null
                     ? new EmbeddedTarget(access.connect())
                     : new HttpTarget(url, Files.readString(token).strip());

@@ -13,6 +13,7 @@ import dev.varve.feed.RelayProtocol.Found;
 import dev.varve.model.Instants;
 import dev.varve.model.TxResult;
 import dev.varve.oracle.load.Claim;
+import dev.varve.oracle.load.Scale;
 import dev.varve.oracle.load.Tx;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -36,14 +37,16 @@ final class FloorTarget implements Target {
   private static final int RESULTS_IN_A_LIST = 8;
 
   private final Servers servers;
+  private final int factBytes;
   private final RelayChoice<Pool> relay;
   private final AtomicReferenceArray<byte[]> cache = new AtomicReferenceArray<>(CACHED_CLAIMS);
 
-  FloorTarget(Servers servers, int index) {
+  FloorTarget(Servers servers, int index, Scale scale) {
+    factBytes = Facts.bytesEach(scale.pastTicks() * Scale.MEAN_FACTS_PER_WRITE);
     this.servers = servers;
     relay = RelayChoice.start(servers.relays(), index);
     for (int claim = 0; claim < CACHED_CLAIMS; claim++) {
-      cache.set(claim, Facts.random(Facts.bytesOf(claim)));
+      cache.set(claim, Facts.random(Facts.bytesOf(claim, factBytes)));
     }
   }
 
@@ -57,18 +60,18 @@ final class FloorTarget implements Target {
   public Found query(String edn, Object argument, Basis basis) {
     byte[] facts = fetch(argument.hashCode(), basis);
     return new Found(
-        0, Stream.generate(() -> Facts.build(facts)).limit(RESULTS_IN_A_LIST).toList());
+        0, Stream.generate(() -> Facts.build(facts, factBytes)).limit(RESULTS_IN_A_LIST).toList());
   }
 
   @Override
   public Pulled pull(Claim claim, Basis basis) {
-    return new Pulled(0, Facts.build(fetch(claim.hashCode(), basis)));
+    return new Pulled(0, Facts.build(fetch(claim.hashCode(), basis), factBytes));
   }
 
   @Override
   public HistoryRequest.Page history(Claim claim, Basis basis) {
     return new HistoryRequest.Page(
-        Facts.build(fetch(claim.hashCode(), basis)).size(), List.of(), null, List.of());
+        Facts.build(fetch(claim.hashCode(), basis), factBytes).size(), List.of(), null, List.of());
   }
 
   /** It takes no news, so only the read of an own write names a t. */
@@ -102,8 +105,8 @@ final class FloorTarget implements Target {
       return cache.get(Math.floorMod(claim, CACHED_CLAIMS));
     }
     Link.Verb verb = !own && luck < CACHED_SHARE + CLOSED_SHARE ? Link.Verb.CLOSED : Link.Verb.OPEN;
-    byte[] facts =
-        relay.current().call(verb, claim, ByteBuffer.allocate(8).putLong(basis.minT()).array());
+    byte[] request = ByteBuffer.allocate(9).putLong(basis.minT()).put((byte) factBytes).array();
+    byte[] facts = relay.current().call(verb, claim, request);
     cache.set(random.nextInt(CACHED_CLAIMS), facts);
     return facts;
   }

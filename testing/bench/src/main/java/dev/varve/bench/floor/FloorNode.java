@@ -2,7 +2,6 @@ package dev.varve.bench.floor;
 
 import dev.varve.model.VarveException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -40,7 +39,7 @@ public sealed interface FloorNode {
     @Override
     public byte[] answer(Link.Verb verb, long number, byte[] bytes) throws IOException {
       if (verb != Link.Verb.APPEND) {
-        return facts.of(number);
+        return facts.of(number, bytes[Long.BYTES]);
       }
       if (log.position() > LOG_BYTES) {
         log.truncate(0);
@@ -64,19 +63,20 @@ public sealed interface FloorNode {
       Pool other = servers.storage().get(1 % servers.storage().size());
       Thread.ofPlatform()
           .start(() -> {
-            try {
-              for (long t = 0; ; ) {
-                waiting.acquireUninterruptibly();
-                int count = 1 + waiting.drainPermits();
-                byte[] group = new byte[count * TRANSACTION_BYTES];
-                Link first = one.begin(Link.Verb.APPEND, t, group);
-                other.finish(other.begin(Link.Verb.APPEND, t, group));
+            for (long t = 0; ; ) {
+              waiting.acquireUninterruptibly();
+              int count = 1 + waiting.drainPermits();
+              byte[] group = new byte[count * TRANSACTION_BYTES];
+              try {
+                Link first = one.begin(Link.Verb.APPEND, t, group, Pool.LIMIT_MS);
+                other.finish(other.begin(Link.Verb.APPEND, t, group, Pool.LIMIT_MS));
                 one.finish(first);
                 t += count;
                 saved.reach(t);
+              } catch (IOException _) {
+                waiting.release(count);
+                LockSupport.parkNanos(100_000_000);
               }
-            } catch (IOException e) {
-              throw new UncheckedIOException(e);
             }
           });
     }
@@ -128,11 +128,11 @@ public sealed interface FloorNode {
         throws IOException, InterruptedException {
       followed.await(ByteBuffer.wrap(bytes).getLong());
       if (verb == Link.Verb.OPEN) {
-        return facts.of(number);
+        return facts.of(number, bytes[Long.BYTES]);
       }
       byte[] claim = storage.get(Math.floorMod(number, storage.size())).call(verb, number, bytes);
       for (int i = 0; i < RESULTS_IN_A_DECODING; i++) {
-        decoded.set(Facts.build(claim));
+        decoded.set(Facts.build(claim, bytes[Long.BYTES]));
       }
       return claim;
     }

@@ -17,7 +17,7 @@ import java.util.List;
 public final class Link implements AutoCloseable {
   /** What a request asks for. */
   public enum Verb {
-    /** The claim of that number, once the relay has the t in the bytes. */
+    /** The claim of that number. The bytes are a t that the relay must have, and a fact's size. */
     OPEN,
     /** The same, from storage. */
     CLOSED,
@@ -40,7 +40,8 @@ public final class Link implements AutoCloseable {
     in = new DataInputStream(socket.getInputStream());
   }
 
-  void ask(Verb verb, long number, byte[] bytes) throws IOException {
+  void ask(Verb verb, long number, byte[] bytes, int limitMs) throws IOException {
+    socket.setSoTimeout(limitMs);
     send(
         ByteBuffer.allocate(13 + bytes.length).put((byte) VERBS.indexOf(verb)).putLong(number),
         bytes);
@@ -59,6 +60,8 @@ public final class Link implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    // Or TLS would wait for a silent node's farewell.
+    socket.setSoTimeout(1);
     socket.close();
   }
 

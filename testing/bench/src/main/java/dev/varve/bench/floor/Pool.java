@@ -4,14 +4,18 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import javax.net.ssl.SSLContext;
 
 /** Blocking calls to one node on the caller's own thread, over kept connections. Thread-safe. */
 public final class Pool {
+  static final int LIMIT_MS = 10_000;
+
   private final SSLContext tls;
   private final InetSocketAddress address;
   private final Deque<Link> idle = new ConcurrentLinkedDeque<>();
@@ -27,13 +31,22 @@ public final class Pool {
   }
 
   public byte[] call(Link.Verb verb, long number, byte[] bytes) {
-    room.acquireUninterruptibly();
+    return call(verb, number, bytes, LIMIT_MS);
+  }
+
+  /** The limit holds for each wait: for a turn, a connection and the reply. */
+  byte[] call(Link.Verb verb, long number, byte[] bytes, int limitMs) {
     try {
-      return finish(begin(verb, number, bytes));
-    } catch (IOException e) {
+      if (!room.tryAcquire(limitMs, TimeUnit.MILLISECONDS)) {
+        throw new VarveException(ErrorCode.UNAVAILABLE, address + " is behind");
+      }
+      try {
+        return finish(begin(verb, number, bytes, limitMs));
+      } finally {
+        room.release();
+      }
+    } catch (IOException | InterruptedException e) {
       throw new VarveException(ErrorCode.UNAVAILABLE, address + " did not answer", e);
-    } finally {
-      room.release();
     }
   }
 
@@ -45,17 +58,25 @@ public final class Pool {
     return bytesIn.sum();
   }
 
-  Link begin(Link.Verb verb, long number, byte[] bytes) throws IOException {
+  Link begin(Link.Verb verb, long number, byte[] bytes, int limitMs) throws IOException {
     Link link = idle.pollFirst();
     if (link == null) {
-      link = new Link(tls.getSocketFactory().createSocket(address.getAddress(), address.getPort()));
+      Socket socket = tls.getSocketFactory().createSocket();
+      socket.connect(address, limitMs);
+      link = new Link(socket);
     }
-    link.ask(verb, number, bytes);
+    link.ask(verb, number, bytes, limitMs);
     return link;
   }
 
   byte[] finish(Link link) throws IOException {
-    byte[] reply = link.receive();
+    byte[] reply;
+    try {
+      reply = link.receive();
+    } catch (IOException e) {
+      link.close();
+      throw e;
+    }
     idle.addFirst(link);
     calls.increment();
     bytesIn.add(reply.length);

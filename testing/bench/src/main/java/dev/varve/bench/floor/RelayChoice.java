@@ -7,13 +7,16 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToLongFunction;
 
 /**
- * The relay that a peer uses. It leaves for one that answers much sooner several times in a row.
- * Rivals are drawn at random, so that peers do not all go to the same one.
+ * The relay that a peer uses. It leaves for one that answers much sooner several times in a row. It
+ * leaves a silent one at once. Rivals are drawn at random, so that peers do not all go to the same
+ * one.
  */
 public final class RelayChoice<T> {
   private static final int WINS = 3;
   private static final long MARGIN_NS = 500_000;
   private static final long EVERY_NS = 1_000_000_000;
+  private static final int SILENCE_MS = 1_000;
+  static final long SILENT = Long.MAX_VALUE / 2;
 
   private final List<T> relays;
   private final ToLongFunction<T> roundTripNs;
@@ -51,10 +54,9 @@ public final class RelayChoice<T> {
     if (wins == 0) {
       rival = relays.get(ThreadLocalRandom.current().nextInt(relays.size()));
     }
-    boolean won =
-        !rival.equals(current)
-            && roundTripNs.applyAsLong(current) / 2 > roundTripNs.applyAsLong(rival) + MARGIN_NS;
-    wins = won ? (wins + 1) % WINS : 0;
+    long currentNs = rival.equals(current) ? 0 : roundTripNs.applyAsLong(current);
+    boolean won = currentNs > 0 && currentNs / 2 > roundTripNs.applyAsLong(rival) + MARGIN_NS;
+    wins = won && currentNs < SILENT ? (wins + 1) % WINS : 0;
     if (won && wins == 0) {
       current = rival;
     }
@@ -63,10 +65,10 @@ public final class RelayChoice<T> {
   private static long probe(Pool relay) {
     long startNs = System.nanoTime();
     try {
-      relay.call(Link.Verb.OPEN, 0, new byte[Long.BYTES]);
+      relay.call(Link.Verb.OPEN, 0, new byte[Long.BYTES + 1], SILENCE_MS);
       return System.nanoTime() - startNs;
     } catch (VarveException _) {
-      return Long.MAX_VALUE / 2;
+      return SILENT;
     }
   }
 }
