@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Blocking code that runs on its caller's thread and can be set aside. It is the JDK's own
  * continuation, reached by reflection because {@code --release} hides it from the compiler.
+ *
+ * <p>It needs {@code -XX:LockingMode=1}. In the default mode a fiber that suspends takes every
+ * monitor of its thread along, even one that the test holds, and the JVM can then crash.
  */
 final class Fiber {
   private static final Object SCOPE;

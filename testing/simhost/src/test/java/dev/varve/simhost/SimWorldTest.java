@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -141,6 +142,26 @@ class SimWorldTest {
   void blockingInATimerFailsTheTest() {
     client.schedule(SECOND, () -> client.await(Unit.done()));
     assertThatThrownBy(() -> world.runFor(SECOND)).hasMessageContaining("blocked");
+  }
+
+  @Test
+  void blockingWithAMonitorFailsTheTest() {
+    Callable<Unit> sleepLocked =
+        () -> {
+          synchronized (this) {
+            return client.await(client.delay(SECOND));
+          }
+        };
+    assertThatThrownBy(() -> world.run(sleepLocked)).hasMessageContaining("with a lock held");
+  }
+
+  @Test
+  void theTestKeepsItsMonitorWhileFibersBlock() {
+    synchronized (this) {
+      client.spawn(() -> client.await(client.delay(SECOND.multipliedBy(2))));
+      world.runFor(SECOND);
+      assertThat(Thread.holdsLock(this)).isTrue();
+    }
   }
 
   @Test

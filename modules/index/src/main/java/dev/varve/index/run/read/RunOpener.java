@@ -14,6 +14,7 @@ import dev.varve.model.Datom;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentReader;
 import java.util.ArrayList;
@@ -71,7 +72,10 @@ public final class RunOpener {
    */
   public CompletableFuture<Runs> open(List<RunRef> runs) {
     RunRef.checkTiling(0, runs);
-    List<CompletableFuture<OpenRun>> opening = keep(runs);
+    // The reader of a backup blocks, so the fetches begin once the lock has been let go.
+    CompletableFuture<Unit> unlocked = new CompletableFuture<>();
+    List<CompletableFuture<OpenRun>> opening = keep(runs, unlocked);
+    unlocked.complete(Unit.UNIT);
     return CompletableFuture.allOf(opening.toArray(CompletableFuture<?>[]::new))
         .thenCompose(unused -> {
           List<OpenRun> open = opening.stream().map(CompletableFuture::resultNow).toList();
@@ -151,14 +155,15 @@ public final class RunOpener {
     }
   }
 
-  private synchronized List<CompletableFuture<OpenRun>> keep(List<RunRef> runs) {
+  private synchronized List<CompletableFuture<OpenRun>> keep(
+      List<RunRef> runs, CompletableFuture<Unit> unlocked) {
     lists++;
     List<CompletableFuture<OpenRun>> opening = new ArrayList<>();
     for (RunRef run : runs) {
       Kept known = kept.get(run);
       opening.add(
           known == null || known.run().isCompletedExceptionally()
-              ? OpenRun.open(fetcher, run)
+              ? unlocked.thenCompose(unused -> OpenRun.open(fetcher, run))
               : known.run());
       kept.put(run, new Kept(opening.getLast(), lists));
     }
