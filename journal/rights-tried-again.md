@@ -86,7 +86,7 @@ The same cluster was opened with the archive of 0092e3f9. The costs were not tim
 | C182 | A limit of 200 ms ended at 218 ms. One of 30 s ended at 5.5 s as `UNAVAILABLE`, since no log member answered |
 | The marks over HTTP and in Java, the guesses, the 14 writes, and a new random run of 4,368 comparisons | As before |
 
-W165 is unchanged, and is now described in [edge cases](../docs/reference/edge-cases.md#rights). That is acceptable: only somebody who may write everything
+W165 is unchanged, and is now described in [the manual](../docs/operating/rights.md#what-a-rule-covers). That is acceptable: only somebody who may write everything
 can share a part, and the second owner's readers see too little, not too much. They still get the part's bare id, with no error.
 
 These remain:

@@ -61,7 +61,7 @@ class Judge(Checker):
             self.found = kept
 
     def _expected_codes(self, call: Call) -> tuple[str, ...]:
-        """By docs/reference/edge-cases.md, a cursor is invalid if a change of rights shifts its rows."""
+        """By docs/operating/rights.md, a cursor is invalid if a change of rights shifts its rows."""
         more = ("forbidden",) if call.call == "transact" else ("invalid",) if "cursor" in call.body else ()
         return super()._expected_codes(call) + (more if call.caller else ())
 
