@@ -107,6 +107,7 @@ overloaded machine. The [manual](../docs/internals/architecture.md) describes Va
 | [About 70 cores](seventy-cores.md) | The new read path and a zone's loss on separate machines |
 | [Cold starts, timed](cold-starts-timed.md) | A cold writer, cold relays and the backup drill on 32 cores |
 | [5 billion facts](five-billion.md) | This release on a store of the full size |
+| [Ten times the size](ten-times.md) | Arithmetic for 50 billion facts and 5,000 peers, and what would break first |
 | [Timing the short path](timing-the-short-path.md) | The main job beside 0.6.0 on idle machines, step by step, and what its slowest reads wait for |
 | [Where the time goes](where-the-time-goes.md) | The whole store and the whole load together, beside the limits of the hardware |
 | [Starved peers](starved-peers.md) | Why a peer that is short of cores blamed its relays, a remedy that failed and one that worked |

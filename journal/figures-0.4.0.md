@@ -22,7 +22,7 @@ database, where other costs lie. [Each bug's entry](bugs) names its own. The lar
 
 ## The main job
 
-The aim is a whole-claim p99 of 5 ms at 5 billion facts, 500 peers, 3,000 tx/s and 80,000 reads/s, on 220 cores. [Benchmarking](../docs/internals/benchmarking.md) describes the load.
+The aim is a whole-claim p99 of 5 ms at 5 billion facts, 500 peers, 3,000 tx/s and 80,000 reads/s, on 220 cores. [Benchmarking](../testing/bench/README.md) describes the load.
 
 ### The density test
 
@@ -276,7 +276,7 @@ for each claim on the page, and one a run for the list. A peer that has seen the
 
 ### Reports
 
-[`testing/bench/reports.py`](../docs/internals/benchmarking.md#reports) ran on a shared 32-core machine at a load average of 35 to 50, where one query's time moves by a third between runs.
+[`testing/bench/reports.py`](../testing/bench/README.md#reports) ran on a shared 32-core machine at a load average of 35 to 50, where one query's time moves by a third between runs.
 Varve has one storage node and a default peer, and uses up to four threads. PostgreSQL 15.18 has 3 GB of buffers, 64 MB of `work_mem`, the C locale, its default two
 workers, and plain tables with no history. Both send CSV, and every row agreed. Each cell is the median of five runs.
 
@@ -291,7 +291,7 @@ workers, and plain tables with no history. Both send CSV, and every row agreed. 
 For the loss run and the triangle, the aim of twice PostgreSQL's speed is met at 10 million facts, and **missed** at 100 million, where Varve is 1.7 times as fast.
 A fresh peer's first loss run took 2.6 s and 9.8 s. The peer stayed within 665 MiB resident.
 
-[`testing/bench/beside_report.py`](../docs/internals/benchmarking.md#reports) pulls 400 cached claims a second over HTTP from the smaller store. Each turn has 20 s alone, then 40 s beside one loss run
+[`testing/bench/beside_report.py`](../testing/bench/README.md#reports) pulls 400 cached claims a second over HTTP from the smaller store. Each turn has 20 s alone, then 40 s beside one loss run
 after another. The peer (`f1c08fe3`) was pinned to four cores of the same machine by `taskset`, and the clients to two more.
 
 | Those cores | Turns | p99 alone, ms | p99 beside, ms | Times: median, and range |

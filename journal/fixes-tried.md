@@ -160,7 +160,6 @@ Seen:
 - `SmallHeapTest` ran out of heap twice on very busy cores. Two uncounted copies have gone since, but the cause is not proved.
 - The first harness reported seven false conflicts in one run on five busy cores (`--spare-storage --rounds 1 --writes 280 --reads 400`). Two were traced. Each was an embedded peer's resend after `unknown-outcome`, whose `actual` had held during its first attempt and not since.
   The manual says that a resend waits for the same work, and the checker allows that over HTTP only. So the checker may be too strict. It was not changed.
-- A JVM of the tests (Temurin 25.0.3) crashed in both whole runs of the `audit` lane, at e5046043 and 2c1b27b8. Each time it was in the optimized code of `RunOpener.keep`, during `BackupStoreTest.whatARestoreHasOpenedStaysForHoursAndThenGoes`. In the first, it was leaving that method's monitor with an empty lock stack.
 - On two cores, 452 threads were blocked at `TimerThread`'s monitor, which nobody held. That may be the cause of C24's hangs.
 - A peer stayed off its own relay for 30 s after every node was killed: see [the record](record-6ee13088.md).
 - A Java application printed nothing for 20 s after a pause through a change of the log group, in one run of three.

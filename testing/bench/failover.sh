@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Hurts the writer of a cluster that hosts.sh has laid out. docs/internals/benchmarking.md has the steps.
+# Hurts the writer of a cluster that hosts.sh has laid out. testing/bench/README.md has the steps.
 #
 #   BUNDLE/failover.sh ADDRESS STEP …   on each host of a transactor, with $VARVE_WORK as for hosts.sh
 #

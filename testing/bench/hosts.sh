@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the standard load on separate machines. docs/internals/benchmarking.md has the steps.
+# Runs the standard load on separate machines. testing/bench/README.md has the steps.
 #
 #   hosts.sh pack HOSTS BUNDLE [PRODUCT]   in a checkout. Copy the bundle to every host
 #   BUNDLE/hosts.sh ADDRESS STEP …         on the host with that address

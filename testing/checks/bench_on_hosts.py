@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C160: the steps of docs/internals/benchmarking.md for separate machines work, with loopback addresses for the machines.
+"""C160: the steps of testing/bench/README.md for separate machines work, with loopback addresses for the machines.
 
 Each has its own copy of the bundle. The import is cut short, and the machines of peers come after it.
 """

@@ -1,6 +1,6 @@
 # Ten times the size
 
-This is arithmetic from the [sizing](../operating/deployment.md#sizing), for 50 billion facts and 5,000 peers, with the same 3,000 transactions a second and 160 reads a
+This is arithmetic from the [sizing](../docs/operating/deployment.md#sizing), for 50 billion facts and 5,000 peers, with the same 3,000 transactions a second and 160 reads a
 second on each peer. It has not been run.
 
 | Part | Grows to | Because |
