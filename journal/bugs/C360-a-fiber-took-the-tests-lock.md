@@ -8,7 +8,7 @@ The interpreter let that pass, and the optimized code crashed. So the failure ca
 
 Twenty lines with no Varve in them crash in the same way: a synchronized method runs a bare `Continuation` that yields now and then. Nodes use no bare continuation, so none could meet it.
 
-The same change of the JDK had silently ended the simulation's check that no fiber blocks with a monitor held. That check had no test.
+The same change of the JDK had silently ended the simulation's check that no fiber blocks with a monitor held. That check had no test. Once it was back, it found one more place: `verify` announced a stage with a lock held.
 
 **Fix.** `RunOpener` fetches outside its lock. The tests and `bin/simulate` run with `-XX:LockingMode=1`, in which monitors stay with their frames, and two cases of `SimWorldTest` hold both properties.
 That flag is deprecated. On a JDK without it those two fail, and fibers will then need threads of their own.

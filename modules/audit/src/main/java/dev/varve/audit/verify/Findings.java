@@ -23,7 +23,7 @@ public final class Findings {
   private final boolean needsAll;
   private long unlisted;
   private boolean damaged;
-  private long shownNs;
+  private volatile long shownNs;
 
   public Findings(Host host, Consumer<String> progress) {
     this(host, progress, false);
@@ -85,7 +85,7 @@ public final class Findings {
   }
 
   /** Announces a stage, and returns what to call with each amount of it that gets done. */
-  public synchronized LongConsumer stage(String doing, long total, String unit) {
+  public LongConsumer stage(String doing, long total, String unit) {
     progress.accept("%s: %,d %s".formatted(doing, total, unit));
     shownNs = host.nowNs();
     AtomicLong done = new AtomicLong();
