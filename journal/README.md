@@ -5,6 +5,19 @@ entry describes the code as it was when the decision was made, and most figures 
 overloaded machine. The [manual](../docs/internals/architecture.md) describes Varve as it is, and
 [Performance](../docs/reference/performance.md) has the current figures.
 
+## The decisions that stand today
+
+Start with these. The sections below list every entry, with the trials and the designs that were replaced.
+
+| Part | Entries |
+| --- | --- |
+| The main job | [Where the time goes](where-the-time-goes.md), [the short path](short-path.md), [one walker](one-walker.md), [one rule for a slow source](one-rule-for-a-slow-source.md), [a relay's cache](relay-cache.md), [its threads](relay-loops.md) and [its lists](relay-lists.md) |
+| Writing | [Log replication](log-replication.md), [limiting growth](growth-limit.md), [the pipeline](transactor-pipeline.md), [the writer's present](present.md), [final refusals](final-refusals.md) [without words](refusals-without-words.md), [takeovers](takeovers.md), [bulk import](bulk-import.md) |
+| Storing | [The format of runs](run-format.md), [runs or one tree](one-tree.md), [the sealed log](sealed-log.md), [segment placement](segment-placement.md), [zones](zones.md) |
+| Asking | [Datalog](datalog.md), [the entity type](entity-type.md), [reports](reports.md), [SQL's engine](sql-engine.md) |
+| Proving and guarding | [Tamper evidence](tamper-evidence.md), [whole exports](whole-exports.md), [rights](rights.md), [backup](backup.md), [forks](forks.md) |
+| Testing | [One `Host`](host.md), [simulation](simulation.md), [checking answers](checking-answers.md) |
+
 ## Writing
 
 | Entry | Subject |
