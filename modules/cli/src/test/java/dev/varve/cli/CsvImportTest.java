@@ -101,8 +101,42 @@ class CsvImportTest {
       assertThat(varve.ok("query", RESERVES, "--sync").out()).contains("150.50");
       assertThat(varve.ok("pull", "claim/id=1").out()).doesNotContain("claim/status");
       assertThat(varve.ok("history", "claim/id=1").out()).contains("\"batch\"", "\"ann\"");
+      loadALaterWave(varve);
     } finally {
       varve.run("down");
+    }
+  }
+
+  /** Runs the manual's recipe. */
+  private void loadALaterWave(Shell varve) throws Exception {
+    String[] recipe =
+        Files.readString(Path.of("../../docs/guide/csv.md"))
+            .split("### A later wave", -1)[1]
+            .split("```\\w*", -1);
+    varve.ok("import", "--finish");
+    String attribute = "[{:db/ident :claim/source-at :db/valueType :instant :db/cardinality :one}]";
+    varve.ok("transact", file("wave.edn", attribute));
+    String rows =
+        """
+        txid,at,id,status
+        1,2021-05-01 09:00:00+00,3,open
+        2,2021-07-01 09:00:00+00,3,closed
+        """;
+    varve.ok(
+        "import",
+        "--key",
+        "wave",
+        "--mapping",
+        file("wave.json", recipe[1]),
+        file("wave.csv", rows));
+    for (String[] known : new String[][] {{"2021-06-01", "open"}, {"2021-08-01", "closed"}}) {
+      String moment = "\"" + known[0] + "T00:00:00Z\"";
+      String t =
+          varve
+              .ok("query", recipe[3].strip(), "3", moment, "--history", "--sync")
+              .out()
+              .replaceAll("(?s).*\"result\": ?(\\d+).*", "$1");
+      assertThat(varve.ok("pull", "claim/id=3", "--as-of", t).out()).contains(known[1]);
     }
   }
 

@@ -120,6 +120,39 @@ class DryRunTest {
     assertThat(dryRun("l", file("b.csv", List.of("x/id", "6"))).out()).contains("has changed");
   }
 
+  @Test
+  void transactTriesItsInputTooAndBothKeepToConstraints() throws Exception {
+    List<String> rules =
+        List.of(
+            "[[:db/enableConstraints]]",
+            "[{:db/id :x/n :db.attr/min 0} {:db/id :x/friend :db.attr/targetHas :x/n}]",
+            "[{:x/id 1 :x/n 1}]",
+            "[{:x/id 2 :x/friend [:x/id 1]}]");
+    List<String> bad = List.of("[{:x/n -1}]", "[[:db/retract [:x/id 1] :x/n]]");
+    file("rules.edn", rules);
+    file("bad.edn", bad);
+    for (String command : List.of("transact", "import")) {
+      assertThat(
+              varve.run(command, "--dry-run", "--key", "r", "rules.edn", "bad.edn").out().lines())
+          .satisfiesExactly(
+              first -> assertThat(first).contains("bad.edn", "breaks :db.attr/min"),
+              second -> assertThat(second).contains("bad.edn", "breaks :db.attr/targetHas"));
+    }
+    // A real run of several would have shut this key out.
+    assertThat(varve.ok("transact", "--key", "r", file("one.edn", List.of("[]"))).out())
+        .contains("\"t\":2");
+    varve.ok("import", "--key", "rules", "rules.edn");
+
+    file("a.csv", List.of("x/id,x/n", "3,3", "4,four", "5,-5"));
+    assertThat(varve.run("transact", "--dry-run", "a.csv").out().lines().map(DryRunTest::line))
+        .containsExactly(3, 4);
+    varve.ok("transact", "--key", "a", file("a.csv", List.of("x/id,x/n", "3,3", "4,4")));
+    file("a.csv", List.of("x/id,x/n", "3,3", "4,4", "5,5"));
+    assertThat(varve.ok("transact", "--dry-run", "--key", "a", "a.csv").out())
+        .contains("would save 1 transaction ", "2 were saved before");
+    assertThat(varve.run("import", "--key", "bad", "bad.edn").err()).contains("breaks");
+  }
+
   private Shell.Result dryRun(String key, String file) throws Exception {
     return varve.run("import", "--dry-run", "--key", key, file);
   }

@@ -38,6 +38,11 @@ public record Keyword(String text) implements Comparable<Keyword> {
     return text.substring(0, Math.max(0, text.indexOf('/')));
   }
 
+  /** Tells whether its namespace is kept for built-in names. */
+  public boolean isReserved() {
+    return text.startsWith("db/") || (text.startsWith("db.") && text.contains("/"));
+  }
+
   /** Returns the part after the slash. */
   public String name() {
     return text.substring(text.indexOf('/') + 1);

@@ -37,12 +37,18 @@ public enum ValueType {
    */
   public static final Keyword POLICY = new Keyword("db.type/policy");
 
+  /** As {@link #POLICY}, for constraints, which such a release would not keep. */
+  public static final Keyword CONSTRAINT = new Keyword("db.type/constraint");
+
   private static final Map<Keyword, ValueType> BY_IDENT =
       Stream.of(values()).collect(Collectors.toUnmodifiableMap(ValueType::ident, type -> type));
 
   /** Returns the type that has this ident, or null. */
   public static @Nullable ValueType named(@Nullable Object ident) {
-    return ident == null ? null : POLICY.equals(ident) ? STRING : BY_IDENT.get(ident);
+    if (POLICY.equals(ident) || CONSTRAINT.equals(ident)) {
+      return STRING;
+    }
+    return ident == null ? null : BY_IDENT.get(ident);
   }
 
   /** Returns the short name, such as {@code bigdec}. */

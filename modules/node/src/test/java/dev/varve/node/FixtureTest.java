@@ -123,6 +123,12 @@ class FixtureTest {
       assertThat(used).hasSizeGreaterThanOrEqualTo(15);
       assertThat(varve.transact("[{:claim/number \"C-1\" :is/long 1}]").t()).isEqualTo(t + 1);
 
+      varve.transact("[[:db/enableConstraints]]");
+      assertThatThrownBy(() -> varve.transact("[[:db/add :is/long :db.attr/max 0]]"))
+          .hasMessageContaining("breaks :db.attr/max");
+      varve.transact("[[:db/add :is/long :db.attr/requires :claim/number]]");
+      assertThatThrownBy(() -> varve.transact("[{:is/long 2}]"))
+          .hasMessageContaining("breaks :db.attr/requires");
       varve.transact("[[:db/enableRights]]");
       varve.transact("[[:db/setPolicy [{:group \"clerks\" :read [:claim/number]}]]]");
       assertThat(varve.as(Viewer.of("cy", "clerks")).db().asOf(t).pull("[*]", Fixture.CLAIM))

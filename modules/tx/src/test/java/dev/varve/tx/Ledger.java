@@ -123,7 +123,7 @@ final class Ledger {
   }
 
   Frame commit(TxRequest request) {
-    return commit(rules.plan(db(), EncodedRequest.of(request)));
+    return commit(rules.plan(db(), EncodedRequest.of(request), null, author.viewer()));
   }
 
   Frame commit(Plan plan) {

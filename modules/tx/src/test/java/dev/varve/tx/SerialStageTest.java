@@ -102,6 +102,23 @@ class SerialStageTest {
     assertThat(send(operations)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [:db/add :claim/serial :db.attr/min -1000]              | 1
+          [:db/add :claim/serial :db.attr/max 5]                  | check
+          [:db/add :claim/party :db.attr/requires :claim/party]   | 1
+          [:db/add :claim/party :db.attr/requires :claim/mark]    | check
+          [:db/add :claim/party :db.attr/targetHas :claim/party]  | check
+          """)
+  void norADeclaredConstraint(String operations, String expected) {
+    start(SCHEMA);
+    ledger.tx("[:db/enableConstraints]");
+    assertThat(send(operations)).isEqualTo(expected);
+  }
+
   @Test
   void norDoesTheDeletionOfAnOwnerOfAMuchUsedComponent() {
     start(SCHEMA);

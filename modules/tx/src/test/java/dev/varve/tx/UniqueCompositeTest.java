@@ -68,7 +68,7 @@ class UniqueCompositeTest {
   void anEntityThatComesAfterTheSurveyIsNotMissed() {
     Ledger.Sent sent = prepared(UNIQUE);
     ledger.tx("{:claim/amount 5}");
-    assertThat(sent.turn(ledger.db())).isEmpty();
+    assertThatThrownBy(() -> commit(sent)).hasMessageContaining(LACKING);
     sent.prepare();
     ledger.tx("{:claim/amount 6}");
     assertThatThrownBy(() -> commit(sent)).hasMessageContaining(LACKING);

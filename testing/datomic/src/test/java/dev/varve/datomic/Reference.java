@@ -1,5 +1,7 @@
 package dev.varve.datomic;
 
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -9,7 +11,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /**
- * Asks Datomic for the answer that Varve has to give. Two aggregates differ on purpose, so their
+ * Asks Datomic for the answer that Varve has to give. Three aggregates differ on purpose, so their
  * columns, and no others, are worked out from the values that Datomic finds for each group.
  *
  * @param elements those of {@code :find}
@@ -20,6 +22,11 @@ record Reference(Translator translator, Draft draft, List<String> elements) {
   Outcome ask(Question question, String form) {
     View view = question.view();
     String query = question.query().replace(MEDIAN, "(clojure.core/vec ");
+    for (String element : elements) {
+      if (isMeanOfDecimals(element)) {
+        query = query.replace(element, element.replace("(avg ", "(clojure.core/vec "));
+      }
+    }
     UnaryOperator<Object> value = one -> column(view, 0, one);
     return new Question(view, query, question.arguments())
         .askDatomic(translator)
@@ -53,11 +60,24 @@ record Reference(Translator translator, Draft draft, List<String> elements) {
     if (element.startsWith(MEDIAN)) {
       return median((List<?>) value);
     }
+    if (isMeanOfDecimals(element)) {
+      List<?> values = (List<?>) value;
+      return values.stream()
+          .map(BigDecimal.class::cast)
+          .reduce(BigDecimal.ZERO, BigDecimal::add)
+          .divide(BigDecimal.valueOf(values.size()), MathContext.DECIMAL128);
+    }
     // Datomic collects the names that were given, and Varve their entities.
     return draft.variables.stream()
             .anyMatch(one -> namesEntities(one) && element.equals("(distinct " + one.name() + ")"))
         ? new LinkedHashSet<>(Translator.each((Collection<?>) value, name -> entity(view, name)))
         : value;
+  }
+
+  /** Datomic's own is a double. */
+  private boolean isMeanOfDecimals(String element) {
+    return draft.variables.stream()
+        .anyMatch(one -> one.type().equals("bigdec") && element.equals("(avg " + one.name() + ")"));
   }
 
   private boolean namesEntities(Draft.Variable variable) {

@@ -18,7 +18,7 @@ public final class CallOptions {
       description = "How long to wait. Default: 30000.")
   private @Nullable Long timeoutMs;
 
-  @Mixin private final DatabaseOption database = new DatabaseOption();
+  @Mixin public final DatabaseOption database = new DatabaseOption();
 
   @Option(names = "--edn", description = "Print EDN instead of JSON.")
   private boolean edn;

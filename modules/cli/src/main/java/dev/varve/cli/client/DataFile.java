@@ -107,6 +107,11 @@ public record DataFile(String name, @Nullable Format given) {
     };
   }
 
+  /** Names a command's files in what it reports. */
+  public static String label(List<DataFile> files) {
+    return files.size() == 1 ? files.getFirst().name() : files.size() + " files";
+  }
+
   /** Reads one transaction, which may have no fields but its own four. */
   public static TxRequest asRequest(Object item) {
     Map<?, ?> object = item instanceof Map<?, ?> map ? map : Map.of("data", item);

@@ -39,9 +39,15 @@ final class RunKeys {
   private final List<Item> keyless;
   private final List<Item> keyed;
   private final ToLongFunction<Map<String, @Nullable Object>> transact;
+  private final boolean onlyAsks;
 
-  /** Takes the call that sends a request and returns its t. */
-  RunKeys(String name, List<Item> items, ToLongFunction<Map<String, @Nullable Object>> transact) {
+  /** Takes the call that sends a request and returns its t. A dry run only asks. */
+  RunKeys(
+      String name,
+      List<Item> items,
+      boolean onlyAsks,
+      ToLongFunction<Map<String, @Nullable Object>> transact) {
+    this.onlyAsks = onlyAsks;
     this.keys = new PlaceKeys(name);
     this.items = items;
     this.keyless = items.stream().filter(Item::isKeyless).toList();
@@ -186,19 +192,25 @@ final class RunKeys {
           "%s: this would get the key %s, which another transaction here has. Give it a key of its own"
               .formatted(item.place(), Coercion.describe(item.key())));
     }
-    Standing own = ask(item.key(), item.fields());
-    if (own.t() > 0 && !own.isSame()) {
-      throw PlaceKeys.changed(item.place(), item.key(), own.t());
-    }
+    boolean isSaved = isSaved(item);
     // Release 0.5.0 counted the transactions with keys too.
     String former = keys.keyOf(item.number());
-    long t = own.t() > 0 || !item.isKeyless() || former.equals(item.key()) ? 0 : ask(former).t();
+    long t = isSaved || !item.isKeyless() || former.equals(item.key()) ? 0 : ask(former).t();
     if (t > 0) {
       throw PlaceKeys.conflict(
           "%s: an earlier release saved a transaction from this place, at t = %s. If it is this one, give it the key %s"
               .formatted(item.place(), t, Coercion.describe(former)),
           former,
           t);
+    }
+    return isSaved;
+  }
+
+  /** Throws if its key holds another. */
+  boolean isSaved(Item item) {
+    Standing own = ask(item.key(), item.fields());
+    if (own.t() > 0 && !own.isSame()) {
+      throw PlaceKeys.changed(item.place(), item.key(), own.t());
     }
     return own.t() > 0;
   }
@@ -243,7 +255,7 @@ final class RunKeys {
     invalid.put("key", key);
     invalid.put("attempt", PlaceKeys.shuttingAttempt(refused));
     try {
-      var _ = transact.applyAsLong(invalid);
+      var _ = onlyAsks ? 0 : transact.applyAsLong(invalid);
     } catch (VarveException e) {
       if (!Verdicts.isVerdict(e)) {
         throw e;

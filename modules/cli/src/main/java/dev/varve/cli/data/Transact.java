@@ -4,7 +4,9 @@ import dev.varve.api.ImportItem;
 import dev.varve.cli.client.CallOptions;
 import dev.varve.cli.client.Client;
 import dev.varve.cli.client.DataFile;
+import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.imports.CsvOptions;
+import dev.varve.cli.imports.DryRun;
 import dev.varve.cli.imports.ImportSource;
 import dev.varve.cli.output.Console;
 import dev.varve.model.Coercion;
@@ -12,20 +14,23 @@ import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
 import dev.varve.server.format.Format;
 import dev.varve.tx.Verdicts;
+import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.protocol.TxProtocol;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,21 +65,41 @@ public final class Transact implements Callable<Integer> {
   @Option(names = "--reason", description = "The reason of transactions that give none.")
   private @Nullable String reason;
 
+  @Option(names = "--dry-run", description = DryRun.DESCRIPTION)
+  private boolean dryRun;
+
   /**
    * A transaction of the input.
    *
-   * @param placeOf says where the part is that a refusal is about
+   * @param rows what it was made of, if that is CSV
    * @param number counts all of them from 1
    * @param isKeyless whether it came without a key
    */
   record Item(
       String place,
-      Function<VarveException, String> placeOf,
+      @Nullable ImportItem rows,
       int number,
       boolean isKeyless,
-      Map<String, @Nullable Object> fields) {
-    Item(String place, int number, boolean isKeyless, Map<String, @Nullable Object> fields) {
-      this(place, unused -> place, number, isKeyless, fields);
+      Map<String, @Nullable Object> fields)
+      implements ImportItem {
+    @Override
+    public TxRequest request() {
+      Map<String, @Nullable Object> own = new HashMap<>(fields);
+      own.keySet().retainAll(List.of("data", "key", "user", "reason"));
+      if (rows != null) {
+        own.put("data", rows.request().data());
+      }
+      return DataFile.asRequest(own);
+    }
+
+    @Override
+    public String place(long unused) {
+      return place;
+    }
+
+    @Override
+    public String place(long unused, VarveException refusal) {
+      return rows == null ? place : rows.place(number, refusal);
     }
 
     String key() {
@@ -106,6 +131,10 @@ public final class Transact implements Callable<Integer> {
       requireAgreement(lone, "user", user);
       requireAgreement(lone, "reason", reason);
     }
+    if (dryRun) {
+      tryOut(items, keys, inputs);
+      return 0;
+    }
     for (int i = 0; i < items.size(); i++) {
       Item item = items.get(i);
       Map<String, @Nullable Object> fields = item.fields();
@@ -118,7 +147,7 @@ public final class Transact implements Callable<Integer> {
         Console.print(options.format(), reply);
       } catch (VarveException e) {
         String message =
-            item.placeOf().apply(e) + (saved ? " is saved, but " : ": ") + e.getMessage();
+            item.place(item.number(), e) + (saved ? " is saved, but " : ": ") + e.getMessage();
         if (i > 0) {
           message +=
               ". The " + (i == 1 ? "transaction before it is" : i + " before it are") + " saved";
@@ -133,6 +162,23 @@ public final class Transact implements Callable<Integer> {
     return 0;
   }
 
+  private void tryOut(List<Item> items, RunKeys keys, List<DataFile> inputs) throws IOException {
+    List<ImportItem> unsaved =
+        items.stream()
+            .filter(item -> (key == null && item.isKeyless()) || !keys.isSaved(item))
+            .collect(Collectors.toList());
+    DryRun.Sifter each =
+        (made, onNew) -> {
+          made.forEach(item -> onNew.accept(item, EncodedRequest.of(item.request())));
+          return items.size() - unsaved.size();
+        };
+    ClusterDir dir = options.dir.get();
+    try (Host host = dir.adminUntilRecovery()) {
+      DryRun.run(
+          host, dir.cluster(), options.database.get(), unsaved, DataFile.label(inputs), each);
+    }
+  }
+
   private List<Item> read(List<DataFile> inputs) throws IOException {
     List<Item> items = new ArrayList<>();
     for (DataFile file : inputs) {
@@ -140,7 +186,7 @@ public final class Transact implements Callable<Integer> {
       for (int i = 0; i < transactions.size(); i++) {
         String place = file.name() + (transactions.size() == 1 ? "" : ", transaction " + (i + 1));
         Map<String, @Nullable Object> fields = transactions.get(i);
-        items.add(new Item(place, items.size() + 1, fields.get("key") == null, fields));
+        items.add(new Item(place, null, items.size() + 1, fields.get("key") == null, fields));
       }
     }
     return items;
@@ -151,17 +197,20 @@ public final class Transact implements Callable<Integer> {
     try (ImportSource source = csv.open(inputs, client, options::limit)) {
       for (ImportItem rows : source) {
         int number = items.size() + 1;
-        TxRequest request;
+        TxRequest request = TxRequest.of(List.of());
         try {
           request = rows.request();
         } catch (VarveException e) {
-          throw new VarveException(e.code(), rows.place(number, e) + ": " + e.getMessage(), e);
+          // A dry run meets it again, and lists it with the others.
+          if (!dryRun) {
+            throw new VarveException(e.code(), rows.place(number, e) + ": " + e.getMessage(), e);
+          }
         }
         Map<String, @Nullable Object> fields = new LinkedHashMap<>();
         fields.put("data", request.data());
         fields.put("user", request.user());
         fields.put("reason", request.reason());
-        items.add(new Item(rows.place(number), e -> rows.place(number, e), number, true, fields));
+        items.add(new Item(rows.place(number), rows, number, true, fields));
       }
       source.reportChanges();
     }
@@ -184,6 +233,7 @@ public final class Transact implements Callable<Integer> {
         new RunKeys(
             runKey,
             items,
+            dryRun,
             fields -> {
               Client.Answer reply =
                   client.call("/v1/transact", fields, Format.JSON, options.limit(fields));
@@ -191,7 +241,7 @@ public final class Transact implements Callable<Integer> {
             });
     if (key == null) {
       keys.give();
-      if (items.stream().anyMatch(Item::isKeyless)) {
+      if (!dryRun && items.stream().anyMatch(Item::isKeyless)) {
         Console.note("If this is cut short, run it again with --key " + runKey);
       }
       return keys;

@@ -1,7 +1,6 @@
 package dev.varve.cli.imports;
 
 import dev.varve.api.Basis;
-import dev.varve.api.Import;
 import dev.varve.api.ImportItem;
 import dev.varve.cli.output.Console;
 import dev.varve.db.Db;
@@ -12,33 +11,46 @@ import dev.varve.model.IdRanges;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.peer.Peer;
+import dev.varve.peer.PeerConfig;
 import dev.varve.peer.WholeDb;
-import dev.varve.peer.imports.Importer;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
 import dev.varve.tx.Verdicts;
 import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.rules.KeyIsSaved;
 import dev.varve.tx.rules.TxRules;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
+import java.util.function.BiConsumer;
 import java.util.stream.StreamSupport;
 import org.h2.mvstore.MVMap;
 import org.h2.mvstore.type.LongDataType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks an input as an import does, and then tries each new transaction by the writer's own rules.
- * One with a fault is left out, and the rest go on.
+ * Tries each new transaction of an input by the writer's own rules. One with a fault is left out,
+ * and the rest go on.
  */
-final class DryRun {
+public final class DryRun {
+  public static final String DESCRIPTION =
+      "Try the whole input on the database, list its first faults, and save nothing.";
+
   private static final int MOST_FAULTS = 100;
   private static final long NOTE_EVERY_NS = Duration.ofSeconds(2).toNanos();
+
+  /** Shows each transaction that is new, in order, and returns how many were saved before. */
+  @FunctionalInterface
+  public interface Sifter {
+    long sift(Iterable<ImportItem> items, BiConsumer<ImportItem, EncodedRequest> onNew);
+  }
 
   private record Fault(long number, String text) {}
 
@@ -73,7 +85,7 @@ final class DryRun {
   private long facts;
   private long notedNs = System.nanoTime();
 
-  DryRun(Host host, Peer peer, ScratchStore store, String label) {
+  private DryRun(Host host, Peer peer, ScratchStore store, String label) {
     Db real = WholeDb.of(peer, Basis.NEWEST.synced().within(Duration.ofSeconds(30)));
     this.host = host;
     this.store = store;
@@ -85,16 +97,31 @@ final class DryRun {
     db = TriedDb.after(real, new TriedFacts(store));
   }
 
-  void run(Cluster cluster, ImportSource files, String name) {
+  /** It reads storage itself, where each look-up through a relay would be a round trip. */
+  public static void run(
+      Host host,
+      Cluster cluster,
+      @Nullable UUID database,
+      Iterable<ImportItem> input,
+      String label,
+      Sifter sifter)
+      throws IOException {
+    Cluster direct =
+        new Cluster(
+            cluster.database(),
+            cluster.nodes().stream().filter(node -> node.role() != Role.RELAY).toList());
+    try (Peer peer = Peer.start(host, direct, PeerConfig.defaults().withDatabase(database));
+        ScratchStore store = new ScratchStore()) {
+      new DryRun(host, peer, store, label).run(input, sifter);
+    }
+  }
+
+  private void run(Iterable<ImportItem> files, Sifter sifter) {
     long savedBefore = 0;
     try {
       savedBefore =
-          Importer.check(
-              host,
-              cluster,
-              Import.of(name, () -> made(files)),
-              (item, request) -> store.reading(() -> attempt(item, request)));
-      files.reportChanges();
+          sifter.sift(
+              () -> made(files), (item, request) -> store.reading(() -> attempt(item, request)));
     } catch (CancellationException e) {
       // All that could be listed have been found.
     } catch (VarveException e) {
@@ -113,7 +140,7 @@ final class DryRun {
                   Console.count(faults.size(), "fault")));
     }
     Console.print(
-        "%s: no faults. The import would save %s and %s%s"
+        "%s: no faults. It would save %s and %s%s"
             .formatted(
                 label,
                 Console.count(db.t() - realT, "transaction"),
@@ -121,7 +148,7 @@ final class DryRun {
                 savedBefore == 0 ? "" : "; %,d were saved before".formatted(savedBefore)));
   }
 
-  private Iterator<ImportItem> made(ImportSource files) {
+  private Iterator<ImportItem> made(Iterable<ImportItem> files) {
     return StreamSupport.stream(files.spliterator(), false)
         .takeWhile(unused -> faults.size() < MOST_FAULTS)
         .map(this::make)
@@ -161,7 +188,7 @@ final class DryRun {
       digests.put(frame.t(), frame.requestDigest());
       facts += frame.datomCount();
     } catch (KeyIsSaved e) {
-      // The import's check has compared those that are really saved.
+      // The sifter has compared those that are really saved.
       if (e.t() > realT && !Objects.equals(digests.get(e.t()), request.digest())) {
         add(
             made.number(),

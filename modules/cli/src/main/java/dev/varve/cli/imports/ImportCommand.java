@@ -3,6 +3,7 @@ package dev.varve.cli.imports;
 import static dev.varve.audit.PassingFaults.patiently;
 
 import dev.varve.api.Basis;
+import dev.varve.api.Import;
 import dev.varve.cli.client.Client;
 import dev.varve.cli.client.DataFile;
 import dev.varve.cli.client.DatabaseOption;
@@ -15,8 +16,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.peer.Numbering;
-import dev.varve.peer.Peer;
-import dev.varve.peer.PeerConfig;
+import dev.varve.peer.imports.Importer;
 import dev.varve.quorum.QuorumClient;
 import dev.varve.quorum.protocol.LogConfig;
 import dev.varve.runtime.Cluster;
@@ -91,9 +91,7 @@ public final class ImportCommand implements Callable<Integer> {
       description = "Go live: from now on instants follow the clock. This cannot be undone.")
   private boolean finish;
 
-  @Option(
-      names = "--dry-run",
-      description = "Try the whole input on the database, list its first faults, and save nothing.")
+  @Option(names = "--dry-run", description = DryRun.DESCRIPTION)
   private boolean dryRun;
 
   @Override
@@ -105,10 +103,16 @@ public final class ImportCommand implements Callable<Integer> {
       if (!inputs.isEmpty()) {
         // With no --key the name makes no key, and only tells the writer's sessions apart.
         String name = key == null ? UUID.randomUUID().toString() : key;
-        String label = inputs.size() == 1 ? inputs.getFirst().name() : inputs.size() + " files";
+        String label = DataFile.label(inputs);
         try (ImportSource input = open(inputs)) {
           if (dryRun) {
-            tryOut(host, cluster, input, label, name);
+            DryRun.Sifter asImport =
+                (items, onNew) -> {
+                  long saved = Importer.check(host, cluster, Import.of(name, items), onNew);
+                  input.reportChanges();
+                  return saved;
+                };
+            DryRun.run(host, cluster, database.get(), input, label, asImport);
           } else {
             new FileImport(host, cluster, input, label, name).run(anyOrder);
           }
@@ -119,19 +123,6 @@ public final class ImportCommand implements Callable<Integer> {
       }
     }
     return 0;
-  }
-
-  /** It reads storage itself, where each look-up through a relay would be a round trip. */
-  private void tryOut(Host host, Cluster cluster, ImportSource input, String label, String name)
-      throws IOException {
-    Cluster direct =
-        new Cluster(
-            cluster.database(),
-            cluster.nodes().stream().filter(node -> node.role() != Role.RELAY).toList());
-    try (Peer peer = Peer.start(host, direct, PeerConfig.defaults().withDatabase(database.get()));
-        ScratchStore store = new ScratchStore()) {
-      new DryRun(host, peer, store, label).run(cluster, input, name);
-    }
   }
 
   private ImportSource open(List<DataFile> inputs) throws IOException {

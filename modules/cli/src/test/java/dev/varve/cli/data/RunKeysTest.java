@@ -187,7 +187,7 @@ class RunKeysTest {
 
   private static void run(String name, String input) {
     List<Item> items = items(name, input);
-    RunKeys keys = new RunKeys(name, items, RunKeysTest::transact);
+    RunKeys keys = new RunKeys(name, items, false, RunKeysTest::transact);
     keys.giveAgain();
     items.forEach(item -> send(keys, item));
   }
@@ -210,7 +210,7 @@ class RunKeysTest {
     for (String word : input.split(" ", -1)) {
       String key = word.length() == 1 ? null : word.substring(2).replace("K", name);
       int payment = Integer.parseInt(word.substring(0, 1));
-      items.add(new Item("here", items.size() + 1, key == null, payment(name, payment, key)));
+      items.add(new Item("here", null, items.size() + 1, key == null, payment(name, payment, key)));
     }
     return items;
   }
@@ -365,8 +365,8 @@ class RunKeysTest {
 
   @Test
   void aRunDoesNotSendAnewWhatAnotherHasShutOut() {
-    Item lone = new Item("here", 1, true, payment("raced", 1, null));
-    RunKeys keys = new RunKeys("raced", List.of(lone), RunKeysTest::transact);
+    Item lone = new Item("here", null, 1, true, payment("raced", 1, null));
+    RunKeys keys = new RunKeys("raced", List.of(lone), false, RunKeysTest::transact);
     keys.giveAgain();
     assertThat(keys.attemptAfter(lone, 0)).isOne();
     run("raced", List.of(1, 2), 2);
@@ -378,13 +378,13 @@ class RunKeysTest {
   void butGoesOnAfterAnImportThatItNames() {
     run("after", List.of(1), 1);
     varve.importAll(Import.of("after", List.of(item("after", 2))));
-    Item third = new Item("here", 3, true, payment("after", 3, null));
+    Item third = new Item("here", null, 3, true, payment("after", 3, null));
     List<Item> items =
         List.of(
-            new Item("here", 1, true, payment("after", 1, null)),
-            new Item("here", 2, false, payment("after", 2, "after/1")),
+            new Item("here", null, 1, true, payment("after", 1, null)),
+            new Item("here", null, 2, false, payment("after", 2, "after/1")),
             third);
-    RunKeys keys = new RunKeys("after", items, RunKeysTest::transact);
+    RunKeys keys = new RunKeys("after", items, false, RunKeysTest::transact);
     keys.giveAgain();
     third.fields().put("attempt", keys.attemptAfter(third, highestRefused(third)));
     transact(third.fields());
@@ -397,12 +397,12 @@ class RunKeysTest {
     String name = "held-" + markIsPassed;
     run(name, "1");
     List<Item> items = items(name, "1 2");
-    RunKeys held = new RunKeys(name, items, RunKeysTest::transact);
+    RunKeys held = new RunKeys(name, items, false, RunKeysTest::transact);
     held.giveAgain();
     if (markIsPassed) {
       varve.importAll(job(name, "2"));
       Map<String, Object> bad = payment(name, 9, name + "/2");
-      bad.put("attempt", highestRefused(new Item("here", 9, true, bad)) + 1);
+      bad.put("attempt", highestRefused(new Item("here", null, 9, true, bad)) + 1);
       bad.put("data", List.of(Map.of("no/such", 1)));
       assertThatThrownBy(() -> transact(bad)).hasMessageContaining("no/such");
     } else {
@@ -421,7 +421,7 @@ class RunKeysTest {
     run(name, "1");
     run(name, inputs[0]);
     List<Item> items = items(name, inputs[1]);
-    RunKeys held = new RunKeys(name, items, RunKeysTest::transact);
+    RunKeys held = new RunKeys(name, items, false, RunKeysTest::transact);
     held.giveAgain();
     run(name, inputs[2]);
     assertThatThrownBy(() -> send(held, items.getLast())).isInstanceOf(ConflictException.class);
@@ -501,9 +501,9 @@ class RunKeysTest {
   void aPaymentDoesNotDrawTheKeyThatAnEqualOneWasGiven() {
     List<Item> items =
         List.of(
-            new Item("first", 1, false, payment("given", 1, "given/1")),
-            new Item("second", 2, true, payment("given", 1, null)));
-    assertThatThrownBy(new RunKeys("given", items, RunKeysTest::transact)::giveAgain)
+            new Item("first", null, 1, false, payment("given", 1, "given/1")),
+            new Item("second", null, 2, true, payment("given", 1, null)));
+    assertThatThrownBy(new RunKeys("given", items, false, RunKeysTest::transact)::giveAgain)
         .hasMessageStartingWith("second: this would get the key");
   }
 
@@ -512,9 +512,9 @@ class RunKeysTest {
     List<Item> items = new ArrayList<>();
     for (int payment : input) {
       String key = payment < 0 ? name + payment : null;
-      items.add(new Item("here", items.size() + 1, key == null, payment(name, payment, key)));
+      items.add(new Item("here", null, items.size() + 1, key == null, payment(name, payment, key)));
     }
-    new RunKeys(name, items, RunKeysTest::transact).giveAgain();
+    new RunKeys(name, items, false, RunKeysTest::transact).giveAgain();
     for (int i = 0; i < sent; i++) {
       // The command sends a refused key anew.
       items.get(i).fields().put("attempt", 99L);

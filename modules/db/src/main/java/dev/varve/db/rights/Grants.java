@@ -3,6 +3,7 @@ package dev.varve.db.rights;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.ConstraintKind;
 import dev.varve.model.Schema;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -103,14 +104,12 @@ final class Grants {
             bit,
             reads && showsWithheld && attribute.equals(saved.attribute(attribute.id())));
         writers.add(
-            attribute,
-            bit,
-            rule.writes(attribute, schema) && !(isNarrow && isPublic(attribute.id())));
+            attribute, bit, rule.writes(attribute, schema) && !(isNarrow && isPublic(attribute)));
         excepting.add(attribute, bit, attribute.component() && rule.excepts(attribute, schema));
       }
     }
     everywhere.set(rules.size());
-    attributes.forEach(each -> readers.add(each, rules.size(), isPublic(each.id())));
+    attributes.forEach(each -> readers.add(each, rules.size(), isPublic(each)));
 
     components.forEach(each -> owning.set(each.id()));
     judged.or(tried);
@@ -138,8 +137,9 @@ final class Grants {
   }
 
   /** No read works without the schema, and the instants and authors of transactions. */
-  static boolean isPublic(int a) {
-    return a <= BuiltIns.TX_AUTHOR && a != BuiltIns.DOC;
+  static boolean isPublic(Attribute attribute) {
+    return (attribute.id() <= BuiltIns.TX_AUTHOR && attribute.id() != BuiltIns.DOC)
+        || ConstraintKind.named(attribute.ident()) != null;
   }
 
   static List<Attribute> componentsOf(Schema schema) {

@@ -94,7 +94,7 @@ public final class RuleChecks {
   /** A stored rule is not held to this, since it must outlast the entities that it names. */
   private static void checkNames(Db db, Rule rule) {
     for (String name : rule.except()) {
-      if (!name.endsWith(Rule.ALL) && Grants.isPublic(Rule.attribute(db, name).id())) {
+      if (!name.endsWith(Rule.ALL) && Grants.isPublic(Rule.attribute(db, name))) {
         throw VarveException.invalid("everybody sees " + name + ", so it cannot be left out");
       }
     }

@@ -133,7 +133,7 @@ public final class Withheld {
 
   /** Tells whether facts of an attribute can be withheld. A composite follows its sources. */
   public static boolean isPossible(Attribute attribute) {
-    return !Grants.isPublic(attribute.id())
+    return !Grants.isPublic(attribute)
         && !RightsSchema.defines(attribute.ident())
         && attribute.tupleAttributes().isEmpty();
   }

@@ -22,6 +22,7 @@ import dev.varve.query.value.Texts;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -186,6 +187,7 @@ public final class Builtins {
     define("Math/floor", 1, 1, args -> Numbers.whole(args.number(0), RoundingMode.FLOOR));
     define("Math/ceil", 1, 1, args -> Numbers.whole(args.number(0), RoundingMode.CEILING));
     define("Math/round", 1, 1, args -> Numbers.round(args.number(0)));
+    define("round", 2, 2, args -> Numbers.round(args.number(0), args.whole(1)));
     define(
         "Math/sqrt",
         1,
@@ -222,6 +224,13 @@ public final class Builtins {
     define("month", 1, 2, args -> (long) Dates.of(args).getMonthValue());
     define("day", 1, 2, args -> (long) Dates.of(args).getDayOfMonth());
     define("date", 1, 2, Dates::of);
+    define(
+        "days-between",
+        2,
+        2,
+        args -> Dates.at(args, 1).toEpochDay() - Dates.at(args, 0).toEpochDay());
+    define("plus-days", 2, 2, args -> Dates.plus(args, ChronoUnit.DAYS));
+    define("plus-months", 2, 2, args -> Dates.plus(args, ChronoUnit.MONTHS));
   }
 
   private static void text() {

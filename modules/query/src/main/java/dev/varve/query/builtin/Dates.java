@@ -8,6 +8,7 @@ import dev.varve.query.value.TimeZones;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import org.joda.time.DateTimeZone;
 
 /**
@@ -23,10 +24,7 @@ public final class Dates {
       if (args.value(0) instanceof Instant) {
         throw VarveException.invalid("an instant needs a time zone after it, such as \"UTC\"");
       }
-      // The day of the last instant of 9999 may be in a year that no stored date has.
-      return args.value(0) instanceof LocalDate day
-          ? day
-          : (LocalDate) Coercion.to(ValueType.DATE, args.value(0));
+      return at(args, 0);
     }
     if (args.value(0) instanceof LocalDate) {
       throw VarveException.invalid("a date has no time zone: leave the zone out");
@@ -39,5 +37,17 @@ public final class Dates {
         TimeZones.of(args.db()).zone(args.value(1) instanceof String name ? name : args.text(1));
     return LocalDate.ofInstant(
         instant.plusMillis(zone.getOffset(instant.toEpochMilli())), ZoneOffset.UTC);
+  }
+
+  static LocalDate at(Builtin.Arguments args, int place) {
+    // The day of the last instant of 9999 may be in a year that no stored date has.
+    return args.value(place) instanceof LocalDate day
+        ? day
+        : (LocalDate) Coercion.to(ValueType.DATE, args.value(place));
+  }
+
+  /** Takes a date, and how many of a unit to add. */
+  static Object plus(Builtin.Arguments args, ChronoUnit unit) {
+    return Coercion.to(ValueType.DATE, at(args, 0).plus(args.whole(1), unit));
   }
 }

@@ -102,7 +102,7 @@ public final class Tally {
   public @Nullable Object result() {
     return switch (function) {
       case SUM -> total();
-      case AVG -> Numbers.finite(sum.divide(BigDecimal.valueOf(count), MathContext.DECIMAL128));
+      case AVG -> mean();
       case VARIANCE -> Numbers.finite(variance());
       case STDDEV -> deviation();
       case MIN, MAX -> extreme;
@@ -142,6 +142,11 @@ public final class Tally {
     if (needsSquares()) {
       squares = squares.add(exact.multiply(exact));
     }
+  }
+
+  private Number mean() {
+    BigDecimal mean = sum.divide(BigDecimal.valueOf(count), MathContext.DECIMAL128);
+    return (types & (FLOATING | DECIMAL)) == DECIMAL ? mean : Numbers.finite(mean);
   }
 
   private Object total() {

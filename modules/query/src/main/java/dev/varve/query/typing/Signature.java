@@ -84,7 +84,8 @@ record Signature(List<Parameter> parameters, @Nullable Type result) {
     Parameter entity = Parameter.entity(source, Type.Role.ANY);
     Parameter instant = Parameter.orItsText(Type.of(ValueType.INSTANT), Use.OPERAND);
     boolean isUnary = call.args().size() == 1;
-    Parameter day = isUnary ? Parameter.orItsText(Type.of(ValueType.DATE), Use.OPERAND) : instant;
+    Parameter date = Parameter.orItsText(Type.of(ValueType.DATE), Use.OPERAND);
+    Parameter day = isUnary ? date : instant;
     return switch (call.function().name()) {
       case "+", "-", "*", "/", "quot", "rem", "mod", "inc", "dec", "abs" -> makes(null, number);
       case "zero?", "pos?", "neg?" -> makes(BOOLEAN, number);
@@ -97,6 +98,9 @@ record Signature(List<Parameter> parameters, @Nullable Type result) {
       case "inst-ms" -> makes(WHOLE, instant);
       case "year", "quarter", "month", "day" -> makes(WHOLE, day, text);
       case "date" -> makes(Type.of(ValueType.DATE), day, text);
+      case "days-between" -> makes(WHOLE, date);
+      case "plus-days", "plus-months" -> makes(Type.of(ValueType.DATE), date, whole);
+      case "round" -> makes(NUMBER, number, whole);
       case "compare" -> makes(WHOLE, any);
       case "str" -> makes(TEXT, any);
       case "subs" -> makes(TEXT, text, whole);

@@ -152,6 +152,17 @@ public final class Numbers {
     return exact(number).add(HALF).setScale(0, RoundingMode.FLOOR).longValueExact();
   }
 
+  /** Rounds to a decimal with some places, and a half away from zero. */
+  public static Object round(Number number, long places) {
+    if (places < -Coercion.MAX_DIGITS || places > Coercion.MAX_DIGITS) {
+      throw VarveException.invalid("a decimal has at most " + Coercion.MAX_DIGITS + " places");
+    }
+    BigDecimal exact =
+        number instanceof Float ? new BigDecimal(number.toString()) : decimal(number);
+    BigDecimal rounded = exact.setScale((int) places, RoundingMode.HALF_UP);
+    return Coercion.to(ValueType.BIGDEC, rounded.setScale(Math.max(0, (int) places)));
+  }
+
   /** Returns the nearest double, or throws an invalid error if there is none. */
   public static Double finite(Number number) {
     return (Double) Coercion.to(ValueType.DOUBLE, number);

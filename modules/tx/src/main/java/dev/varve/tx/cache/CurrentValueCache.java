@@ -9,10 +9,12 @@ import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.ByteWriter;
+import dev.varve.model.ConstraintKind;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.ValueCodec;
@@ -22,6 +24,7 @@ import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Unit;
+import dev.varve.tx.Declared;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -31,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
@@ -110,10 +114,11 @@ public final class CurrentValueCache implements LiveDb {
     }
   }
 
-  /** Some attributes that have had no predicates from one transaction on. */
-  private record Unchecked(long sinceT, Set<Integer> attributes) {
+  /** From one transaction on, some attributes that have had no predicates, and the constraints. */
+  private record Unchecked(
+      long sinceT, Set<Integer> attributes, AtomicReference<@Nullable Declared> declared) {
     Unchecked(long sinceT) {
-      this(sinceT, ConcurrentHashMap.newKeySet());
+      this(sinceT, ConcurrentHashMap.newKeySet(), new AtomicReference<>());
     }
   }
 
@@ -210,6 +215,20 @@ public final class CurrentValueCache implements LiveDb {
       known.attributes.add(a);
     }
     return named;
+  }
+
+  /** Returns the constraints, in a value of this database that has them enabled. */
+  public Declared declared(Db db) {
+    Unchecked known = unchecked;
+    if (db.t() < known.sinceT) {
+      return Declared.in(db);
+    }
+    Declared declared = known.declared.get();
+    if (declared == null) {
+      declared = Declared.in(db);
+      known.declared.set(declared);
+    }
+    return declared;
   }
 
   /** Returns a family's next member, or a negative number if that is not known. */
@@ -582,9 +601,14 @@ public final class CurrentValueCache implements LiveDb {
     if (at.added() && now.isUnique(a)) {
       hashes.add(ValueHash.of(a, frame.bytes(), at.valueStart(), at.valueEnd()));
       holders.add(at.e());
-    } else if (a == BuiltIns.ATTR_PREDS) {
+    } else if (Ids.family(at.e()) == Ids.SCHEMA_FAMILY && isOfChecks(a)) {
       unchecked = new Unchecked(frame.t());
     }
+  }
+
+  private boolean isOfChecks(int a) {
+    Keyword ident = live.latest().schema().ident(a);
+    return a == BuiltIns.ATTR_PREDS || (ident != null && ConstraintKind.named(ident) != null);
   }
 
   @Override

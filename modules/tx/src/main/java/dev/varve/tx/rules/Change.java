@@ -3,8 +3,10 @@ package dev.varve.tx.rules;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
+import dev.varve.model.ConstraintKind;
 import dev.varve.tx.Place;
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One fact to assert or retract, with the place that asked for it.
@@ -54,6 +56,11 @@ record Change(
 
   int a() {
     return attribute.id();
+  }
+
+  /** Returns the kind of constraint that it declares or drops, or null. */
+  @Nullable ConstraintKind constraintKind() {
+    return ConstraintKind.named(attribute.ident());
   }
 
   /** Returns the conflict between this change and another, at the later of their places. */

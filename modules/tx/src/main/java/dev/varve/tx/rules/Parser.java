@@ -6,6 +6,7 @@ import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
+import dev.varve.model.ConstraintKind;
 import dev.varve.model.Ids;
 import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
@@ -13,10 +14,12 @@ import dev.varve.model.TimeZoneVersions;
 import dev.varve.model.TxRequest;
 import dev.varve.model.Unordered;
 import dev.varve.model.ValueType;
+import dev.varve.tx.Declared;
 import dev.varve.tx.GivenName;
 import dev.varve.tx.Limits;
 import dev.varve.tx.Place;
 import dev.varve.tx.functions.Calls;
+import dev.varve.tx.protocol.EncodedRequest;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -33,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * operation = map | [db/add e a v] | [db/retract e a v?] | [db/retractEntity e]
  *           | [db/cas e a old new] | [db/unchangedSince e t] | [db/adoptTimeZones version]
  *           | [db/enableRights] | [db/setPolicy rules] | [db/withhold e a t v?]
- *           | [db/release e a t v?] | [function argument*]
+ *           | [db/release e a t v?] | [db/enableConstraints] | [function argument*]
  * map       = {db/id e, attribute values, namespace/_name entities, db/ensure specs}
  * </pre>
  */
@@ -48,6 +51,7 @@ final class Parser {
           "db.fn/cas",
           "db/unchangedSince",
           "db/adoptTimeZones",
+          "db/enableConstraints",
           PolicyOperations.ENABLE,
           PolicyOperations.SET,
           PolicyOperations.WITHHOLD,
@@ -85,8 +89,9 @@ final class Parser {
 
   void request(TxRequest request) {
     operations(request.data(), Place.DATA);
-    if (plan.enablesRights && (request.data().size() > 1 || calls > 0)) {
-      throw Place.DATA.invalid("db/enableRights must be alone in its transaction");
+    if (plan.definesBuiltIns && (request.data().size() > 1 || calls > 0)) {
+      throw Place.DATA.invalid(
+          "db/enableRights must be alone in its transaction, as must db/enableConstraints");
     }
   }
 
@@ -154,6 +159,13 @@ final class Parser {
       case "db/adoptTimeZones" -> {
         expect(op.size() == 2, "[db/adoptTimeZones version]", op, place);
         adoptTimeZones(op.get(1), place);
+      }
+      case "db/enableConstraints" -> {
+        expect(op.size() == 1, "[db/enableConstraints]", op, place);
+        plan.definesBuiltIns = true;
+        if (!Declared.isEnabled(db.schema())) {
+          operations((List<?>) EncodedRequest.canonical(ConstraintKind.DEFINITIONS), place);
+        }
       }
       case PolicyOperations.ENABLE -> {
         expect(op.size() == 1, "[db/enableRights]", op, place);

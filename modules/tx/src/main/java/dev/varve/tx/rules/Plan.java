@@ -3,6 +3,7 @@ package dev.varve.tx.rules;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.ConstraintKind;
 import dev.varve.model.Ids;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
@@ -140,7 +141,12 @@ public final class Plan {
 
   boolean wasSlow;
   boolean changesPolicy;
-  boolean enablesRights;
+
+  /** Whether it enables rights or constraints, and so does nothing else. */
+  boolean definesBuiltIns;
+
+  /** Whether a constraint has made it read the refs to an entity. */
+  boolean readsRefs;
 
   /** Whether it sets the policy, withholds or releases, even if that changes nothing. */
   boolean usesRights;
@@ -239,13 +245,17 @@ public final class Plan {
       }
     }
     return !usesRights
-        && (changesPolicy || !changes.isEmpty() || !asserts.isEmpty() || !retracts.isEmpty())
+        && (changesPolicy
+            || definesBuiltIns
+            || !changes.isEmpty()
+            || !asserts.isEmpty()
+            || !retracts.isEmpty())
         && asserts.stream().allMatch(add -> isOfSchema(add.attribute()))
         && retracts.stream().allMatch(drop -> isOfSchema(drop.attribute()));
   }
 
   private static boolean isOfSchema(Attribute attribute) {
-    return attribute.id() <= BuiltIns.ATTR_PREDS;
+    return attribute.id() <= BuiltIns.ATTR_PREDS || ConstraintKind.named(attribute.ident()) != null;
   }
 
   int size() {
@@ -266,6 +276,6 @@ public final class Plan {
 
   /** Tells whether it has operations that read the database itself, and not current values. */
   public boolean readsWholeEntities() {
-    return !retractEntities.isEmpty() || !unchanged.isEmpty() || !ensures.isEmpty();
+    return readsRefs || !retractEntities.isEmpty() || !unchanged.isEmpty() || !ensures.isEmpty();
   }
 }

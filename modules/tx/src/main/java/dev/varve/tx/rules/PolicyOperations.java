@@ -96,8 +96,8 @@ final class PolicyOperations {
 
   /** Returns the definitions that are still to be made. */
   List<?> enable() {
-    plan.enablesRights = !RightsSchema.isEnabled(db.schema());
-    return plan.enablesRights
+    plan.definesBuiltIns = !RightsSchema.isEnabled(db.schema());
+    return plan.definesBuiltIns
         ? (List<?>) EncodedRequest.canonical(RightsSchema.DEFINITIONS)
         : List.of();
   }

@@ -7,6 +7,7 @@ import dev.varve.model.Datom;
 import dev.varve.model.IdRanges;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
+import dev.varve.tx.Declared;
 import dev.varve.tx.UniqueValue;
 import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.tx.cache.InterimIndex;
@@ -165,6 +166,13 @@ final class Reads {
   /** Returns the facts that name an attribute's predicates. */
   List<Datom> predicates(int a) {
     return present == null ? db.facts(a, BuiltIns.ATTR_PREDS) : present.predicates(db, a);
+  }
+
+  Declared declared() {
+    if (!Declared.isEnabled(db.schema())) {
+      return Declared.NONE;
+    }
+    return present == null ? Declared.in(db) : present.declared(db);
   }
 
   boolean isBeingIndexed(int a) {

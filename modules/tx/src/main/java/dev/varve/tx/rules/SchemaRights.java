@@ -7,6 +7,7 @@ import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
 import dev.varve.model.TimeZoneVersions;
+import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.tx.Author;
 import dev.varve.tx.Limits;
@@ -36,6 +37,14 @@ final class SchemaRights {
       }
       if (change.a() == BuiltIns.IDENT && TimeZoneVersions.records((Keyword) change.v())) {
         throw forbidden(change, "adopting time-zone rules");
+      }
+      if (change.a() == BuiltIns.IDENT && change.v().equals(ValueType.CONSTRAINT)) {
+        throw forbidden(change, "enabling constraints");
+      }
+      if (change.constraintKind() != null
+          && change.v() instanceof Keyword needed
+          && db.schema().attribute(needed) != null) {
+        throw forbidden(change, "a constraint that needs the existing attribute " + needed);
       }
       if (change.a() == BuiltIns.TUPLE_ATTRS) {
         // A composite can constrain its sources, and keeps them single-valued for good.

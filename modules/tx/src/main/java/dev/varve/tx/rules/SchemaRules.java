@@ -44,13 +44,13 @@ final class SchemaRules {
   private final Db db;
   private final Schema schema;
   private final Extensions extensions;
-  private final boolean enablesRights;
+  private final boolean definesBuiltIns;
   private final Map<Long, Definition> definitions = new LinkedHashMap<>();
   private final Map<Keyword, Long> newIdents = new HashMap<>();
-  private final List<Definition> madeUnique = new ArrayList<>();
+  private final Map<Long, Place> madeUnique = new LinkedHashMap<>();
 
-  SchemaRules(Db db, Extensions extensions, boolean enablesRights) {
-    this.enablesRights = enablesRights;
+  SchemaRules(Db db, Extensions extensions, boolean definesBuiltIns) {
+    this.definesBuiltIns = definesBuiltIns;
     this.db = db;
     this.schema = db.schema();
     this.extensions = extensions;
@@ -59,14 +59,15 @@ final class SchemaRules {
   /** Tells whether a change must pass these rules, and may alter what a request means. */
   static boolean covers(Change change) {
     return change.e() < Ids.FIRST_USER_MEMBER
-        || (change.a() <= BuiltIns.ATTR_PREDS && change.a() != BuiltIns.DOC);
+        || (change.a() <= BuiltIns.ATTR_PREDS && change.a() != BuiltIns.DOC)
+        || change.constraintKind() != null;
   }
 
   /** Checks the definitions by themselves. */
   void check(List<Change> changes) {
     for (Change change : changes) {
       Keyword ident = schema.ident(change.e());
-      if (change.e() < Ids.FIRST_USER_MEMBER || (ident != null && isReserved(ident))) {
+      if (change.e() < Ids.FIRST_USER_MEMBER || (ident != null && ident.isReserved())) {
         throw change.place().invalid(schema.ident(change.e()) + " is built in, and cannot change");
       }
       Definition definition = definitions.computeIfAbsent(change.e(), unused -> before(change));
@@ -74,7 +75,7 @@ final class SchemaRules {
         definition.facts().put(change.a(), change.v());
         checkValue(change);
         if (change.a() == BuiltIns.UNIQUE) {
-          madeUnique.add(definition);
+          madeUnique.put(change.e(), definition.place());
         }
       } else {
         definition.facts().remove(change.a(), change.v());
@@ -117,31 +118,13 @@ final class SchemaRules {
     return constraints;
   }
 
-  /** Returns the composites of existing attributes that the checked changes give db/unique. */
-  List<Coverage> newUniqueComposites() {
-    List<Coverage> composites = new ArrayList<>();
-    for (Definition definition : madeUnique) {
-      List<Integer> sources =
-          listed(definition.facts().get(BuiltIns.TUPLE_ATTRS)).stream()
-              .map(name -> schema.attribute(entity((Keyword) name)))
-              .filter(Objects::nonNull)
-              .map(Attribute::id)
-              .toList();
-      if (!sources.isEmpty()) {
-        Integer id = schema.attribute(definition.e()) == null ? null : (int) definition.e();
-        Keyword ident = (Keyword) Objects.requireNonNull(definition.facts().get(BuiltIns.IDENT));
-        composites.add(new Coverage(ident, new Coverage.Subject(id, sources), definition.place()));
-      }
-    }
-    return composites;
+  /** Returns the entities that the checked changes give db/unique, with where they do. */
+  Map<Long, Place> madeUnique() {
+    return madeUnique;
   }
 
   private long entity(Keyword ident) {
     return newIdents.getOrDefault(ident, schema.entity(ident));
-  }
-
-  private static boolean isReserved(Keyword ident) {
-    return ident.namespace().equals("db") || ident.namespace().startsWith("db.");
   }
 
   private static boolean marksAttribute(int a) {
@@ -176,8 +159,8 @@ final class SchemaRules {
       throw change.place().locate(e);
     }
     boolean madeOnFirstUse =
-        ident.equals(ValueType.DATE.ident()) || TimeZoneVersions.records(ident) || enablesRights;
-    if (isReserved(ident) && !(madeOnFirstUse && change.newEntity())) {
+        ident.equals(ValueType.DATE.ident()) || TimeZoneVersions.records(ident) || definesBuiltIns;
+    if (ident.isReserved() && !(madeOnFirstUse && change.newEntity())) {
       throw change.place().invalid(ident + " is in a namespace that is kept for built-in names");
     }
     long owner = schema.entity(ident);
@@ -198,7 +181,7 @@ final class SchemaRules {
     if (!(attribute.facts().get(BuiltIns.IDENT) instanceof Keyword ident)) {
       throw attribute.invalid("is an attribute, so it needs db/ident");
     }
-    if (isReserved(ident) && !enablesRights) {
+    if (ident.isReserved() && !definesBuiltIns) {
       throw attribute.invalid("is a built-in name, so it cannot be an attribute's");
     }
     ValueType type = typeOf(attribute);

@@ -1,6 +1,7 @@
 package dev.varve.tx.rules;
 
 import dev.varve.model.Datom;
+import dev.varve.tx.Declared;
 import dev.varve.tx.UniqueValue;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +39,7 @@ public final class Surveys {
 
   public final Map<Subject, Finding> findings = new HashMap<>();
 
-  final Map<Coverage.Subject, Coverage.Finding> coverage = new HashMap<>();
+  final Map<Declared.Rule, Breaches> breaches = new HashMap<>();
 
   /** Whether each attribute had too many values to become unique without an index. */
   final Map<Integer, Boolean> needsIndex = new HashMap<>();

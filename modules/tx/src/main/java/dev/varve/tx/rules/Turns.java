@@ -195,7 +195,7 @@ public final class Turns {
     Reading reading = beside(db, plan);
     Reads reads = rules.reads(db, reading, plan);
     try {
-      Judged judged = rules.judge(reads, plan, stamp, recent);
+      Judged judged = rules.judge(reads, plan, stamp);
       if (judged == null) {
         return false;
       }

@@ -26,6 +26,7 @@ import dev.varve.model.Viewer;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.Author;
+import dev.varve.tx.Declared;
 import dev.varve.tx.Limits;
 import dev.varve.tx.Verdicts;
 import dev.varve.tx.cache.CurrentValueCache;
@@ -343,15 +344,19 @@ public final class TxRules {
     }
     Resolver resolver = new Resolver(reads, plan);
     List<Change> changes;
+    List<Change> toSchema;
     try {
       changes = Changes.of(reads, plan, resolver, composites(db.schema()), minder);
+      toSchema = changes.stream().filter(SchemaRules::covers).toList();
+      if (toSchema.isEmpty()) {
+        checkDeclared(reads, plan, resolver, changes);
+      }
     } catch (VarveException e) {
       if (reading != null && reading.hasGivenUp()) {
         return;
       }
       throw e;
     }
-    List<Change> toSchema = changes.stream().filter(SchemaRules::covers).toList();
     reads.guard.checkSchema(toSchema);
     if (toSchema.isEmpty()) {
       // This reads what the serial stage will need in order to judge it.
@@ -362,12 +367,13 @@ public final class TxRules {
       draft(reads, plan, resolver, changes, passed);
       return;
     }
-    SchemaRules rules = new SchemaRules(reads.db, extensions, plan.enablesRights);
+    SchemaRules rules = new SchemaRules(reads.db, extensions, plan.definesBuiltIns);
     SchemaRights.check(reads.db, toSchema, author);
     rules.check(toSchema);
     long startNs = nowNs();
     try {
-      rules.newUniqueComposites().forEach(coverage -> coverage.survey(db, plan.surveys));
+      Schema schema = db.schema().with(datoms(changes, db.t() + 1));
+      new Declarations(reads, plan, schema, rules, changes).survey(db);
       for (Constraint constraint : rules.newConstraints()) {
         reads.guard.checkConstraint(constraint.attribute());
         constraint.survey(reads(db, null, plan), plan.surveys, changes);
@@ -452,7 +458,7 @@ public final class TxRules {
               .apply(db.t() + 1, db.nextFamily(), db.schema(), stamp, recent));
     }
     plan.notes.advance(db.t(), recent);
-    Judged judged = judge(reads(db, reading, plan), plan, stamp, recent);
+    Judged judged = judge(reads(db, reading, plan), plan, stamp);
     if (judged == null || hasGivenUp(reading)) {
       return Optional.empty();
     }
@@ -469,7 +475,7 @@ public final class TxRules {
   }
 
   /** Returns null if the plan lacks a survey that {@link Surveys#mustBeAhead must be ahead}. */
-  @Nullable Judged judge(Reads reads, Plan plan, Stamp stamp, RecentChanges recent) {
+  @Nullable Judged judge(Reads reads, Plan plan, Stamp stamp) {
     long saved = savedAs(reads, plan);
     if (saved != Ids.NONE) {
       throw new KeyIsSaved(Ids.t(saved));
@@ -484,13 +490,13 @@ public final class TxRules {
       throw PolicyOperations.needsAdmin();
     }
     try {
-      return runRules(reads, plan, stamp, recent);
+      return runRules(reads, plan, stamp);
     } catch (VarveException e) {
       throw reads.guard.censored(e);
     }
   }
 
-  private @Nullable Judged runRules(Reads reads, Plan plan, Stamp stamp, RecentChanges recent) {
+  private @Nullable Judged runRules(Reads reads, Plan plan, Stamp stamp) {
     Db db = reads.db;
     long t = db.t() + 1;
     Resolver resolver = new Resolver(reads, plan);
@@ -506,8 +512,9 @@ public final class TxRules {
     Checks.values(minder, reads, changes);
     plan.checksSlowly = wasSlow(plan, startNs);
     Frame frame = frame(plan, changes, t, instant, stamp.checkedAuthor(), tempids(plan, resolver));
+    Declarations declarations = null;
     if (!toSchema.isEmpty()) {
-      SchemaRules rules = new SchemaRules(db, extensions, plan.enablesRights);
+      SchemaRules rules = new SchemaRules(db, extensions, plan.definesBuiltIns);
       reads.guard.checkSchema(toSchema);
       SchemaRights.check(db, toSchema, stamp.author());
       rules.check(toSchema);
@@ -515,10 +522,9 @@ public final class TxRules {
       Schema schema = db.schema().with(datoms(changes, t));
       Limits.check(db.schema().size(), schema.size());
       SchemaRights.checkShare(db.schema(), schema, toSchema, stamp.author());
-      for (Coverage coverage : rules.newUniqueComposites()) {
-        if (!coverage.check(db, changes, plan.surveys, recent)) {
-          return null;
-        }
+      declarations = new Declarations(reads, plan, schema, rules, changes);
+      if (!declarations.checkComposites(resolver)) {
+        return null;
       }
       for (Constraint constraint : rules.newConstraints()) {
         reads.guard.checkConstraint(constraint.attribute());
@@ -528,12 +534,26 @@ public final class TxRules {
       }
     }
     reads.guard.checkChanges(changes, () -> frame);
+    if (declarations == null) {
+      checkDeclared(reads, plan, resolver, changes);
+    } else if (!declarations.check(resolver)) {
+      return null;
+    }
     if (!plan.ensures.isEmpty()) {
       startNs = nowNs();
       ensure(reads, frame, plan, resolver);
       plan.checksSlowly |= wasSlow(plan, startNs);
     }
     return new Judged(changes, resolver, frame, !toSchema.isEmpty() || plan.changesPolicy);
+  }
+
+  /** Takes changes that leave the schema alone. */
+  private static void checkDeclared(
+      Reads reads, Plan plan, Resolver resolver, List<Change> changes) {
+    Declared declared = reads.declared();
+    if (!declared.rules.isEmpty()) {
+      new DeclaredChecks(reads, plan, reads.db.schema(), declared, changes).check(resolver);
+    }
   }
 
   private void ensure(Reads reads, Frame frame, Plan plan, Resolver resolver) {

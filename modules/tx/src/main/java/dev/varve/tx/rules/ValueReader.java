@@ -5,6 +5,7 @@ import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Bytes;
 import dev.varve.model.Coercion;
+import dev.varve.model.ConstraintKind;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
@@ -14,11 +15,13 @@ import dev.varve.model.TempId;
 import dev.varve.model.Unordered;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
 import dev.varve.tx.GivenName;
 import dev.varve.tx.Limits;
 import dev.varve.tx.Place;
 import dev.varve.tx.UniqueValue;
 import java.net.URI;
+import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -84,6 +87,10 @@ final class ValueReader {
 
   Attribute attribute(@Nullable Object given, Place place) {
     Attribute attribute = findAttribute(given);
+    if (attribute == null && ConstraintKind.named(new Keyword(GivenName.of(given))) != null) {
+      throw place.invalid(
+          "constraints are not enabled: have an admin send [[\"db/enableConstraints\"]] first");
+    }
     if (attribute == null) {
       throw place.invalid(
           "unknown attribute "
@@ -159,7 +166,10 @@ final class ValueReader {
     if (given instanceof Unordered set && attribute.type() == ValueType.TUPLE) {
       throw noOrder(set, "a tuple of " + attribute.ident(), place);
     }
-    Object spelled = attribute.id() <= BuiltIns.TUPLE_TYPES ? longName(attribute, given) : given;
+    Object spelled =
+        attribute.id() <= BuiltIns.TUPLE_TYPES
+            ? longName(attribute, given)
+            : asText(attribute, given);
     if (needsDateType(attribute, spelled)) {
       if (dateType == null) {
         dateType = entityMaker.apply(Map.of("db/ident", ValueType.DATE.ident()), place);
@@ -238,6 +248,18 @@ final class ValueReader {
           item == null ? absent(place.at(slot)) : scalar(attribute, type, item, place.at(slot)));
     }
     return slots;
+  }
+
+  /** A bound or a list of allowed values is of any type, so it is kept as text. */
+  private static Object asText(Attribute attribute, Object given) {
+    ConstraintKind kind = ConstraintKind.named(attribute.ident());
+    if (kind == null || kind.namesAttributes()) {
+      return given;
+    }
+    if (kind == ConstraintKind.ONE_OF) {
+      return given instanceof List<?> values ? Edn.print(new ArrayList<>(values)) : given;
+    }
+    return given instanceof Number || given instanceof Temporal ? given.toString() : given;
   }
 
   /** Spells out the names that a schema may shorten, such as "string", "one" and "identity". */

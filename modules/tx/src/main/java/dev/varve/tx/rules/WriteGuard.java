@@ -161,6 +161,14 @@ final class WriteGuard {
     return rights == null || rights.shows(datom);
   }
 
+  boolean reads(long e, int a) {
+    return rights == null || rights.reads(e, a);
+  }
+
+  boolean mayWithhold(long e) {
+    return rights != null && rights.mayWithhold(e);
+  }
+
   /** Refuses to watch an entity that is wholly hidden, or bisection would date its changes. */
   void checkWatched(long e, Place place) {
     Scan own = Scan.entity(e, Scan.ANY);
