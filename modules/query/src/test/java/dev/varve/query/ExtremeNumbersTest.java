@@ -23,7 +23,7 @@ class ExtremeNumbersTest {
           (stddev ?y)   | identity   | 1e200 -1e200            | 1.0E200
           (stddev ?y)   | identity   | 1e-200 -1e-200          | 1.0E-200
           (variance ?y) | identity   | 1e200 -1e200            | INVALID
-          (avg ?y)      | identity   | 1e400M                  | 1E+400M
+          (avg ?y)      | identity   | 1e400M                  | 1.000000000000000000000000000000000E+400M
           (avg ?y)      | identity   | 1e400M 1.0              | INVALID
           (avg ?y)      | identity   | 0.10M 0.25M             | 0.175M
           (avg ?y)      | identity   | 1 2                     | 1.5

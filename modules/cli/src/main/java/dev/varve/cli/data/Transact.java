@@ -170,7 +170,7 @@ public final class Transact implements Callable<Integer> {
     DryRun.Sifter each =
         (made, onNew) -> {
           made.forEach(item -> onNew.accept(item, EncodedRequest.of(item.request())));
-          return items.size() - unsaved.size();
+          return (long) items.size() - unsaved.size();
         };
     ClusterDir dir = options.dir.get();
     try (Host host = dir.adminUntilRecovery()) {
