@@ -308,6 +308,7 @@ public final class Applier implements AutoCloseable {
       group = apply(slice, group, startNs);
       if (slice.attempts.isEmpty()) {
         slices.remove(slice);
+        slice.end();
         judged.add(slice.judged);
       }
       if (judged.size() == SLICES_APPENDED_TOGETHER) {

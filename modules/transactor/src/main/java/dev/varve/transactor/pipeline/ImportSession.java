@@ -1,5 +1,8 @@
 package dev.varve.transactor.pipeline;
 
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.concurrent.atomic.LongAdder;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.VarveException;
@@ -72,6 +75,15 @@ final class ImportSession {
     }
   }
 
+  /** What the serial stage may have to wait for, before it can take a slice. */
+  private enum Step {
+    SENDER,
+    INDEXER,
+    DRAFT,
+    STORAGE,
+    REHEARSAL
+  }
+
   /** Consecutive attempts of one call. */
   final class Slice implements Applier.Work {
     final Call call;
@@ -80,8 +92,26 @@ final class ImportSession {
     boolean endsCall;
     private long bytes;
 
+    /** When it had passed each {@link Step}. */
+    private final long[] passedNs = new long[Step.values().length];
+
     private Slice(Call call) {
       this.call = call;
+      Arrays.fill(passedNs, host.nowNs());
+    }
+
+    /** Counts the time since the serial stage ended the slice before, by what this one lacked. */
+    void end() {
+      for (Step step : Step.values()) {
+        long waitNs = Math.max(0, passedNs[step.ordinal()] - lastEndNs);
+        waitedNs.get(step.ordinal()).add(waitNs);
+        lastEndNs += waitNs;
+      }
+      lastEndNs = host.nowNs();
+    }
+
+    private void pass(Step step) {
+      passedNs[step.ordinal()] = host.nowNs();
     }
 
     boolean isStopped() {
@@ -124,6 +154,7 @@ final class ImportSession {
   private final Applier applier;
   private final Retries retries;
   private final BooleanSupplier hasRoom;
+  private final List<LongAdder> waitedNs = new ArrayList<>();
 
   // Guarded by this.
   private final List<CompletableFuture<Unit>> lastJudged = new ArrayList<>();
@@ -137,6 +168,8 @@ final class ImportSession {
 
   /** The serial stage owns it. */
   private boolean held;
+
+  private long lastEndNs;
 
   /** Takes a test of whether novelty has room for more. */
   ImportSession(
@@ -155,6 +188,15 @@ final class ImportSession {
     this.applier = applier;
     this.retries = retries;
     this.hasRoom = hasRoom;
+    this.lastEndNs = host.nowNs();
+    for (Step step : Step.values()) {
+      String name = step.name().toLowerCase(Locale.ROOT);
+      waitedNs.add(
+          host.metrics()
+              .counter(
+                  "transactor_import_" + name + "_nanoseconds",
+                  "Time in which an import's next transaction waited for its " + name));
+    }
   }
 
   static VarveException startAgain() {
@@ -220,7 +262,7 @@ final class ImportSession {
         judged(FETCHED_AHEAD)
             .thenCompose(_ -> step(slice, this::fetch))
             .thenCompose(_ -> mayRehearse)
-            .thenCompose(_ -> step(slice, preparation::rehearse))
+            .thenCompose(_ -> step(slice, this::rehearse))
             .exceptionally(failure -> {
               slice.attempts.forEach(attempt -> attempt.refusal = VarveException.from(failure));
               return Unit.UNIT;
@@ -237,20 +279,31 @@ final class ImportSession {
     return lastJudged.size() < back ? Unit.done() : lastJudged.get(lastJudged.size() - back);
   }
 
-  private CompletableFuture<Unit> step(Slice slice, Consumer<List<Attempt>> step) {
+  private CompletableFuture<Unit> step(Slice slice, Consumer<Slice> step) {
     return stopped
         ? Unit.done()
-        : preparation.spawn(slice.bytes, () -> step.accept(slice.attempts));
+        : preparation.spawn(slice.bytes, () -> step.accept(slice));
   }
 
-  private void fetch(List<Attempt> attempts) {
+  private void fetch(Slice slice) {
     for (long startNs = host.nowNs(); !stopped && !hasRoom.getAsBoolean(); ) {
       if (host.nowNs() - startNs > ROOM_PATIENCE.toNanos()) {
         throw Admission.indexingIsBehind();
       }
       host.await(host.delay(ROOM_POLL));
+      slice.pass(Step.INDEXER);
     }
-    preparation.draft(attempts);
-    retries.check(attempts);
+    List<Attempt> cold = preparation.draft(slice.attempts);
+    slice.pass(Step.DRAFT);
+    if (!cold.isEmpty()) {
+      preparation.fetch(cold);
+    }
+    retries.check(slice.attempts);
+    slice.pass(Step.STORAGE);
+  }
+
+  private void rehearse(Slice slice) {
+    preparation.rehearse(slice.attempts);
+    slice.pass(Step.REHEARSAL);
   }
 }

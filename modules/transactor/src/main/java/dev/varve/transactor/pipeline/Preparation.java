@@ -195,10 +195,11 @@ public final class Preparation {
   }
 
   /**
-   * As {@link #fetch}, far ahead of some attempts' turn. Those with nothing to fetch are rehearsed
-   * now, while their plans are in this core's caches, and keep only their drafts.
+   * Plans some attempts far ahead of their turn, and returns those that need a {@link #fetch}. The
+   * others are rehearsed now, while their plans are in this core's caches, and keep only their
+   * drafts.
    */
-  void draft(List<Attempt> attempts) {
+  List<Attempt> draft(List<Attempt> attempts) {
     Db db = latest.get();
     List<Attempt> cold = new ArrayList<>();
     for (int at = 0; at < attempts.size(); at += PLANNED_TOGETHER) {
@@ -210,9 +211,7 @@ public final class Preparation {
         }
       }
     }
-    if (!cold.isEmpty()) {
-      fetch(cold);
-    }
+    return cold;
   }
 
   private List<Plan> planLight(List<Attempt> attempts, Db db) {
