@@ -1,5 +1,7 @@
 package dev.varve.transactor;
 
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.storage.BlockRequest;
 import dev.varve.storage.SegmentReader;
@@ -14,6 +16,7 @@ public final class DistantSegments implements SegmentReader {
   private final SegmentReader near;
   private int underWay;
   public int mostUnderWay;
+  public boolean isDown;
   public Duration roundTrip = Duration.ofMillis(10);
 
   public DistantSegments(Host host, SegmentReader near) {
@@ -24,6 +27,10 @@ public final class DistantSegments implements SegmentReader {
   @Override
   public CompletableFuture<List<BlockRequest.Reply>> read(
       List<BlockRequest> requests, Priority priority) {
+    if (isDown) {
+      return CompletableFuture.failedFuture(
+          new VarveException(ErrorCode.UNAVAILABLE, "no keeper answers"));
+    }
     mostUnderWay = Math.max(mostUnderWay, ++underWay);
     CompletableFuture<SegmentReader> reached = new CompletableFuture<>();
     host.schedule(

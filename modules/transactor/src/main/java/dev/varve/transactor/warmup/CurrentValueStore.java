@@ -54,7 +54,11 @@ public final class CurrentValueStore {
   private static final int LOG_READ_BYTES = 2 << 20;
   private static final int SHORT_BACKLOG = 256;
   private static final Duration POLL = Duration.ofMillis(10);
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final Duration AFTER_FAILURE = Duration.ofMillis(250);
+  private static final Duration PROMPT = Duration.ofSeconds(5);
+
+  /** A sound file is worth waiting for as long as doing without it would take. */
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final Host host;
   private final Cluster cluster;
@@ -225,13 +229,18 @@ public final class CurrentValueStore {
     }
   }
 
+  /** Gives nothing if storage fails, which says nothing against the file. */
   private CompletableFuture<List<Frame>> log(long afterT, long lastT) {
     return afterT >= lastT
         ? CompletableFuture.completedFuture(List.of())
         : stored
             .log(afterT, LOG_READ_BYTES)
             .thenApply(batch ->
-                batch.frames().subList(0, (int) Math.min(batch.frames().size(), lastT - afterT)));
+                batch.frames().subList(0, (int) Math.min(batch.frames().size(), lastT - afterT)))
+            .exceptionallyCompose(failure -> {
+              LOG.debug("{} waits for the log: {}", host.name(), failure.getMessage());
+              return host.delay(AFTER_FAILURE).thenApply(_ -> List.of());
+            });
   }
 
   /** The files of another transactor. */
@@ -273,7 +282,7 @@ public final class CurrentValueStore {
 
     private CompletableFuture<byte[]> fetch(Part part) throws IOException {
       require(mayGoOn);
-      return host.network().call(node.address(), READ, part, PATIENCE);
+      return host.network().call(node.address(), READ, part, PROMPT);
     }
   }
 
@@ -313,8 +322,12 @@ public final class CurrentValueStore {
 
   private void pause(long sinceNs, BooleanSupplier mayGoOn) throws IOException {
     require(mayGoOn);
-    if (host.nowNs() - sinceNs > PATIENCE.toNanos()) {
-      throw new IOException("the log has not got as far as the file");
+    long waitedNs = host.nowNs() - sinceNs;
+    if (waitedNs > PATIENCE.toNanos()) {
+      throw new IOException("the log could not be read as far as the file");
+    }
+    if (waitedNs > PROMPT.toNanos()) {
+      restoring = null;
     }
     host.await(host.delay(POLL));
   }

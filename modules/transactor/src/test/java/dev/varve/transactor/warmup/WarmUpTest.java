@@ -156,6 +156,27 @@ class WarmUpTest {
     assertThat(fresh.figure("present_loads")).isLessThanOrEqualTo(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"a, 1", "a, 30", "b, 1", "b, 30"})
+  void aFileOutlastsStorageThatIsStillStarting(String name, int seconds) {
+    Rig rig = written(false, TransactorConfig.defaults().withDisk());
+    if (name.equals("a")) {
+      rig.a.host.kill();
+    }
+    DistantSegments storage = new DistantSegments(rig.peer, rig.segments);
+    Rig.Node fresh = rig.restart(name, storage);
+    rig.world.runUntil(() -> fresh.host.metrics().values().containsKey("present_loads"));
+    storage.isDown = true;
+    rig.run(1000L * seconds);
+    assertThat(fresh.figure("transactor_warm")).isZero();
+
+    storage.isDown = false;
+    rig.run(500);
+    assertThat(fresh.figure("transactor_warm")).isEqualTo(1);
+    assertThat(fresh.figure("present_families")).isEqualTo(CLAIMS);
+    assertThat(fresh.figure("present_loads")).isLessThanOrEqualTo(1);
+  }
+
   @Test
   void aDamagedFileIsPassedOver() throws IOException {
     Rig rig = written(false, TransactorConfig.defaults().withDisk());
