@@ -1,8 +1,5 @@
 package dev.varve.transactor.pipeline;
 
-import java.util.Arrays;
-import java.util.Locale;
-import java.util.concurrent.atomic.LongAdder;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.VarveException;
@@ -13,12 +10,15 @@ import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -280,9 +280,7 @@ final class ImportSession {
   }
 
   private CompletableFuture<Unit> step(Slice slice, Consumer<Slice> step) {
-    return stopped
-        ? Unit.done()
-        : preparation.spawn(slice.bytes, () -> step.accept(slice));
+    return stopped ? Unit.done() : preparation.spawn(slice.bytes, () -> step.accept(slice));
   }
 
   private void fetch(Slice slice) {
