@@ -158,8 +158,6 @@ Seen:
 - [C161](bugs/C161-reads-while-relays-fail.md) is worse. Side by side on five busy cores each, `bin/faults run --spare-storage --rounds 1 --writes 280 --reads 400` failed 28 reads at 35644b19 and 2,402 on the new path, mostly as `overloaded`. Bearing a crowd for 3 s in place of 1 failed 2,267, and broke `PeerOverloadTest`, so that is no fix.
 - A transactor that starts before storage gives up its warm file, which cost two minutes [at full size](where-the-time-goes.md#what-went-wrong).
 - `SmallHeapTest` ran out of heap twice on very busy cores. Two uncounted copies have gone since, but the cause is not proved.
-- The first harness reported seven false conflicts in one run on five busy cores (`--spare-storage --rounds 1 --writes 280 --reads 400`). Two were traced. Each was an embedded peer's resend after `unknown-outcome`, whose `actual` had held during its first attempt and not since.
-  The manual says that a resend waits for the same work, and the checker allows that over HTTP only. So the checker may be too strict. It was not changed.
 - On two cores, 452 threads were blocked at `TimerThread`'s monitor, which nobody held. That may be the cause of C24's hangs.
 - A peer stayed off its own relay for 30 s after every node was killed: see [the record](record-6ee13088.md).
 - A Java application printed nothing for 20 s after a pause through a change of the log group, in one run of three.

@@ -45,8 +45,11 @@ final class Checks {
   }
 
   /** Checks each newly asserted value, derived or not, against its attribute's predicates. */
-  static void values(FunctionRunner minder, Reads reads, List<Change> changes) {
-    Map<Integer, List<Symbol>> predicates = predicates(reads, changes);
+  static void values(
+      FunctionRunner minder,
+      Reads reads,
+      List<Change> changes,
+      Map<Integer, List<Symbol>> predicates) {
     if (!predicates.isEmpty()) {
       minder.run(
           reads.reading,

@@ -19,6 +19,7 @@ import dev.varve.model.Instants;
 import dev.varve.model.Position;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
+import dev.varve.model.Symbol;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
@@ -231,7 +232,11 @@ public final class TxRules {
     return host == null ? 0 : host.nowNs();
   }
 
-  /** Tells whether a plan's work that began then was slow, and notes it if so. */
+  /**
+   * Tells whether a plan's work that began then was slow, and notes it if so. A resend then hears
+   * this plan's verdict, so ask only if a function, a predicate or a survey ran: any thread can
+   * stall.
+   */
   private boolean wasSlow(Plan plan, long startNs) {
     boolean isSlow = nowNs() - startNs > FunctionRunner.QUICK.toNanos();
     plan.wasSlow |= isSlow;
@@ -411,9 +416,10 @@ public final class TxRules {
    */
   private boolean tryPredicates(
       Reads reads, Plan plan, Resolver resolver, List<Change> changes, boolean keepsSchema) {
+    Map<Integer, List<Symbol>> predicates = Checks.predicates(reads, changes);
     long startNs = nowNs();
     try {
-      Checks.values(minder, reads, changes);
+      Checks.values(minder, reads, changes, predicates);
       if (keepsSchema && !plan.ensures.isEmpty()) {
         long now = host == null ? 0 : host.wallMicros();
         long instant = plan.instant == null ? now : plan.instant.micros();
@@ -427,7 +433,8 @@ public final class TxRules {
       }
       return false;
     } finally {
-      plan.checksSlowly = wasSlow(plan, startNs);
+      plan.checksSlowly =
+          !(predicates.isEmpty() && plan.ensures.isEmpty()) && wasSlow(plan, startNs);
     }
   }
 
@@ -508,9 +515,10 @@ public final class TxRules {
         toSchema.add(change);
       }
     }
+    Map<Integer, List<Symbol>> predicates = Checks.predicates(reads, changes);
     long startNs = nowNs();
-    Checks.values(minder, reads, changes);
-    plan.checksSlowly = wasSlow(plan, startNs);
+    Checks.values(minder, reads, changes, predicates);
+    plan.checksSlowly = !predicates.isEmpty() && wasSlow(plan, startNs);
     Frame frame = frame(plan, changes, t, instant, stamp.checkedAuthor(), tempids(plan, resolver));
     Declarations declarations = null;
     if (!toSchema.isEmpty()) {
