@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import dev.varve.model.Datom;
 import org.jspecify.annotations.Nullable;
 
 /** A connection as one viewer may use it. Every HTTP call goes through one. Thread-safe. */
@@ -82,6 +83,20 @@ public final class FilteredConnection implements Connection {
    */
   public Database withFixedRights(Basis basis) {
     return ((PeerDatabase) db(basis)).fixed();
+  }
+
+  /** A scan that is read in batches, by one thread at a time, until one fails. */
+  public interface Batches {
+    /** Walks about so many bytes of datoms, adds those that show, and tells if more may follow. */
+    boolean read(long bytes, List<Datom> batch);
+  }
+
+  /**
+   * As {@link Database#datoms}, but the time limit and the rights' lease are checked once a batch.
+   * So the caller must call {@link #requireRights} before it shows anything.
+   */
+  public static Batches batches(Database view, Scan scan) {
+    return ((PeerDatabase) view).batches(scan);
   }
 
   /** Throws if what was read from a value {@link #withFixedRights} may no longer be shown. */

@@ -56,6 +56,8 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import dev.varve.db.history.Datoms;
+import dev.varve.db.history.HeapSize;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -682,6 +684,36 @@ final class PeerDatabase implements Database {
     return sinceT == NOT_SINCE && !history ? db() : new ViewDb(db(), sinceT, history);
   }
 
+  /** Opens a scan that has the hidden datoms too. */
+  private Iterator<Datom> unjudged(Db db, Scan scan) {
+    Snapshot all = whole(db);
+    Function<Scan, Iterator<Datom>> open =
+        part -> history ? all.history(part, sinceT) : all.scan(part);
+    return all.resumable(
+        scan, db instanceof FilteredDb filtered ? part -> filtered.unjudged(part, open) : open);
+  }
+
+  /** See {@link FilteredConnection#batches}. */
+  FilteredConnection.Batches batches(Scan scan) {
+    PeerDatabase view = fixed();
+    Iterator<Datom> datoms = time.read(() -> unjudged(view.db(), scan));
+    return (bytes, batch) ->
+        time.read(() -> {
+          Rights rights = view.rights();
+          for (long left = bytes; left > 0; ) {
+            Datom datom = Datoms.poll(datoms);
+            if (datom == null) {
+              return false;
+            }
+            left -= HeapSize.ofDatom(datom);
+            if (datom.t() > sinceT && (rights == null || rights.shows(datom))) {
+              batch.add(datom);
+            }
+          }
+          return true;
+        });
+  }
+
   private Iterable<Fact> facts(Scans.@Nullable Narrowed narrowed) {
     if (narrowed == null) {
       return List.of();
@@ -692,16 +724,9 @@ final class PeerDatabase implements Database {
     return () -> {
       PeerDatabase view = fixed();
       Db db = view.db();
-      Snapshot all = whole(db);
       FilteredDb filtered = db instanceof FilteredDb some ? some : null;
-      Function<Scan, Iterator<Datom>> open =
-          part -> history ? all.history(part, sinceT) : all.scan(part);
       // Each datom that is passed over is a step too, since there may be any number of those.
-      Iterator<Datom> datoms =
-          time.steps(() ->
-              all.resumable(
-                  narrowed.scan(),
-                  filtered == null ? open : part -> filtered.unjudged(part, open)));
+      Iterator<Datom> datoms = time.steps(() -> unjudged(db, narrowed.scan()));
       // A stream's iterator would keep the last fact, which may be large.
       return new Iterator<>() {
         private @Nullable Datom unjudged;

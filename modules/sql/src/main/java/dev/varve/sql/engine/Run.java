@@ -75,7 +75,7 @@ final class Run {
   /** Every loop calls it, at each row or like step. */
   void check() {
     if (isCancelled) {
-      throw new SqlException("57014", "canceling statement due to user request");
+      throw SqlException.cancelled();
     }
     if ((++steps & 15) == 0 && System.nanoTime() - startNanos > limitNanos) {
       throw SqlException.timeout();

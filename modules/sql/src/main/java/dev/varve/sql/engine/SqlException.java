@@ -16,6 +16,10 @@ public final class SqlException extends RuntimeException {
     return new SqlException("0A000", what + " is not supported");
   }
 
+  public static SqlException cancelled() {
+    return new SqlException("57014", "canceling statement due to user request");
+  }
+
   public static SqlException timeout() {
     return new SqlException("57014", "canceling statement due to statement timeout");
   }

@@ -33,16 +33,24 @@ import java.util.stream.Stream;
 import org.h2.value.Value;
 import org.h2.value.ValueBigint;
 import org.h2.value.ValueNull;
+import dev.varve.model.Scan;
+import dev.varve.peer.FilteredConnection;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One of Varve's tables, or its history. Every fact comes from {@link Database#datoms} of the
+ * One of Varve's tables, or its history. Every fact comes from a scan of the
  * viewer's database, which alone decides what is hidden.
  *
  * <p>Column 0 is the entity, and the attributes follow. Then come a transaction's number, in that
  * table alone, and a history's start and end.
  */
 final class StoredTable implements Source {
+  static final int FIRST_BATCH_BYTES = 1 << 10;
+
+  /** Of all the columns together. */
+  private static final int MOST_BATCH_BYTES = 1 << 20;
+
   private record Layout(String name, List<Attribute> attributes, List<Column> columns) {}
 
   private static final LoadingCache<Schema, Map<String, Layout>> LAYOUTS =
@@ -56,6 +64,7 @@ final class StoredTable implements Source {
   private final boolean isHistory;
   private final boolean isList;
   private final int numberColumn;
+  private long batchBytes = FIRST_BATCH_BYTES;
 
   StoredTable(Run run, Database db, Syntax.Name name, boolean isHistory) {
     Layout layout = LAYOUTS.get(db.schema()).get(name.text());
@@ -148,7 +157,7 @@ final class StoredTable implements Source {
 
   @Override
   public Iterator<Value[]> scan(BitSet used) {
-    return rows(attribute -> db.datoms(Index.AEVT, attribute.ident()), used);
+    return rows(attribute -> facts(Scan.attribute(attribute.id())), used);
   }
 
   @Override
@@ -157,27 +166,27 @@ final class StoredTable implements Source {
       return ofEntity(column == 0 ? value.getLong() : Ids.transaction(value.getLong()), used);
     }
     Attribute attribute = attributes.get(column - 1);
-    Object v = Carrier.unpack(columns.get(column).type(), value);
-    if (v == null || !canBeStored(attribute, v)) {
+    Object v = Objects.requireNonNull(Carrier.unpack(columns.get(column).type(), value));
+    if (attribute.isRef() && !isId((Long) v)) {
       return Collections.emptyIterator();
     }
-    Iterable<Fact> holders =
-        attribute.isRef()
-            ? db.datoms(Index.VAET, v, attribute.ident())
-            : db.datoms(Index.AVET, attribute.ident(), v);
+    Iterator<Datom> holders =
+        facts(
+            attribute.isRef()
+                ? Scan.refsTo((Long) v, attribute.id())
+                : Scan.value(attribute.id(), v));
     if (isList) {
       return rows(_ -> holders, used);
     }
     // A history names a holder once for each time that it gained or lost the value.
-    Iterator<Fact> facts = holders.iterator();
     return new Iterator<>() {
       private Iterator<Value[]> rows = Collections.emptyIterator();
       private long last = Ids.NONE;
 
       @Override
       public boolean hasNext() {
-        while (!rows.hasNext() && facts.hasNext()) {
-          long e = facts.next().e();
+        while (!rows.hasNext() && holders.hasNext()) {
+          long e = holders.next().e();
           rows = e == last ? rows : ofEntity(e, used);
           last = e;
         }
@@ -194,10 +203,6 @@ final class StoredTable implements Source {
     };
   }
 
-  private static boolean canBeStored(Attribute attribute, Object value) {
-    return !attribute.isRef() || isId((Long) value);
-  }
-
   private static boolean isId(long e) {
     return e >= 0 && e < Ids.LIMIT;
   }
@@ -206,11 +211,11 @@ final class StoredTable implements Source {
     if (!isId(e)) {
       return Collections.emptyIterator();
     }
-    Function<Attribute, Iterable<Fact>> read = each -> db.datoms(Index.EAVT, e, each.ident());
+    Function<Attribute, Iterator<Datom>> read = each -> facts(Scan.entity(e, each.id()));
     if (!isHistory && !isList) {
       // The other columns matter only if they alone give the entity a row.
       Iterator<Value[]> narrow =
-          rows(each -> used.get(attributes.indexOf(each) + 1) ? read.apply(each) : List.of(), used);
+          rows(each -> used.get(attributes.indexOf(each) + 1) ? read.apply(each) : Collections.emptyIterator(), used);
       if (narrow.hasNext()) {
         return narrow;
       }
@@ -218,15 +223,33 @@ final class StoredTable implements Source {
     return rows(read, used);
   }
 
-  private Iterator<Value[]> rows(Function<Attribute, Iterable<Fact>> read, BitSet used) {
-    List<Iterator<Datom>> scans = new ArrayList<>(attributes.size());
-    for (Attribute attribute : attributes) {
-      scans.add(
-          map(
-              read.apply(attribute).iterator(),
-              fact -> new Datom(fact.e(), attribute.id(), fact.v(), fact.t(), fact.added())));
+  private Iterator<Datom> facts(Scan scan) {
+    return new Facts(run, FilteredConnection.batches(db, scan), this::largerBatch);
+  }
+
+  /** Batches grow while scans go on and memory is to spare. Each column may hold two. */
+  private long largerBatch() {
+    long all = batchBytes * attributes.size();
+    if (2 * all <= MOST_BATCH_BYTES && run.memory.hasRoom()) {
+      run.memory.add(2 * all);
+      batchBytes *= 2;
     }
-    return map(new TableRows(scans, isHistory, isList), row -> values(row, used));
+    return batchBytes;
+  }
+
+  private Iterator<Value[]> rows(Function<Attribute, Iterator<Datom>> read, BitSet used) {
+    TableRows rows = new TableRows(attributes.stream().map(read).toList(), isHistory, isList);
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return rows.hasNext();
+      }
+
+      @Override
+      public Value[] next() {
+        return values(rows.next(), used);
+      }
+    };
   }
 
   private Value[] values(TableRows.Row row, BitSet used) {
@@ -249,20 +272,5 @@ final class StoredTable implements Source {
       }
     }
     return values;
-  }
-
-  private <A, B> Iterator<B> map(Iterator<A> items, Function<A, B> mapping) {
-    return new Iterator<>() {
-      @Override
-      public boolean hasNext() {
-        run.check();
-        return items.hasNext();
-      }
-
-      @Override
-      public B next() {
-        return mapping.apply(items.next());
-      }
-    };
   }
 }

@@ -162,7 +162,7 @@ public final class SqlServer implements AutoCloseable {
   void cancel(long key) {
     Conversation running = conversations.get(key);
     if (running != null) {
-      running.cancel(new SqlException("57014", "canceling statement due to user request"));
+      running.cancel(SqlException.cancelled());
     }
   }
 
