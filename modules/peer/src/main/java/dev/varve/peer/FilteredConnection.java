@@ -17,6 +17,7 @@ import dev.varve.db.PastHolders;
 import dev.varve.db.memory.Allowance;
 import dev.varve.db.rights.Rights;
 import dev.varve.model.DatabaseInfo;
+import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
@@ -34,7 +35,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import dev.varve.model.Datom;
 import org.jspecify.annotations.Nullable;
 
 /** A connection as one viewer may use it. Every HTTP call goes through one. Thread-safe. */

@@ -14,6 +14,8 @@ import dev.varve.db.Db;
 import dev.varve.db.Lookups;
 import dev.varve.db.Snapshot;
 import dev.varve.db.ViewDb;
+import dev.varve.db.history.Datoms;
+import dev.varve.db.history.HeapSize;
 import dev.varve.db.history.Key;
 import dev.varve.db.memory.Allowance;
 import dev.varve.db.pull.Pull;
@@ -56,8 +58,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import dev.varve.db.history.Datoms;
-import dev.varve.db.history.HeapSize;
 import org.jspecify.annotations.Nullable;
 
 /**

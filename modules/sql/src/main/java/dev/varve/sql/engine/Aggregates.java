@@ -20,11 +20,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.h2.value.ValueBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Translates one call of an aggregate or a window function. H2 counts, sums and compares, and all
- * that could round is worked out from those.
+ * Translates one call of an aggregate or a window function. The groups or H2's windows count, sum
+ * and compare, and all that could round is worked out from those.
  */
 final class Aggregates {
   private static final Set<String> AGGREGATES =
@@ -41,16 +42,19 @@ final class Aggregates {
   private final Expressions expressions;
   private final Casts casts;
 
-  /** What H2 keeps of each row. */
+  /** The arguments and then the keys. */
   private final List<Term> inputs = new ArrayList<>();
 
-  private String distinct = "";
-  private String suffix = "";
+  private final Call call;
+  private final @Nullable Grouping groups;
+  private String over = "";
 
-  Aggregates(Run run, Scope scope, Expressions expressions) {
+  Aggregates(Run run, Scope scope, Expressions expressions, Call call) {
     this.run = run;
     this.scope = scope;
     this.expressions = expressions;
+    this.call = call;
+    groups = scope.groups;
     casts = new Casts(run);
   }
 
@@ -81,43 +85,36 @@ final class Aggregates {
         + (order.hasNullsFirst() ? " NULLS FIRST" : " NULLS LAST");
   }
 
-  Term term(Call call) {
+  Term term() {
     Options options = call.options();
     Window window = options.over();
-    List<Expr> keys = scope.groups;
     boolean allowsWindows = scope.allowsWindows;
-    check(call);
+    check();
     int ownUses = scope.ownUses;
     int outerUses = scope.outerUses;
-    scope.groups = window == null ? null : keys;
+    scope.groups = window == null ? null : groups;
     scope.allowsWindows = false;
     List<Term> arguments = new ArrayList<>(expressions.terms(call.arguments()));
     inputs.addAll(arguments);
-    String order = order(options.order());
+    order(options.order());
     Term filter =
         options.filter() == null ? null : expressions.condition(options.filter(), "FILTER");
     if (window == null && scope.ownUses == ownUses && scope.outerUses > outerUses) {
       throw SqlException.unsupported("an aggregate of only an outer query's columns");
     }
-    if (options.isDistinct() || call.name().equals("string_agg")) {
-      filter = counted(filter, options.isDistinct(), Objects.requireNonNull(keys));
-    }
-    distinct = options.isDistinct() ? "DISTINCT " : "";
     if (filter != null && !arguments.isEmpty()) {
       // Aggregates skip NULL. H2's own FILTER fails if the first group has no row that passes.
       arguments.set(0, run.onlyIf(filter, arguments.getFirst()));
     }
-    suffix = window == null ? "" : over(window, call.name());
+    over = window == null ? "" : over(window, call.name());
     Term result =
-        WINDOWED.contains(call.name())
-            ? windowed(call.name(), arguments)
-            : aggregate(call, arguments, order);
-    scope.groups = keys;
+        WINDOWED.contains(call.name()) ? windowed(call.name(), arguments) : aggregate(arguments);
+    scope.groups = groups;
     scope.allowsWindows = allowsWindows;
     return result;
   }
 
-  private void check(Call call) {
+  private void check() {
     Options options = call.options();
     boolean isText = call.name().equals("string_agg");
     if (options.over() == null && WINDOWED.contains(call.name())) {
@@ -137,16 +134,6 @@ final class Aggregates {
     }
   }
 
-  /** Adds to the filter of an aggregate that keeps its values a call that counts them. */
-  private Term counted(@Nullable Term filter, boolean isDistinct, List<Expr> keys) {
-    List<Term> kept = new ArrayList<>(inputs);
-    if (isDistinct) {
-      kept.addAll(expressions.terms(keys));
-    }
-    Term count = scope.holdings.all(kept, scope.holdings.anchor(), isDistinct, false);
-    return filter == null ? count : run.onlyIf(filter, count);
-  }
-
   private String order(List<Order> order) {
     List<String> keys = new ArrayList<>();
     for (Order each : order) {
@@ -163,18 +150,17 @@ final class Aggregates {
     inputs.addAll(partition);
     String order = order(window.order());
     scope.hasWindows = true;
-    Term anchor = anchor();
-    partition.add(scope.holdings.all(inputs, anchor, false, true));
+    partition.add(scope.holdings.window(inputs));
     String frame =
         AGGREGATES.contains(name)
             ? window.frame()
             : name.endsWith("_value") ? edgeFrame(window, name) : "";
     if (!frame.contains("unbounded") && frame.matches(".*\\d.*")) {
-      partition.add(bounded(frame, anchor));
+      partition.add(bounded(frame));
     }
     if (order.isEmpty() && (!AGGREGATES.contains(name) || !frame.isEmpty())) {
       // H2 wants an order here, so it gets one in which all rows tie.
-      order = run.call(BOOL, _ -> Carrier.pack(BOOL, true), List.of(anchor)).sql();
+      order = scope.holdings.forEachRow(BOOL, List.of(), _ -> ValueBoolean.TRUE).sql();
     }
     return " OVER (PARTITION BY %s%s%s)"
         .formatted(
@@ -199,7 +185,7 @@ final class Aggregates {
   }
 
   /** H2 reads a sliding frame anew for each row, and cannot be stopped, so this counts ahead. */
-  private Term bounded(String frame, Term anchor) {
+  private Term bounded(String frame) {
     long width =
         Pattern.compile("\\d+")
             .matcher(frame)
@@ -207,24 +193,23 @@ final class Aggregates {
             .mapToLong(each -> Long.parseLong(each.group()))
             .sum();
     long[] rows = {0};
-    Run.Operation count =
+    return scope.holdings.forEachRow(
+        BOOL,
+        List.of(),
         _ -> {
           if (++rows[0] * Math.min(width, rows[0]) > MAX_FRAME_READS) {
             throw new SqlException(
                 "54000", "a sliding frame's rows times its width is over " + MAX_FRAME_READS);
           }
-          return true;
-        };
-    return run.apply(BOOL, count, anchor);
+          return ValueBoolean.TRUE;
+        });
   }
 
-  /** Counts a long value that H2 may keep. The call also keeps the type of a constant NULL. */
+  /**
+   * Counts a long value that a window may keep. The call also keeps the type of a constant NULL.
+   */
   private Term kept(Term value) {
-    return scope.holdings.value(value, anchor(), 2 * Holdings.SLOT_BYTES);
-  }
-
-  private Term anchor() {
-    return scope.groups == null ? scope.holdings.anchor() : new Term("COUNT(*)", INT8);
+    return over.isEmpty() ? value : scope.holdings.value(value, 2 * Holdings.SLOT_BYTES);
   }
 
   private Term windowed(String name, List<Term> arguments) {
@@ -261,36 +246,36 @@ final class Aggregates {
         distance);
   }
 
-  private Term aggregate(Call call, List<Term> arguments, String order) {
+  private Term aggregate(List<Term> arguments) {
     String name = call.name();
     if (name.equals("string_agg") && arguments.size() == 2) {
-      return text(call, arguments, order);
+      return text(arguments);
     } else if (arguments.size() != 1) {
       throw missing(name, arguments);
     }
     Term value = arguments.getFirst();
     SqlType type = value.type();
     if (name.equals("count")) {
-      return h2(INT8, name, distinct.isEmpty() ? value : Casts.distinguishable(value));
+      return total(INT8, name, call.options().isDistinct() ? Casts.distinguishable(value) : value);
     }
     Casts.distinguishable(value);
 
     Term input = kept(value);
     if (name.matches("min|max") && type != BOOL && type != SqlType.BYTEA) {
-      return h2(type, name, input);
+      return total(type, name, input);
     } else if (name.startsWith("bool_") && type == BOOL) {
-      return h2(BOOL, name, input);
+      return total(BOOL, name, input);
     } else if (name.matches("sum|avg") && type.isNumber()) {
       SqlType total =
           type.isWhole() ? NUMERIC : name.equals("avg") && type.isFloat() ? FLOAT8 : type;
-      Term sum = run.strict(total, a -> a.values()[0], h2(total, "sum", input));
+      Term sum = run.strict(total, a -> a.values()[0], total(total, "sum", input));
       return name.equals("avg")
-          ? Functions.call(run, "/", List.of(sum, h2(INT8, "count", input)))
+          ? Functions.call(run, "/", List.of(sum, total(INT8, "count", input)))
           : casts.cast(sum, type.isWhole() && type != INT8 ? INT8 : total);
     } else if (name.matches("(stddev|var).*")
         && type.isNumber()
         && !type.isFloat()
-        && distinct.isEmpty()) {
+        && !call.options().isDistinct()) {
       return spread(name, casts.cast(input, NUMERIC));
     }
     throw missing(name, arguments);
@@ -310,35 +295,46 @@ final class Aggregates {
     return run.strict(
         NUMERIC,
         spread,
-        h2(INT8, "count", value),
-        h2(NUMERIC, "sum", value),
-        h2(NUMERIC, "sum", square));
+        total(INT8, "count", value),
+        total(NUMERIC, "sum", value),
+        total(NUMERIC, "sum", square));
   }
 
-  /** H2 takes only a literal for the separator. So each value brings one, and the first is cut. */
-  private Term text(Call call, List<Term> arguments, String order) {
+  private Term text(List<Term> arguments) {
     Term value = casts.require(arguments.get(0), TEXT, "string_agg");
     Term given = casts.require(arguments.get(1), TEXT, "string_agg");
     String separator =
         Objects.requireNonNullElse(given.value("string_agg's separator").getString(), "");
     Expr first = scope.resolve(call.arguments().getFirst());
-    if (!distinct.isEmpty()
+    boolean isDistinct = call.options().isDistinct();
+    if (isDistinct
         && call.options().order().stream()
             .anyMatch(each -> !scope.resolve(each.key()).equals(first))) {
       throw new SqlException(
           "42P10",
           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
-    Term item = run.strict(TEXT, a -> separator + a.text(0), value);
-    String sorted = order.isEmpty() && !distinct.isEmpty() ? value.sql() : order;
-    suffix = sorted.isEmpty() ? suffix : " WITHIN GROUP (ORDER BY " + sorted + ")" + suffix;
-    return run.strict(
-        TEXT, a -> a.text(0).substring(separator.length()), h2(TEXT, "listagg", item + ", ''"));
+    List<Term> terms = new ArrayList<>(inputs.subList(1, inputs.size()));
+    terms.set(0, value);
+    Sorting order = new Sorting(run);
+    call.options()
+        .order()
+        .forEach(each -> order.keys.add(new Sorting.Key(order.keys.size() + 1, each)));
+    if (isDistinct) {
+      order.keys.add(new Sorting.Key(0, new Order(first, false, false)));
+    }
+    return Objects.requireNonNull(groups).joined(terms, separator, order, isDistinct);
+  }
+
+  private Term total(SqlType type, String name, Term value) {
+    return groups != null && over.isEmpty()
+        ? groups.fold(name, type, value, call.options().isDistinct())
+        : h2(type, name, value);
   }
 
   private Term h2(SqlType type, String name, Object arguments) {
     scope.holdings.slots++;
-    return run.term(type, "%s(%s%s)%s", name, distinct, arguments, suffix);
+    return run.term(type, "%s(%s)%s", name, arguments, over);
   }
 
   private static SqlException missing(String name, List<Term> arguments) {

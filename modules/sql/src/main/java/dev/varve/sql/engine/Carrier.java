@@ -106,6 +106,20 @@ enum Carrier {
     };
   }
 
+  /**
+   * Returns what is equal for values that compare so, whatever their scale or H2's type for them.
+   */
+  static @Nullable Object key(SqlType type, Value value) {
+    return Run.isNull(value)
+        ? null
+        : switch (of(type)) {
+          case BIGINT -> (Object) value.getLong();
+          case NUMERIC -> value.getBigDecimal().stripTrailingZeros();
+          case VARCHAR -> value.getString();
+          default -> value;
+        };
+  }
+
   /** Varve's years are 0 to 9999, and this leaves over a century on each side. */
   private static long inRange(long count, long perDay) {
     if (count / perDay < -800_000 || count / perDay > 3_000_000) {

@@ -47,16 +47,12 @@ final class Expressions {
   }
 
   Term term(Expr expression) {
-    List<Expr> keys = scope.groups;
+    Grouping groups = scope.groups;
     boolean isComputed =
         expression instanceof Call || expression instanceof Cast || expression instanceof Subquery;
-    if (keys != null && isComputed && keys.contains(scope.resolve(expression))) {
-      // H2 knows a key only by its text, and only as a whole result.
-      scope.groups = null;
-      Term key = term(expression);
-      scope.groups = keys;
-      scope.holdings.slots++;
-      return key.constant() != null ? key : run.term(key.type(), "MIN(%s)", anchored(key));
+    Term key = groups != null && isComputed ? groups.key(scope.resolve(expression)) : null;
+    if (key != null) {
+      return key;
     }
     return switch (expression) {
       case Literal literal -> literal(literal);
@@ -68,17 +64,12 @@ final class Expressions {
         yield cast.digits().isEmpty() ? value : casts.fit(value, cast.digits());
       }
       case Subquery subquery -> subquery(subquery);
-      case Call call when Aggregates.serves(call) -> new Aggregates(run, scope, this).term(call);
+      case Call call when Aggregates.serves(call) -> new Aggregates(run, scope, this, call).term();
       case Call call when !call.options().equals(Options.NONE) ->
           throw new SqlException(
               "42809", call.name() + " is not an aggregate or a window function that Varve has");
       case Call call -> call(call.name(), terms(call.arguments()));
     };
-  }
-
-  /** Makes an aggregate's argument depend on the row, or H2 might take it for an outer query's. */
-  Term anchored(Term value) {
-    return scope.holdings.value(value, scope.holdings.anchor(), Holdings.SLOT_BYTES);
   }
 
   private Term literal(Literal literal) {
@@ -257,6 +248,7 @@ final class Expressions {
     String statement = "SELECT " + outcome;
     Function<Value[], Value> forRow =
         arguments -> {
+          inner.arguments = arguments;
           Value value = run.h2.value(statement, arguments);
           inner.holdings.release();
           return value;

@@ -49,7 +49,10 @@ final class Facts extends Datoms.Source {
       if (ahead == null && !hasMore) {
         return null;
       }
-      batch = ahead != null ? await(ahead) : read(at == 0 ? StoredTable.FIRST_BATCH_BYTES : growth.getAsLong());
+      batch =
+          ahead != null
+              ? await(ahead)
+              : read(at == 0 ? StoredTable.FIRST_BATCH_BYTES : growth.getAsLong());
       at = 0;
       ahead = null;
       if (hasMore && batch.size() >= LEAST_AHEAD) {

@@ -15,9 +15,9 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.h2.api.ErrorCode;
-import org.h2.command.Prepared;
 import org.h2.command.query.Query;
 import org.h2.engine.SessionLocal;
 import org.h2.jdbc.JdbcConnection;
@@ -29,7 +29,7 @@ import org.h2.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run's use of H2, which joins, groups and sorts for it. The run borrows an empty database in
+ * A run's use of H2, which joins, filters and sorts for it. The run borrows an empty database in
  * memory, adds its tables, and takes them out again. H2 keeps no plan or result beyond that, so one
  * caller's rows cannot reach another. It is public only because H2 calls it.
  */
@@ -48,7 +48,7 @@ public final class H2 {
   }
 
   private final Run run;
-  private final Map<String, Prepared> plans = new HashMap<>();
+  private final Map<String, Query> plans = new HashMap<>();
   private @Nullable SessionLocal session;
 
   H2(Run run) {
@@ -88,27 +88,48 @@ public final class H2 {
     return rows;
   }
 
-  /** Hands on each row as it is made, if the query does not group, sort or have windows. */
-  void stream(String sql, ResultTarget target) {
-    ((Query) Objects.requireNonNull(session).prepare(sql)).query(0, target);
+  /** Hands on each row as it is made, if the query does not sort or have windows. */
+  void stream(String sql, Value[] arguments, Consumer<Value[]> taker) {
+    plan(sql, arguments)
+        .query(
+            0,
+            new ResultTarget() {
+              @Override
+              public void addRow(Value... row) {
+                taker.accept(row);
+              }
+
+              @Override
+              public long getRowCount() {
+                return 0;
+              }
+
+              @Override
+              public void limitsWereApplied() {}
+            });
   }
 
   int compare(Value a, Value b) {
     return Objects.requireNonNull(session).compare(a, b);
   }
 
-  /** Runs a query of one value, and keeps its plan until the run ends. */
+  /** Runs a query of one value. */
   Value value(String sql, Value[] arguments) {
-    Prepared query = plans.get(sql);
-    if (query == null) {
-      query = Objects.requireNonNull(session).prepare(sql);
-      plans.put(sql, query);
-    }
-    query.getParameters().forEach(each -> each.setValue(arguments[each.getIndex()]));
-    try (ResultInterface result = query.query(0)) {
+    try (ResultInterface result = plan(sql, arguments).query(0)) {
       result.next();
       return result.currentRow()[0];
     }
+  }
+
+  /** Keeps the plan until the run ends. */
+  private Query plan(String sql, Value[] arguments) {
+    Query query = plans.get(sql);
+    if (query == null) {
+      query = (Query) Objects.requireNonNull(session).prepare(sql);
+      plans.put(sql, query);
+    }
+    query.getParameters().forEach(each -> each.setValue(arguments[each.getIndex()]));
+    return query;
   }
 
   private static JdbcConnection connect() {

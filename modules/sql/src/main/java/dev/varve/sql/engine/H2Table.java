@@ -65,7 +65,7 @@ final class H2Table extends VirtualTable {
   /** Otherwise H2 would run a subquery again for each row. */
   @Override
   public boolean isDeterministic() {
-    return true;
+    return relation.source.isSteady();
   }
 
   @Override

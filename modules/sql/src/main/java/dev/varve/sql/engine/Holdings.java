@@ -11,18 +11,18 @@ import org.h2.value.ValueBoolean;
 
 /**
  * Counts the memory that H2 holds for one SELECT. H2 has no limit of its own, so the translation
- * puts a call wherever H2 keeps something: each result, group, distinct value and row of a window.
+ * puts a call wherever H2 keeps something: each result, distinct row and row of a window.
  */
 final class Holdings {
-  /** What H2 keeps for each expression of a group or of a window's row, values of this size too. */
+  /** What H2 keeps for each expression of a window's row, values of this size too. */
   static final int SLOT_BYTES = 128;
 
   private final Run run;
   private final List<Relation> relations;
-  private final List<Set<List<Value>>> seen = new ArrayList<>();
+  private final Set<List<Value>> seen = new HashSet<>();
   private long bytes;
 
-  /** The aggregates, window functions and results that each group or window's row has. */
+  /** The window functions and results that each window's row has. */
   int slots;
 
   Holdings(Run run, List<Relation> relations) {
@@ -30,65 +30,64 @@ final class Holdings {
     this.relations = relations;
   }
 
-  /**
-   * Returns the same value, and counts what it takes beyond {@code free} bytes.
-   *
-   * @param anchor any term that is not constant, so that H2 makes the call for each row
-   */
-  Term value(Term value, Term anchor, int free) {
-    return run.call(
+  /** Returns the same value, and counts what it takes beyond {@code free} bytes. */
+  Term value(Term value, int free) {
+    return forEachRow(
         value.type(),
+        List.of(value),
         values -> {
           add(Math.max(0, Memory.bytes(values[0]) - free));
           return values[0];
-        },
-        List.of(value, anchor));
+        });
   }
 
   /** Returns the same values, and counts them as a row. */
-  List<Term> row(List<Term> values, Term anchor) {
+  List<Term> row(List<Term> values) {
     return IntStream.range(0, values.size())
-        .mapToObj(i -> value(values.get(i), anchor, i == 0 ? -Memory.ROW_BYTES : 0))
+        .mapToObj(i -> value(values.get(i), i == 0 ? -Memory.ROW_BYTES : 0))
         .toList();
   }
 
-  /**
-   * Returns TRUE, and counts some values.
-   *
-   * @param isDistinct whether H2 keeps them only when they are new
-   * @param withRow whether it then also keeps the rows that it is reading, and its slots
-   */
-  Term all(List<Term> terms, Term anchor, boolean isDistinct, boolean withRow) {
-    Set<List<Value>> known = new HashSet<>();
-    seen.add(known);
-    Function<Value[], Value> count =
+  /** Returns TRUE, and counts a row that is new. */
+  Term distinct(List<Term> terms) {
+    return forEachRow(
+        SqlType.BOOL,
+        terms,
         values -> {
-          if (!isDistinct || known.add(List.of(values).subList(1, values.length))) {
-            add(Memory.bytes(values) + (isDistinct ? 2 * Memory.ROW_BYTES : 0));
-            if (withRow) {
-              add((long) slots * SLOT_BYTES);
-              relations.forEach(relation -> add(relation.currentBytes()));
-            }
+          if (seen.add(List.of(values).subList(0, terms.size()))) {
+            add(Memory.bytes(values) + 2 * Memory.ROW_BYTES);
           }
           return ValueBoolean.TRUE;
-        };
-    List<Term> arguments = new ArrayList<>(terms);
-    arguments.addFirst(anchor);
-    return run.call(SqlType.BOOL, count, arguments);
+        });
   }
 
-  /** Returns a column that is always there, or a constant if the SELECT has only its one row. */
-  Term anchor() {
-    return new Term(relations.isEmpty() ? "0" : relations.getFirst().name + ".C0", SqlType.INT8);
+  /** Returns TRUE, and counts a window's inputs, its slots and the rows that H2 is reading. */
+  Term window(List<Term> inputs) {
+    return forEachRow(
+        SqlType.BOOL,
+        inputs,
+        values -> {
+          add(Memory.bytes(values) + (long) slots * SLOT_BYTES);
+          relations.forEach(relation -> add(relation.currentBytes()));
+          return ValueBoolean.TRUE;
+        });
+  }
+
+  /** Makes a call that H2 cannot take for a constant, since a column follows its arguments. */
+  Term forEachRow(SqlType type, List<Term> terms, Function<Value[], Value> callback) {
+    List<Term> arguments = new ArrayList<>(terms);
+    arguments.add(
+        new Term(relations.isEmpty() ? "0" : relations.getFirst().name + ".C0", SqlType.INT8));
+    return run.call(type, callback, arguments);
   }
 
   /** Forgets what one run of a subquery held. */
   void release() {
     add(-bytes);
-    seen.forEach(Set::clear);
+    seen.clear();
   }
 
-  private void add(long more) {
+  void add(long more) {
     bytes += more;
     run.memory.add(more);
   }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Spliterators;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * scans are served likewise, as look-ups of no column.
  */
 final class Relation {
+  private static final int COLUMN_BYTES = 512;
   private static final int FREE_LOOK_UPS = 100;
   private static final int ROWS_PER_LOOK_UP = 16;
 
@@ -30,21 +32,21 @@ final class Relation {
   private static final int MAX_KEYS = 16;
 
   final String name;
-  final List<SqlType> types;
+  final List<SqlType> types = new ArrayList<>();
   final BitSet used = new BitSet();
 
   /** The columns that the query equates with something. */
   final BitSet keys = new BitSet();
 
   final Run run;
-  private final Source source;
+  final Source source;
   private final Map<BitSet, Hashed> hashed = new HashMap<>();
   private Value[] current = {};
 
   Relation(Run run, String name, List<SqlType> types, Source source) {
     this.run = run;
     this.name = name;
-    this.types = types;
+    types.forEach(this::addColumn);
     this.source = source;
   }
 
@@ -55,6 +57,13 @@ final class Relation {
   Term column(int index) {
     used.set(index);
     return new Term(name + ".C" + index, types.get(index));
+  }
+
+  /** Returns its index. */
+  int addColumn(SqlType type) {
+    run.memory.add(COLUMN_BYTES);
+    types.add(type);
+    return types.size() - 1;
   }
 
   /** Lets H2 look rows up by a term, if that is one of these columns, and costs no more. */
@@ -101,7 +110,7 @@ final class Relation {
     Value indexed = best >= 0 && cost(best) < Source.UNINDEXED ? wanted[best] : null;
     List<@Nullable Object> key = key(given, wanted);
     Hashed table = hashed.computeIfAbsent(given, Hashed::new);
-    if (table.grow(indexed != null)) {
+    if (source.isSteady() && table.grow(indexed != null)) {
       return table.rows.getOrDefault(key, List.of()).iterator();
     }
     if (given.isEmpty()) {
@@ -112,20 +121,11 @@ final class Relation {
         .iterator();
   }
 
-  /** Values are equal here when they compare so, whatever their scale or H2's type for them. */
   private List<@Nullable Object> key(BitSet given, @Nullable Value[] row) {
     run.check();
     List<@Nullable Object> key = new ArrayList<>(given.cardinality());
     for (int column = given.nextSetBit(0); column >= 0; column = given.nextSetBit(column + 1)) {
-      Value value = row[column];
-      key.add(
-          value == null || Run.isNull(value)
-              ? null
-              : switch (Carrier.of(types.get(column))) {
-                case BIGINT -> (Object) value.getLong();
-                case NUMERIC -> value.getBigDecimal().stripTrailingZeros();
-                default -> value;
-              });
+      key.add(Carrier.key(types.get(column), Objects.requireNonNull(row[column])));
     }
     return key;
   }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.h2.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** The names that one SELECT can see, and how far its translation has come. */
@@ -41,8 +42,11 @@ final class Scope {
   final Holdings holdings;
   Visible visible = Visible.NOTHING;
 
-  /** The keys, while an expression is being translated that is worked out once for each group. */
-  @Nullable List<Expr> groups;
+  /** The values of the imports, while it runs for a row of the query around it. */
+  Value[] arguments = {};
+
+  /** The groups, while an expression is being translated that is worked out once for each. */
+  @Nullable Grouping groups;
 
   boolean allowsWindows;
   boolean hasWindows;
@@ -107,14 +111,14 @@ final class Scope {
       return imported(outer.use(field));
     }
     ownUses++;
-    List<Expr> keys = groups;
-    if (keys != null && !keys.contains(new Resolved(field))) {
+    Term term = groups == null ? field.term() : groups.key(new Resolved(field));
+    if (term == null) {
       throw new SqlException(
           "42803",
           "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function"
               .formatted(field.name));
     }
-    return field.term();
+    return term;
   }
 
   /** Returns the parameter of H2's that brings in a value of the query around this one. */

@@ -15,6 +15,7 @@ import dev.varve.sql.engine.Syntax.Select;
 import dev.varve.sql.engine.Syntax.Subquery;
 import dev.varve.sql.engine.Syntax.Window;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -38,16 +39,14 @@ final class Selection {
   private final List<String> names = new ArrayList<>();
   private final List<Expr> outputs = new ArrayList<>();
   private final List<Term> values;
-  private final Term anchor;
   private final StringBuilder clauses = new StringBuilder();
 
-  /** Each is among the results, or among the hidden keys that follow those. */
-  private final List<FirstRows.Key> sorting = new ArrayList<>();
+  /** Each key is among the results, or among the hidden keys that follow those. */
+  private final Sorting sorting;
 
   private final List<Term> hidden = new ArrayList<>();
   private final @Nullable Term offset;
   private final @Nullable Term limit;
-  private final boolean isPlain;
 
   /** The scope has the tables of FROM, whose translation is given. */
   Selection(Translator translator, Scope scope, Select select, Query query, String from) {
@@ -55,6 +54,7 @@ final class Selection {
     run = translator.run;
     expressions = new Expressions(translator, scope);
     casts = new Casts(run);
+    sorting = new Sorting(run);
     isDistinct = select.isDistinct();
     select.outputs().forEach(this::add);
     checkWidth(query.order().size() + select.groups().size() + select.distinctOn().size());
@@ -75,22 +75,17 @@ final class Selection {
         !select.groups().isEmpty()
             || select.having() != null
             || Stream.of(outputs, sortKeys, on).flatMap(List::stream).anyMatch(Aggregates::areIn);
-    anchor = isGrouped ? new Term("COUNT(*)", SqlType.INT8) : scope.holdings.anchor();
-    Term having = isGrouped ? group(select) : null;
+    if (isGrouped) {
+      group(translator, select);
+    }
     scope.allowsWindows = true;
     values = expressions.terms(outputs);
     scope.holdings.slots += values.size();
     Term isFirst = distinguish(on, order, sortKeys);
     order.forEach(this::sortBy);
-    // H2's windows bring back the one group that HAVING has removed, so that goes after them.
-    boolean isLate = select.groups().isEmpty() && scope.hasWindows && having != null;
-    if (having != null && !isLate) {
-      clauses.append(" HAVING ").append(having);
+    if (isFirst != null) {
+      clauses.append(" QUALIFY ").append(isFirst);
     }
-    if (isLate || isFirst != null) {
-      clauses.append(" QUALIFY ").append(isLate ? having : isFirst);
-    }
-    isPlain = !isGrouped && !isDistinct && !scope.hasWindows;
     Expressions constants = new Expressions(translator, new Scope(run, scope, true));
     offset = query.offset() == null ? null : count(constants.term(query.offset()), "OFFSET", 0);
     limit = query.limit() == null ? null : count(constants.term(query.limit()), "LIMIT", ALL_ROWS);
@@ -108,8 +103,9 @@ final class Selection {
   Supplier<List<Value[]>> rows(List<Term> results) {
     Term most = limit;
     Term skipped = offset == null ? run.constant(SqlType.INT8, 0) : offset;
-    if (!isPlain
-        || sorting.isEmpty()
+    if (isDistinct
+        || scope.hasWindows
+        || sorting.keys.isEmpty()
         || most == null
         || most.constant() == null
         || skipped.constant() == null) {
@@ -120,9 +116,11 @@ final class Selection {
     String sql = "SELECT " + Expressions.join(all, ", ") + clauses;
     return () -> {
       long start = skipped.value("OFFSET").getLong();
-      FirstRows first = new FirstRows(run, sorting, start + most.value("LIMIT").getLong());
-      run.h2.stream(sql, first);
-      return first.after(start, results.size());
+      return sorting
+          .first(start + most.value("LIMIT").getLong(), sql)
+          .skip(start)
+          .map(row -> Arrays.copyOf(row, results.size()))
+          .toList();
     };
   }
 
@@ -130,10 +128,10 @@ final class Selection {
   String sql(List<Term> results) {
     List<Term> counted = new ArrayList<>(results);
     if (isDistinct) {
-      Term count = scope.holdings.all(values, anchor, true, false);
+      Term count = scope.holdings.distinct(values);
       counted.set(0, run.onlyIf(count, results.getFirst()));
     } else {
-      counted = scope.holdings.row(results, anchor);
+      counted = scope.holdings.row(results);
     }
     // H2 gives all long expressions one name, and would take any such result for any such key.
     String named = Expressions.join(counted, " AS R, ") + " AS R";
@@ -141,16 +139,15 @@ final class Selection {
         + (isDistinct ? "DISTINCT " : "")
         + named
         + clauses
-        + (sorting.isEmpty() ? "" : " ORDER BY ")
-        + Expressions.join(sorting.stream().map(this::sql).toList(), ", ")
+        + (sorting.keys.isEmpty() ? "" : " ORDER BY ")
+        + Expressions.join(sorting.keys.stream().map(this::sql).toList(), ", ")
         + (offset == null ? "" : " OFFSET " + offset + " ROWS")
         + (limit == null ? "" : " FETCH NEXT " + limit + " ROWS ONLY");
   }
 
-  private String sql(FirstRows.Key key) {
+  private String sql(Sorting.Key key) {
     int extra = key.column() - values.size();
-    Object column =
-        extra < 0 ? key.column() + 1 : scope.holdings.value(hidden.get(extra), anchor, 0);
+    Object column = extra < 0 ? key.column() + 1 : scope.holdings.value(hidden.get(extra), 0);
     return column + Aggregates.direction(key.order());
   }
 
@@ -243,16 +240,15 @@ final class Selection {
     return scope.resolve(key);
   }
 
-  /** Returns the condition of HAVING, if there is one. */
-  private @Nullable Term group(Select select) {
+  /** From here on, the groups are the rows. */
+  private void group(Translator translator, Select select) {
     List<Expr> keys = select.groups().stream().map(each -> key(each, "GROUP BY", false)).toList();
-    if (!keys.isEmpty()) {
-      List<Term> terms = expressions.terms(keys).stream().map(Casts::distinguishable).toList();
-      Term count = scope.holdings.all(terms, scope.holdings.anchor(), true, true);
-      clauses.append(" GROUP BY ").append(Expressions.join(terms, ", ")).append(", ").append(count);
+    List<Term> terms = expressions.terms(keys).stream().map(Casts::distinguishable).toList();
+    scope.groups = new Grouping(translator, scope, keys, terms, clauses.toString());
+    clauses.replace(0, clauses.length(), scope.groups.from());
+    if (select.having() != null) {
+      clauses.append(" WHERE ").append(expressions.condition(select.having(), "HAVING"));
     }
-    scope.groups = keys;
-    return select.having() == null ? null : expressions.condition(select.having(), "HAVING");
   }
 
   /** Returns the test for the rows that DISTINCT ON keeps, if there is one. */
@@ -282,7 +278,7 @@ final class Selection {
       column = values.size() + hidden.size();
       hidden.add(casts.ordered(expressions.term(order.key())));
     }
-    sorting.add(new FirstRows.Key(column, order));
+    sorting.keys.add(new Sorting.Key(column, order));
   }
 
   private Term count(Term count, String clause, long ifNull) {

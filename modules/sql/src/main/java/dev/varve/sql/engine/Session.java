@@ -1,30 +1,28 @@
 package dev.varve.sql.engine;
 
 import dev.varve.api.Database;
+import dev.varve.sql.engine.Syntax.Query;
+import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.h2.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One connection's queries. It is for one thread at a time, but for {@link #cancel}. Its calls
  * throw {@link SqlException}, or the {@code VarveException} of a read that failed.
  */
-public interface Session extends AutoCloseable {
-  /**
-   * Parses one statement, and refuses any but a query.
-   *
-   * @param declared the types of {@code $1} and on. One that is null or left out is inferred
-   */
-  Prepared prepare(Context context, String sql, List<@Nullable SqlType> declared);
-
-  /** Makes the call in progress throw, if there is one. Any thread may ask, again and again. */
-  void cancel();
-
-  @Override
-  void close();
+public final class Session {
+  private static final Memory SHARED = new Memory(Runtime.getRuntime().maxMemory() / 4);
 
   /**
    * What a statement runs on.
@@ -34,7 +32,7 @@ public interface Session extends AutoCloseable {
    * @param limit the time that one call of the engine may take
    * @param setting gives a setting's value, or throws, as {@code current_setting} does
    */
-  record Context(
+  public record Context(
       Database db,
       String user,
       ZoneId zone,
@@ -43,27 +41,152 @@ public interface Session extends AutoCloseable {
       UnaryOperator<String> setting) {}
 
   /** A column of an answer. */
-  record Column(String name, SqlType type) {}
+  public record Column(String name, SqlType type) {}
 
-  /** A query that may run many times, on any database. It needs no closing. */
-  interface Prepared {
-    List<SqlType> parameters();
+  private final Memory memory;
+  private volatile @Nullable Run running;
 
-    List<Column> columns();
+  Session(Memory memory) {
+    this.memory = memory;
+  }
+
+  public Session() {
+    this(SHARED);
+  }
+
+  /**
+   * Parses one statement, and refuses any but a query.
+   *
+   * @param declared the types of {@code $1} and on. One that is null or left out is inferred
+   */
+  public Prepared prepare(Context context, String sql, List<@Nullable SqlType> declared) {
+    return within(
+        context,
+        run -> {
+          try (run.memory) {
+            Query query = QueryParser.parse(sql);
+            Translator first = new Translator(run, declared, List.of());
+            List<Column> columns = first.table(query, null).columns();
+            List<SqlType> types =
+                first.parameters.stream()
+                    .map(type -> Objects.requireNonNullElse(type, SqlType.TEXT))
+                    .toList();
+            if (!types.equals(declared)) {
+              // A parameter may have been used before it met its type.
+              columns = new Translator(run, types, List.of()).table(query, null).columns();
+            }
+            return new Prepared(sql, query, types, columns);
+          }
+        });
+  }
+
+  /** Makes the call in progress throw, if there is one. Any thread may ask, again and again. */
+  public void cancel() {
+    Run run = running;
+    if (run != null) {
+      run.cancel();
+    }
+  }
+
+  /** Gives back the run's memory if the work fails. */
+  private <T> T within(Context context, Function<Run, T> work) {
+    Run run = new Run(context, memory.new Account());
+    running = run;
+    T result = null;
+    try {
+      result = work.apply(run);
+      return result;
+    } catch (StackOverflowError _) {
+      throw new SqlException("54001", "the statement is nested too deeply");
+    } finally {
+      running = null;
+      if (result == null) {
+        run.memory.close();
+      }
+    }
+  }
+
+  /**
+   * A query that may run many times, on any database. It keeps only its text, and its syntax while
+   * memory lasts: each run translates it anew, for its own database and arguments.
+   */
+  public final class Prepared {
+    private final String sql;
+    private final SoftReference<Query> parsed;
+    private final List<SqlType> parameters;
+    private final List<Column> columns;
+
+    private Prepared(String sql, Query query, List<SqlType> parameters, List<Column> columns) {
+      this.parsed = new SoftReference<>(query);
+      this.sql = sql;
+      this.parameters = parameters;
+      this.columns = columns;
+    }
+
+    public List<SqlType> parameters() {
+      return parameters;
+    }
+
+    public List<Column> columns() {
+      return columns;
+    }
 
     /**
-     * Starts a run that shares no result with any other. Several may be open at once. It throws if
-     * this database's schema would give the answer other columns.
+     * Makes a whole answer, which shares nothing with any other. Several may be open at once. It
+     * throws if this database's schema would give the answer other columns.
      */
-    Rows run(Context context, List<@Nullable Object> arguments);
+    public Rows run(Context context, List<@Nullable Object> arguments) {
+      if (arguments.size() != parameters.size()) {
+        throw new SqlException(
+            "42P02", "the statement takes %d parameters".formatted(parameters.size()));
+      }
+      return within(
+          context,
+          run -> {
+            Translator translator = new Translator(run, parameters, arguments);
+            Query query = Objects.requireNonNullElseGet(parsed.get(), () -> QueryParser.parse(sql));
+            Translator.Table table = translator.table(query, null);
+            if (!table.columns().equals(columns)) {
+              throw new SqlException("0A000", "cached plan must not change result type");
+            }
+            Iterator<Value[]> rows =
+                run.h2.with(translator.relations, () -> table.source().scan(new BitSet()));
+            return new Rows(columns, rows, run.memory);
+          });
+    }
   }
 
   /** An answer, whose values have the classes that {@link SqlType} names. */
-  interface Rows extends AutoCloseable {
+  public static final class Rows implements AutoCloseable {
+    private final List<Column> columns;
+    private final Queue<Value[]> rows = new ArrayDeque<>();
+    private final Memory.Account memory;
+
+    private Rows(List<Column> columns, Iterator<Value[]> all, Memory.Account memory) {
+      this.columns = columns;
+      this.memory = memory;
+      all.forEachRemaining(rows::add);
+      memory.keepOnly(rows.stream().mapToLong(Memory::bytes).sum());
+    }
+
     /** Returns null after the last row. */
-    @Nullable Object @Nullable [] next();
+    public @Nullable Object @Nullable [] next() {
+      Value[] row = rows.poll();
+      if (row == null) {
+        close();
+        return null;
+      }
+      @Nullable Object[] values = new Object[row.length];
+      for (int i = 0; i < row.length; i++) {
+        values[i] = Carrier.unpack(columns.get(i).type(), row[i]);
+      }
+      return values;
+    }
 
     @Override
-    void close();
+    public void close() {
+      rows.clear();
+      memory.close();
+    }
   }
 }

@@ -3,19 +3,19 @@ package dev.varve.sql.engine;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.varve.api.Database;
-import dev.varve.api.Fact;
 import dev.varve.db.tables.SqlNames;
 import dev.varve.db.tables.TableRows;
 import dev.varve.model.Attribute;
 import dev.varve.model.Bytes;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
-import dev.varve.model.Index;
 import dev.varve.model.Keyword;
+import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
 import dev.varve.model.text.Edn;
+import dev.varve.peer.FilteredConnection;
 import dev.varve.sql.engine.Session.Column;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -27,20 +27,18 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.h2.value.Value;
 import org.h2.value.ValueBigint;
 import org.h2.value.ValueNull;
-import dev.varve.model.Scan;
-import dev.varve.peer.FilteredConnection;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One of Varve's tables, or its history. Every fact comes from a scan of the
- * viewer's database, which alone decides what is hidden.
+ * One of Varve's tables, or its history. Every fact comes from a scan of the viewer's database,
+ * which alone decides what is hidden.
  *
  * <p>Column 0 is the entity, and the attributes follow. Then come a transaction's number, in that
  * table alone, and a history's start and end.
@@ -215,7 +213,12 @@ final class StoredTable implements Source {
     if (!isHistory && !isList) {
       // The other columns matter only if they alone give the entity a row.
       Iterator<Value[]> narrow =
-          rows(each -> used.get(attributes.indexOf(each) + 1) ? read.apply(each) : Collections.emptyIterator(), used);
+          rows(
+              each ->
+                  used.get(attributes.indexOf(each) + 1)
+                      ? read.apply(each)
+                      : Collections.emptyIterator(),
+              used);
       if (narrow.hasNext()) {
         return narrow;
       }

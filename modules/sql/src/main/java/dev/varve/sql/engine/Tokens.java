@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /** A parser's place in a statement. */
-final class Tokens {
+public final class Tokens {
   /** Every later stage recurses as deep as the parser counts, H2's among them. */
   private static final int MAX_DEPTH = 200;
 
@@ -30,7 +30,7 @@ final class Tokens {
   private int depth;
   private int repeated;
 
-  Tokens(List<Token> all) {
+  public Tokens(List<Token> all) {
     this.all = all;
   }
 
@@ -43,17 +43,17 @@ final class Tokens {
   }
 
   /** Returns a keyword or a sign, and nothing for any other token. */
-  String word(int ahead) {
+  public String word(int ahead) {
     Token token = peek(ahead);
     return token.kind() == Kind.WORD || token.kind() == Kind.SYMBOL ? token.text() : "";
   }
 
-  Token next() {
+  public Token next() {
     at++;
     return peek(-1);
   }
 
-  boolean isDone() {
+  public boolean isDone() {
     return at >= all.size();
   }
 
@@ -66,13 +66,13 @@ final class Tokens {
     return true;
   }
 
-  boolean takes(String... words) {
+  public boolean takes(String... words) {
     boolean found = sees(words);
     at += found ? words.length : 0;
     return found;
   }
 
-  void expect(String... words) {
+  public void expect(String... words) {
     if (!takes(words)) {
       throw unexpected();
     }
@@ -101,6 +101,14 @@ final class Tokens {
     return new Name(next().text(), token.kind() == Kind.QUOTED);
   }
 
+  /** Returns the text of the next token, which must be of one of some kinds. */
+  public String text(Kind... kinds) {
+    if (!List.of(kinds).contains(peek(0).kind())) {
+      throw unexpected();
+    }
+    return next().text();
+  }
+
   int smallNumber(int most) {
     if (peek(0).kind() != Kind.NUMBER || !peek(0).text().matches("\\d{1,9}")) {
       throw unexpected();
@@ -112,7 +120,7 @@ final class Tokens {
     return number;
   }
 
-  <T> List<T> list(Supplier<T> item) {
+  public <T> List<T> list(Supplier<T> item) {
     List<T> items = new ArrayList<>();
     do {
       items.add(item.get());
@@ -181,7 +189,7 @@ final class Tokens {
     return true;
   }
 
-  SqlException unexpected() {
+  public SqlException unexpected() {
     if (UNSERVED.contains(word(0)) || sees("[")) {
       return SqlException.unsupported(word(0).toUpperCase(Locale.ROOT) + " here");
     }

@@ -40,7 +40,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Translator {
   private static final int MAX_TABLES = 256;
-  private static final int COLUMN_BYTES = 512;
   private static final int MAX_PARAMETERS = 65_535;
 
   /** What a name in FROM stands for. */
@@ -338,12 +337,11 @@ final class Translator {
             conditions.isEmpty() ? "TRUE" : Expressions.join(conditions, " AND "));
   }
 
-  private Relation relation(List<SqlType> types, Source source) {
+  Relation relation(List<SqlType> types, Source source) {
     if (relations.size() == MAX_TABLES) {
       throw new SqlException(
           "54001", "the statement has over " + MAX_TABLES + " tables and subqueries");
     }
-    run.memory.add((long) COLUMN_BYTES * types.size());
     relations.add(new Relation(run, "T" + relations.size(), types, source));
     return relations.getLast();
   }
@@ -356,7 +354,7 @@ final class Translator {
   private String copy(Relation relation, List<SqlType> types) {
     Holdings holdings = new Holdings(run, List.of(relation));
     List<Term> columns = IntStream.range(0, types.size()).mapToObj(relation::column).toList();
-    List<Term> counted = holdings.row(cast(columns, types), holdings.anchor());
+    List<Term> counted = holdings.row(cast(columns, types));
     return "SELECT %s FROM %s".formatted(Expressions.join(counted, ", "), relation.name);
   }
 

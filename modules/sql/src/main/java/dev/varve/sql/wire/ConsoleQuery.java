@@ -8,7 +8,6 @@ import dev.varve.peer.FilteredConnection;
 import dev.varve.server.format.Reply;
 import dev.varve.server.reply.Lines;
 import dev.varve.server.route.Request;
-import dev.varve.sql.engine.Engine;
 import dev.varve.sql.engine.Session;
 import dev.varve.sql.engine.SqlException;
 import dev.varve.sql.engine.Texts;
@@ -27,7 +26,7 @@ final class ConsoleQuery {
   private final Request request;
   private final Connection peer;
   private final Settings settings;
-  private final Session session = Engine.open();
+  private final Session session = new Session();
   private final Session.Context context;
   private List<Session.Column> columns = List.of();
 

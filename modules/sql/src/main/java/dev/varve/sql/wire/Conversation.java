@@ -3,7 +3,6 @@ package dev.varve.sql.wire;
 import dev.varve.model.VarveException;
 import dev.varve.server.auth.Access;
 import dev.varve.server.auth.Authenticator;
-import dev.varve.sql.engine.Engine;
 import dev.varve.sql.engine.Session;
 import dev.varve.sql.engine.SqlException;
 import java.time.Duration;
@@ -21,6 +20,7 @@ final class Conversation implements Portal.Outlet {
   private static final String BAD_TOKEN = "28P01";
 
   final String user;
+  final Session session = new Session();
   final Replies out = new Replies();
 
   /** What the message that is being answered takes, with a row that waits to be sent. */
@@ -33,7 +33,6 @@ final class Conversation implements Portal.Outlet {
   private final Protocol protocol;
   private final Thread thread = Thread.ofPlatform().daemon().name("sql").unstarted(this::run);
   private long key;
-  private volatile @Nullable Session session;
   private volatile @Nullable SqlException cancelled;
   private volatile @Nullable SqlException ended;
 
@@ -63,16 +62,6 @@ final class Conversation implements Portal.Outlet {
     thread.start();
   }
 
-  /** The engine is loaded only once a query needs it. */
-  Session session() {
-    Session open = session;
-    if (open == null) {
-      open = Engine.open();
-      session = open;
-    }
-    return open;
-  }
-
   private void run() {
     try {
       out.add('R', body -> body.writeInt(0)).add('K', body -> body.writeLong(key));
@@ -93,9 +82,6 @@ final class Conversation implements Portal.Outlet {
       server.leave(key);
       link.close(ended);
       protocol.close();
-      if (session != null) {
-        session.close();
-      }
     }
   }
 
@@ -161,9 +147,7 @@ final class Conversation implements Portal.Outlet {
     if (busy) {
       cancelled = cancelled == null ? why : cancelled;
       thread.interrupt();
-      if (session != null) {
-        session.cancel();
-      }
+      session.cancel();
     }
   }
 

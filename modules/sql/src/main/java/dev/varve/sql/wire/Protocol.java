@@ -163,8 +163,7 @@ final class Protocol implements AutoCloseable {
     declared.forEach(oid -> types.add(Message.type(oid)));
     Request request = reads.begin(Map.of("sql", part.sql()));
     Session.Prepared query =
-        logged(
-            request, () -> conversation.session().prepare(reads.open(request), part.sql(), types));
+        logged(request, () -> conversation.session.prepare(reads.open(request), part.sql(), types));
     List<Integer> oids = new ArrayList<>();
     for (int i = 0; i < Math.max(types.size(), query.parameters().size()); i++) {
       if (i < types.size() && types.get(i) != null) {

@@ -1,12 +1,13 @@
 package dev.varve.sql.wire;
 
-import dev.varve.model.Coercion;
 import dev.varve.sql.engine.Lexer;
+import dev.varve.sql.engine.Lexer.Kind;
 import dev.varve.sql.engine.Lexer.Token;
 import dev.varve.sql.engine.SqlException;
+import dev.varve.sql.engine.Tokens;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts text into statements, and reads those that are {@link Command}s. */
@@ -14,11 +15,10 @@ final class Script {
   /** A statement's command is null if it is for the engine. */
   record Part(String sql, @Nullable Command command) {}
 
-  private final List<Token> tokens;
-  private int at;
+  private final Tokens in;
 
   private Script(List<Token> tokens) {
-    this.tokens = tokens;
+    in = new Tokens(tokens);
   }
 
   /** Returns at least one statement. */
@@ -27,7 +27,7 @@ final class Script {
     List<Part> parts = new ArrayList<>();
     int first = 0;
     for (int i = 0; i <= all.size(); i++) {
-      if (i == all.size() || is(all.get(i), ";")) {
+      if (i == all.size() || (all.get(i).kind() == Kind.SYMBOL && all.get(i).text().equals(";"))) {
         if (i > first) {
           // Comments stay, for the log of reads.
           int start = first == 0 ? 0 : all.get(first - 1).end();
@@ -41,35 +41,31 @@ final class Script {
     return parts.isEmpty() ? List.of(new Part("", new Command.Empty())) : parts;
   }
 
-  private static boolean is(Token token, String text) {
-    return (token.kind() == Lexer.Kind.WORD || token.kind() == Lexer.Kind.SYMBOL)
-        && token.text().equals(text);
-  }
-
   private @Nullable Command whole() {
     Command command = command();
-    if (command != null && at < tokens.size()) {
-      throw unexpected();
+    if (command != null && !in.isDone()) {
+      throw in.unexpected();
     }
     return command;
   }
 
   private @Nullable Command command() {
-    Token first = tokens.get(at++);
-    return switch (first.kind() == Lexer.Kind.WORD ? first.text() : "") {
+    String first = in.word(0);
+    in.next();
+    return switch (first) {
       case "begin" -> {
-        takeAny("work", "transaction");
+        take("work", "transaction");
         yield withModes(new Command.Begin("BEGIN"));
       }
       case "start" -> {
-        require(take("transaction"));
+        in.expect("transaction");
         yield withModes(new Command.Begin("START TRANSACTION"));
       }
       case "commit", "end", "rollback", "abort" -> {
-        takeAny("work", "transaction");
-        yield is(first, "rollback") && takeAny("to savepoint", "to")
+        take("work", "transaction");
+        yield first.equals("rollback") && take("to savepoint", "to")
             ? new Command.RollbackTo(identifier())
-            : new Command.End(is(first, "commit") || is(first, "end"));
+            : new Command.End(first.equals("commit") || first.equals("end"));
       }
       case "savepoint" -> new Command.Savepoint(identifier());
       case "release" -> {
@@ -81,7 +77,7 @@ final class Script {
           take("all") ? new Command.ResetAll() : new Command.Set(name(), null, false, "RESET");
       case "show" -> take("all") ? new Command.ShowAll() : new Command.Show(name());
       case "discard" -> {
-        require(take("all"));
+        in.expect("all");
         yield new Command.DiscardAll();
       }
       case "deallocate" -> {
@@ -93,7 +89,7 @@ final class Script {
   }
 
   private Command set() {
-    if (takeAny("transaction", "session characteristics as transaction")) {
+    if (take("transaction", "session characteristics as transaction")) {
       return withModes(new Command.SetModes());
     }
     boolean local = !take("session") && take("local");
@@ -102,29 +98,26 @@ final class Script {
       name = "timezone";
     } else {
       name = name();
-      require(takeAny("to", "="));
+      require("to", "=");
     }
     if (take("default")) {
       return new Command.Set(name, null, local, "SET");
     }
-    StringJoiner value = new StringJoiner(", ");
-    do {
-      value.add(
-          next(Lexer.Kind.STRING, Lexer.Kind.NUMBER, Lexer.Kind.WORD, Lexer.Kind.QUOTED).text());
-    } while (take(","));
-    return new Command.Set(name, value.toString(), local, "SET");
+    List<String> value = in.list(() -> in.text(Kind.STRING, Kind.NUMBER, Kind.WORD, Kind.QUOTED));
+    return new Command.Set(name, String.join(", ", value), local, "SET");
   }
 
   /** A transaction reads one basis, which is as much as any level of isolation asks. */
   private Command withModes(Command command) {
-    while (at < tokens.size()) {
+    while (!in.isDone()) {
       if (take("read write")) {
         throw new SqlException("25006", "SQL is read-only here: write with \"varve transact\"");
       }
-      require(
-          take("isolation level")
-              ? takeAny("serializable", "repeatable read", "read committed", "read uncommitted")
-              : takeAny("read only", "deferrable", "not deferrable"));
+      if (take("isolation level")) {
+        require("serializable", "repeatable read", "read committed", "read uncommitted");
+      } else {
+        require("read only", "deferrable", "not deferrable");
+      }
       take(",");
     }
     return command;
@@ -142,44 +135,17 @@ final class Script {
   }
 
   private String identifier() {
-    return next(Lexer.Kind.WORD, Lexer.Kind.QUOTED).text();
+    return in.text(Kind.WORD, Kind.QUOTED);
   }
 
-  private Token next(Lexer.Kind... kinds) {
-    require(at < tokens.size() && List.of(kinds).contains(tokens.get(at).kind()));
-    return tokens.get(at++);
+  /** Takes the first of some phrases that comes next, if one does. */
+  private boolean take(String... phrases) {
+    return Arrays.stream(phrases).anyMatch(phrase -> in.takes(phrase.split(" ", -1)));
   }
 
-  private boolean takeAny(String... phrases) {
-    for (String phrase : phrases) {
-      if (take(phrase)) {
-        return true;
-      }
+  private void require(String... phrases) {
+    if (!take(phrases)) {
+      throw in.unexpected();
     }
-    return false;
-  }
-
-  private boolean take(String phrase) {
-    int next = at;
-    for (String word : phrase.split(" ", -1)) {
-      if (next == tokens.size() || !is(tokens.get(next++), word)) {
-        return false;
-      }
-    }
-    at = next;
-    return true;
-  }
-
-  private void require(boolean holds) {
-    if (!holds) {
-      throw unexpected();
-    }
-  }
-
-  private SqlException unexpected() {
-    return new SqlException(
-        "42601",
-        "syntax error, or a form that is not supported, at "
-            + (at < tokens.size() ? Coercion.describe(tokens.get(at).text()) : "the end"));
   }
 }

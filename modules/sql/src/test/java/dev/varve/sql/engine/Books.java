@@ -118,7 +118,7 @@ final class Books {
 
   /** Returns each row as its cells with bars between. */
   static List<String> ask(Database db, String sql, Object... arguments) {
-    return rows(Engine.open().prepare(context(db), sql, List.of()), context(db), arguments);
+    return rows(new Session().prepare(context(db), sql, List.of()), context(db), arguments);
   }
 
   static List<String> rows(Session.Prepared prepared, Context context, Object... arguments) {

@@ -20,7 +20,7 @@ class RefusalsTest {
   private static final String MANY = " FROM generate_series(1, 2000000000) g";
 
   @AutoClose private final Connection varve;
-  private final Session session = new Engine(new Memory(16 << 20));
+  private final Session session = new Session(new Memory(16 << 20));
   private Duration limit = Duration.ofMinutes(1);
 
   RefusalsTest(@TempDir Path dir) {
@@ -159,7 +159,7 @@ class RefusalsTest {
     String sql =
         "SELECT 1 FROM db a, db b, db c, db d, db e, db f, db g WHERE a._id = b._id"
             + " AND a._id <> 1".repeat(15_000);
-    var query = new Engine(new Memory(1L << 30)).prepare(context(), sql, List.of());
+    var query = new Session(new Memory(1L << 30)).prepare(context(), sql, List.of());
     limit = Duration.ofSeconds(1);
     assertThat(catchThrowableOfType(SqlException.class, () -> query.run(context(), List.of())))
         .hasMessageContaining("statement timeout");

@@ -1,0 +1,204 @@
+package dev.varve.sql.engine;
+
+import static dev.varve.sql.engine.SqlType.TEXT;
+import static java.util.stream.Collectors.collectingAndThen;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.reducing;
+import static java.util.stream.Collectors.toList;
+
+import dev.varve.sql.engine.Syntax.Expr;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.stream.Collector;
+import java.util.stream.Stream;
+import org.h2.value.Value;
+import org.h2.value.ValueBigint;
+import org.h2.value.ValueNull;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The groups of one SELECT, as a table of their keys and aggregates, which the rest of the SELECT
+ * reads. H2 streams the rows, and they are folded here: counting the memory of H2's own groups took
+ * a call for each row and aggregate, which was most of a scan.
+ */
+final class Grouping implements Source {
+  /**
+   * An aggregate. It is given only rows with a value at its input, and if asked each value once.
+   */
+  private record Fold(int input, boolean isDistinct, Collector<Value[], ?, Value> collector) {}
+
+  private record Total<A>(Collector<Value[], A, Value> of, A soFar) {
+    Total(Collector<Value[], A, Value> of) {
+      this(of, of.supplier().get());
+    }
+
+    void add(Value[] row) {
+      of.accumulator().accept(soFar, row);
+    }
+
+    Value result() {
+      return of.finisher().apply(soFar);
+    }
+  }
+
+  private record Group(int number, List<Value> keys, List<Total<?>> totals) {}
+
+  private final List<Expr> keys;
+  private final Run run;
+  private final Scope scope;
+  private final String source;
+  private final Relation relation;
+  private final List<Term> inputs;
+  private final List<Fold> folds = new ArrayList<>();
+
+  /** Takes the clauses that give the rows, and becomes the scope's one table. */
+  Grouping(Translator translator, Scope scope, List<Expr> keys, List<Term> terms, String source) {
+    this.scope = scope;
+    this.keys = keys;
+    this.source = source;
+    run = translator.run;
+    inputs = new ArrayList<>(terms);
+    relation = translator.relation(terms.stream().map(Term::type).toList(), this);
+    scope.relations.clear();
+    scope.relations.add(relation);
+    if (keys.isEmpty()) {
+      // H2 needs a column, both to give and to read.
+      fold("count", SqlType.INT8, run.constant(SqlType.BOOL, true), false);
+    }
+  }
+
+  String from() {
+    return " FROM " + relation.name;
+  }
+
+  /** Returns null for what is not a key. */
+  @Nullable Term key(Expr resolved) {
+    int index = keys.indexOf(resolved);
+    return index < 0
+        ? null
+        : inputs.get(index).constant() != null ? inputs.get(index) : relation.column(index);
+  }
+
+  /** Adds count, sum, min, max, bool_and or bool_or. */
+  Term fold(String name, SqlType type, Term value, boolean isDistinct) {
+    if (name.equals("count")) {
+      return fold(type, value, isDistinct, collectingAndThen(counting(), ValueBigint::get));
+    }
+    // H2's decimals hold any sum of floats, also an infinite one.
+    int exact = value.type().isFloat() ? Value.DECFLOAT : Value.NUMERIC;
+    int sign = name.matches("min|bool_and") ? -1 : 1;
+    BinaryOperator<Value> step =
+        name.equals("sum")
+            ? (sum, x) -> Run.isNull(sum) ? x.convertTo(exact) : sum.add(x.convertTo(exact))
+            : (best, x) -> Run.isNull(best) || sign * run.h2.compare(x, best) > 0 ? x : best;
+    BinaryOperator<Value> counted =
+        (before, x) -> {
+          Value after = step.apply(before, x);
+          scope.holdings.add(Memory.bytes(after) - Memory.bytes(before));
+          return after;
+        };
+    int input = input(value);
+    return fold(type, value, isDistinct, reducing(ValueNull.INSTANCE, row -> row[input], counted));
+  }
+
+  /** Adds string_agg. Its terms are the text, and then the keys that the order numbers. */
+  Term joined(List<Term> terms, String separator, Comparator<Value[]> order, boolean isDistinct) {
+    List<Integer> places = terms.stream().map(this::input).toList();
+    Function<Value[], Value[]> item =
+        row -> {
+          Value[] kept = places.stream().map(place -> row[place]).toArray(Value[]::new);
+          scope.holdings.add(2 * Memory.bytes(kept) + 2L * separator.length());
+          return kept;
+        };
+    Function<List<Value[]>, Value> join =
+        items -> {
+          Stream<String> texts = items.stream().sorted(order).map(each -> each[0].getString());
+          return Carrier.pack(TEXT, items.isEmpty() ? null : texts.collect(joining(separator)));
+        };
+    return fold(
+        TEXT, terms.getFirst(), isDistinct, mapping(item, collectingAndThen(toList(), join)));
+  }
+
+  private Term fold(
+      SqlType type, Term value, boolean isDistinct, Collector<Value[], ?, Value> how) {
+    folds.add(new Fold(input(value), isDistinct, how));
+    return relation.column(relation.addColumn(type));
+  }
+
+  /** Returns the place of a term in the rows that are folded. */
+  private int input(Term term) {
+    run.check();
+    if (!inputs.contains(term)) {
+      inputs.add(term);
+    }
+    return inputs.indexOf(term);
+  }
+
+  /** The groups of a subquery may depend on the outer row. */
+  @Override
+  public boolean isSteady() {
+    return scope.imports.isEmpty();
+  }
+
+  @Override
+  public Iterator<Value[]> scan(BitSet used) {
+    Map<List<@Nullable Object>, Group> groups = new LinkedHashMap<>();
+    Set<List<?>> seen = new HashSet<>();
+    if (keys.isEmpty()) {
+      groups.put(List.of(), start(0, new Value[0]));
+    }
+    run.h2.stream(
+        "SELECT " + Expressions.join(inputs, ", ") + source,
+        scope.arguments,
+        row -> {
+          @Nullable Object[] key = new Object[keys.size()];
+          Arrays.setAll(key, i -> Carrier.key(relation.types.get(i), row[i]));
+          add(
+              row,
+              groups.computeIfAbsent(Arrays.asList(key), _ -> start(groups.size(), row)),
+              seen);
+        });
+    return groups.values().stream()
+        .map(group -> Stream.concat(group.keys.stream(), group.totals.stream().map(Total::result)))
+        .map(values -> values.toArray(Value[]::new))
+        .iterator();
+  }
+
+  private Group start(int number, Value[] first) {
+    Value[] own = Arrays.copyOf(first, keys.size());
+    scope.holdings.add(Memory.bytes(own) + (3L + folds.size()) * Memory.ROW_BYTES);
+    return new Group(
+        number,
+        List.of(own),
+        folds.stream().<Total<?>>map(fold -> new Total<>(fold.collector)).toList());
+  }
+
+  private void add(Value[] row, Group group, Set<List<?>> seen) {
+    for (int i = 0; i < folds.size(); i++) {
+      Fold fold = folds.get(i);
+      Value value = row[fold.input];
+      if (Run.isNull(value)) {
+        continue;
+      } else if (fold.isDistinct) {
+        if (!seen.add(
+            Arrays.asList(group.number, i, Carrier.key(inputs.get(fold.input).type(), value)))) {
+          continue;
+        }
+        scope.holdings.add(2 * Memory.ROW_BYTES + Memory.bytes(value));
+      }
+      group.totals.get(i).add(row);
+    }
+  }
+}
