@@ -83,6 +83,16 @@ final class Enclosures {
     return (bits & BREACHED) != 0 || tiers.get().indexedT() < watchedAfterT ? History.GIANT : null;
   }
 
+  /**
+   * Takes another's answer as of some t in place of a search. A giant one is not kept, since it may
+   * only mean that the other could not tell.
+   */
+  synchronized void offer(long family, History answer, long coversT) {
+    if (!answer.isGiant() && coversT >= watchedAfterT) {
+      mark(family, SEARCHED);
+    }
+  }
+
   /** Searches the runs for those of some keys that {@link #peek} lacks. */
   CompletableFuture<Unit> search(List<Key> keys) {
     long since = watchedAfterT();

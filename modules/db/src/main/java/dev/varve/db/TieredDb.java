@@ -374,9 +374,9 @@ public final class TieredDb implements LiveDb, Backend {
    * Caches a key's history up to {@code coversT}, which came from a relay, and keeps it current.
    */
   public void offer(Key key, History history, long coversT) {
-    if (key.kind() == Key.Kind.VALUE
-        ? hasValueKeys((int) key.id())
-        : key.kind() != Key.Kind.OWNERS) {
+    if (key.kind() == Key.Kind.OWNERS) {
+      enclosures.offer(key.id(), history, coversT);
+    } else if (key.kind() != Key.Kind.VALUE || hasValueKeys((int) key.id())) {
       cache.offer(key, history, coversT);
     }
   }

@@ -361,10 +361,8 @@ final class Walker {
     for (int i = 0; plan != null && i < plan.selected.length; i++) {
       isJudged |= rights.dependsOnEntity(plan.selected[i]);
     }
-    if (isJudged
-        && refs.size() > 1
-        && !rights.hasJudged((Long) refs.getFirst(), (Long) refs.getLast())) {
-      rights.prefetch(refs.stream().map(Long.class::cast).toList());
+    if (isJudged && refs.size() > 1) {
+      rights.prefetch(refs);
     }
   }
 

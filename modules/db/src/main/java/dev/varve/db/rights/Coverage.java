@@ -143,9 +143,10 @@ final class Coverage {
   }
 
   /** Fetches together what judging some entities will first read. */
-  void prefetch(Collection<Long> entities) {
+  void prefetch(List<?> entities) {
     Set<Long> unjudged = new LinkedHashSet<>();
-    for (long e : entities) {
+    for (int i = 0; i < entities.size(); i++) {
+      long e = (Long) entities.get(i);
       if (recallFamily(Ids.family(e)) == null && takesFamily(e)) {
         unjudged.add(Ids.family(e));
       }
@@ -153,13 +154,21 @@ final class Coverage {
     if (unjudged.size() > FEWEST_FAMILIES / 2) {
       expectMany();
     }
-    if (db instanceof Snapshot whole) {
-      whole.prefetchEnclosed(unjudged);
+    if (!unjudged.isEmpty()) {
+      ((Snapshot) db).prefetchEnclosed(unjudged);
     }
-    prefetchClimbs(entities.stream().filter(e -> inTree(e) == null).distinct().toList());
+    Set<Long> tangled = new LinkedHashSet<>();
+    for (int i = 0; i < entities.size(); i++) {
+      if (inTree((Long) entities.get(i)) == null) {
+        tangled.add((Long) entities.get(i));
+      }
+    }
+    if (!tangled.isEmpty()) {
+      prefetchClimbs(tangled);
+    }
   }
 
-  private void prefetchClimbs(List<Long> entities) {
+  private void prefetchClimbs(Collection<Long> entities) {
     List<Scan> scans = new ArrayList<>();
     for (long e : entities) {
       if (!grants.conditionals.isEmpty()) {

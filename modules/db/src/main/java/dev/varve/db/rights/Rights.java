@@ -5,7 +5,6 @@ import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
-import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.Viewer;
@@ -223,14 +222,8 @@ public final class Rights {
         : !grants.readEverywhere.get(a) && !grants.readers.of(a).isEmpty();
   }
 
-  /** Tells whether {@link #prefetch} is likely to have nothing to do for a range of entities. */
-  public boolean hasJudged(long first, long last) {
-    return !dependsOnEntity(Scan.ANY)
-        || (Ids.family(first) == Ids.family(last) && coverage.inTree(last) != null);
-  }
-
-  /** Fetches together what judging some entities will read. */
-  public void prefetch(List<Long> entities) {
+  /** Fetches together what judging some entities, given as longs, will read. */
+  public void prefetch(List<?> entities) {
     if (dependsOnEntity(Scan.ANY)) {
       coverage.prefetch(entities);
     }

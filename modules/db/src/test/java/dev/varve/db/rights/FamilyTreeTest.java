@@ -14,6 +14,8 @@ import dev.varve.db.Ledger;
 import dev.varve.db.RealStorage;
 import dev.varve.db.TieredDb;
 import dev.varve.db.ViewDb;
+import dev.varve.db.history.History;
+import dev.varve.db.history.Key;
 import dev.varve.db.pull.Pull;
 import dev.varve.db.pull.PullPattern;
 import dev.varve.index.run.RunConfig;
@@ -98,6 +100,59 @@ class FamilyTreeTest {
             .isEqualTo(climbing.coverage.judge(e));
       }
     }
+  }
+
+  /** A busy peer follows the frames itself, and hears from relays that are ahead or behind. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aRelaysWordOnOwnersIsKeptOnlyWhileItHolds(int seed) {
+    Random random = new Random(seed);
+    long policyT = ledger.t();
+    FakeStorage storage = new FakeStorage(ledger);
+    TieredDb relay = storage.open(host, DbConfig.defaults());
+    TieredDb peer = storage.open(host, DbConfig.defaults());
+    for (int i = 0; i < 50; i++) {
+      change(random, Ids.of(random.nextInt(1, 7), random.nextInt(4)), 6, 6);
+      if (random.nextInt(15) == 0) {
+        boolean was = ledger.schema(ledger.t()).attributeOf(FRIENDS).component();
+        ledger.set(FRIENDS, BuiltIns.IS_COMPONENT, !was);
+      }
+      ledger.commit();
+      switch (random.nextInt(6)) {
+        case 0 -> ledger.feed(relay);
+        case 1 -> peer.adopt(storage.index(ledger.t()));
+        case 2 -> ledger.feed(peer);
+        default -> {}
+      }
+      long relayT = relay.latest().t();
+      List<Key> owners = List.of(Key.owners(random.nextInt(1, 7)));
+      relay
+          .load(
+              owners,
+              relayT,
+              (key, answer) -> {
+                peer.offer(key, answer, relayT);
+                return true;
+              })
+          .join();
+      Db db = peer.latest();
+      for (int entity = 0; entity < 24 && db.t() >= policyT; entity++) {
+        long e = Ids.of(1 + entity / 4, entity % 4);
+        assertThat(new PolicyCache().rights(db, ANN).coverage.judge(e))
+            .as("at %d", db.t())
+            .isEqualTo(climbing(db).coverage.judge(e));
+      }
+    }
+  }
+
+  @Test
+  void aRelaysWordSavesTheSearchAtEveryLaterT() {
+    ledger.set(Ids.of(1, 0), NAME, "north").commit();
+    TieredDb peer = new FakeStorage(ledger).open(host, DbConfig.defaults());
+    peer.offer(Key.owners(1), History.EMPTY, ledger.feed(peer).t());
+    ledger.set(Ids.of(1, 0), NAME, "south").commit();
+
+    assertThat(peer.peek(Key.owners(1), ledger.feed(peer).t())).isSameAs(History.EMPTY);
   }
 
   @Test
