@@ -250,7 +250,7 @@ public final class Sieves {
         .spawnHeavy(
             "db-spans",
             () -> {
-              Spans spans = new Spans(t);
+              Spans spans = new Spans(t, eraBytes / 3);
               spans.fill(source.scanner.history(scan(key), 0, t, List.of(), null), t);
               // A long scan ends far behind a busy log.
               long laterT = source.tiers().t();

@@ -285,7 +285,7 @@ public final class History {
 
   /** Streams what holds at t for a scan's entities and attribute, in EAVT order. */
   public Iterator<Datom> facts(Scan scan, Sieve sieve, long t, Schema schema) {
-    int[] places = placesOf(scan.firstE());
+    Entities entities = new Entities(scan, sieve);
     List<Datom> facts = new ArrayList<>(1);
     return new Datoms.Source() {
       private int taken;
@@ -293,7 +293,7 @@ public final class History {
       @Override
       public @Nullable Datom advance() {
         while (taken == facts.size()) {
-          Layer.Groups groups = nextEntity(places, scan.lastE(), sieve);
+          Layer.Groups groups = entities.next();
           if (groups == null) {
             return null;
           }
@@ -313,8 +313,8 @@ public final class History {
       addChanges(groups(scan.firstE()), scan.a(), afterT, upToT, out);
       return out;
     }
-    int[] places = placesOf(scan.firstE());
-    for (Layer.Groups newest; (newest = nextEntity(places, scan.lastE(), Sieve.OPEN)) != null; ) {
+    Entities entities = new Entities(scan, Sieve.OPEN);
+    for (Layer.Groups newest; (newest = entities.next()) != null; ) {
       addChanges(newest, scan.a(), afterT, upToT, out);
     }
     return out;
@@ -361,32 +361,51 @@ public final class History {
     return last;
   }
 
-  private int[] placesOf(long firstE) {
-    int[] places = new int[layers.length];
-    Arrays.setAll(places, i -> layers[i].ceiling(firstE));
-    return places;
-  }
+  /** Walks those of a scan's entities that a sieve lets through. */
+  private final class Entities {
+    private final long[][] lists = new long[layers.length][];
+    private final int[] places = new int[layers.length];
+    private final long lastE;
+    private final Sieve sieve;
 
-  /** Opens the next entity of any layer that a sieve lets through, and moves the places past it. */
-  private Layer.@Nullable Groups nextEntity(int[] places, long lastE, Sieve sieve) {
-    Layer.Groups groups = null;
-    while (groups == null) {
-      long e = Long.MAX_VALUE;
+    Entities(Scan scan, Sieve sieve) {
+      this.lastE = Math.min(scan.lastE(), Ids.LIMIT);
+      this.sieve = sieve;
       for (int i = 0; i < layers.length; i++) {
-        e = Math.min(e, layers[i].entityAt(places[i]));
+        lists[i] = sieve.shortlist(layers[i].entities);
+        int found = Arrays.binarySearch(lists[i], scan.firstE());
+        places[i] = found < 0 ? -found - 1 : found;
       }
-      if (e > Math.min(lastE, Ids.LIMIT)) {
-        return null;
-      }
-      boolean admitted = sieve.admits(e);
-      for (int i = 0; i < layers.length; i++) {
-        if (layers[i].entityAt(places[i]) == e) {
-          groups = admitted ? layers[i].groups(places[i], groups) : null;
-          places[i]++;
+    }
+
+    /** Opens the next in every layer that has it, or returns null after the last. */
+    Layer.@Nullable Groups next() {
+      while (true) {
+        long e = Long.MAX_VALUE;
+        for (int i = 0; i < lists.length; i++) {
+          e = Math.min(e, at(i));
+        }
+        if (e > lastE) {
+          return null;
+        }
+        boolean admitted = sieve.admits(e);
+        Layer.Groups groups = null;
+        for (int i = 0; i < lists.length; i++) {
+          int place = at(i) == e ? places[i]++ : -1;
+          if (admitted && lists[i].length < layers[i].entities.length) {
+            place = layers[i].find(e);
+          }
+          groups = admitted && place >= 0 ? layers[i].groups(place, groups) : groups;
+        }
+        if (admitted) {
+          return groups;
         }
       }
     }
-    return groups;
+
+    private long at(int layer) {
+      return places[layer] < lists[layer].length ? lists[layer][places[layer]] : Long.MAX_VALUE;
+    }
   }
 
   private static void addFacts(

@@ -184,12 +184,6 @@ public final class Layer {
     return place < entities.length ? entities[place] : Long.MAX_VALUE;
   }
 
-  /** Returns the place of the first entity that is at least this one. */
-  int ceiling(long e) {
-    int found = find(e);
-    return found < 0 ? -found - 1 : found;
-  }
-
   /** Searches as {@link Arrays#binarySearch} does, after a guess that members are consecutive. */
   int find(long e) {
     long guess = e - entities[0];

@@ -16,6 +16,13 @@ public interface Sieve {
     return false;
   }
 
+  /**
+   * Returns some of a sorted list, with all that belong. It may keep notes on an array it knows.
+   */
+  default long[] shortlist(long[] entities) {
+    return entities;
+  }
+
   /** The schema's family and the transactions are in no table of holders. */
   static boolean alwaysPasses(long e) {
     return !Ids.isOrdinary(e);
@@ -33,6 +40,13 @@ public interface Sieve {
       @Override
       public boolean vouchesFor(long e) {
         return first.vouchesFor(e);
+      }
+
+      @Override
+      public long[] shortlist(long[] entities) {
+        long[] one = first.shortlist(entities);
+        long[] another = other.shortlist(entities);
+        return one.length < another.length ? one : another;
       }
     };
   }

@@ -25,7 +25,7 @@ class SpansTest {
   @Test
   void anEntityThatHeldAValueOnceIsJudgedExactlyAtEveryT() {
     long e = Ids.of(5000, 0);
-    Spans spans = new Spans(9);
+    Spans spans = new Spans(9, 1 << 20);
     spans.extend(List.of(change(e, 3, true), change(e, 6, false)), 9);
     assertThat(LongStream.rangeClosed(0, 9).filter(t -> spans.at(t).admits(e)))
         .containsExactly(3L, 4L, 5L);
@@ -39,7 +39,7 @@ class SpansTest {
   void noSieveStopsAHolderOrVouchesForAnother(long seed, long startT) {
     Random random = new Random(seed);
     long[] list = LongStream.range(1, 400).map(i -> Ids.of(37 * i, i % 50 == 0 ? 1 : 0)).toArray();
-    Spans spans = new Spans(startT + 600);
+    Spans spans = new Spans(startT + 600, 1 << 20);
     Set<Long> holders = new HashSet<>();
     Set<Long> seen = new HashSet<>();
     TreeMap<Long, Set<Long>> states = new TreeMap<>();
@@ -64,7 +64,7 @@ class SpansTest {
       for (long askedT : List.of(t, pastT)) {
         for (Sieve sieve : List.of(spans.at(askedT), early.floorEntry(askedT).getValue())) {
           Set<Long> passed = new HashSet<>();
-          LongStream.of(list).filter(sieve::admits).forEach(passed::add);
+          LongStream.of(sieve.shortlist(list)).filter(sieve::admits).forEach(passed::add);
           Set<Long> expected = states.floorEntry(askedT).getValue();
           List<Long> sure = LongStream.of(list).filter(sieve::vouchesFor).boxed().toList();
           assertThat(passed.containsAll(expected) && expected.containsAll(sure))
@@ -98,7 +98,7 @@ class SpansTest {
   @Test
   void aListShowsClaimsThatOpenCloseAndReopenLater() {
     long[] list = LongStream.rangeClosed(1, 1000).map(i -> Ids.of(i, 0)).toArray();
-    Spans spans = new Spans(2000);
+    Spans spans = new Spans(2000, 1 << 20);
     for (int t = 1; t <= 999; t++) {
       List<Datom> changes = new ArrayList<>(List.of(change(list[t - 1], t, true)));
       if (t > 2) {
@@ -117,6 +117,25 @@ class SpansTest {
     spans.extend(List.of(change(list[5], 1001, true)), 1001);
     assertThat(passing(spans.at(1001), list)).containsExactly(5, 998, 999);
     assertThat(passing(spans.at(6), list)).containsExactly(4, 5);
+  }
+
+  @Test
+  void aLongListIsCutToThoseThatMayHoldTheValueHoweverManyReopen() {
+    long[] list = LongStream.rangeClosed(1, 3000).map(i -> Ids.of(i, 0)).toArray();
+    Spans spans = new Spans(10_000, 1 << 20);
+    for (int i = 0; i < 2999; i++) {
+      spans.extend(
+          List.of(change(list[i], 2 * i + 1, true), change(list[i], 2 * i + 2, false)), 2 * i + 2);
+    }
+    assertThat(spans.at(5998).shortlist(list)).containsExactly(list[2999]);
+    assertThat(spans.at(21).shortlist(list)).containsExactly(list[10], list[2999]);
+
+    spans.extend(List.of(change(list[7], 6000, true), change(list[2999], 6000, true)), 6000);
+    assertThat(spans.at(6000).shortlist(list)).containsExactly(list[7], list[2999]);
+
+    spans.extend(
+        IntStream.range(8, 2008).mapToObj(i -> change(list[i], 6001, true)).toList(), 6001);
+    assertThat(spans.at(6001).shortlist(list)).hasSize(2002).startsWith(list[7], list[8]);
   }
 
   private static List<Integer> passing(Sieve sieve, long[] list) {

@@ -27,7 +27,6 @@ final class HistoryWriter {
   private static final int MOST_ROWS = 1 << 14;
   private static final int MOST_BYTES = 2 << 20;
   private static final int USUAL_ROW_BYTES = 20;
-  private static final int USUAL_STAMP_BYTES = 48;
 
   private final ByteWriter rows;
   private final LongArrayList transactions = new LongArrayList(32);
@@ -116,13 +115,18 @@ final class HistoryWriter {
   }
 
   private ByteWriter stamps(Db value, StampCache.Pages cached) {
+    @Nullable ByteWriter[] kept = new ByteWriter[transactions.size()];
     LongArrayList lacking = new LongArrayList(0);
-    for (int i = 0; i < transactions.size(); i++) {
-      if (!cached.has(transactions.get(i))) {
+    long[] bytes = {0};
+    for (int i = 0; i < kept.length; i++) {
+      ByteWriter stamp = cached.get(transactions.get(i));
+      kept[i] = stamp;
+      if (stamp == null) {
         lacking.add(transactions.get(i));
+      } else {
+        requireRoom(bytes[0] += stamp.size());
       }
     }
-    long[] bytes = {0};
     Map<Long, ByteWriter> fetched =
         lacking.isEmpty()
             ? Map.of()
@@ -135,15 +139,11 @@ final class HistoryWriter {
                   requireRoom(bytes[0] += stamp.size());
                   return stamp;
                 });
-    ByteWriter out = new ByteWriter(transactions.size() * USUAL_STAMP_BYTES);
-    for (int i = 0; i < transactions.size(); i++) {
-      ByteWriter stamp = lacking.isEmpty() ? null : fetched.get(transactions.get(i));
-      if (stamp != null) {
-        out.writeRaw(stamp.buffer(), 0, stamp.size());
-      } else {
-        cached.write(transactions.get(i), out);
-      }
-      requireRoom(out.size());
+    ByteWriter out = new ByteWriter((int) bytes[0]);
+    for (int i = 0; i < kept.length; i++) {
+      ByteWriter stamp = kept[i];
+      stamp = stamp != null ? stamp : Objects.requireNonNull(fetched.get(transactions.get(i)));
+      out.writeRaw(stamp.buffer(), 0, stamp.size());
     }
     return out;
   }

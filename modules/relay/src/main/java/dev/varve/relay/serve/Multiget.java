@@ -159,9 +159,6 @@ final class Multiget {
     long coversT = found.getLast().coversT();
     for (FamilyHeader.Name name : header.names()) {
       if (name.t() <= coversT) {
-        if (!db.families.touch(name.family(), t)) {
-          db.named.add(name.family());
-        }
         addNamed(name.family());
       }
     }
@@ -171,9 +168,10 @@ final class Multiget {
   /**
    * Adds a small family whole. Of a larger one it says only since when it has not changed, which is
    * enough for a peer that has it. Storage is not waited for: a family that is not in memory is on
-   * its way by the time that it is asked for.
+   * its way by the time that it is asked for, and the store gets it for the next time.
    */
   private void addNamed(long family) {
+    db.families.touch(family, t);
     Found stored =
         db.families.read(
             family,
@@ -185,6 +183,7 @@ final class Multiget {
       found.add(stored);
       return;
     }
+    db.named.add(family);
     Key key = Key.family(family);
     History held = db.tiered.peek(key, t);
     if (held == null) {

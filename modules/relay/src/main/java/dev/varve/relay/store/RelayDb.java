@@ -67,7 +67,7 @@ public final class RelayDb implements LiveDb {
   public RelayDb(TieredDb tiered, FamilyStore families, Host host) {
     this.tiered = tiered;
     this.families = families;
-    stamps = new StampCache(host.heapBytes() / 16, tiered.latest().t());
+    stamps = new StampCache(host.heapBytes() / 2, tiered.latest().t());
     sharedT = tiered.latest().t();
     Metrics metrics = host.metrics();
     metrics.gauge(

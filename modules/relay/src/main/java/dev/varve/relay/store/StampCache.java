@@ -1,9 +1,12 @@
 package dev.varve.relay.store;
 
+import static dev.varve.relay.store.StampPage.STRIDE;
+
 import dev.varve.db.Db;
 import dev.varve.db.changes.Changes;
 import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.ByteReader;
 import dev.varve.model.ByteWriter;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
@@ -11,79 +14,47 @@ import dev.varve.model.Index;
 import dev.varve.model.Instants;
 import dev.varve.model.Scan;
 import dev.varve.model.Search;
-import dev.varve.model.ValueCodec;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Changes#stamps stamps} of the latest transactions, with none left out, so that neither
- * a date nor a history has to decode a block of the runs. It grows forwards with the feed, and
- * backwards from the runs, as far as its memory goes. A stamp is written as {@link
+ * a date nor a history has to fetch and decode a block of the runs. It grows forwards with the
+ * feed, and backwards from the runs, as far as its memory goes. A stamp is written as {@link
  * dev.varve.feed.QueryProtocol.HistoryRows} has it. Thread-safe, and reading takes no lock.
  */
 public final class StampCache {
-  static final int PAGE = 4096;
-
-  /** Each takes about a microsecond to load. */
-  private static final int MOST_PAGES = 4096;
+  static final int PAGE = StampPage.SIZE;
 
   /** A longer stamp is left to the runs, and only its instant is kept. */
   private static final int MOST_FACT_BYTES = 1 << 10;
 
-  /** Consecutive transactions. A place is written before {@link #size} covers it, and only once. */
-  private static final class Page {
-    final long[] micros = new long[PAGE];
-    final int[] ends = new int[PAGE + 1];
-    volatile byte[] facts = new byte[0];
-    volatile int size;
-
-    @SuppressWarnings("NonAtomicVolatileUpdate") // One thread at a time adds.
-    void add(long instantMicros, ByteWriter more) {
-      int start = ends[size];
-      int end = start + (more.size() <= MOST_FACT_BYTES ? more.size() : 0);
-      if (end > facts.length || size == PAGE - 1) {
-        facts = Arrays.copyOf(facts, size == PAGE - 1 ? end : 2 * end);
-      }
-      System.arraycopy(more.buffer(), 0, facts, start, end - start);
-      micros[size] = instantMicros;
-      ends[size + 1] = end;
-      size++;
-    }
-
-    long heapBytes() {
-      return (long) PAGE * (Long.BYTES + Integer.BYTES) + facts.length;
-    }
-  }
-
   /** The stamps at one moment. Only the last page is not full. */
-  public static final class Pages {
+  public final class Pages {
     /** The first page may begin before there were any transactions. */
     private final long firstT;
 
-    private final Page[] all;
+    private final StampPage[] all;
 
-    private Pages(long firstT, Page... all) {
+    private Pages(long firstT, StampPage... all) {
       this.firstT = firstT;
       this.all = all;
     }
 
-    public boolean has(long t) {
+    /** Returns a transaction's stamp, or null if it is not kept. */
+    public @Nullable ByteWriter get(long t) {
       if (t < firstT || t >= endT()) {
-        return false;
+        return null;
       }
-      int[] ends = pageOf(t).ends;
-      return ends[placeOf(t) + 1] > ends[placeOf(t)];
-    }
-
-    /** Writes a stamp that it {@link #has}. */
-    public void write(long t, ByteWriter out) {
-      Page page = pageOf(t);
-      int place = placeOf(t);
-      int length = page.ends[place + 1] - page.ends[place];
-      out.writeSigned(page.micros[place]).writeVarLong(length);
-      out.writeRaw(page.facts, page.ends[place], length);
+      StampPage.Reader entry = reader(t - firstT);
+      for (long left = (t - firstT) % STRIDE; left >= 0; left--) {
+        entry.next();
+      }
+      ByteReader coded = entry.facts();
+      return coded.remaining() == 0 ? null : stamp(entry.micros, facts.decode(coded));
     }
 
     /** Finds the last transaction up to t that is at or before an instant, or 0. Else gives -1. */
@@ -91,45 +62,53 @@ public final class StampCache {
       if (t < firstT || t >= endT()) {
         return -1;
       }
-      int earlier =
-          Search.first((int) (t - firstT + 1), i -> all[i / PAGE].micros[i % PAGE] > instantMicros);
-      return earlier == 0 ? -1 : Math.max(0, firstT + earlier - 1);
+      int marks = PAGE / STRIDE;
+      int begun =
+          Search.first(
+              (int) ((t - firstT) / STRIDE) + 1,
+              i -> all[i / marks].markedMicros(i % marks * STRIDE) > instantMicros);
+      if (begun == 0) {
+        return -1;
+      }
+      long place = (begun - 1L) * STRIDE;
+      long last = Math.min(t - firstT, place + STRIDE - 1);
+      StampPage.Reader entry = reader(place).next();
+      while (place < last && entry.next().micros <= instantMicros) {
+        place++;
+      }
+      return Math.max(0, firstT + place);
     }
 
-    private Page pageOf(long t) {
-      return all[(int) ((t - firstT) / PAGE)];
-    }
-
-    private int placeOf(long t) {
-      return (int) ((t - firstT) % PAGE);
+    private StampPage.Reader reader(long place) {
+      return all[(int) (place / PAGE)].new Reader((int) (place % PAGE));
     }
 
     private long endT() {
-      return firstT + (all.length - 1L) * PAGE + all[all.length - 1].size;
-    }
-
-    private long heapBytes() {
-      return Arrays.stream(all).mapToLong(Page::heapBytes).sum();
+      return firstT + (all.length - 1L) * PAGE + all[all.length - 1].size();
     }
   }
 
-  private final long heapBytes;
-  private final ByteWriter facts = new ByteWriter();
+  private final long mostBytes;
+  private final StampFacts facts = new StampFacts();
   private volatile Pages pages;
 
-  /** Whether it has dropped a page, which is then not worth loading again. */
+  /** Of the full pages. */
+  private long bytes;
+
+  /** Whether it has had no room, after which nothing earlier is worth loading. */
   private volatile boolean hasFilled;
 
   /** Starts with none, after transaction t. */
-  StampCache(long heapBytes, long t) {
-    this.heapBytes = heapBytes;
-    pages = new Pages(t + 1, new Page());
+  StampCache(long mostBytes, long t) {
+    this.mostBytes = mostBytes;
+    pages = new Pages(t + 1, new StampPage());
   }
 
   /** Forgets what it had. */
   synchronized void startAfter(long t) {
     hasFilled = false;
-    pages = new Pages(t + 1, new Page());
+    bytes = 0;
+    pages = new Pages(t + 1, new StampPage());
   }
 
   /** Writes a stamp from its datoms. */
@@ -137,9 +116,16 @@ public final class StampCache {
     ByteWriter facts = new ByteWriter();
     long micros = 0;
     for (Datom datom : stamp) {
-      micros = take(datom, micros, facts);
+      if (isFact(datom.a())) {
+        StampFacts.write(datom.a(), datom.v(), facts);
+      }
+      micros = instantOr(micros, datom);
     }
-    return new ByteWriter().writeSigned(micros).writeBytes(facts.toArray());
+    return stamp(micros, facts.toArray());
+  }
+
+  private static ByteWriter stamp(long micros, byte[] facts) {
+    return new ByteWriter(facts.length + 16).writeSigned(micros).writeBytes(facts);
   }
 
   public Pages now() {
@@ -153,22 +139,24 @@ public final class StampCache {
     Pages now = pages;
     if (t != now.endT()) {
       return;
-    } else if (now.all[now.all.length - 1].size == PAGE) {
-      Page[] more = Arrays.copyOf(now.all, now.all.length + 1);
-      more[now.all.length] = new Page();
-      now = new Pages(now.firstT, more);
-      while (now.all.length > 2 && !fits(now)) {
+    } else if (now.all[now.all.length - 1].size() == PAGE) {
+      bytes += now.all[now.all.length - 1].bytes();
+      int dropped = 0;
+      while (dropped < now.all.length - 1 && bytes > mostBytes) {
         hasFilled = true;
-        now = new Pages(now.firstT + PAGE, Arrays.copyOfRange(now.all, 1, now.all.length));
+        bytes -= now.all[dropped++].bytes();
       }
+      StampPage[] more = Arrays.copyOfRange(now.all, dropped, now.all.length + 1);
+      more[more.length - 1] = new StampPage();
+      now = new Pages(now.firstT + (long) dropped * PAGE, more);
     }
-    facts.truncate(0);
+    ByteWriter coded = new ByteWriter(16);
     for (int i = 0; i < datoms.size(); i++) {
       if (isFact(datoms.a(i)) && datoms.e(i) == Ids.transaction(t)) {
-        datoms.writeValue(i, facts.writeVarLong(datoms.a(i)));
+        facts.code(datoms.a(i), datoms.get(i).v(), coded);
       }
     }
-    now.all[now.all.length - 1].add(instantMicros, facts);
+    put(instantMicros, coded, now.all[now.all.length - 1]);
     pages = now;
   }
 
@@ -176,16 +164,15 @@ public final class StampCache {
    * Adds some transactions before those that it has, and tells whether there may be more. Blocks.
    */
   public boolean loadEarlier(Db db) {
-    Pages before = pages;
-    long endT = before.firstT;
-    if (endT <= 1 || endT - 1 > db.t() || hasFilled || !fits(before)) {
+    long endT = pages.firstT;
+    if (endT <= 1 || endT - 1 > db.t() || hasFilled) {
       return false;
     }
     long firstT = Math.max(1, endT - PAGE);
-    Page page = new Page();
-    ByteWriter own = new ByteWriter();
-    while (endT - PAGE + page.size < firstT) {
-      page.add(Long.MIN_VALUE, own);
+    StampPage page = new StampPage();
+    ByteWriter coded = new ByteWriter();
+    while (endT - PAGE + page.size() < firstT) {
+      page.add(Long.MIN_VALUE, coded);
     }
     Scan scan = Scan.all(Index.EAVT).entities(Ids.transaction(firstT), Ids.transaction(endT - 1));
     long micros = 0;
@@ -194,39 +181,41 @@ public final class StampCache {
       Datom datom = all.next();
       if (datom.t() == Ids.t(datom.e())) {
         if (datom.t() > t) {
-          page.add(micros, own);
-          own.truncate(0);
+          put(micros, coded, page);
           t = datom.t();
         }
-        micros = take(datom, micros, own);
+        if (isFact(datom.a())) {
+          facts.code(datom.a(), datom.v(), coded);
+        }
+        micros = instantOr(micros, datom);
       }
     }
-    page.add(micros, own);
-    return page.size == PAGE && prepend(page, endT);
+    put(micros, coded, page);
+    return page.size() == PAGE && prepend(page, endT);
   }
 
-  private synchronized boolean prepend(Page page, long endT) {
+  /** Empties the writer. */
+  private static void put(long micros, ByteWriter coded, StampPage page) {
+    coded.truncate(coded.size() <= MOST_FACT_BYTES ? coded.size() : 0);
+    page.add(micros, coded);
+    coded.truncate(0);
+  }
+
+  private synchronized boolean prepend(StampPage page, long endT) {
     Pages now = pages;
-    if (now.firstT == endT) {
-      Page[] more = new Page[now.all.length + 1];
-      more[0] = page;
-      System.arraycopy(now.all, 0, more, 1, now.all.length);
-      pages = new Pages(endT - PAGE, more);
+    hasFilled |= bytes + page.bytes() > mostBytes;
+    if (now.firstT != endT || hasFilled) {
+      return false;
     }
-    return now.firstT == endT;
+    StampPage[] more = new StampPage[now.all.length + 1];
+    more[0] = page;
+    System.arraycopy(now.all, 0, more, 1, now.all.length);
+    bytes += page.bytes();
+    pages = new Pages(endT - PAGE, more);
+    return true;
   }
 
-  private boolean fits(Pages some) {
-    return some.all.length <= MOST_PAGES && some.heapBytes() <= heapBytes;
-  }
-
-  /**
-   * Adds one of a transaction's own datoms to its facts, or else returns the instant that it is.
-   */
-  private static long take(Datom datom, long micros, ByteWriter facts) {
-    if (isFact(datom.a())) {
-      ValueCodec.write(facts.writeVarLong(datom.a()), datom.v());
-    }
+  private static long instantOr(long micros, Datom datom) {
     return datom.a() == BuiltIns.TX_INSTANT ? Instants.toMicros((Instant) datom.v()) : micros;
   }
 

@@ -31,15 +31,15 @@ class StampCacheTest {
         add(cache, t);
         assertRight(cache, t, LAST_T);
       }
-      assertThat(cache.now().has(1)).isEqualTo(bytes == 1 << 30);
+      assertThat(cache.now().get(1) != null).isEqualTo(bytes == 1 << 30);
       for (long t = 1; t <= LAST_T; t++) {
-        if (cache.now().has(t)) {
+        if (cache.now().get(t) != null) {
           assertRight(cache, t, LAST_T);
         } else {
           assertThat(cache.now().tAt(micros(t), LAST_T)).isIn(-1L, t);
         }
       }
-      assertThat(cache.now().has(LAST_T + 1)).isFalse();
+      assertThat(cache.now().get(LAST_T + 1)).isNull();
       assertThat(cache.now().tAt(micros(LAST_T), LAST_T + 1)).isEqualTo(-1);
     }
   }
@@ -65,7 +65,7 @@ class StampCacheTest {
     for (long t = 1; t <= LAST_T; t++) {
       assertRight(cache, t, LAST_T);
     }
-    assertThat(cache.now().has(0)).isFalse();
+    assertThat(cache.now().get(0)).isNull();
     assertThat(cache.now().tAt(micros(1) - 1, LAST_T)).isZero();
     assertThat(cache.now().tAt(micros(9), 4)).isEqualTo(4);
   }
@@ -86,10 +86,9 @@ class StampCacheTest {
     StampCache.Pages now = cache.now();
     assertThat(now.tAt(micros(t) + 9, t)).isEqualTo(t);
     assertThat(now.tAt(micros(t), lastT)).isIn(-1L, t);
-    assertThat(now.has(t)).isEqualTo(!isLong(t));
-    if (!isLong(t)) {
-      ByteWriter out = new ByteWriter();
-      now.write(t, out);
+    ByteWriter out = now.get(t);
+    assertThat(out == null).isEqualTo(isLong(t));
+    if (out != null) {
       assertThat(out.toArray()).isEqualTo(StampCache.write(stamp(t)).toArray());
     }
   }
@@ -112,6 +111,7 @@ class StampCacheTest {
     String reason = Changes.noise(t, isLong(t) ? 5000 : (int) (t % 200));
     return List.of(
         new Datom(e, BuiltIns.TX_INSTANT, Instants.ofMicros(micros(t)), t, true),
+        new Datom(e, BuiltIns.TX_USER, Changes.noise(t % 300, (int) (t % 100)), t, true),
         new Datom(e, BuiltIns.TX_REASON, reason, t, true));
   }
 
