@@ -52,6 +52,7 @@
     <peer.release>21</peer.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
+    <!-- Modules whose tests run on the simulated host set the locking mode that its Fiber needs. -->
     <test.jvm.options />
     <!-- bin/test runs several builds at once, each in a folder of its own. -->
     <build.folder>target</build.folder>
@@ -425,8 +426,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <!-- The simulation's Fiber says why it needs this locking mode. -->
-            <argLine>--enable-native-access=ALL-UNNAMED --add-exports=java.base/jdk.internal.vm=ALL-UNNAMED -XX:LockingMode=1 -Xmx4g ${test.jvm.options}</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED --add-exports=java.base/jdk.internal.vm=ALL-UNNAMED -Xmx4g ${test.jvm.options}</argLine>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
           </configuration>
         </plugin>

@@ -10,7 +10,7 @@ Twenty lines with no Varve in them crash in the same way: a synchronized method 
 
 The same change of the JDK had silently ended the simulation's check that no fiber blocks with a monitor held. That check had no test. Once it was back, it found one more place: `verify` announced a stage with a lock held.
 
-**Fix.** `RunOpener` fetches outside its lock. The tests and `bin/simulate` run with `-XX:LockingMode=1`, in which monitors stay with their frames, and two cases of `SimWorldTest` hold both properties.
-That flag is deprecated. On a JDK without it those two fail, and fibers will then need threads of their own.
+**Fix.** `RunOpener` fetches outside its lock. The modules that test on the simulated host, and `bin/simulate`, run with `-XX:LockingMode=1`, in which monitors stay with their frames, and two cases of `SimWorldTest` hold both properties.
+The flag also pins virtual threads, which failed `LogMemoryTest`, so the tests of real servers do without it. It is deprecated. On a JDK without it those two fail, and fibers will then need threads of their own.
 
 **Wrong guesses.** The first crash was taken for chance, and the second for a fault of the compiler.

@@ -9,6 +9,9 @@
   </parent>
   <artifactId>varve-audit</artifactId>
   <description>Signed checkpoints, verification, backup and restore.</description>
+  <properties>
+    <test.jvm.options>-XX:LockingMode=1</test.jvm.options>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>

@@ -10,6 +10,7 @@
   <artifactId>varve-db</artifactId>
   <description>The database value: runs plus novelty, cut at t.</description>
   <properties>
+    <test.jvm.options>-XX:LockingMode=1</test.jvm.options>
     <maven.compiler.release>${peer.release}</maven.compiler.release>
   </properties>
   <dependencies>

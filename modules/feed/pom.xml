@@ -10,6 +10,7 @@
   <artifactId>varve-feed</artifactId>
   <description>The stream of committed transactions, its relays and its followers.</description>
   <properties>
+    <test.jvm.options>-XX:LockingMode=1</test.jvm.options>
     <maven.compiler.release>${peer.release}</maven.compiler.release>
   </properties>
   <dependencies>

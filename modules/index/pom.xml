@@ -10,6 +10,7 @@
   <artifactId>varve-index</artifactId>
   <description>Runs, roots and the sealed log.</description>
   <properties>
+    <test.jvm.options>-XX:LockingMode=1</test.jvm.options>
     <maven.compiler.release>${peer.release}</maven.compiler.release>
   </properties>
   <dependencies>

@@ -9,6 +9,9 @@
   </parent>
   <artifactId>varve-indexer</artifactId>
   <description>Flush, compaction, sealing and collection.</description>
+  <properties>
+    <test.jvm.options>-XX:LockingMode=1</test.jvm.options>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>

@@ -10,6 +10,7 @@
   <artifactId>varve-peer-core</artifactId>
   <description>The peer. Applications get it as varve-peer, with its libraries relocated.</description>
   <properties>
+    <test.jvm.options>-XX:LockingMode=1</test.jvm.options>
     <maven.compiler.release>${peer.release}</maven.compiler.release>
   </properties>
   <dependencies>

@@ -10,6 +10,7 @@
   <artifactId>varve-query</artifactId>
   <description>Datalog.</description>
   <properties>
+    <test.jvm.options>-XX:LockingMode=1</test.jvm.options>
     <maven.compiler.release>${peer.release}</maven.compiler.release>
   </properties>
   <dependencies>

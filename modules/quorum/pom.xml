@@ -9,6 +9,9 @@
   </parent>
   <artifactId>varve-quorum</artifactId>
   <description>The replicated log tail and refs.</description>
+  <properties>
+    <test.jvm.options>-XX:LockingMode=1</test.jvm.options>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>

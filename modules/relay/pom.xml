@@ -9,6 +9,9 @@
   </parent>
   <artifactId>varve-relay</artifactId>
   <description>The relay, which caches claims for peers and passes the feed on.</description>
+  <properties>
+    <test.jvm.options>-XX:LockingMode=1</test.jvm.options>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>

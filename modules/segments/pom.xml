@@ -9,6 +9,9 @@
   </parent>
   <artifactId>varve-segments</artifactId>
   <description>The node that stores, scrubs and repairs segments.</description>
+  <properties>
+    <test.jvm.options>-XX:LockingMode=1</test.jvm.options>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>

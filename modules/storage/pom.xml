@@ -10,6 +10,7 @@
   <artifactId>varve-storage</artifactId>
   <description>The log, refs and segments interfaces, and the clients that read them.</description>
   <properties>
+    <test.jvm.options>-XX:LockingMode=1</test.jvm.options>
     <maven.compiler.release>${peer.release}</maven.compiler.release>
   </properties>
   <dependencies>

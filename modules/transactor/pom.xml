@@ -9,6 +9,9 @@
   </parent>
   <artifactId>varve-transactor</artifactId>
   <description>The single writer and its standby.</description>
+  <properties>
+    <test.jvm.options>-XX:LockingMode=1</test.jvm.options>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>

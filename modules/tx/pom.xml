@@ -10,6 +10,7 @@
   <artifactId>varve-tx</artifactId>
   <description>The rules that turn a transaction request into facts.</description>
   <properties>
+    <test.jvm.options>-XX:LockingMode=1</test.jvm.options>
     <maven.compiler.release>${peer.release}</maven.compiler.release>
   </properties>
   <dependencies>

@@ -9,6 +9,9 @@
   </parent>
   <artifactId>varve-sim</artifactId>
   <description>A seeded simulation of a whole cluster under faults.</description>
+  <properties>
+    <test.jvm.options>-XX:LockingMode=1</test.jvm.options>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>

@@ -9,6 +9,9 @@
   </parent>
   <artifactId>varve-simhost</artifactId>
   <description>A seeded, single-threaded fake of the runtime.</description>
+  <properties>
+    <test.jvm.options>-XX:LockingMode=1</test.jvm.options>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>
