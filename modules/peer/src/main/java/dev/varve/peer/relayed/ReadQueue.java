@@ -6,12 +6,15 @@ import dev.varve.runtime.Deadline;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Bounds the fetches that a peer has in flight. Thread-safe.
@@ -19,9 +22,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Claims, lists and reads of storage each have their own turns, so that none waits behind
  * another kind. A fetch that finds none free waits here, where it costs nobody else anything. The
  * oldest read goes first, so a read of several fetches queues only once. A read is refused only as
- * it begins, so no work is thrown away. {@link Overload} says when.
+ * it begins, so no work is thrown away. {@link Overload} says when, and each kind's
+ * {@link Throttle} how many.
  */
 final class ReadQueue {
+  private static final Logger LOG = LoggerFactory.getLogger(ReadQueue.class);
+
   /** A read that is older than this has most likely made a fetch already. */
   private static final long BEGUN_NS = Duration.ofMillis(1).toNanos();
 
@@ -30,10 +36,16 @@ final class ReadQueue {
 
   private static final long FAIR_TRY_NS = Duration.ofSeconds(1).toNanos();
 
+  private static final long PERIOD_NS = Duration.ofMillis(190).toNanos();
+
   private static final class Lane {
     final int turns;
+    final Throttle throttle = new Throttle();
     final NavigableSet<Turn> waiting = new TreeSet<>();
     int held;
+
+    /** When the fetch that was last answered got its turn. */
+    long answeredSinceNs;
 
     /** When a fetch was last answered, or none was under way. */
     long answeredNs;
@@ -44,19 +56,26 @@ final class ReadQueue {
     Lane(int turns) {
       this.turns = turns;
     }
+
+    int underWay() {
+      return held + waiting.size();
+    }
   }
 
   private final Host host;
   private final Lane claims = new Lane(48);
   private final Lane lists = new Lane(16);
   private final Lane storage = new Lane(32);
-  private final Overload overload;
+  private final List<Lane> lanes = List.of(claims, lists, storage);
+  private final Overload overload = new Overload();
   private final LongAdder refusals;
+  private volatile boolean shedding;
   private long queued;
+  private long reviewedNs;
 
   ReadQueue(Host host) {
     this.host = host;
-    overload = new Overload();
+    reviewedNs = host.nowNs();
     refusals = host.metrics().counter("peer_reads_shed", "Reads refused at once as overload");
     host.metrics().gauge("peer_reads_queued", "Reads that wait for a turn to fetch", this::waiting);
     host.metrics()
@@ -75,7 +94,32 @@ final class ReadQueue {
   }
 
   boolean isShedding() {
-    return overload.isShedding();
+    return shedding;
+  }
+
+  /** Is the watchdog's work at each tick. */
+  synchronized void review(boolean isRelayLoading) {
+    long lengthNs = host.nowNs() - reviewedNs;
+    if (lengthNs < PERIOD_NS) {
+      return;
+    }
+    reviewedNs += lengthNs;
+    // A pause of this peer counts as one slow period.
+    long countedNs = Math.min(lengthNs, 2 * PERIOD_NS);
+    boolean starts = overload.endPeriod(countedNs, underWay(), shedding, isRelayLoading);
+    boolean limited = false;
+    for (Lane lane : lanes) {
+      lane.throttle.endPeriod(countedNs, lane.underWay(), shedding, starts);
+      limited |= lane.throttle.isShedding();
+    }
+    if (limited != shedding) {
+      LOG.info(limited ? "Refusing some reads as overload" : "No longer refusing reads");
+    }
+    shedding = limited;
+  }
+
+  private int underWay() {
+    return claims.underWay() + lists.underWay() + storage.underWay();
   }
 
   /** Tells whether any call waits for a turn. */
@@ -91,16 +135,13 @@ final class ReadQueue {
     return storage.held;
   }
 
-  private int held() {
-    return claims.held + lists.held + storage.held;
-  }
-
   /** One fetch's place. Its fields are guarded by the queue. */
   final class Turn implements Comparable<Turn> {
     private final Lane lane;
     private @Nullable CompletableFuture<Unit> granted;
     private long readBeganNs;
     private long number;
+    private long askedNs;
     private long sinceNs;
     private volatile boolean holds;
 
@@ -114,13 +155,17 @@ final class ReadQueue {
       if (deadline != null && deadline.leftNs(nowNs) <= 0) {
         throw deadline.late().get();
       }
+      long beganNs = deadline == null ? nowNs : deadline.startNs();
+      boolean isNew = nowNs - beganNs < BEGUN_NS;
       synchronized (ReadQueue.this) {
-        if (lane.held < lane.turns && !overload.isShedding()) {
+        askedNs = nowNs;
+        overload.asked(isNew, underWay() + 1);
+        if (lane.held < lane.turns && !shedding) {
           hold(nowNs);
           return nowNs;
         }
       }
-      return queue(deadline == null ? nowNs : deadline.startNs(), nowNs);
+      return queue(beganNs, isNew, nowNs);
     }
 
     /** Gives the turn back after an answer. */
@@ -135,11 +180,15 @@ final class ReadQueue {
       }
     }
 
-    /** Takes note that its relay has answered a later call, so that this one is in no queue. */
-    void overtaken(long nowNs) {
-      if (holds && nowNs - sinceNs > UNUSUAL * overload.usualNs()) {
-        release(false, nowNs);
+    /** Gives the turn back if a later fetch of its kind has been answered, so it is in no queue. */
+    void giveUpIfOvertaken(long nowNs) {
+      synchronized (ReadQueue.this) {
+        if (lane.answeredSinceNs - sinceNs <= RelayLink.LATE_NS
+            || nowNs - sinceNs <= UNUSUAL * lane.throttle.usualNs()) {
+          return;
+        }
       }
+      release(false, nowNs);
     }
 
     @Override
@@ -150,11 +199,10 @@ final class ReadQueue {
               : number - other.number);
     }
 
-    private long queue(long beganNs, long nowNs) {
+    private long queue(long beganNs, boolean isNew, long nowNs) {
       CompletableFuture<Unit> wait;
       synchronized (ReadQueue.this) {
-        boolean isNew = nowNs - beganNs < BEGUN_NS;
-        if ((!overload.admits(nowNs, held() + waiting()) && isNew)
+        if ((isNew && !lane.throttle.admits(lane.underWay(), host.random().nextDouble()))
             || (lane.isJammed && lane.held == lane.turns)) {
           refusals.increment();
           throw VarveException.shed(
@@ -181,11 +229,9 @@ final class ReadQueue {
     }
 
     private void hold(long nowNs) {
-      if (held() == 0) {
-        overload.resumed(nowNs);
-      }
       if (lane.held++ == 0) {
         lane.answeredNs = nowNs;
+        lane.answeredSinceNs = nowNs;
         lane.isJammed = false;
       }
       holds = true;
@@ -200,10 +246,14 @@ final class ReadQueue {
         }
         holds = false;
         lane.held--;
-        lane.answeredNs = isAnswered ? nowNs : lane.answeredNs;
+        if (isAnswered) {
+          lane.answeredNs = nowNs;
+          lane.answeredSinceNs = sinceNs;
+          lane.throttle.answered(nowNs - sinceNs);
+          overload.answered(nowNs - askedNs - 2 * lane.throttle.aloneNs());
+        }
         // Calls that get no answer from the relays go on to storage, so only that can jam.
         lane.isJammed = lane == storage && nowNs - lane.answeredNs > FAIR_TRY_NS;
-        overload.ended(nowNs, isAnswered ? nowNs - sinceNs : -1, held());
         next = lane.waiting.pollFirst();
         if (next == null) {
           return;

@@ -43,7 +43,11 @@ final class Relays {
 
   /** Starts to watch the relays. The position is asked for from now on. */
   void start() {
-    watchdog.start(() -> choice.review() || queue.isHeldUp());
+    watchdog.start(() -> {
+      RelayLink used = choice.inUse();
+      queue.review(used != null && used.state() == RelayLink.State.LOADING);
+      return choice.review() || queue.isHeldUp();
+    });
   }
 
   /** Makes a call, or returns null if no relay answers in its share of the read's time. */
