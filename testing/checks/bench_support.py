@@ -13,7 +13,7 @@ from typing import Any
 from host_support import scratch
 
 
-def scenario(name: str, *flags: str) -> tuple[str, dict[str, Any]]:
+def scenario(name: str, *flags: str, window_s: int = 10) -> tuple[str, dict[str, Any]]:
     """Returns what the run printed, and its report. Exits with 2 if it failed, or an answer was wrong."""
     with scratch() as folder:
         parser = argparse.ArgumentParser(allow_abbrev=False)
@@ -24,4 +24,6 @@ def scenario(name: str, *flags: str) -> tuple[str, dict[str, Any]]:
         print(done.stdout, end="")
         if done.returncode:
             sys.exit(2)
+        report = ["bin/bench", "report", "--out", options.dir / "results", "--window", str(window_s)]
+        subprocess.run(report, stdout=subprocess.DEVNULL, check=True)
         return done.stdout, json.loads((options.dir / "results/report.json").read_text())

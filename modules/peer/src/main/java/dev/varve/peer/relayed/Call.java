@@ -227,7 +227,7 @@ final class Call<Q, R> extends Exchange {
       }
     } else if (to != null && used != null) {
       if (to.hasAnsweredOneSentAfter(startNs + RelayLink.LATE_NS)) {
-        turn.giveUpIfOvertaken(nowNs);
+        turn.overtaken(nowNs);
       } else {
         to.expect(nowNs, nowNs);
       }

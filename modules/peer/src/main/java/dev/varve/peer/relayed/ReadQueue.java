@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
  * <p>Claims, lists and reads of storage each have their own turns, so that none waits behind
  * another kind. A fetch that finds none free waits here, where it costs nobody else anything. The
  * oldest read goes first, so a read of several fetches queues only once. A read is refused only as
- * it begins, so no work is thrown away. {@link Overload} says when, and each kind's
- * {@link Throttle} how many.
+ * it begins, so no work is thrown away. {@link Overload} says when, and each kind's {@link
+ * Throttle} how many.
  */
 final class ReadQueue {
   private static final Logger LOG = LoggerFactory.getLogger(ReadQueue.class);
@@ -44,8 +44,10 @@ final class ReadQueue {
     final NavigableSet<Turn> waiting = new TreeSet<>();
     int held;
 
-    /** When the fetch that was last answered got its turn. */
-    long answeredSinceNs;
+    /**
+     * Follows the median of its fetches, the overtaken ones too, or a queue could hide them all.
+     */
+    volatile long usualNs = BEGUN_NS;
 
     /** When a fetch was last answered, or none was under way. */
     long answeredNs;
@@ -170,6 +172,9 @@ final class ReadQueue {
 
     /** Gives the turn back after an answer. */
     void answered(long nowNs) {
+      // A race only loses a step.
+      long usualNs = lane.usualNs;
+      lane.usualNs = usualNs + (nowNs - sinceNs > usualNs ? usualNs / 8 + 1 : -usualNs / 9);
       release(true, nowNs);
     }
 
@@ -180,15 +185,11 @@ final class ReadQueue {
       }
     }
 
-    /** Gives the turn back if a later fetch of its kind has been answered, so it is in no queue. */
-    void giveUpIfOvertaken(long nowNs) {
-      synchronized (ReadQueue.this) {
-        if (lane.answeredSinceNs - sinceNs <= RelayLink.LATE_NS
-            || nowNs - sinceNs <= UNUSUAL * lane.throttle.usualNs()) {
-          return;
-        }
+    /** Takes note that its relay has answered a later call, so that this one is in no queue. */
+    void overtaken(long nowNs) {
+      if (holds && nowNs - sinceNs > UNUSUAL * lane.usualNs) {
+        release(false, nowNs);
       }
-      release(false, nowNs);
     }
 
     @Override
@@ -231,7 +232,6 @@ final class ReadQueue {
     private void hold(long nowNs) {
       if (lane.held++ == 0) {
         lane.answeredNs = nowNs;
-        lane.answeredSinceNs = nowNs;
         lane.isJammed = false;
       }
       holds = true;
@@ -248,7 +248,6 @@ final class ReadQueue {
         lane.held--;
         if (isAnswered) {
           lane.answeredNs = nowNs;
-          lane.answeredSinceNs = sinceNs;
           lane.throttle.answered(nowNs - sinceNs);
           overload.answered(nowNs - askedNs - 2 * lane.throttle.aloneNs());
         }

@@ -40,14 +40,8 @@ final class Throttle {
     return limit < NO_LIMIT;
   }
 
-
   long aloneNs() {
     return aloneNs;
-  }
-
-  /** Returns how long fetches have lately held their turns. */
-  long usualNs() {
-    return usualNs;
   }
 
   /** Judges a new read. A number from 0 to 1 decides on the limit's fraction. */
