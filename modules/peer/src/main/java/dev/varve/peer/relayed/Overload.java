@@ -77,13 +77,10 @@ final class Overload {
     calmForNs = isShedding || late ? 0 : calmForNs + lengthNs;
     followRate(lengthNs);
     boolean surges = crowd > CROWD && (isYoung || readsPerNs > SURGE * keptUpPerNs);
-    boolean starts =
-        late
-            && !isShedding
-            && crowdEarlier - crowd <= answers / 5
-            && (surges || sinceSheddingNs < BORNE_NS
-                ? lateForNs >= SURGE_BORNE_NS
-                : lateForNs >= BORNE_NS && !isRelayLoading);
+    boolean isQuick = surges || sinceSheddingNs < BORNE_NS;
+    boolean isBorne = lateForNs < (isQuick ? SURGE_BORNE_NS : BORNE_NS);
+    boolean shrinks = crowdEarlier - crowd > answers / 5;
+    boolean starts = late && !isShedding && !isBorne && !shrinks && (isQuick || !isRelayLoading);
     crowdEarlier = crowdBefore;
     crowdBefore = crowd;
     crowd = underWay;
