@@ -22,15 +22,16 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * layer  = head entity*
  * head   = count:varint datoms:varint firstT:varint lastT:varint ((e - previous e):varint length:varint)*
- * entity = group*
+ * entity = (firstT * 2):varint group*
  * group  = a:varint (length * 2 + revised):varint (entry | count:varint lastLength:varint mark* entry*)
  * mark   = t:i64 offset:i32
- * entry  = (t * 2 + added):varint value
+ * entry  = ((t - firstT) * 2 + added):varint value
  * </pre>
  *
  * <p>Most reads want the last entry, which is found from the end of its group. Every eighth entry
  * after the first has a mark, so a value as of t is found by binary search however many revisions
- * there were.
+ * there were. Times count from the entity's first in the layer, so most take one byte, and one
+ * entity's bytes look much like the next one's when they are compressed.
  */
 public final class Layer {
   private static final int GROWTH = 4;
@@ -143,7 +144,13 @@ public final class Layer {
       long e = datoms.e(first);
       int a = datoms.a(first);
       if (e != lastE) {
+        long earliest = t;
+        for (int i = end; i < to && datoms.e(i) == e; i++) {
+          long other = datoms.stamp(i) >>> 1;
+          earliest = other > afterT ? Math.min(earliest, other) : earliest;
+        }
         builder.startEntity(e);
+        builder.countFrom(2 * earliest);
         lastE = e;
       }
       while (end < to
@@ -160,7 +167,7 @@ public final class Layer {
     return count == 0 ? null : of(builder, count, firstStamp >>> 1, lastStamp >>> 1);
   }
 
-  /** Joins this layer and one of later transactions. What only one of them has is copied whole. */
+  /** Joins this layer and one of later transactions. An entity of only one is copied whole. */
   public Layer merge(Layer later) {
     Builder builder = new Builder(bytes.length + later.bytes.length + 16);
     int i = 0;
@@ -229,6 +236,16 @@ public final class Layer {
     return 104 + 12 * entities.length + bytes.length;
   }
 
+  /** Returns the size of all its entities' bytes. */
+  public int bodyBytes() {
+    return bytes.length;
+  }
+
+  /** Writes what {@link #ofEntity} takes, for the first entity. */
+  public void writeFirst(ByteWriter out) {
+    copyEntity(0, out);
+  }
+
   private void copyEntity(int place, ByteWriter out) {
     out.writeRaw(bytes, starts[place], starts[place + 1] - starts[place]);
   }
@@ -248,6 +265,10 @@ public final class Layer {
     int a;
 
     private long e;
+
+    /** What the entity's stamps count from. */
+    private long base;
+
     private Layer layer = UNOPENED;
     private ByteReader in = UNREAD;
     private int entityEnd;
@@ -276,7 +297,8 @@ public final class Layer {
         in = new ByteReader(layer.bytes);
       }
       e = layer.entities[place];
-      end = layer.starts[place];
+      base = in.moveTo(layer.starts[place]).readVarLong();
+      end = in.position();
       entityEnd = layer.starts[place + 1];
       a = -1;
       return this;
@@ -333,7 +355,7 @@ public final class Layer {
 
     /** Applies this attribute's datoms up to t to some values, which stay in order. */
     void applyTo(List<Object> values, long t) {
-      for (entries(); in.position() < end && (stamp = in.readVarLong()) >>> 1 <= t; ) {
+      for (entries(); in.position() < end && (stamp = readStamp()) >>> 1 <= t; ) {
         Object value = ValueCodec.read(in);
         // A new value is nearly always the highest.
         int place = values.size();
@@ -363,28 +385,14 @@ public final class Layer {
 
     /** Finds this attribute's last entry up to t, and tells whether there is one. */
     boolean seekLast(long t) {
-      if (revised) {
-        return seekRevision(t);
-      }
-      // Every value has a stamp of several bytes, and the reader's checks of each cost a pull 3%.
-      byte[] bytes = in.buffer();
-      int at = bodyStart;
-      long read = 0;
-      int shift = 0;
-      byte next;
-      do {
-        next = bytes[at++];
-        read |= (next & 0x7FL) << shift;
-        shift += 7;
-      } while (next < 0);
-      in.moveTo(at);
-      stamp = read;
-      return read >>> 1 <= t;
+      in.moveTo(revised ? open() : bodyStart);
+      stamp = readStamp();
+      return stamp >>> 1 <= t || (revised && seekEarlier(t));
     }
 
-    private boolean seekRevision(long t) {
-      stamp = in.moveTo(open()).readVarLong();
-      return stamp >>> 1 <= t || seekEarlier(t);
+    /** Reads the next entry's {@code t * 2 + added}. */
+    long readStamp() {
+      return base + in.readVarLong();
     }
 
     /** Returns the value of the entry that was found, or null if that is a retraction. */
@@ -401,7 +409,7 @@ public final class Layer {
       open();
       moveToMark(afterT < 0 ? 0 : markUpTo(afterT));
       while (in.position() < end) {
-        stamp = in.readVarLong();
+        stamp = readStamp();
         if (stamp >>> 1 > upToT) {
           return;
         } else if (stamp >>> 1 > afterT) {
@@ -452,7 +460,7 @@ public final class Layer {
     }
 
     private boolean addEntry(long t, List<Datom> out) {
-      stamp = in.readVarLong();
+      stamp = readStamp();
       return stamp >>> 1 <= t && out.add(datom(ValueCodec.read(in)));
     }
 
@@ -491,7 +499,7 @@ public final class Layer {
     private boolean seekEarlier(long t) {
       moveToMark(markUpTo(t));
       int valueStart = -1;
-      for (long next = in.readVarLong(); next >>> 1 <= t; next = in.readVarLong()) {
+      for (long next = readStamp(); next >>> 1 <= t; next = readStamp()) {
         stamp = next;
         valueStart = in.position();
         ValueCodec.skip(in);
@@ -525,6 +533,7 @@ public final class Layer {
     private final ByteWriter header = new ByteWriter(10);
     private int count;
     private int lastStart;
+    private long base;
 
     Builder(int capacity) {
       out = new ByteWriter(capacity);
@@ -535,10 +544,15 @@ public final class Layer {
       starts.add(out.size());
     }
 
+    void countFrom(long stamp) {
+      base = stamp;
+      out.writeVarLong(stamp);
+    }
+
     /** Most attributes have one entry, which needs no header and is written in place. */
     void addGroup(PackedDatoms datoms, int first, int end) {
       if (end == first + 1) {
-        long stamp = datoms.stamp(first);
+        long stamp = datoms.stamp(first) - base;
         int stampBytes = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(stamp | 1), 7);
         out.writeVarLong(datoms.a(first))
             .writeVarLong(2L * (stampBytes + datoms.valueBytes(first)));
@@ -558,7 +572,7 @@ public final class Layer {
       }
       count++;
       lastStart = entries.size();
-      return entries.writeVarLong(stamp);
+      return entries.writeVarLong(stamp - base);
     }
 
     void endGroup(int a) {
@@ -577,23 +591,25 @@ public final class Layer {
     }
 
     void mergeGroups(Groups earlier, Groups later) {
+      countFrom(earlier.base);
       while (earlier.a != Groups.END || later.a != Groups.END) {
-        int a = earlier.a;
-        if (a == later.a) {
-          takeEntries(earlier);
+        int a = later.a;
+        if (a <= earlier.a) {
+          if (a == earlier.a) {
+            takeEntries(earlier);
+          }
           takeEntries(later);
           endGroup(a);
         } else {
-          Groups first = a < later.a ? earlier : later;
-          out.writeRaw(first.in.buffer(), first.start, first.end - first.start);
-          first.next();
+          out.writeRaw(earlier.in.buffer(), earlier.start, earlier.end - earlier.start);
+          earlier.next();
         }
       }
     }
 
     private void takeEntries(Groups group) {
       for (ByteReader in = group.entries(); in.position() < group.end; ) {
-        long stamp = in.readVarLong();
+        long stamp = group.readStamp();
         int start = in.position();
         ValueCodec.skip(in);
         entry(stamp).writeRaw(in.buffer(), start, in.position() - start);

@@ -134,7 +134,8 @@ public final class Timeline {
     for (int a = -1; (a = group.nextInAll(a)) != Layer.Groups.END; ) {
       Attribute attribute = schema.attribute(a);
       ByteReader in = group.entries();
-      for (long stamp; in.position() < group.end() && (stamp = in.readVarLong()) >>> 1 <= upToT; ) {
+      for (long stamp;
+          in.position() < group.end() && (stamp = group.readStamp()) >>> 1 <= upToT; ) {
         long t = stamp >>> 1;
         int value = in.position();
         if (attribute == null) {

@@ -39,7 +39,7 @@ public record CacheChunk(
     long below,
     ByteReader records) {
   /** Changes with this record, {@link FamilyHeader}, the packing of layers and the keys' hashes. */
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
 
   /** The first chunk has the families below this. */
   public static final long TOP = 1L << Integer.SIZE;

@@ -18,8 +18,8 @@ import java.util.List;
  *
  * <pre>
  * header = family:varint count:varint part* count:varint name* count:varint value:i64*
- * part   = bytes:varint firstEnd:varint firstBytes:varint firstHas:i64 unpacked:varint
- *          firstT:varint (lastT - firstT):varint
+ * part   = bytes:varint packed:varint firstStart:varint firstBytes:varint firstHas:i64
+ *          unpacked:varint firstT:varint (lastT - firstT):varint
  * name   = family:varint t:varint
  * </pre>
  *
@@ -34,14 +34,16 @@ public record FamilyHeader(long family, List<Part> parts, List<Name> names, List
   private static final int MOST_VALUES = 8;
 
   /**
-   * One of the {@link PackedLayers}.
+   * One of the {@link PackedLayers}. A list reads a few values from each of many first members, so
+   * a compressed one is followed by a plain copy of that, which is not sent.
    *
-   * @param firstEnd where the first member ends in it, which takes {@code firstBytes}
+   * @param firstStart where the first member's plain bytes lie, which take {@code firstBytes}
    * @param firstHas the {@link #bit bits} of the attributes that the first member has in it
    */
   public record Part(
       int bytes,
-      int firstEnd,
+      int packedBytes,
+      int firstStart,
       int firstBytes,
       long firstHas,
       int unpackedBytes,
@@ -65,13 +67,14 @@ public record FamilyHeader(long family, List<Part> parts, List<Name> names, List
     Part[] parts = new Part[in.readLength()];
     for (int i = 0; i < parts.length; i++) {
       int bytes = in.readVarInt();
-      int firstEnd = in.readVarInt();
+      int packed = in.readVarInt();
+      int firstStart = in.readVarInt();
       int firstBytes = in.readVarInt();
       long firstHas = in.readLong();
       int unpacked = in.readVarInt();
       long firstT = in.readVarLong();
       long lastT = firstT + in.readVarLong();
-      parts[i] = new Part(bytes, firstEnd, firstBytes, firstHas, unpacked, firstT, lastT);
+      parts[i] = new Part(bytes, packed, firstStart, firstBytes, firstHas, unpacked, firstT, lastT);
     }
     Name[] names = new Name[in.readLength()];
     for (int i = 0; i < names.length; i++) {
@@ -88,8 +91,8 @@ public record FamilyHeader(long family, List<Part> parts, List<Name> names, List
   void write(ByteWriter out) {
     out.writeVarLong(family).writeVarLong(parts.size());
     for (Part part : parts) {
-      out.writeVarLong(part.bytes).writeVarLong(part.firstEnd).writeVarLong(part.firstBytes);
-      out.writeLong(part.firstHas).writeVarLong(part.unpackedBytes);
+      out.writeVarLong(part.bytes).writeVarLong(part.packedBytes).writeVarLong(part.firstStart);
+      out.writeVarLong(part.firstBytes).writeLong(part.firstHas).writeVarLong(part.unpackedBytes);
       out.writeVarLong(part.firstT).writeVarLong(part.lastT - part.firstT);
     }
     out.writeVarLong(names.size());

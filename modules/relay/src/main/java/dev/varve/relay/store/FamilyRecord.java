@@ -88,10 +88,15 @@ public record FamilyRecord(FamilyHeader header, byte[] layers) {
       firstHas |= FamilyHeader.Part.bit(a);
     }
     int start = out.size();
-    int firstEnd = PackedLayers.write(layer, out);
+    boolean isCompressed = PackedLayers.write(layer, out);
+    int packed = out.size() - start;
+    if (isCompressed && firstHas != 0) {
+      layer.writeFirst(out);
+    }
     return new FamilyHeader.Part(
         out.size() - start,
-        firstEnd,
+        packed,
+        isCompressed ? packed : packed - layer.bodyBytes(),
         first.entityBytes(),
         firstHas,
         layer.heapBytes(),

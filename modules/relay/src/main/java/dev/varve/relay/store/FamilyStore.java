@@ -62,8 +62,17 @@ public final class FamilyStore {
 
     /** Copies the packed layers from {@code first} to before {@code end}. */
     public byte[] layers(int first, int end) {
-      int start = header.start(first);
-      return copy(header.family(), location, runs, start, header.start(end) - start);
+      List<FamilyHeader.Part> parts = header.parts();
+      int length = 0;
+      for (int i = first; i < end; i++) {
+        length += parts.get(i).packedBytes();
+      }
+      ByteWriter out = new ByteWriter(length);
+      for (int i = first; i < end; i++) {
+        pages.copyTo(out, runs, header.start(i), parts.get(i).packedBytes());
+      }
+      requireAt(header.family(), location);
+      return out.buffer();
     }
 
     int runCount() {
@@ -76,8 +85,7 @@ public final class FamilyStore {
       int start = 0;
       for (FamilyHeader.Part part : header.parts()) {
         if ((part.firstHas() & FamilyHeader.Part.bit(a)) != 0) {
-          int from = start + part.firstEnd() - part.firstBytes();
-          byte[] bytes = copy(family, location, runs, from, part.firstBytes());
+          byte[] bytes = copy(family, location, runs, start + part.firstStart(), part.firstBytes());
           layers.add(Layer.ofEntity(Ids.of(family, 0), bytes, part.firstT(), part.lastT()));
         }
         start += part.bytes();
@@ -187,7 +195,7 @@ public final class FamilyStore {
         held -> {
           out.truncate(start);
           held.header.write(out);
-          pages.copyTo(out, held.runs, held.header.bytes());
+          pages.copyTo(out, held.runs, 0, held.header.bytes());
           requireAt(family, held.location);
           return held.header;
         });

@@ -120,10 +120,10 @@ public final class Pages {
     return bytes;
   }
 
-  /** As {@link #copy}, for the first bytes, to the end of a writer. */
-  void copyTo(ByteWriter out, int[] runs, int length) {
+  /** As {@link #copy}, to the end of a writer. */
+  void copyTo(ByteWriter out, int[] runs, int start, int length) {
     out.extend(length);
-    transfer(runs, 0, out.buffer(), out.size() - length, length, false);
+    transfer(runs, start, out.buffer(), out.size() - length, length, false);
   }
 
   private void transfer(
