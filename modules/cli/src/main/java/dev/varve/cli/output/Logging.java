@@ -3,11 +3,15 @@ package dev.varve.cli.output;
 import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
-import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.LayoutBase;
+import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,11 +23,29 @@ public final class Logging extends ContextAwareBase implements Configurator {
   private static final String STANDARD_ERROR = "System.err";
   private static final int QUEUED_LINES = 4096;
 
+  /** A pattern would link all of Logback's 68 converters, which is a twentieth of a start. */
+  private static final class Lines extends LayoutBase<ILoggingEvent> {
+    private final DateTimeFormatter time =
+        new DateTimeFormatterBuilder().appendInstant(3).toFormatter();
+
+    @Override
+    public String doLayout(ILoggingEvent event) {
+      String logger = event.getLoggerName();
+      return "%s %-5s %s: %s%n%s"
+          .formatted(
+              time.format(event.getInstant()),
+              event.getLevel(),
+              logger.substring(logger.lastIndexOf('.') + 1),
+              event.getFormattedMessage(),
+              ThrowableProxyUtil.asString(event.getThrowableProxy()));
+    }
+  }
+
   @Override
   public ExecutionStatus configure(LoggerContext loggers) {
-    PatternLayoutEncoder encoder = new PatternLayoutEncoder();
+    LayoutWrappingEncoder<ILoggingEvent> encoder = new LayoutWrappingEncoder<>();
     encoder.setContext(loggers);
-    encoder.setPattern("%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level %logger{0}: %msg%n");
+    encoder.setLayout(new Lines());
     encoder.start();
     ConsoleAppender<ILoggingEvent> appender = new ConsoleAppender<>();
     appender.setContext(loggers);

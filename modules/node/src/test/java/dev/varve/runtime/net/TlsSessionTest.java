@@ -27,6 +27,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -127,7 +128,12 @@ class TlsSessionTest {
   private TlsChannel connection(boolean boringSsl) throws IOException {
     Greeting greeting = new Greeting(cluster.database(), Era.ANY, Acquaintances.of(client));
     return new TlsChannel(
-        new Connector(client, greeting, calling, Revocations.NONE, boringSsl),
+        new Connector(
+            client,
+            greeting,
+            calling,
+            Revocations.NONE,
+            boringSsl ? Objects.requireNonNull(BoringSslLoader.SESSIONS) : null),
         address,
         Line.Kind.CLAIMS,
         Duration.ofSeconds(20));

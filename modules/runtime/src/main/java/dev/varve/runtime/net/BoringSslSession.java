@@ -3,15 +3,22 @@ package dev.varve.runtime.net;
 import dev.varve.runtime.Credentials;
 import io.netty.internal.tcnative.Buffer;
 import io.netty.internal.tcnative.CertificateVerifier;
+import io.netty.internal.tcnative.Library;
 import io.netty.internal.tcnative.SSL;
 import io.netty.internal.tcnative.SSLContext;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.Locale;
+import java.util.Objects;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +29,42 @@ import org.jspecify.annotations.Nullable;
  */
 final class BoringSslSession implements TlsSession {
   private static final int LONGEST_CHAIN = 10;
+
+  /**
+   * Loads the library, which then belongs to the loader of this class: the {@link BoringSslLoader}.
+   */
+  public static final class Maker implements TlsSession.Maker {
+    @SuppressWarnings("restricted")
+    public Maker() throws Exception {
+      String os = System.getProperty("os.name").split(" ", 2)[0].toLowerCase(Locale.ROOT);
+      String name =
+          System.mapLibraryName("netty_tcnative_" + os + "_" + System.getProperty("os.arch"))
+              .replace("_mac_", "_osx_")
+              .replace("amd64", "x86_64")
+              .replace("aarch64", "aarch_64")
+              .replace(".dylib", ".jnilib");
+      int dot = name.lastIndexOf('.');
+      // The library reads the package of its bindings from the start of its file's name.
+      Path copy = Files.createTempFile(name.substring(0, dot), name.substring(dot));
+      try (InputStream in = Library.class.getResourceAsStream("/META-INF/native/" + name)) {
+        try (OutputStream out = Files.newOutputStream(copy)) {
+          Objects.requireNonNull(in, name).transferTo(out);
+        }
+        System.load(copy.toAbsolutePath().toString());
+      } finally {
+        if (!copy.toFile().delete()) {
+          copy.toFile().deleteOnExit();
+        }
+      }
+      Library.initialize();
+    }
+
+    @Override
+    public TlsSession start(Credentials own, X509TrustManager trust, Buffers buffers)
+        throws SSLException {
+      return new BoringSslSession(own, trust, buffers);
+    }
+  }
 
   private final Buffers buffers;
   private final long receivedAt;
@@ -34,7 +77,8 @@ final class BoringSslSession implements TlsSession {
   private @Nullable X509Certificate trusted;
   private @Nullable CertificateException distrust;
 
-  BoringSslSession(Credentials own, X509TrustManager trust, Buffers buffers) throws SSLException {
+  private BoringSslSession(Credentials own, X509TrustManager trust, Buffers buffers)
+      throws SSLException {
     this.buffers = buffers;
     receivedAt = Buffer.address(buffers.received());
     decryptedAt = Buffer.address(buffers.decrypted());

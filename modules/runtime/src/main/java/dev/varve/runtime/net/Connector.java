@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.LongAdder;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
 
 /** What all the connections that one node makes have in common. Thread-safe. */
 final class Connector {
@@ -25,15 +26,15 @@ final class Connector {
   final LongAdder receivedBytes;
   private final Credentials credentials;
   private final X509TrustManager trust;
-  private final boolean hasBoringSsl;
+  private final TlsSession.@Nullable Maker boringSsl;
 
   Connector(
       TransportHost host,
       Greeting greeting,
       Credentials credentials,
       Revocations revoked,
-      boolean hasBoringSsl) {
-    this.hasBoringSsl = hasBoringSsl;
+      TlsSession.@Nullable Maker boringSsl) {
+    this.boringSsl = boringSsl;
     this.greeting = greeting;
     this.revoked = revoked;
     this.credentials = credentials;
@@ -44,8 +45,8 @@ final class Connector {
   }
 
   TlsSession startTls(TlsSession.Buffers buffers) throws SSLException {
-    if (hasBoringSsl) {
-      return new BoringSslSession(credentials, trust, buffers);
+    if (boringSsl != null) {
+      return boringSsl.start(credentials, trust, buffers);
     }
     SslContextBuilder client =
         SslContextBuilder.forClient()

@@ -11,7 +11,6 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Line;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Rpc;
-import io.netty.handler.ssl.OpenSsl;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
@@ -87,7 +86,7 @@ public final class TlsNetwork implements Transport {
     this.bytesPerKey = bytesPerKey;
     this.renewals =
         host.metrics().counter("network_key_renewals", "Connections replaced to renew their keys");
-    this.connector = new Connector(host, greeting, credentials, revoked, OpenSsl.isAvailable());
+    this.connector = new Connector(host, greeting, credentials, revoked, BoringSslLoader.SESSIONS);
     this.dispatcher = new Dispatcher(host);
     this.accessToTell =
         AccessVersion.TELL.callers().contains(credentials.holder().role())

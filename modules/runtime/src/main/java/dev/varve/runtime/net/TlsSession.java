@@ -1,19 +1,29 @@
 package dev.varve.runtime.net;
 
+import dev.varve.runtime.Credentials;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
-/** The calling end's TLS 1.3, between four {@link Buffers}. For one thread at a time. */
-interface TlsSession {
+/**
+ * The calling end's TLS 1.3, between four {@link Buffers}. For one thread at a time. It is public
+ * only for the classes of the {@link BoringSslLoader}.
+ */
+public interface TlsSession {
   /** This much fits one record. The JDK puts a little under 16 KiB in each. */
   int PLAIN_BYTES = 16_000;
 
   /** Room for any record. */
   int RECORD_BYTES = 17 << 10;
+
+  interface Maker {
+    TlsSession start(Credentials own, X509TrustManager trust, Buffers buffers) throws SSLException;
+  }
 
   /**
    * Direct buffers. The first two are kept ready to be read, and the others to be written.
