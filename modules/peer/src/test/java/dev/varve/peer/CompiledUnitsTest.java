@@ -18,7 +18,6 @@ class CompiledUnitsTest {
   @CsvSource({
     "peer/PeerDatabase, pullInTime",
     "peer/relayed/RelayedDb, start",
-    "peer/relayed/Fetcher, fetch",
     "peer/relayed/PeerCache, join",
     "db/pull/Walker, row",
     "db/pull/Walker, nested"

@@ -7,16 +7,18 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Deadline;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.NonBlockingAttempt;
+import dev.varve.runtime.Outlined;
 import dev.varve.runtime.Rpc;
 import dev.varve.storage.Backoff;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One fetch from the relays. A call that is on time runs only {@link #make} and {@link #send}.
+ * One fetch from the relays. A call that is on time runs only {@link #get} and {@link #send}.
  *
  * <ul>
  *   <li>One that fails goes to the next relay. One that is refused tries again after a pause.
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>The relays have three fifths of the read's time. Then storage is asked as well.
  * </ul>
  */
-final class Call<Q, R> extends Exchange {
+final class Call<Q, R> extends Exchange implements Supplier<@Nullable R> {
   /** A longer limit is shared out as if it were this one. */
   private static final long LONGEST_LIMIT_NS = Basis.DEFAULT_TIMEOUT.toNanos();
 
@@ -77,8 +79,9 @@ final class Call<Q, R> extends Exchange {
     turn = relays.queue.turnFor(kind);
   }
 
-  /** Returns null once the relays are of no more use for now. */
-  @Nullable R make() {
+  /** Returns null once the relays are of no more use for now. It is {@link Outlined}. */
+  @Override
+  public @Nullable R get() {
     NonBlockingAttempt.beforeSlowWork();
     if (!relays.usesRelay()) {
       return null;

@@ -17,7 +17,9 @@ import dev.varve.peer.relayed.PeerCache.Held;
 import dev.varve.runtime.Host;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets what a peer's cache lacks: by one call on the reading thread, which says how far the peer
@@ -62,59 +64,102 @@ final class Fetcher {
   }
 
   /**
-   * Brings some histories up to t, or to a date before it, as {@link Read} and {@link Want} say.
-   * Keep this method whole: see {@link dev.varve.peer.relayed}.
-   *
-   * @param held what the peer has of each
+   * Brings one history up to t, or to a date before it, as {@link Read} and {@link Want} say. What
+   * will most likely be read next comes with it.
    */
-  Fetched fetch(List<Held> held, boolean holderWillDo, long t, long micros, boolean judged) {
-    List<Want> wants = new ArrayList<>(held.size());
-    for (int i = 0; i < held.size(); i++) {
-      wants.add(new Want(held.get(i).key(), held.get(i).coversT(), holderWillDo));
-    }
-    Read read = new Read(t, micros, judged, wants);
-    Object answer =
-        relays.read(
-            Timed.Priority.ofKeys(wants.size()),
-            Timed.READ,
-            read,
-            sent -> sent,
-            () -> fromStorage(read));
+  Fetched fetch(Held held, boolean holderWillDo, long t, long micros, boolean judged) {
+    Read read = new Read(t, micros, judged, List.of(held.want(holderWillDo)));
+    Object answer = ask(read);
+    return answer instanceof Reply reply ? takeLone(held, read, reply) : (Fetched) answer;
+  }
+
+  /** Brings one or more of some histories up to t. They are cached, since they are read later. */
+  List<Held> fetchAhead(Map<Key, Held> held, long t) {
+    List<Want> wants = held.values().stream().map(each -> each.want(false)).toList();
+    Object answer = ask(new Read(t, Position.NEVER, false, wants));
     if (!(answer instanceof Reply reply)) {
-      return (Fetched) answer;
+      return ((Fetched) answer).histories;
     }
-    newest.hear(reply.head());
-    TieredDb own = busy.reaching(0);
-    long foundT = micros == Position.NEVER ? t : reply.dateT();
-    List<Held> histories = new ArrayList<>(reply.found().size());
-    boolean answers = held.isEmpty();
-    // A batch is fetched ahead, and has to stay until it is read.
-    boolean keeps = held.size() > 1 || cache.fits(reply.head().lastFamily());
-    int place = 0;
-    for (int i = 0; i < reply.found().size(); i++) {
-      Found found = reply.found().get(i);
-      Held asked = null;
-      // They come mostly in the order in which they were asked for.
-      for (int left = held.size(); left > 0 && asked == null; left--) {
-        asked = held.get(place).key().equals(found.key()) ? held.get(place) : null;
-        place = place + 1 < held.size() ? place + 1 : 0;
-      }
-      if (i == 0 && (asked != null ? asked.coversT() >= 0 : cache.hasSeen(found.key()))) {
-        busy.countRepeat();
-      }
-      Held joined = cache.join(asked, found, keeps);
-      if (joined != null && own != null) {
-        own.offer(joined.key(), joined.history(), joined.coversT());
-      }
-      if (joined != null && joined.coversT() >= (judged ? t : foundT)) {
-        answers |= histories.isEmpty() && (asked != null || holderWillDo);
+    List<Held> histories = new ArrayList<>();
+    countIfRepeat(held.get(reply.found().getFirst().key()), reply.found().getFirst());
+    for (Found found : reply.found()) {
+      Held asked = held.get(found.key());
+      Held joined = keep(asked, found, true);
+      if (asked != null && joined != null && joined.coversT() >= t) {
         histories.add(joined);
       }
     }
-    if (foundT < 0 || !answers) {
+    require(!histories.isEmpty());
+    return histories;
+  }
+
+  /** Returns the last transaction up to t that is at or before a date. */
+  long tAt(long micros, long t) {
+    Object answer = ask(new Read(t, micros, false, List.of()));
+    long found = answer instanceof Reply reply ? reply.dateT() : ((Fetched) answer).t;
+    require(found >= 0);
+    return found;
+  }
+
+  /** Returns a relay's {@link Reply}, or else what was {@link Fetched} from storage. */
+  private Object ask(Read read) {
+    return relays.read(
+        Timed.Priority.ofKeys(read.wants().size()),
+        Timed.READ,
+        read,
+        reply -> {
+          require(read.wants().isEmpty() || !reply.found().isEmpty());
+          newest.hear(reply.head());
+          return reply;
+        },
+        () -> fromStorage(read));
+  }
+
+  private Fetched takeLone(Held held, Read read, Reply reply) {
+    long t = read.micros() == Position.NEVER ? read.t() : reply.dateT();
+    long neededT = read.judged() ? read.t() : t;
+    boolean keeps = cache.fits(reply.head().lastFamily());
+    List<Found> sent = reply.found();
+    Found first = sent.getFirst();
+    Held asked = first.key().equals(held.key()) ? held : null;
+    countIfRepeat(asked, first);
+    Held wanted = keep(asked, first, keeps);
+    require(
+        t >= 0
+            && wanted != null
+            && wanted.coversT() >= neededT
+            && (asked != null || read.wants().getFirst().holderWillDo()));
+    List<Held> histories = new ArrayList<>(sent.size());
+    histories.add(wanted);
+    for (int i = 1; i < sent.size(); i++) {
+      Held joined = keep(null, sent.get(i), keeps);
+      if (joined != null && joined.coversT() >= neededT) {
+        histories.add(joined);
+      }
+    }
+    return new Fetched(t, histories);
+  }
+
+  private void countIfRepeat(@Nullable Held asked, Found found) {
+    if (asked != null ? asked.coversT() >= 0 : cache.hasSeen(found.key())) {
+      busy.countRepeat();
+    }
+  }
+
+  /** As {@link PeerCache#join}. During a spell the peer's own database gets the history too. */
+  private @Nullable Held keep(@Nullable Held asked, Found found, boolean keeps) {
+    Held joined = cache.join(asked, found, keeps);
+    TieredDb own = busy.reaching(0);
+    if (joined != null && own != null) {
+      own.offer(joined.key(), joined.history(), joined.coversT());
+    }
+    return joined;
+  }
+
+  private static void require(boolean answers) {
+    if (!answers) {
       throw VarveException.corrupt("a relay's reply has nothing of what was asked for");
     }
-    return new Fetched(foundT, histories);
   }
 
   private Fetched fromStorage(Read read) {

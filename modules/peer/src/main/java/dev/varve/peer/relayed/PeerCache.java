@@ -4,6 +4,7 @@ import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.db.history.Layer;
 import dev.varve.feed.RelayProtocol.Found;
+import dev.varve.feed.RelayProtocol.Want;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.flow.FifoCache;
@@ -29,6 +30,10 @@ final class PeerCache {
 
   /** A key's history up to {@code coversT}, which is -1 if nothing is known of it. */
   record Held(Key key, History history, long coversT) {
+    Want want(boolean holderWillDo) {
+      return new Want(key, coversT, holderWillDo);
+    }
+
     private int heapBytes() {
       return ENTRY_BYTES + history.heapBytes() + key.valueHeapBytes();
     }

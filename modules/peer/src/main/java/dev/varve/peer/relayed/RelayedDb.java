@@ -96,8 +96,10 @@ public final class RelayedDb implements Backend {
   private void handOver() {
     List<Held> all = cache.all();
     for (int first = 0; first < all.size(); first += Batches.SIZE) {
-      List<Held> batch = all.subList(first, Math.min(all.size(), first + Batches.SIZE));
-      var unused = fetcher.fetch(batch, false, newestDb().t(), Position.NEVER, false);
+      Map<Key, Held> batch = new LinkedHashMap<>();
+      all.subList(first, Math.min(all.size(), first + Batches.SIZE))
+          .forEach(held -> batch.put(held.key(), held));
+      var unused = fetcher.fetchAhead(batch, newestDb().t());
     }
   }
 
@@ -152,7 +154,7 @@ public final class RelayedDb implements Backend {
     }
     if (fetched == null) {
       try {
-        fetched = fetcher.fetch(List.of(held), holderWillDo, t, micros, judged);
+        fetched = fetcher.fetch(held, holderWillDo, t, micros, judged);
       } finally {
         underWay.remove(key, own);
         own.complete(fetched == null ? List.of() : fetched.histories());
@@ -240,8 +242,7 @@ public final class RelayedDb implements Backend {
     }
     // A reply is limited in size, so it may take several.
     while (!missing.isEmpty()) {
-      List<Held> asked = List.copyOf(missing.values());
-      for (Held held : fetcher.fetch(asked, false, t, Position.NEVER, false).histories()) {
+      for (Held held : fetcher.fetchAhead(missing, t)) {
         if (missing.remove(held.key()) != null && !taker.test(held.key(), held.history())) {
           return Unit.done();
         }
@@ -253,8 +254,7 @@ public final class RelayedDb implements Backend {
   /** A pull asks for its date and its entity together through {@link #start}. */
   @Override
   public CompletableFuture<Long> tAt(long instantMicros, long t, Collection<Key> alongside) {
-    return CompletableFuture.completedFuture(
-        fetcher.fetch(List.of(), false, t, instantMicros, false).t());
+    return CompletableFuture.completedFuture(fetcher.tAt(instantMicros, t));
   }
 
   /** Follows a hint, and checks it against the family, which is about to be read anyway. */

@@ -5,6 +5,7 @@ import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.Position;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Outlined;
 import dev.varve.runtime.RetryBudget;
 import dev.varve.runtime.Rpc;
 import java.time.Duration;
@@ -52,7 +53,7 @@ final class Relays {
 
   /** Makes a call, or returns null if no relay answers in its share of the read's time. */
   <Q, R> @Nullable R call(Timed.Priority kind, Rpc<Timed<Q>, R> rpc, Q request) {
-    return new Call<>(this, kind, rpc, request, null).make();
+    return Outlined.call(new Call<>(this, kind, rpc, request, null));
   }
 
   /** Makes a call and takes its reply on this thread, or else reads storage on another. */
@@ -64,7 +65,7 @@ final class Relays {
       Supplier<T> fromStorage) {
     try (StorageRead<T> stored = new StorageRead<>(this, fromStorage)) {
       while (true) {
-        R reply = new Call<>(this, kind, rpc, request, stored).make();
+        R reply = Outlined.call(new Call<>(this, kind, rpc, request, stored));
         T answer = reply != null ? take.apply(reply) : stored.awaitUntilRetry();
         if (answer != null) {
           return answer;

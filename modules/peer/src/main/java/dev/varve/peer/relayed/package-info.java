@@ -9,8 +9,9 @@
  * answers, {@code Direct} opens the runs and follows the whole feed.
  *
  * <p>Every peer's JVM compiles this path, and its compiler copies each short method into all of its
- * callers. It copies none of over 325 bytes, so each stage is one such method. {@code
- * CompiledUnitsTest} holds them to that, and journal/short-path.md has the figures.
+ * callers. It copies none of over 325 bytes, and nothing that is {@link
+ * dev.varve.runtime.Outlined}, so each stage is one or the other. {@code CompiledUnitsTest} holds
+ * them to that, and journal/short-path.md has the figures.
  */
 @NullMarked
 package dev.varve.peer.relayed;
