@@ -50,8 +50,8 @@ public record DatabaseInfo(UUID id, List<Fork> lineage) {
 
   /** Returns where this history left an ancestor's, or null if that database is no ancestor. */
   public @Nullable Fork forkFrom(UUID ancestor) {
-    for (Fork fork : forks()) {
-      if (fork.parent.equals(ancestor)) {
+    for (Fork fork : lineage) {
+      if (fork.t != DRAWN && fork.parent.equals(ancestor)) {
         return fork;
       }
     }

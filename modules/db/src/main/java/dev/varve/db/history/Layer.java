@@ -191,12 +191,18 @@ public final class Layer {
     return place < entities.length ? entities[place] : Long.MAX_VALUE;
   }
 
-  /** Searches as {@link Arrays#binarySearch} does, after a guess that members are consecutive. */
+  /**
+   * Searches as {@link Arrays#binarySearch} does. A layer ends with the members that were born in
+   * it, which are consecutive, so one of those or a later one takes no search.
+   */
   int find(long e) {
-    long guess = e - entities[0];
-    return guess >= 0 && guess < entities.length && entities[(int) guess] == e
-        ? (int) guess
-        : Arrays.binarySearch(entities, e);
+    int count = entities.length;
+    long belowLast = entities[count - 1] - e;
+    if (belowLast < 0) {
+      return -count - 1;
+    }
+    int lowest = belowLast < count ? count - 1 - (int) belowLast : 0;
+    return entities[lowest] == e ? lowest : Arrays.binarySearch(entities, lowest, count, e);
   }
 
   /** Opens the entity at a place, in front of the same entity in older layers. */
