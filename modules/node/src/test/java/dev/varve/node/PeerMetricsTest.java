@@ -20,4 +20,15 @@ class PeerMetricsTest {
           .allMatch(name -> connection.metricsText().contains("\n" + name + " "));
     }
   }
+
+  @Test
+  void itsReadsAndCommitsAreTimed(@TempDir Path dir) {
+    try (Connection connection = Embedded.open(dir)) {
+      connection.transact(List.of());
+      connection.db().pull("[:db/ident]", ":db/doc");
+      connection.db().query("[:find ?e :where [?e :db/ident :db/doc]]");
+      assertThat(connection.metricsText())
+          .contains("varve_peer_read_seconds_count 2\n", "varve_peer_commit_seconds_count 1\n");
+    }
+  }
 }

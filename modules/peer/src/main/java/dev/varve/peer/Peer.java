@@ -56,6 +56,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -93,6 +94,7 @@ public final class Peer implements Connection {
   private final PolicyCache policies;
   private final Viewers viewers;
   private final PeerDatabase.Shared shared;
+  private final LongConsumer commitNs;
   private final Runnable onClose;
   private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -133,6 +135,7 @@ public final class Peer implements Connection {
     PolicyLease lease = new PolicyLease(host, tail, this::heldT, this::hasRightsEnabled);
     this.freshness = Freshness.start(host, tail, follower::position, lease);
     this.writer = new WriterClient(host, cluster, this::acknowledged);
+    this.commitNs = host.metrics().timer("peer_commit", "Waits for transactions, saved or not");
     this.exports = new Exports(host, cluster, stored);
     this.logFetcher = new LogFetcher(host, stored);
     this.bases = new Bases(host, info, numbering, follower, writer);
@@ -147,6 +150,7 @@ public final class Peer implements Connection {
             new TxRules(null, IdRanges.ALL, host, unused -> {}),
             this::frame,
             viewers,
+            host.metrics().timer("peer_read", "Waits for pulls, queries, histories and diffs"),
             null,
             null);
   }
@@ -212,7 +216,7 @@ public final class Peer implements Connection {
       Sender sender, TxRequest request, Duration timeout) {
     requireOpen();
     TxRequest checked = numbering.checked(request, sender.database());
-    Runnable ended = viewers.sending(checked, sender.viewer());
+    Runnable ended = sending(checked, sender);
     CompletableFuture<TxResult> result;
     try {
       result = writer.transactFor(sender, checked, timeout);
@@ -232,12 +236,22 @@ public final class Peer implements Connection {
   TxResult transact(Sender sender, TxRequest request) {
     requireOpen();
     TxRequest checked = numbering.checked(request, null);
-    Runnable ended = viewers.sending(checked, sender.viewer());
+    Runnable ended = sending(checked, sender);
     try {
       return writer.transactAndWait(sender, checked, Basis.DEFAULT_TIMEOUT);
     } finally {
       ended.run();
     }
+  }
+
+  /** Returns what is to run once the transaction's wait has ended. */
+  private Runnable sending(TxRequest request, Sender sender) {
+    long startNs = host.nowNs();
+    Runnable ended = viewers.sending(request, sender.viewer());
+    return () -> {
+      ended.run();
+      commitNs.accept(host.nowNs() - startNs);
+    };
   }
 
   @Override

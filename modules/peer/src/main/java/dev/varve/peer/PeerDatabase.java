@@ -57,7 +57,9 @@ import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,18 +84,30 @@ final class PeerDatabase implements Database {
       TxRules rules,
       LongFunction<Frame> saved,
       Viewers viewers,
+      LongConsumer readNs,
       @Nullable UUID numbersFrom,
       @Nullable ViewRights filter) {
     Shared withFilter(ViewRights other) {
       return new Shared(
-          host, bases, patterns, queries, relayed, rules, saved, viewers, numbersFrom, other);
+          host,
+          bases,
+          patterns,
+          queries,
+          relayed,
+          rules,
+          saved,
+          viewers,
+          readNs,
+          numbersFrom,
+          other);
     }
 
     Shared withNumbersFrom(@Nullable UUID database) {
       return database == null
           ? this
           : new Shared(
-              host, bases, patterns, queries, relayed, rules, saved, viewers, database, filter);
+              host, bases, patterns, queries, relayed, rules, saved, viewers, readNs, database,
+              filter);
     }
   }
 
@@ -240,9 +254,6 @@ final class PeerDatabase implements Database {
   }
 
   private static Query withFixedSources(Query query) {
-    if (query.args().stream().noneMatch(PeerDatabase.class::isInstance)) {
-      return query;
-    }
     List<@Nullable Object> args = new ArrayList<>(query.args());
     args.replaceAll(arg -> arg instanceof PeerDatabase source ? source.fixed() : arg);
     return new Query(
@@ -308,7 +319,17 @@ final class PeerDatabase implements Database {
 
   @Override
   public @Nullable Map<Keyword, Object> pull(Object pattern, Object entity) {
-    return time.read(() -> pullInTime(pattern, entity));
+    return counted(time, () -> pullInTime(pattern, entity));
+  }
+
+  /** Makes a read whose wait, answered or not, goes into the peer's histogram. */
+  private <T extends @Nullable Object> T counted(TimeLimit limit, Supplier<T> work) {
+    long startNs = shared.host().nowNs();
+    try {
+      return limit.read(work);
+    } finally {
+      shared.readNs().accept(shared.host().nowNs() - startNs);
+    }
   }
 
   /**
@@ -394,21 +415,23 @@ final class PeerDatabase implements Database {
 
   @Override
   public List<@Nullable Map<Keyword, Object>> pullMany(Object pattern, List<?> entities) {
-    return time.read(() -> {
-      requireReadable();
-      PullPattern parsed = shared.patterns().parse(pattern);
-      boolean prefetches = entities.size() > 1 || !cut.isKnown();
-      List<Scan> lookups = prefetches ? Lookups.scans(origin.db(), entities) : List.of();
-      Db db = filtered(cut.db(shared.host(), entities.size() == 1 ? lookups : List.of()));
-      if (entities.size() > 1) {
-        shared.host().await(origin.db().prefetch(lookups));
-      }
-      long[] ids = new long[entities.size()];
-      for (int i = 0; i < ids.length; i++) {
-        ids[i] = db.resolve(Objects.requireNonNull(entities.get(i)));
-      }
-      return Pull.pullMany(present("pull"), parsed, ids);
-    });
+    return counted(
+        time,
+        () -> {
+          requireReadable();
+          PullPattern parsed = shared.patterns().parse(pattern);
+          boolean prefetches = entities.size() > 1 || !cut.isKnown();
+          List<Scan> lookups = prefetches ? Lookups.scans(origin.db(), entities) : List.of();
+          Db db = filtered(cut.db(shared.host(), entities.size() == 1 ? lookups : List.of()));
+          if (entities.size() > 1) {
+            shared.host().await(origin.db().prefetch(lookups));
+          }
+          long[] ids = new long[entities.size()];
+          for (int i = 0; i < ids.length; i++) {
+            ids[i] = db.resolve(Objects.requireNonNull(entities.get(i)));
+          }
+          return Pull.pullMany(present("pull"), parsed, ids);
+        });
   }
 
   @Override
@@ -438,36 +461,42 @@ final class PeerDatabase implements Database {
 
   @Override
   public HistoryRequest.Page history(HistoryRequest request) {
-    return time.read(() -> {
-      long afterT = numbering().checked(request.fromT() - 1, shared.numbersFrom());
-      if (request.cursor() == null) {
-        reached(afterT);
-      }
-      return Histories.page(fixed(), request.from(Math.max(request.fromT(), sinceT + 1)));
-    });
+    return counted(
+        time,
+        () -> {
+          long afterT = numbering().checked(request.fromT() - 1, shared.numbersFrom());
+          if (request.cursor() == null) {
+            reached(afterT);
+          }
+          return Histories.page(fixed(), request.from(Math.max(request.fromT(), sinceT + 1)));
+        });
   }
 
   @Override
   public Diff diff(Object entity, Database earlier) {
-    return time.read(() -> {
-      long fromT = numbering().checked(((PeerDatabase) earlier).number());
-      if (fromT > t()) {
-        throw VarveException.invalid(
-            "a diff goes forward in time, not from t = " + fromT + " to " + t());
-      }
-      Db from = db().asOf(fromT);
-      if (!speculative(from).equals(speculative(((PeerDatabase) earlier).db()))) {
-        throw VarveException.invalid(
-            "a diff starts in this value's own past, and a transaction that was not saved sets the two apart: compare each with the value that both came from");
-      }
-      return Histories.diff(sinceT > fromT ? db().asOf(Math.min(sinceT, t())) : from, db(), entity);
-    });
+    return counted(
+        time,
+        () -> {
+          long fromT = numbering().checked(((PeerDatabase) earlier).number());
+          if (fromT > t()) {
+            throw VarveException.invalid(
+                "a diff goes forward in time, not from t = " + fromT + " to " + t());
+          }
+          Db from = db().asOf(fromT);
+          if (!speculative(from).equals(speculative(((PeerDatabase) earlier).db()))) {
+            throw VarveException.invalid(
+                "a diff starts in this value's own past, and a transaction that was not saved sets the two apart: compare each with the value that both came from");
+          }
+          return Histories.diff(
+              sinceT > fromT ? db().asOf(Math.min(sinceT, t())) : from, db(), entity);
+        });
   }
 
   @Override
   public QueryResult query(Query query) {
-    return new TimeLimit(shared.host(), query.timeout())
-        .read(() -> shared.queries().run(fixed(), withFixedSources(query)));
+    return counted(
+        new TimeLimit(shared.host(), query.timeout()),
+        () -> shared.queries().run(fixed(), withFixedSources(query)));
   }
 
   @Override

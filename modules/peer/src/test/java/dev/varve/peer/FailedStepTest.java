@@ -114,6 +114,7 @@ class FailedStepTest {
             rules,
             null,
             null,
+            _ -> {},
             null,
             filter),
         failingView());

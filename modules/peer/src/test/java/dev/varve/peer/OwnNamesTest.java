@@ -47,7 +47,7 @@ class OwnNamesTest {
     past =
         PeerDatabase.of(
             new PeerDatabase.Shared(
-                host, bases, new Patterns(), null, null, rules, null, null, null, null),
+                host, bases, new Patterns(), null, null, rules, null, null, _ -> {}, null, null),
             bases.reach(Basis.NEWEST.asOf(2)));
   }
 

@@ -2,7 +2,6 @@ package dev.varve.runtime;
 
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
-import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
@@ -32,14 +31,15 @@ public final class Metrics {
 
   private final Map<String, Described<LongAdder>> counters;
   private final Map<String, Described<DoubleSupplier>> gauges = new ConcurrentHashMap<>();
-  private final Map<String, Histogram> timers;
+  private final Map<String, Described<Durations>> timers;
   private final List<Supplier<@Nullable String>> watched = new CopyOnWriteArrayList<>();
 
   public Metrics() {
     this(new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
   }
 
-  private Metrics(Map<String, Described<LongAdder>> counters, Map<String, Histogram> timers) {
+  private Metrics(
+      Map<String, Described<LongAdder>> counters, Map<String, Described<Durations>> timers) {
     this.counters = counters;
     this.timers = timers;
   }
@@ -68,18 +68,7 @@ public final class Metrics {
    * _seconds}.
    */
   public LongConsumer timer(String name, String help) {
-    Histogram histogram =
-        timers.computeIfAbsent(
-            name,
-            unused ->
-                Histogram.builder()
-                    .name(PREFIX + name + "_seconds")
-                    .help(help)
-                    .classicOnly()
-                    .withoutExemplars()
-                    .classicExponentialUpperBounds(0.000125, 2, 17)
-                    .build());
-    return nanos -> histogram.observe(nanos / 1e9);
+    return timers.computeIfAbsent(name, unused -> new Described<>(help, new Durations())).figure();
   }
 
   /** Adds a part that can break while the node runs. It gives the cause, or null if it is sound. */
@@ -131,7 +120,8 @@ public final class Metrics {
             .help(gauge.help())
             .callback(out -> out.call(gauge.figure().getAsDouble()))
             .register(registry));
-    timers.values().forEach(registry::register);
+    timers.forEach((name, timer) ->
+        registry.register(() -> timer.figure().snapshot(PREFIX + name + "_seconds", timer.help())));
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(text, registry.scrape());
