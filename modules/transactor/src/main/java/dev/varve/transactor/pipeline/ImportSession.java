@@ -10,7 +10,7 @@ import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -93,25 +93,25 @@ final class ImportSession {
     private long bytes;
 
     /** When it had passed each {@link Step}. */
-    private final long[] passedNs = new long[Step.values().length];
+    private final Map<Step, Long> passedNs = new EnumMap<>(Step.class);
 
     private Slice(Call call) {
       this.call = call;
-      Arrays.fill(passedNs, host.nowNs());
+      pass(Step.SENDER);
     }
 
     /** Counts the time since the serial stage ended the slice before, by what this one lacked. */
     void end() {
-      for (Step step : Step.values()) {
-        long waitNs = Math.max(0, passedNs[step.ordinal()] - lastEndNs);
-        waitedNs.get(step.ordinal()).add(waitNs);
+      waitedNs.forEach((step, waited) -> {
+        long waitNs = Math.max(0, passedNs.getOrDefault(step, lastEndNs) - lastEndNs);
+        waited.add(waitNs);
         lastEndNs += waitNs;
-      }
+      });
       lastEndNs = host.nowNs();
     }
 
     private void pass(Step step) {
-      passedNs[step.ordinal()] = host.nowNs();
+      passedNs.put(step, host.nowNs());
     }
 
     boolean isStopped() {
@@ -154,7 +154,7 @@ final class ImportSession {
   private final Applier applier;
   private final Retries retries;
   private final BooleanSupplier hasRoom;
-  private final List<LongAdder> waitedNs = new ArrayList<>();
+  private final Map<Step, LongAdder> waitedNs = new EnumMap<>(Step.class);
 
   // Guarded by this.
   private final List<CompletableFuture<Unit>> lastJudged = new ArrayList<>();
@@ -191,7 +191,8 @@ final class ImportSession {
     this.lastEndNs = host.nowNs();
     for (Step step : Step.values()) {
       String name = step.name().toLowerCase(Locale.ROOT);
-      waitedNs.add(
+      waitedNs.put(
+          step,
           host.metrics()
               .counter(
                   "transactor_import_" + name + "_nanoseconds",
