@@ -14,9 +14,10 @@ import java.util.EnumSet;
  * @param clockNs the relay's monotonic clock
  * @param upToDate whether it has reached the position that it was asked about
  * @param warm whether it has loaded the recently written families
+ * @param filling whether it is loading them, and has lately got some
  * @param queuedNs how long calls have lately waited before it came to them, on average
  */
-public record RelayLoad(long clockNs, boolean upToDate, boolean warm, long queuedNs) {
+public record RelayLoad(long clockNs, boolean upToDate, boolean warm, boolean filling, long queuedNs) {
   /** A relay that lacks the position waits a moment for it. The call is never shed. */
   public static final Rpc<Position, RelayLoad> ASK =
       new Rpc<>(
@@ -27,10 +28,10 @@ public record RelayLoad(long clockNs, boolean upToDate, boolean warm, long queue
 
   private static void write(ByteWriter out, RelayLoad load) {
     out.writeLong(load.clockNs).writeByte(load.upToDate ? 1 : 0).writeByte(load.warm ? 1 : 0);
-    out.writeVarLong(load.queuedNs);
+    out.writeByte(load.filling ? 1 : 0).writeVarLong(load.queuedNs);
   }
 
   private static RelayLoad read(ByteReader in) {
-    return new RelayLoad(in.readLong(), in.readByte() != 0, in.readByte() != 0, in.readVarLong());
+    return new RelayLoad(in.readLong(), in.readByte() != 0, in.readByte() != 0, in.readByte() != 0, in.readVarLong());
   }
 }

@@ -161,7 +161,7 @@ public final class Relay implements AutoCloseable {
             host,
             db,
             new Siblings(host, cluster, db, identity),
-            () -> follower.position().live(),
+            follower,
             config.db().maxFamilyDatoms(),
             restored.isWarm());
     closers.push(follower::close);
@@ -169,7 +169,7 @@ public final class Relay implements AutoCloseable {
     offerCopies(db, loader, identity, restored.savedT());
     t = () -> follower.position().t();
 
-    Gate gate = new Gate(host, db, follower, loader::isWarm);
+    Gate gate = new Gate(host, db, follower, loader);
     ReadServer reads = new ReadServer(host, db, follower, gate);
     ListServer lists = new ListServer(host, db, gate);
     DatabaseInfo database = root.root().database();
@@ -215,7 +215,7 @@ public final class Relay implements AutoCloseable {
             CacheChunk.PICK,
             (_, picked) ->
                 host.spawn(() ->
-                    CacheChunk.of(db, database, picked.families().iterator(), new ByteWriter())));
+                    CacheChunk.of(db, database, picked)));
     if (config.saveAfter() > 0) {
       // A save would otherwise make more garbage than all the reads beside it.
       ByteWriter reused = new ByteWriter();

@@ -131,7 +131,7 @@ class RelayLossTest {
                 RelayLoad.ASK,
                 (_, _) ->
                     CompletableFuture.completedFuture(
-                        new RelayLoad(relay.nowNs(), true, true, RUNNING.toNanos())));
+                        new RelayLoad(relay.nowNs(), true, true, false, RUNNING.toNanos())));
       }
       settle(stage).close();
       try (var _ =

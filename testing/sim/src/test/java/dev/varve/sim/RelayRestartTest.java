@@ -78,7 +78,7 @@ class RelayRestartTest {
       stage.network.drop(Stage.from("r2", "relay.copy2").and(message -> !message.reply()));
       stage.rig.host("r2").kill();
       stage.world.disk("r2").wipe();
-      try (var late = stage.network.hold(SimNetwork.replies("relay.pick2"))) {
+      try (var late = stage.network.hold(SimNetwork.replies("relay.choose2"))) {
         stage.rig.start("r2");
         stage.until(() -> late.caught() > 0);
         stage.changeClaims(2 * Claims.CLAIMS);

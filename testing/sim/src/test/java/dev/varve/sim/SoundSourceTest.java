@@ -163,7 +163,7 @@ class SoundSourceTest {
                   RelayLoad.ASK,
                   (_, _) ->
                       CompletableFuture.completedFuture(
-                          new RelayLoad(relay.nowNs(), true, false, 0)));
+                          new RelayLoad(relay.nowNs(), true, false, false, 0)));
         }
         case CRAWLING -> crawling.add(name);
         case STUCK ->

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  *       peer has left the first. Otherwise the call itself is slow, and would most likely be so
  *       anywhere, so it is done after two fifths of its time.
  *   <li>The relays have three fifths of the read's time. Then storage is asked as well.
+ *   <li>No call is late while the best relay is filling its cache. The others are then no quicker,
+ *       and peers that all turned to storage would each do a relay's work.
  * </ul>
  */
 final class Call<Q, R> extends Exchange implements Supplier<@Nullable R> {
@@ -215,8 +217,10 @@ final class Call<Q, R> extends Exchange implements Supplier<@Nullable R> {
 
   @Override
   public boolean look(long nowNs, long passedNs) {
-    waitedNs = Math.min(waitedNs + passedNs, nowNs - startNs);
     RelayLink used = relays.choice.inUse();
+    if (used == null || !used.isFilling()) {
+      waitedNs = Math.min(waitedNs + passedNs, nowNs - startNs);
+    }
     RelayLink to = at;
     if (leftNs(nowNs) <= 0) {
       cut();

@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Direct implements AutoCloseable {
   private static final Duration IDLE = Duration.ofSeconds(30);
+
+  /** The whole feed can take all of a small peer's time, just when it has reads to make up for. */
+  private static final Duration IDLE_AFTER_OUTAGE = Duration.ofSeconds(1);
+
   private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(30);
 
   record Opened(DatabaseInfo database, TieredDb db, Follower follower) {}
@@ -35,6 +39,7 @@ final class Direct implements AutoCloseable {
   private final FeedConfig feedConfig;
   private final ReadMemory readMemory;
   private @Nullable CompletableFuture<Opened> opening;
+  private Duration idle = IDLE;
   private long usedNs;
   private boolean closed;
 
@@ -97,9 +102,15 @@ final class Direct implements AutoCloseable {
     return opening != null;
   }
 
+  /** Notes that it is open for want of a relay. */
+  synchronized void standIn() {
+    idle = IDLE_AFTER_OUTAGE;
+  }
+
   synchronized void closeIfIdle() {
-    if (host.nowNs() - usedNs > IDLE.toNanos()) {
+    if (host.nowNs() - usedNs > idle.toNanos()) {
       letGo();
+      idle = IDLE;
     }
   }
 

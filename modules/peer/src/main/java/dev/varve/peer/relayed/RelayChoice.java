@@ -189,6 +189,9 @@ final class RelayChoice {
 
   private void keepInTouch(RelayLink used, long clockNs) {
     lag.check(used);
+    if (used.state() == State.LOADING && used.sinceAskedNs() > PROBE_NS) {
+      used.ask(lag.goal());
+    }
     int rank = rank(used);
     if (rank > 0 && clockNs >= probeNs) {
       long paceNs = Math.clamp((clockNs - movedNs) / 4, PROBE_NS, SLOWEST_PROBE_NS);

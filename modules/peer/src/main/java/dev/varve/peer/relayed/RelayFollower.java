@@ -249,6 +249,9 @@ public final class RelayFollower implements Following {
       db.limitCache(
           direct.isOpen() && !db.busy.isStarting() ? cacheBytes / RELAYED_SHARE : cacheBytes);
       db.busy.endIfDue();
+      if (!relays.usesRelay()) {
+        direct.standIn();
+      }
       if (polls()) {
         followRelay();
       } else if (!followDirectly() && relays.usesRelay()) {

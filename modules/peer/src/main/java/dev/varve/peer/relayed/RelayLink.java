@@ -107,6 +107,11 @@ final class RelayLink {
     return known == null || known.warm() ? State.WELL : State.LOADING;
   }
 
+  boolean isFilling() {
+    RelayLoad known = load;
+    return known != null && known.filling() && isUsable();
+  }
+
   boolean isUsable() {
     return state().compareTo(State.BEHIND) < 0;
   }

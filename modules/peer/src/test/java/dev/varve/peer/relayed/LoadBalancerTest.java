@@ -109,7 +109,7 @@ class LoadBalancerTest {
               double busy = Math.min(0.998, (double) share(place) / capacity[place]);
               long queuedNs = slowerNs[place] + (long) (100_000 * busy / (1 - busy));
               return CompletableFuture.completedFuture(
-                  new RelayLoad(host.nowNs(), true, warm[place], queuedNs));
+                  new RelayLoad(host.nowNs(), true, warm[place], false, queuedNs));
             });
     return node;
   }

@@ -48,7 +48,7 @@ class RelaysTest {
                 RelayLoad.ASK,
                 (_, _) ->
                     CompletableFuture.completedFuture(
-                        new RelayLoad(relay.nowNs(), true, true, 0))));
+                        new RelayLoad(relay.nowNs(), true, true, false, 0))));
     Cluster cluster = new Cluster(new UUID(0, 0), nodes);
     List<Relays> peers = new ArrayList<>();
     for (int i = 0; i < PEERS; i++) {

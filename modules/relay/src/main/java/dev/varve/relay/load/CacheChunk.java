@@ -52,8 +52,11 @@ public record CacheChunk(
   /** Some families, from the highest down. */
   public record Picked(List<Long> families) {}
 
-  /** Asks any relay for the first of some families that it holds. */
-  public static final Rpc<Picked, CacheChunk> PICK = call("relay.pick", Picked.class);
+  /**
+   * Asks any relay for the first of some families that it holds. One that it has passed over comes
+   * with no layers.
+   */
+  public static final Rpc<Picked, CacheChunk> PICK = call("relay.choose", Picked.class);
 
   private static final int MOST_BYTES = 1 << 20;
 
@@ -68,11 +71,17 @@ public record CacheChunk(
         database,
         LongStream.iterate(store.familyBelow(below), family -> family >= 0, store::familyBelow)
             .iterator(),
+        false,
         out);
   }
 
   /** Copies the first that are held of some families, which are in falling order. Blocks. */
-  public static CacheChunk of(RelayDb db, UUID database, Iterator<Long> families, ByteWriter out) {
+  public static CacheChunk of(RelayDb db, UUID database, Picked picked) {
+    return of(db, database, picked.families.iterator(), true, new ByteWriter());
+  }
+
+  private static CacheChunk of(
+      RelayDb db, UUID database, Iterator<Long> families, boolean marksPassed, ByteWriter out) {
     Db before = db.latest();
     FamilyStore store = db.families;
     int bytes = (int) Math.min(MOST_BYTES, store.usedBytes() / LEAST_CHUNKS);
@@ -82,10 +91,13 @@ public record CacheChunk(
       long family = families.next();
       int start = out.size();
       FamilyHeader header = store.write(family, out.writeVarLong(store.lastUse(family)));
-      if (header == null) {
-        out.truncate(start);
-      } else {
+      if (header != null) {
         lastT = Math.max(lastT, header.lastT());
+      } else {
+        out.truncate(start);
+        if (marksPassed && db.wasPassedOver(family)) {
+          FamilyHeader.empty(family).write(out.writeVarLong(0));
+        }
       }
     }
     long below = families.hasNext() ? families.next() + 1 : 0;

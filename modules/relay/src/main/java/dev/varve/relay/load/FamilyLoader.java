@@ -1,9 +1,14 @@
 package dev.varve.relay.load;
 
+import dev.varve.feed.Follower;
 import dev.varve.index.run.Runs;
 import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.Datom;
+import dev.varve.model.Index;
+import dev.varve.model.Position;
+import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
+import dev.varve.relay.store.FamilyHeader;
 import dev.varve.relay.store.FamilyRecord;
 import dev.varve.relay.store.NamedFamilies;
 import dev.varve.relay.store.RelayDb;
@@ -16,7 +21,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
@@ -41,6 +45,14 @@ public final class FamilyLoader implements AutoCloseable {
   private static final long LATEST_TRANSACTIONS = RECENT_TRANSACTIONS / 6;
 
   private static final Duration PACE = Duration.ofSeconds(1);
+  private static final Duration CATCH_UP_STEP = Duration.ofMillis(500);
+
+  /** A relay that has loaded nothing for so long is most likely cut off from storage. */
+  private static final Duration STALL = Duration.ofSeconds(3);
+
+  /** More than the store takes for a datom, on average. */
+  private static final int BYTES_PER_DATOM = 24;
+
   private static final int FAMILIES_PER_FETCH = 512;
   private static final int MOST_WORKERS = 16;
   private static final int HEAP_PER_WORKER = 128 << 20;
@@ -57,13 +69,18 @@ public final class FamilyLoader implements AutoCloseable {
   private final RelayDb db;
   private final Siblings siblings;
   private final LongAdder copied;
-  private final BooleanSupplier isLive;
+  private final Follower follower;
   private final int maxDatoms;
   private final boolean restored;
   private final Loop loop;
   private final LongAdder loaded;
   private volatile int warmAfterJumps = -1;
+  private volatile long stallsAtNs;
   private volatile boolean closed;
+
+  /** Whether the whole database does. Families that are not recent are then worth keeping too. */
+  private boolean allFits;
+
   private Runnable beforeWarm = () -> {};
 
   /**
@@ -75,7 +92,7 @@ public final class FamilyLoader implements AutoCloseable {
       Host host,
       RelayDb db,
       Siblings siblings,
-      BooleanSupplier isLive,
+      Follower follower,
       int maxDatoms,
       boolean restored) {
     this.host = host;
@@ -84,9 +101,10 @@ public final class FamilyLoader implements AutoCloseable {
     this.copied =
         host.metrics()
             .counter("relay_copied_families", "Families taken from other relays while loading");
-    this.isLive = isLive;
+    this.follower = follower;
     this.maxDatoms = maxDatoms;
     this.restored = restored;
+    this.stallsAtNs = host.nowNs() + (restored ? 0 : STALL.toNanos());
     this.loop = host.newLoop("relay-loader");
     this.loaded =
         host.metrics().counter("relay_loaded_families", "Families loaded in the background");
@@ -112,6 +130,15 @@ public final class FamilyLoader implements AutoCloseable {
     return warmAfterJumps == db.jumps() && !closed;
   }
 
+  /** Tells whether it is on its way to being warm, and has lately got further. */
+  public boolean isFilling() {
+    return !isWarm() && host.nowNs() - stallsAtNs < 0;
+  }
+
+  private void noteProgress() {
+    stallsAtNs = host.nowNs() + STALL.toNanos();
+  }
+
   @Override
   public void close() {
     closed = true;
@@ -125,7 +152,7 @@ public final class FamilyLoader implements AutoCloseable {
         new Load(db.takeWanted(), RelayDb.Reason.WRITTEN, 0).run();
         new Load(db.named.take(), RelayDb.Reason.NAMED, 0).run();
         loadStamps();
-      } else if (isLive.getAsBoolean()) {
+      } else if (follower.position().live()) {
         int jumps = db.jumps();
         if (!restored || jumps > 0) {
           warmUp();
@@ -151,8 +178,11 @@ public final class FamilyLoader implements AutoCloseable {
 
   private void warmUp() {
     long startNs = host.nowNs();
+    catchUp();
     Runs runs = db.tiered.runs();
     long recentT = runs.indexedT() - RECENT_TRANSACTIONS;
+    long datoms = runs.estimate(new Runs.Read(Scan.all(Index.EAVT), 0, runs.indexedT(), false));
+    allFits = datoms * BYTES_PER_DATOM < db.families.capacityBytes();
     // The last has those of a run that began earlier, which may be years of closed claims.
     List<RoaringBitmap> byAge =
         List.of(
@@ -167,6 +197,20 @@ public final class FamilyLoader implements AutoCloseable {
         db.families.size(),
         db.families.usedBytes() >> 20,
         (host.nowNs() - startNs) / 1_000_000);
+  }
+
+  /** Peers leave a relay that is behind, so the feed has the cores while it has a backlog. */
+  private void catchUp() {
+    Position now = new Position(0, host.wallMicros(), false);
+    long t;
+    do {
+      t = follower.position().t();
+      host.await(follower.within(now, CATCH_UP_STEP, true));
+      if (follower.position().t() == t) {
+        return;
+      }
+      noteProgress();
+    } while (now.isAfter(follower.position()));
   }
 
   /** Loads this relay's part of some sets, by when the others may have loaded the rest. */
@@ -186,7 +230,7 @@ public final class FamilyLoader implements AutoCloseable {
     private final AtomicInteger stale = new AtomicInteger();
 
     Load(RoaringBitmap families, RelayDb.Reason reason, long recentT) {
-      this.left = db.lacking(families);
+      this.left = db.lacking(families, reason);
       this.reason = reason;
       this.recentT = recentT;
     }
@@ -219,6 +263,7 @@ public final class FamilyLoader implements AutoCloseable {
                     ? Math.min(maxDatoms, NamedFamilies.MOST_DATOMS)
                     : maxDatoms,
                 (family, datoms) -> take(family, datoms, t));
+        noteProgress();
       }
       return Unit.UNIT;
     }
@@ -229,9 +274,16 @@ public final class FamilyLoader implements AutoCloseable {
       for (CacheChunk chunk; !unasked.isEmpty() && (chunk = siblings.ask(unasked)) != null; ) {
         long coversT = chunk.coversT();
         chunk.forEach((whole, _) -> {
-          offer(whole, Math.max(coversT, whole.header().lastT()));
-          some.remove((int) whole.header().family());
-          copied.increment();
+          FamilyHeader header = whole.header();
+          boolean isHeld = !header.parts().isEmpty();
+          if (isHeld || reason == RelayDb.Reason.RECENT) {
+            count(header.lastT());
+            some.remove((int) header.family());
+          }
+          if (isHeld) {
+            db.offer(whole, Math.max(coversT, header.lastT()), reason);
+            copied.increment();
+          }
         });
         unasked.remove(chunk.below(), CacheChunk.TOP);
       }
@@ -260,14 +312,20 @@ public final class FamilyLoader implements AutoCloseable {
         db.markTooLarge(family, reason);
         return;
       }
-      offer(FamilyRecord.of(PackedDatoms.of(datoms), db.tiered.schema()), t);
-      loaded.increment();
+      PackedDatoms packed = PackedDatoms.of(datoms);
+      if (count(packed.lastT()) || allFits) {
+        db.offer(FamilyRecord.of(packed, db.tiered.schema()), t, reason);
+        loaded.increment();
+      } else {
+        db.passOver(family);
+      }
     }
 
-    private void offer(FamilyRecord whole, long t) {
-      int step = whole.header().lastT() > recentT ? -STALE_PER_RECENT : 1;
+    /** Counts a family by its last transaction, and tells whether that is recent. */
+    private boolean count(long lastT) {
+      int step = lastT > recentT ? -STALE_PER_RECENT : 1;
       stale.updateAndGet(count -> Math.max(0, count + step));
-      db.offer(whole, t, reason);
+      return lastT > recentT;
     }
   }
 }

@@ -11,6 +11,7 @@ import dev.varve.model.Ids;
 import dev.varve.model.Position;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
+import dev.varve.relay.serve.ReadServer;
 import dev.varve.relay.store.FamilyStore;
 import dev.varve.relay.store.RelayDb;
 import dev.varve.runtime.Address;
@@ -18,6 +19,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Line;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,21 +37,24 @@ public final class WarmUpCalls {
   private static final int FAMILIES_PER_CALL = 8;
 
   private static final int LEAST_CALLS = 100;
+  private static final int PEERS_CALLS = 2000;
   private static final Duration LIMIT = Duration.ofSeconds(4);
 
   private WarmUpCalls() {}
 
-  /** Blocks. It ends at the first failure, since a relay that is busy is being warmed anyway. */
+  /** Blocks. It ends early if peers are reading, which warms the relay anyway. */
   public static void make(Host host, Address self, RelayDb db) {
     FamilyStore store = db.families;
     int calls = Math.min(MOST_CALLS, store.size() / FAMILIES_PER_CALL);
     long startNs = host.nowNs();
     long family = CacheChunk.TOP;
     Line.Pool lines = host.network().lines(host, self, Line.Kind.CLAIMS);
+    LongAdder reads = ReadServer.countOfReads(host);
     int made = 0;
     try {
       while (calls >= LEAST_CALLS
           && made < calls
+          && reads.sum() - made < PEERS_CALLS
           && host.nowNs() - startNs < LIMIT.toNanos()
           && (family = store.familyBelow(family)) >= 0) {
         Timed<Read> call = new Timed<>(Timed.UNKNOWN, Timed.Priority.CLAIM, readOf(family, db));

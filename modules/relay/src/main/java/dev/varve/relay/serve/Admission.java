@@ -5,9 +5,9 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
+import dev.varve.runtime.flow.WeightedSemaphore;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -15,21 +15,26 @@ import java.util.function.Supplier;
 /**
  * Bounds the memory that one kind of work may take in a relay, and refuses the rest at once. Work
  * whose caller has given up is refused too. Thread-safe.
+ *
+ * <p>While the relay fills its cache, work waits for one of a few places instead. A miss costs many
+ * times what loading its family does, so the cores are better spent on loading.
  */
 final class Admission {
+  private static final int PLACES_PER_CORE = 2;
+
   private final Host host;
-  private final BooleanSupplier isLoading;
+  private final BooleanSupplier isFilling;
   private final String kind;
   private final int limitBytes;
-  private final Semaphore freeBytes;
+  private final WeightedSemaphore room;
   private final LongAdder refusals;
 
-  Admission(Host host, String kind, int limitBytes, LongAdder refusals, BooleanSupplier isLoading) {
-    this.isLoading = isLoading;
+  Admission(Host host, String kind, int limitBytes, LongAdder refusals, BooleanSupplier isFilling) {
+    this.isFilling = isFilling;
     this.host = host;
     this.kind = kind;
     this.limitBytes = limitBytes;
-    this.freeBytes = new Semaphore(limitBytes);
+    this.room = new WeightedSemaphore(limitBytes);
     this.refusals = refusals;
   }
 
@@ -46,22 +51,25 @@ final class Admission {
    * Starts work that does not block on this thread, or fails as overloaded.
    *
    * @param bytes what the work is likely to hold. The largest counts as a quarter of the limit, so
-   *     that it finds room beside others. So does all work while the relay is loading, which leaves
-   *     it the cores to finish
+   *     that it finds room beside others
    */
   <T> CompletableFuture<T> admit(Timed<?> call, long bytes, Supplier<CompletableFuture<T>> work) {
-    int taken = (int) Math.min(isLoading.getAsBoolean() ? limitBytes : bytes, limitBytes / 4);
-    if (!freeBytes.tryAcquire(taken)) {
+    long size = Math.min(bytes, limitBytes / 4);
+    boolean waits = isFilling.getAsBoolean();
+    long taken = waits ? Math.max(size, limitBytes / (PLACES_PER_CORE * host.cores())) : size;
+    CompletableFuture<Unit> turn = room.enter(taken);
+    if (!turn.isDone() && !waits && turn.cancel(false)) {
       refusals.increment();
       return CompletableFuture.failedFuture(
           VarveException.shed(host.name() + " has too many " + kind + " under way"));
     }
-    return Unit.done()
+    // Whoever makes room must not do the work of all that wait.
+    return (turn.isDone() ? turn : turn.thenCompose(_ -> host.spawn(() -> Unit.UNIT)))
         .thenCompose(_ -> {
           requireAwaited(host, call);
           return work.get();
         })
-        .whenComplete((_, _) -> freeBytes.release(taken));
+        .whenComplete((_, _) -> room.leave(taken));
   }
 
   /** As {@link #admit}, for work that may block, or take too long for a network thread. */

@@ -8,6 +8,7 @@ import dev.varve.feed.Timed;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
+import dev.varve.relay.load.FamilyLoader;
 import dev.varve.relay.store.RelayDb;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Rpc;
@@ -18,12 +19,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * What a peer's call must pass before a relay works on it: it has not queued for too long, the
  * relay has its transaction, and there is room for its kind of work. Each kind has room of its own,
- * so lists and guesses never keep a claim out. Thread-safe.
+ * so lists and guesses never keep a claim out. A relay that is filling its cache refuses nothing,
+ * since its peers have nowhere better to go. Thread-safe.
  */
 public final class Gate {
   /** What a task is taken to hold, besides what it fetches. */
@@ -37,11 +38,6 @@ public final class Gate {
 
   /** How long one that is asked for its load may take. */
   private static final Duration BRIEF_CATCH_UP = Duration.ofMillis(100);
-
-  /**
-   * Of the network threads' time. The fetches and compiling that calls cause take as much again.
-   */
-  private static final double SHARE_WHILE_LOADING = 0.125;
 
   private static final int ROOM_BYTES = 64 << 20;
   private static final int GUESS_SHARE = 8;
@@ -62,21 +58,19 @@ public final class Gate {
   private final Host host;
   private final RelayDb db;
   private final Follower follower;
-  private final BooleanSupplier isWarm;
+  private final FamilyLoader loader;
   private final QueueDelay queue;
-  private final DutyCycle whileLoading;
   private final LongAdder refusals;
 
   /** Of the histories fetched lately. An update that is lost in a race does no harm. */
   private volatile long meanHistoryBytes;
 
-  public Gate(Host host, RelayDb db, Follower follower, BooleanSupplier isWarm) {
-    this.isWarm = isWarm;
+  public Gate(Host host, RelayDb db, Follower follower, FamilyLoader loader) {
+    this.loader = loader;
     this.host = host;
     this.db = db;
     this.follower = follower;
     queue = new QueueDelay(host.nowNs());
-    whileLoading = new DutyCycle(SHARE_WHILE_LOADING * host.cores(), host.nowNs());
     refusals = host.metrics().counter("relay_refusals", "Requests refused as overload");
     host.metrics()
         .gauge(
@@ -85,10 +79,10 @@ public final class Gate {
             () -> queue.lastingNs(host.nowNs()) / 1e9);
     LongAdder skipped =
         host.metrics().counter("relay_guesses_skipped", "Fetches ahead of need that found no room");
-    BooleanSupplier isLoading = this::isLoading;
-    claims = new Admission(host, "reads of storage", ROOM_BYTES, refusals, isLoading);
-    lists = new Admission(host, "lists", ROOM_BYTES, refusals, isLoading);
-    guesses = new Admission(host, "guesses", ROOM_BYTES / GUESS_SHARE, skipped, isLoading);
+    BooleanSupplier isFilling = loader::isFilling;
+    claims = new Admission(host, "reads of storage", ROOM_BYTES, refusals, isFilling);
+    lists = new Admission(host, "lists", ROOM_BYTES, refusals, isFilling);
+    guesses = new Admission(host, "guesses", ROOM_BYTES / GUESS_SHARE, skipped, () -> false);
   }
 
   /** Starts answering a call, unless it has queued for too long. */
@@ -99,34 +93,15 @@ public final class Gate {
             (_, call) -> {
               Admission.requireAwaited(host, call);
               shedIfLate(call);
-              return call.sentNs() != Timed.UNKNOWN && isLoading()
-                  ? besideLoading(() -> handler.apply(call))
-                  : handler.apply(call);
+              return handler.apply(call);
             });
-  }
-
-  /** Nothing is loaded during an import. */
-  private boolean isLoading() {
-    return !isWarm.getAsBoolean() && follower.position().live();
-  }
-
-  private <T> T besideLoading(Supplier<T> work) {
-    long startNs = host.nowNs();
-    if (!whileLoading.hasRoom(startNs)) {
-      refusals.increment();
-      throw VarveException.shed(host.name() + " is loading, and serves only some reads");
-    }
-    try {
-      return work.get();
-    } finally {
-      whileLoading.worked(startNs, host.nowNs());
-    }
   }
 
   private void shedIfLate(Timed<?> call) {
     long nowNs = host.nowNs();
     if (call.sentNs() != Timed.UNKNOWN
-        && !queue.admits(call.priority(), call.waitedNs(nowNs), nowNs)) {
+        && !queue.admits(call.priority(), call.waitedNs(nowNs), nowNs)
+        && !loader.isFilling()) {
       refusals.increment();
       throw VarveException.shed(host.name() + " is asked for more reads than it can serve");
     }
@@ -141,7 +116,8 @@ public final class Gate {
           return new RelayLoad(
               nowNs,
               !goal.isAfter(follower.position()),
-              isWarm.getAsBoolean(),
+              loader.isWarm(),
+              loader.isFilling(),
               queue.lastingNs(nowNs));
         });
   }

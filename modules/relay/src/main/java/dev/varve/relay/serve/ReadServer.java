@@ -43,8 +43,7 @@ public final class ReadServer {
     this.follower = follower;
     this.gate = gate;
     this.schemaLog = new SchemaLog(host);
-    this.reads =
-        host.metrics().counter("relay_reads", "Peers' requests for histories, dates or news");
+    this.reads = countOfReads(host);
     for (int rounds = 0; rounds <= MOST_COUNTED_ROUNDS; rounds++) {
       byRounds.add(
           host.metrics()
@@ -52,6 +51,10 @@ public final class ReadServer {
                   "relay_entities_rounds_" + rounds,
                   "Peers' requests for whole entities that waited for storage so many times in a row"));
     }
+  }
+
+  public static LongAdder countOfReads(Host host) {
+    return host.metrics().counter("relay_reads", "Peers' requests for histories, dates or news");
   }
 
   public CompletableFuture<Reply> read(Timed<Read> call) {

@@ -58,7 +58,7 @@ public record FamilyHeader(long family, List<Part> parts, List<Name> names, List
   /** Another family, and the transaction that first referred to it. */
   public record Name(long family, long t) {}
 
-  static FamilyHeader empty(long family) {
+  public static FamilyHeader empty(long family) {
     return new FamilyHeader(family, List.of(), List.of(), List.of());
   }
 
@@ -88,7 +88,7 @@ public record FamilyHeader(long family, List<Part> parts, List<Name> names, List
         family, Arrays.asList(parts), Arrays.asList(names), Arrays.asList(values));
   }
 
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     out.writeVarLong(family).writeVarLong(parts.size());
     for (Part part : parts) {
       out.writeVarLong(part.bytes).writeVarLong(part.packedBytes).writeVarLong(part.firstStart);

@@ -145,6 +145,10 @@ public final class FamilyStore {
     return size;
   }
 
+  public long capacityBytes() {
+    return (long) pages.capacity() * Pages.PAGE_BYTES;
+  }
+
   public long usedBytes() {
     return usedBytes;
   }

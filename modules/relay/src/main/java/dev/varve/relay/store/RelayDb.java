@@ -58,6 +58,7 @@ public final class RelayDb implements LiveDb {
   private final RoaringBitmap writtenOnce = new RoaringBitmap();
 
   private final RoaringBitmap tooLarge = new RoaringBitmap();
+  private final RoaringBitmap passedOver = new RoaringBitmap();
   private RoaringBitmap wanted = new RoaringBitmap();
   private volatile int jumps;
 
@@ -142,11 +143,23 @@ public final class RelayDb implements LiveDb {
   }
 
   /** Returns those of some families that could be held and are not. */
-  public synchronized RoaringBitmap lacking(RoaringBitmap some) {
+  public synchronized RoaringBitmap lacking(RoaringBitmap some, Reason reason) {
     RoaringBitmap lacking = families.lacking(some);
     lacking.andNot(tooLarge);
+    if (reason == Reason.RECENT) {
+      lacking.andNot(passedOver);
+    }
     lacking.remove((int) Ids.SCHEMA_FAMILY);
     return lacking;
+  }
+
+  /** Notes that a family was read in search of the recent ones, and is not one. */
+  public synchronized void passOver(long family) {
+    passedOver.add((int) family);
+  }
+
+  public synchronized boolean wasPassedOver(long family) {
+    return passedOver.contains((int) family);
   }
 
   public synchronized void markTooLarge(long family, Reason reason) {
@@ -229,6 +242,7 @@ public final class RelayDb implements LiveDb {
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only under the lock.
   private void forgetFamilies() {
     families.clear();
+    passedOver.clear();
     jumps++;
   }
 

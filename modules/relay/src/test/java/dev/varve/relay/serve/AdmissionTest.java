@@ -9,7 +9,11 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,14 +23,14 @@ class AdmissionTest {
   private static final Timed<Unit> PATIENT =
       new Timed<>(Timed.UNKNOWN, Timed.Priority.CLAIM, Unit.UNIT);
 
-  private final Host host = new SimWorld(1).host("relay", Role.RELAY);
+  private final SimWorld world = new SimWorld(1);
+  private final Host host = world.host("relay", Role.RELAY);
   private boolean loading;
   private final Admission room = new Admission(host, "reads", 1000, new LongAdder(), () -> loading);
 
   @ParameterizedTest
-  @CsvSource({"10, false, 100", "200, false, 5", "1000000, false, 4", "10, true, 4"})
-  void largerWorkGetsFewerPlacesAndGivesThemBack(long bytes, boolean isLoading, int places) {
-    loading = isLoading;
+  @CsvSource({"10, 100", "200, 5", "1000000, 4"})
+  void largerWorkGetsFewerPlacesAndGivesThemBack(long bytes, int places) {
     for (int round = 0; round < 2; round++) {
       CompletableFuture<Unit> work = new CompletableFuture<>();
       for (int i = 0; i < places; i++) {
@@ -35,6 +39,28 @@ class AdmissionTest {
       assertThat(failure(room.admit(PATIENT, bytes, () -> work))).isEqualTo(ErrorCode.OVERLOADED);
       work.completeExceptionally(VarveException.invalid("it fails"));
     }
+  }
+
+  @Test
+  void whileTheRelayFillsItsCacheWorkWaitsForAFewPlacesAndNoneIsRefused() {
+    loading = true;
+    CompletableFuture<Unit> work = new CompletableFuture<>();
+    LongAdder started = new LongAdder();
+    List<CompletableFuture<Unit>> all = new ArrayList<>();
+    for (int i = 0; i < 2000; i++) {
+      all.add(
+          room.admit(
+              PATIENT,
+              1,
+              () -> {
+                started.increment();
+                return work;
+              }));
+    }
+    assertThat(started.sum()).isEqualTo(2L * host.cores());
+    work.complete(Unit.UNIT);
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(all).allMatch(one -> one.state() == Future.State.SUCCESS);
   }
 
   @Test

@@ -92,6 +92,20 @@ public final class PackedDatoms extends AbstractList<Datom> implements RandomAcc
     return rows.time[i];
   }
 
+  /** Returns the highest t, or 0 if there are no datoms. */
+  public long lastT() {
+    long last = 0;
+    for (int i = 0; i < rows.size; i++) {
+      last = Math.max(last, rows.time[i]);
+    }
+    return last >>> 1;
+  }
+
+  /** Returns a value that is a ref. */
+  public long ref(int i) {
+    return rows.body(i).readSigned();
+  }
+
   /** Writes a value as {@link ValueCodec} does. */
   public void writeValue(int i, ByteWriter out) {
     out.writeRaw(rows.bytes(), rows.start[i], rows.length[i]);
