@@ -17,7 +17,8 @@ import java.util.EnumSet;
  * @param filling whether it is loading them, and has lately got some
  * @param queuedNs how long calls have lately waited before it came to them, on average
  */
-public record RelayLoad(long clockNs, boolean upToDate, boolean warm, boolean filling, long queuedNs) {
+public record RelayLoad(
+    long clockNs, boolean upToDate, boolean warm, boolean filling, long queuedNs) {
   /** A relay that lacks the position waits a moment for it. The call is never shed. */
   public static final Rpc<Position, RelayLoad> ASK =
       new Rpc<>(
@@ -32,6 +33,11 @@ public record RelayLoad(long clockNs, boolean upToDate, boolean warm, boolean fi
   }
 
   private static RelayLoad read(ByteReader in) {
-    return new RelayLoad(in.readLong(), in.readByte() != 0, in.readByte() != 0, in.readByte() != 0, in.readVarLong());
+    return new RelayLoad(
+        in.readLong(),
+        in.readByte() != 0,
+        in.readByte() != 0,
+        in.readByte() != 0,
+        in.readVarLong());
   }
 }

@@ -212,10 +212,7 @@ public final class Relay implements AutoCloseable {
             CacheChunk.COPY, (_, below) -> host.spawn(() -> chunks.apply(below, new ByteWriter())));
     host.network()
         .serve(
-            CacheChunk.PICK,
-            (_, picked) ->
-                host.spawn(() ->
-                    CacheChunk.of(db, database, picked)));
+            CacheChunk.PICK, (_, picked) -> host.spawn(() -> CacheChunk.of(db, database, picked)));
     if (config.saveAfter() > 0) {
       // A save would otherwise make more garbage than all the reads beside it.
       ByteWriter reused = new ByteWriter();

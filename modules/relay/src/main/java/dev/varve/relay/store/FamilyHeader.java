@@ -5,7 +5,6 @@ import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.Attribute;
 import dev.varve.model.ByteReader;
 import dev.varve.model.ByteWriter;
-import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
@@ -169,7 +168,7 @@ public record FamilyHeader(long family, List<Part> parts, List<Name> names, List
         continue;
       }
       if (attribute.isRef() && !attribute.component()) {
-        addName(datoms.get(i), moreNames);
+        addName(datoms.ref(i), datoms.stamp(i) >>> 1, moreNames);
       }
       if (Ids.member(datoms.e(i)) == 0 && attribute.isUnique()) {
         Long hash = Key.value(attribute.id(), datoms.get(i).v()).hash();
@@ -182,12 +181,11 @@ public record FamilyHeader(long family, List<Part> parts, List<Name> names, List
     return new FamilyHeader(family, newParts, moreNames, moreValues);
   }
 
-  private void addName(Datom ref, List<Name> known) {
-    long target = (Long) ref.v();
+  private void addName(long target, long t, List<Name> known) {
     if (!Ids.isOrdinary(target) || Ids.family(target) == family) {
       return;
     }
-    Name name = new Name(Ids.family(target), ref.t());
+    Name name = new Name(Ids.family(target), t);
     for (int i = 0; i < known.size(); i++) {
       if (known.get(i).family == name.family) {
         known.set(i, known.get(i).t <= name.t ? known.get(i) : name);

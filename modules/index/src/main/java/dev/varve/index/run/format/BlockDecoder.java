@@ -36,14 +36,18 @@ import static dev.varve.index.run.format.BlockFormat.isText;
 import static dev.varve.index.run.format.BlockFormat.unit;
 
 import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Ids;
 import dev.varve.model.ValueCodec;
 import dev.varve.model.VarveException;
 import java.util.Arrays;
 
-/** Reads one block, as {@link BlockFormat} describes it, into arrays. */
+/**
+ * Reads blocks, as {@link BlockFormat} describes them, into arrays. An instance is for one thread,
+ * and uses the same arrays for each block, since fresh memory costs a long scan more than decoding.
+ */
 public final class BlockDecoder {
-  private static final int LIKELY_ROWS = 128;
+  private static final int MOST_KEPT_BYTES = 64 << 10;
 
   private final ByteReader[] columns = new ByteReader[COLUMNS];
   private final long[] lastNumber = new long[CONTEXTS];
@@ -53,30 +57,11 @@ public final class BlockDecoder {
   /** Where TEXT and BINARY lie. They are the largest columns, and a short read may need neither. */
   private final ByteReader[] packed = new ByteReader[COLUMNS];
 
-  private final int count;
-  private final int valueBytes;
-  private final DatomRows rows;
-  private long[] times;
-  private int[] rowOfValue;
+  private DatomRows rows = new DatomRows(0, 0);
+  private long[] times = {};
+  private int[] rowOfValue = {};
   private int timeCount;
   private int valueCount;
-
-  private BlockDecoder(ByteReader in, boolean whole) {
-    count = Columns.size(in, MAX_ROWS);
-    valueBytes = Columns.size(in, Columns.MAX_BYTES);
-    for (int i = 0; i < COLUMNS; i++) {
-      if (whole || i < TEXT) {
-        columns[i] = Columns.read(in);
-      } else {
-        packed[i] = Columns.skip(in);
-      }
-    }
-    int expected = whole ? count : Math.min(count, LIKELY_ROWS);
-    rows = new DatomRows(expected, (int) ((long) valueBytes * expected / Math.max(1, count)) + 10);
-    times = new long[expected];
-    rowOfValue = new int[expected];
-    check(count > 0 && in.remaining() == 0);
-  }
 
   /**
    * Returns at least one row.
@@ -84,34 +69,73 @@ public final class BlockDecoder {
    * @throws VarveException corrupt, if the bytes are not a block
    */
   public static DatomRows decode(byte[] payload) {
-    return new BlockDecoder(new ByteReader(payload), true).rows(0, Long.MAX_VALUE);
+    return new BlockDecoder().decodeUpTo(payload, 0, Long.MAX_VALUE);
   }
 
-  /** Stops before the first row past an entity, among attributes from one on. There may be none. */
-  public static DatomRows decodeUpTo(byte[] payload, int fromA, long lastE) {
-    return new BlockDecoder(new ByteReader(payload), false).rows(fromA, lastE);
+  /**
+   * Stops before the first row past an entity, among attributes from one on. There may be none. The
+   * rows last until the next call.
+   */
+  public DatomRows decodeUpTo(byte[] payload, int fromA, long lastE) {
+    ByteReader in = new ByteReader(payload);
+    int count = Columns.size(in, MAX_ROWS);
+    int valueBytes = Columns.size(in, Columns.MAX_BYTES);
+    Arrays.fill(columns, null);
+    for (int i = 0; i < COLUMNS; i++) {
+      if (lastE == Long.MAX_VALUE || i < TEXT) {
+        columns[i] = Columns.read(in);
+      } else {
+        packed[i] = Columns.skip(in);
+      }
+    }
+    check(count > 0 && in.remaining() == 0);
+    reset(count, valueBytes);
+    return rows(count, valueBytes, fromA, lastE);
   }
 
-  private DatomRows rows(int fromA, long lastE) {
+  private void reset(int count, int valueBytes) {
+    if (valueCount > 0) {
+      Arrays.fill(lastNumber, 0);
+      Arrays.fill(literalStart, 0);
+      Arrays.fill(literalLength, 0);
+    }
+    if (times.length < count || rows.bytes().length > MOST_KEPT_BYTES) {
+      rows = new DatomRows(count, valueBytes + 10);
+      times = new long[count];
+      rowOfValue = new int[count];
+    }
+    rows.clear();
+    timeCount = 0;
+    valueCount = 0;
+  }
+
+  private DatomRows rows(int count, int valueBytes, int fromA, long lastE) {
+    // The collector checks each load of a reference from a field, so the loop keeps its own.
+    DatomRows into = rows;
+    long[] es = into.e;
+    int[] as = into.a;
+    long[] stamps = into.time;
+    int[] starts = into.start;
+    int[] lengths = into.length;
+    ByteWriter values = into.values;
+    ByteReader attributes = columns[ATTRIBUTES];
+    byte[] allFlags = columns[FLAGS].buffer();
+    int firstFlags = columns[FLAGS].skip(count);
     long e = 0;
     int a = 0;
     long t = 0;
     long entityT = 0;
     for (int i = 0; i < count; i++) {
-      int flags = columns[FLAGS].readByte();
+      int flags = allFlags[firstFlags + i];
       boolean newEntity = (flags & ENTITY_MASK) != SAME_ENTITY;
       e = entity(flags, e);
-      a = (flags & NEW_ATTRIBUTE) == 0 ? a : columns[ATTRIBUTES].readVarInt();
+      a = (flags & NEW_ATTRIBUTE) == 0 ? a : attributes.readVarInt();
       if (e > lastE && a >= fromA) {
-        return rows;
+        return into;
       }
-      if (i == times.length) {
-        times = Arrays.copyOf(times, count);
-        rowOfValue = Arrays.copyOf(rowOfValue, count);
-      }
-      int start = rows.values.size();
+      int start = values.size();
       int source = value(flags, e, a);
-      check(rows.values.size() <= valueBytes);
+      check(values.size() <= valueBytes);
       t =
           switch (flags & T_MASK) {
             case SAME_T -> t;
@@ -120,18 +144,23 @@ public final class BlockDecoder {
             default -> newTime((newEntity ? entityT : t) + columns[TIMES].readSigned());
           };
       entityT = newEntity ? t : entityT;
-      long time = DatomRows.time(t, (flags & ADDED) != 0);
       if (source == i) {
         rowOfValue[valueCount++] = i;
-        rows.add(e, a, time, start, rows.values.size() - start);
+        starts[i] = start;
+        lengths[i] = values.size() - start;
       } else {
-        rows.add(e, a, time, rows.start[source], rows.length[source]);
+        starts[i] = starts[source];
+        lengths[i] = lengths[source];
       }
+      es[i] = e;
+      as[i] = a;
+      stamps[i] = DatomRows.time(t, (flags & ADDED) != 0);
+      into.size = i + 1;
     }
     for (ByteReader column : columns) {
       check(column == null || column.remaining() == 0);
     }
-    return rows;
+    return into;
   }
 
   private long newTime(long t) {
@@ -197,7 +226,9 @@ public final class BlockDecoder {
       rows.values.writeVarLong(shared + more);
     }
     int start = rows.values.size();
-    rows.values.writeRaw(rows.bytes(), literalStart[context], shared);
+    if (shared > 0) {
+      rows.values.writeRaw(rows.bytes(), literalStart[context], shared);
+    }
     rows.values.writeRaw(source.buffer(), offset, more);
     literalStart[context] = start;
     literalLength[context] = shared + more;

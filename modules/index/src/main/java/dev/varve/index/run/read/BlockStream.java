@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -250,9 +251,9 @@ public final class BlockStream {
 
   /**
    * Returns the rows of its blocks, for a caller that tests each. It decodes no further than {@link
-   * BlockDecoder#decodeUpTo} does.
+   * BlockDecoder#decodeUpTo} does. They last until a decoder is given a second time.
    */
-  Cursor rowsUpTo(int fromA, long lastE) {
+  Cursor rowsUpTo(int fromA, long lastE, Supplier<BlockDecoder> decoders) {
     return new Cursor() {
       @Override
       public boolean next() {
@@ -261,10 +262,9 @@ public final class BlockStream {
           if (block == null) {
             return false;
           }
+          boolean isWhole = Key.compare(block.lastKey(), to) < 0;
           rows =
-              Key.compare(block.lastKey(), to) < 0
-                  ? BlockDecoder.decode(block.payload())
-                  : BlockDecoder.decodeUpTo(block.payload(), fromA, lastE);
+              decoders.get().decodeUpTo(block.payload(), fromA, isWhole ? Long.MAX_VALUE : lastE);
         }
         return true;
       }

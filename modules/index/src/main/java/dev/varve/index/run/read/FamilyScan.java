@@ -1,6 +1,7 @@
 package dev.varve.index.run.read;
 
 import dev.varve.index.run.Runs;
+import dev.varve.index.run.format.BlockDecoder;
 import dev.varve.index.run.format.DatomRows;
 import dev.varve.index.run.format.KeyRange;
 import dev.varve.index.run.format.Order;
@@ -72,6 +73,7 @@ final class FamilyScan {
         RoaringBitmap.and(families, run.families).stream()
             .mapToLong(Integer::toUnsignedLong)
             .toArray();
+    BlockDecoder decoder = new BlockDecoder();
     List<Cursor> ranges = new ArrayList<>();
     for (int first = 0, end; first < held.length; first = end) {
       end = first + 1;
@@ -86,7 +88,7 @@ final class FamilyScan {
       streams.add(blocks);
       ranges.add(
           blocks
-              .rowsUpTo(0, lastE)
+              .rowsUpTo(0, lastE, () -> decoder)
               .where((at, i) -> at.e[i] >= firstE && at.e[i] <= lastE && at.t(i) <= upToT));
     }
     // A cursor holds a decoded block, so each is let go of once it has been read.

@@ -4,6 +4,7 @@ import dev.varve.index.run.Runs;
 import dev.varve.index.run.cache.FilterCache;
 import dev.varve.index.run.cache.FilterSlot;
 import dev.varve.index.run.format.AttributeStats;
+import dev.varve.index.run.format.BlockDecoder;
 import dev.varve.index.run.format.Key;
 import dev.varve.index.run.format.KeyRange;
 import dev.varve.index.run.format.Order;
@@ -110,9 +111,9 @@ public final class ReadPlan {
     streams.add(blocks);
     Cursor all =
         order == Order.EAVT
-            ? blocks.rowsUpTo(0, scan.lastE())
+            ? blocks.rowsUpTo(0, scan.lastE(), BlockDecoder::new)
             : order == Order.AEVT && scan.a() != Scan.ANY
-                ? blocks.rowsUpTo(scan.a(), scan.lastE())
+                ? blocks.rowsUpTo(scan.a(), scan.lastE(), BlockDecoder::new)
                 : blocks.rows(order);
     return all.where((rows, i) ->
         (scan.a() == Scan.ANY || rows.a[i] == scan.a())
