@@ -10,11 +10,14 @@ import java.time.Duration;
  * than this peer has ever kept up with, and such a crowd is borne for a second. After a fault, or
  * on cold or stolen cores, it asks for what it always did, and a crowd is borne for ten. One that
  * is shrinking is always borne. One that stands still has all the application's threads in it, and
- * the real queue is in front of them.
+ * the real queue is in front of them. One that waits for a relay to fill its cache is borne
+ * meanwhile, and for twice as long afterwards, to make up for it.
  */
 final class Overload {
   private static final long SURGE_BORNE_NS = Duration.ofSeconds(1).toNanos();
   private static final long BORNE_NS = Duration.ofSeconds(10).toNanos();
+
+  private static final long MOST_EXCUSED_NS = Duration.ofMinutes(1).toNanos();
 
   private static final int CROWD = 48;
   private static final long LATE_NS = Duration.ofMillis(20).toNanos();
@@ -40,6 +43,7 @@ final class Overload {
   private double keptUpPerNs;
   private long lateForNs;
   private long calmForNs;
+  private long excusedForNs;
   private long sinceSheddingNs = BORNE_NS;
 
   // These are of the present period.
@@ -63,7 +67,7 @@ final class Overload {
   }
 
   /** Ends a period, and tells whether to start refusing reads. */
-  boolean endPeriod(long lengthNs, int underWay, boolean isShedding, boolean isRelayLoading) {
+  boolean endPeriod(long lengthNs, int underWay, boolean isShedding, boolean isRelayFilling) {
     allAnswers += answers;
     boolean isYoung = allAnswers < CALLS_WHILE_YOUNG;
     boolean late =
@@ -80,7 +84,9 @@ final class Overload {
     boolean isQuick = surges || sinceSheddingNs < BORNE_NS;
     boolean isBorne = lateForNs < (isQuick ? SURGE_BORNE_NS : BORNE_NS);
     boolean shrinks = crowdEarlier - crowd > answers / 5;
-    boolean starts = late && !isShedding && !isBorne && !shrinks && (isQuick || !isRelayLoading);
+    long excuseNs = isRelayFilling && crowd > SMALL_CROWD ? 2 * lengthNs : -lengthNs;
+    excusedForNs = Math.clamp(excusedForNs + excuseNs, 0, MOST_EXCUSED_NS);
+    boolean starts = late && !isShedding && !isBorne && !shrinks && excusedForNs == 0;
     crowdEarlier = crowdBefore;
     crowdBefore = crowd;
     crowd = underWay;

@@ -100,7 +100,7 @@ final class ReadQueue {
   }
 
   /** Is the watchdog's work at each tick. */
-  synchronized void review(boolean isRelayLoading) {
+  synchronized void review(boolean isRelayFilling) {
     long lengthNs = host.nowNs() - reviewedNs;
     if (lengthNs < PERIOD_NS) {
       return;
@@ -108,7 +108,7 @@ final class ReadQueue {
     reviewedNs += lengthNs;
     // A pause of this peer counts as one slow period.
     long countedNs = Math.min(lengthNs, 2 * PERIOD_NS);
-    boolean starts = overload.endPeriod(countedNs, underWay(), shedding, isRelayLoading);
+    boolean starts = overload.endPeriod(countedNs, underWay(), shedding, isRelayFilling);
     boolean limited = false;
     for (Lane lane : lanes) {
       lane.throttle.endPeriod(countedNs, lane.underWay(), shedding, starts);

@@ -46,7 +46,7 @@ final class Relays {
   void start() {
     watchdog.start(() -> {
       RelayLink used = choice.inUse();
-      queue.review(used != null && used.state() == RelayLink.State.LOADING);
+      queue.review(used != null && used.isFilling());
       return choice.review() || queue.isHeldUp();
     });
   }

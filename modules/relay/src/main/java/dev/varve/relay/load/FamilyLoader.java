@@ -76,6 +76,7 @@ public final class FamilyLoader implements AutoCloseable {
   private final LongAdder loaded;
   private volatile int warmAfterJumps = -1;
   private volatile long stallsAtNs;
+  private volatile long recoveredAtNs;
   private volatile boolean closed;
 
   /** Whether the whole database does. Families that are not recent are then worth keeping too. */
@@ -104,6 +105,7 @@ public final class FamilyLoader implements AutoCloseable {
     this.follower = follower;
     this.maxDatoms = maxDatoms;
     this.restored = restored;
+    this.recoveredAtNs = host.nowNs();
     this.stallsAtNs = host.nowNs() + (restored ? 0 : STALL.toNanos());
     this.loop = host.newLoop("relay-loader");
     this.loaded =
@@ -133,6 +135,11 @@ public final class FamilyLoader implements AutoCloseable {
   /** Tells whether it is on its way to being warm, and has lately got further. */
   public boolean isFilling() {
     return !isWarm() && host.nowNs() - stallsAtNs < 0;
+  }
+
+  /** Tells whether it is filling, or its peers may still be making up for that time. */
+  public boolean isRecovering() {
+    return isFilling() || host.nowNs() - recoveredAtNs < 0;
   }
 
   private void noteProgress() {
@@ -192,11 +199,13 @@ public final class FamilyLoader implements AutoCloseable {
     loadTogether(byAge, RelayDb.Reason.RECENT, recentT);
     loadTogether(List.of(db.takeWanted()), RelayDb.Reason.WRITTEN, 0);
     loadTogether(List.of(db.named.take()), RelayDb.Reason.NAMED, 0);
+    long tookNs = host.nowNs() - startNs;
+    recoveredAtNs = host.nowNs() + 2 * tookNs;
     LOG.info(
         "Holding {} families in {} MiB, after {} ms of loading",
         db.families.size(),
         db.families.usedBytes() >> 20,
-        (host.nowNs() - startNs) / 1_000_000);
+        tookNs / 1_000_000);
   }
 
   /** Peers leave a relay that is behind, so the feed has the cores while it has a backlog. */

@@ -9,28 +9,32 @@ import dev.varve.runtime.flow.WeightedSemaphore;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
  * Bounds the memory that one kind of work may take in a relay, and refuses the rest at once. Work
  * whose caller has given up is refused too. Thread-safe.
- *
- * <p>While the relay fills its cache, work waits for one of a few places instead. A miss costs many
- * times what loading its family does, so the cores are better spent on loading.
  */
 final class Admission {
+  /** What becomes of work that finds no room. */
+  enum Rule {
+    REFUSE,
+    WAIT,
+    /** Leaves the cores to loading, since a miss costs many times what loading its family does. */
+    WAIT_FOR_FEW
+  }
+
   private static final int PLACES_PER_CORE = 2;
 
   private final Host host;
-  private final BooleanSupplier isFilling;
+  private final Supplier<Rule> rule;
   private final String kind;
   private final int limitBytes;
   private final WeightedSemaphore room;
   private final LongAdder refusals;
 
-  Admission(Host host, String kind, int limitBytes, LongAdder refusals, BooleanSupplier isFilling) {
-    this.isFilling = isFilling;
+  Admission(Host host, String kind, int limitBytes, LongAdder refusals, Supplier<Rule> rule) {
+    this.rule = rule;
     this.host = host;
     this.kind = kind;
     this.limitBytes = limitBytes;
@@ -54,11 +58,11 @@ final class Admission {
    *     that it finds room beside others
    */
   <T> CompletableFuture<T> admit(Timed<?> call, long bytes, Supplier<CompletableFuture<T>> work) {
-    long size = Math.min(bytes, limitBytes / 4);
-    boolean waits = isFilling.getAsBoolean();
-    long taken = waits ? Math.max(size, limitBytes / (PLACES_PER_CORE * host.cores())) : size;
+    Rule now = rule.get();
+    long least = now == Rule.WAIT_FOR_FEW ? limitBytes / (PLACES_PER_CORE * host.cores()) : 0;
+    long taken = Math.max(least, Math.min(bytes, limitBytes / 4));
     CompletableFuture<Unit> turn = room.enter(taken);
-    if (!turn.isDone() && !waits && turn.cancel(false)) {
+    if (!turn.isDone() && now == Rule.REFUSE && turn.cancel(false)) {
       refusals.increment();
       return CompletableFuture.failedFuture(
           VarveException.shed(host.name() + " has too many " + kind + " under way"));

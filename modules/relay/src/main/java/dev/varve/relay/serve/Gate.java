@@ -17,14 +17,14 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * What a peer's call must pass before a relay works on it: it has not queued for too long, the
  * relay has its transaction, and there is room for its kind of work. Each kind has room of its own,
- * so lists and guesses never keep a claim out. A relay that is filling its cache refuses nothing,
- * since its peers have nowhere better to go. Thread-safe.
+ * so lists and guesses never keep a claim out. A relay that is filling its cache, or has just done
+ * so, refuses nothing, since its peers have nowhere better to go. Thread-safe.
  */
 public final class Gate {
   /** What a task is taken to hold, besides what it fetches. */
@@ -79,10 +79,12 @@ public final class Gate {
             () -> queue.lastingNs(host.nowNs()) / 1e9);
     LongAdder skipped =
         host.metrics().counter("relay_guesses_skipped", "Fetches ahead of need that found no room");
-    BooleanSupplier isFilling = loader::isFilling;
-    claims = new Admission(host, "reads of storage", ROOM_BYTES, refusals, isFilling);
-    lists = new Admission(host, "lists", ROOM_BYTES, refusals, isFilling);
-    guesses = new Admission(host, "guesses", ROOM_BYTES / GUESS_SHARE, skipped, () -> false);
+    Supplier<Admission.Rule> rule = this::rule;
+    claims = new Admission(host, "reads of storage", ROOM_BYTES, refusals, rule);
+    lists = new Admission(host, "lists", ROOM_BYTES, refusals, rule);
+    guesses =
+        new Admission(
+            host, "guesses", ROOM_BYTES / GUESS_SHARE, skipped, () -> Admission.Rule.REFUSE);
   }
 
   /** Starts answering a call, unless it has queued for too long. */
@@ -97,11 +99,18 @@ public final class Gate {
             });
   }
 
+  private Admission.Rule rule() {
+    if (!loader.isRecovering()) {
+      return Admission.Rule.REFUSE;
+    }
+    return loader.isFilling() ? Admission.Rule.WAIT_FOR_FEW : Admission.Rule.WAIT;
+  }
+
   private void shedIfLate(Timed<?> call) {
     long nowNs = host.nowNs();
     if (call.sentNs() != Timed.UNKNOWN
         && !queue.admits(call.priority(), call.waitedNs(nowNs), nowNs)
-        && !loader.isFilling()) {
+        && !loader.isRecovering()) {
       refusals.increment();
       throw VarveException.shed(host.name() + " is asked for more reads than it can serve");
     }

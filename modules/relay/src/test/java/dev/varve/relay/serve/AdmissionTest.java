@@ -25,8 +25,8 @@ class AdmissionTest {
 
   private final SimWorld world = new SimWorld(1);
   private final Host host = world.host("relay", Role.RELAY);
-  private boolean loading;
-  private final Admission room = new Admission(host, "reads", 1000, new LongAdder(), () -> loading);
+  private Admission.Rule rule = Admission.Rule.REFUSE;
+  private final Admission room = new Admission(host, "reads", 1000, new LongAdder(), () -> rule);
 
   @ParameterizedTest
   @CsvSource({"10, 100", "200, 5", "1000000, 4"})
@@ -43,7 +43,7 @@ class AdmissionTest {
 
   @Test
   void whileTheRelayFillsItsCacheWorkWaitsForAFewPlacesAndNoneIsRefused() {
-    loading = true;
+    rule = Admission.Rule.WAIT_FOR_FEW;
     CompletableFuture<Unit> work = new CompletableFuture<>();
     LongAdder started = new LongAdder();
     List<CompletableFuture<Unit>> all = new ArrayList<>();
