@@ -3,6 +3,7 @@ package dev.varve.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
+import dev.varve.relay.load.CacheChunk;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimNetwork;
@@ -60,7 +61,7 @@ class RelayRestartTest {
           stage.world.disk("r1").wipe();
           stage.rig.start("r1");
           for (int i = 0; i < 100 && stage.rig.figure("r1", "relay_warm") != 1; i++) {
-            try (var _ = stage.network.hold(SimNetwork.replies("relay.copy2"))) {
+            try (var _ = stage.network.hold(SimNetwork.replies(CacheChunk.COPY.name()))) {
               stage.changeClaims(2);
             }
           }
@@ -75,10 +76,10 @@ class RelayRestartTest {
   void aRelayThatMustLoadTakesFamiliesFromTheirOwnerAndAddsWhatCameSince() {
     Stage.play(stage -> {
       stage.until(() -> stage.rig.figure("r1", "relay_warm") == 1);
-      stage.network.drop(Stage.from("r2", "relay.copy2").and(message -> !message.reply()));
+      stage.network.drop(Stage.from("r2", CacheChunk.COPY.name()).and(message -> !message.reply()));
       stage.rig.host("r2").kill();
       stage.world.disk("r2").wipe();
-      try (var late = stage.network.hold(SimNetwork.replies("relay.choose2"))) {
+      try (var late = stage.network.hold(SimNetwork.replies(CacheChunk.PICK.name()))) {
         stage.rig.start("r2");
         stage.until(() -> late.caught() > 0);
         stage.changeClaims(2 * Claims.CLAIMS);

@@ -56,7 +56,7 @@ public record CacheChunk(
    * Asks any relay for the first of some families that it holds. One that it has passed over comes
    * with no layers.
    */
-  public static final Rpc<Picked, CacheChunk> PICK = call("relay.choose", Picked.class);
+  public static final Rpc<Picked, CacheChunk> PICK = call("relay.pick", Picked.class);
 
   private static final int MOST_BYTES = 1 << 20;
 
