@@ -15,6 +15,7 @@ import dev.varve.model.Values;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -67,6 +68,7 @@ public final class Declared {
 
   public final List<Rule> rules;
   private final IntObjectHashMap<List<Rule>> byAttribute = new IntObjectHashMap<>();
+  private final BitSet related = new BitSet();
 
   public Declared(Collection<Rule> rules) {
     this.rules = List.copyOf(rules);
@@ -76,6 +78,10 @@ public final class Declared {
           byAttribute.put(a, new ArrayList<>());
         }
         byAttribute.get(a).add(rule);
+      }
+      if (rule.kind().namesAttributes()) {
+        related.set(rule.a());
+        related.set(rule.needed());
       }
     }
   }
@@ -93,6 +99,11 @@ public final class Declared {
           .forEachRemaining(fact -> rules.add(Rule.of(schema, fact.e(), kind, fact.v())));
     }
     return new Declared(rules);
+  }
+
+  /** Tells whether an attribute needs another, or is needed. */
+  public boolean relates(int a) {
+    return related.get(a);
   }
 
   /** Returns those that are on an attribute, or need it. */

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +62,7 @@ final class DeclaredChecks {
     this.schema = schema;
     this.declared = declared;
     this.changes = changes;
-    this.edits = edits(declared, changes);
+    this.edits = edits(declared::relates, changes);
   }
 
   /** Checks the changes themselves. */
@@ -70,7 +71,7 @@ final class DeclaredChecks {
       // Most targets are named by the very attribute that they need, and so are not read.
       if (ref instanceof Ref.Lookup lookup) {
         Field field = new Field(resolver.id(ref), lookup.attribute().id());
-        if (!edits.containsKey(field)) {
+        if (declared.relates(field.a()) && !edits.containsKey(field)) {
           filled.add(field);
         }
       }
@@ -92,6 +93,7 @@ final class DeclaredChecks {
    * @return false, with no verdict, if {@link Surveys#mustBeAhead} and no survey serves
    */
   boolean checkOlder(Rule rule, Place place) {
+    edits.putAll(edits(a -> a == rule.a(), changes));
     Breaches found = plan.surveys.breaches.get(rule);
     if (found != null && found.t() <= reads.db.t()) {
       found.entities().forEach(e -> check(rule, e, null, place));
@@ -124,16 +126,16 @@ final class DeclaredChecks {
     }
     Declared alone = new Declared(List.of(rule));
     for (List<Change> earlier : byT.values()) {
-      for (Suspect suspect : suspects(alone, earlier, edits(alone, earlier))) {
+      for (Suspect suspect : suspects(alone, earlier, edits(alone::relates, earlier))) {
         check(rule, suspect.e(), null, place);
       }
     }
   }
 
-  private static Map<Field, Edit> edits(Declared declared, List<Change> changes) {
+  private static Map<Field, Edit> edits(IntPredicate attributes, List<Change> changes) {
     Map<Field, Edit> edits = new HashMap<>();
     for (Change change : changes) {
-      if (!declared.concerning(change.a()).isEmpty()) {
+      if (attributes.test(change.a())) {
         Edit edit = edits.computeIfAbsent(new Field(change.e(), change.a()), unused -> new Edit());
         if (change.added()) {
           edit.addition = change;
@@ -151,10 +153,11 @@ final class DeclaredChecks {
     List<Suspect> suspects = new ArrayList<>(0);
     Set<Field> losing = new HashSet<>();
     for (Change change : changes) {
-      List<Rule> rules = declared.concerning(change.a());
       boolean isFirstLoss =
-          !change.added() && !rules.isEmpty() && losing.add(new Field(change.e(), change.a()));
-      for (Rule rule : rules) {
+          !change.added()
+              && declared.relates(change.a())
+              && losing.add(new Field(change.e(), change.a()));
+      for (Rule rule : declared.concerning(change.a())) {
         boolean brings = change.added() && change.a() == rule.a() && !rule.allows(change.v());
         if (brings && rule.kind() == ConstraintKind.REQUIRES) {
           // An entity that had the attribute had what that requires.

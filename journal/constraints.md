@@ -1,0 +1,39 @@
+# Declared constraints
+
+## The problem
+
+In an adopter's trial Varve saved a negative reserve, the status `opne` and an exposure as a claimant, and deleting a party silently took it off its claim.
+Predicates needed a jar on every transactor, and a spec ran only if the writer asked. [The manual](../docs/guide/data-model.md#constraints) has the rule, which was written before the code.
+
+## Where they are kept
+
+The facts at t = 0 cannot change, and a writer of 0.6.0 must not pass a constraint over. Three ways were weighed, and only the last was built.
+
+| Way | Why, or why not |
+| --- | --- |
+| Symbols in `db.attr/preds` | No new attribute. But 0.6.0 would stumble only on an assertion, and let a retraction break a rule. A bound could not be replaced, or queried |
+| Attributes that the first declaration makes | No step for the user. But no frame has facts of an attribute that it defines itself, and any writer could stop every node of 0.6.0 by a line of schema |
+| Attributes that an admin's `db/enableConstraints` makes | As rights do. One has a type that 0.6.0 does not know, so such a node stops there, and the admin picks the moment |
+
+A bound may be of any type, so it is stored as text. The allowed values are one value, and not many: with many, a retraction that is spelled otherwise than the assertion would silently do nothing.
+
+## One check for all
+
+A rule is kept or broken entity by entity. A rule that held before a transaction can break only at a few entities, which its changes name. For a new rule, a survey beside the serial stage lists where it was broken,
+and the same reckoning runs on each transaction since. So writes that commit meanwhile spoil no survey.
+
+The rule that a unique composite covers every entity says that each source requires the composite. It now runs on this check, and its own survey, of 108 lines, is gone.
+It is judged on the state after, so one transaction may now fill the last entity and add `db/unique`.
+
+Most checks read nothing. A new entity has all its facts in the transaction, one that replaces a value already had what that requires, and a lookup ref shows that its target has that attribute.
+The rest read the writer's current values, which a draft already watches. Only taking a needed attribute from a target reads its refs.
+The survey of a ref sorts 250,000 targets at a time and merges them with the needed attribute, where a look-up for each would be a read from storage.
+
+## Measured
+
+MEASURED
+
+## What went wrong
+
+- The aim was 600 lines, net. It took about 650.
+- A declaration under a long run of writes was tested only a few transactions deep. One whose survey takes minutes has that many transactions to read afterwards, and has not been tried.
