@@ -31,9 +31,21 @@ The survey of a ref sorts 250,000 targets at a time and merges them with the nee
 
 ## Measured
 
-MEASURED
+Two clusters held the same 1.8 million facts of the standard load. In one, 44 of the 54 attributes had constraints: bounds on every amount and instant, lists on every code, required attributes on claims, parts and parties,
+and on every ref a target's attribute. For people that was the name and not the key, so that it had to be read. Each cluster took the same 8,000 further transactions in turn, from 128 callers, on three cores of a crowded machine.
+The figure is the writer's processor time for a commit, without its compilers, over the last ten rounds. Waits were not compared, and neither was a store that outgrows the writer's memory.
+
+| | Without | With | |
+| --- | --- | --- | --- |
+| At first | 149 µs | 168 µs | 12% more |
+| Once only the attributes that a rule relates to others are followed | 133 µs | 144 µs | 8.5% more |
+
+Single rounds ranged from 4% less to 37% more, so the second step's own gain is within the noise. The standby kept warming itself for longer with constraints, which was not looked into.
+
+Declaring them all took under 4 s more than an empty transaction. A transactor of 0.6.0 then never became the writer. In the other cluster it did, and saved a negative amount.
 
 ## What went wrong
 
-- The aim was 600 lines, net. It took about 650.
+- The aim was 600 lines, net. It took about 670.
+- `bin/bench run` refuses a store that has a transaction which is not of its load, so a small program sent those above.
 - A declaration under a long run of writes was tested only a few transactions deep. One whose survey takes minutes has that many transactions to read afterwards, and has not been tried.
