@@ -372,7 +372,7 @@ public final class Client {
     if (withToken) {
       http.setRequestProperty("Authorization", "Bearer " + token.get());
     }
-    byte[] bytes = body == null ? null : Console.encode(Format.EDN, body);
+    byte[] bytes = body == null ? null : Format.EDN.encode(body);
     if (bytes != null) {
       http.setDoOutput(true);
       http.setRequestProperty("Content-Type", Format.EDN.mediaType());

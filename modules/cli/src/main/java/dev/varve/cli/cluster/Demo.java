@@ -127,7 +127,7 @@ public final class Demo implements Callable<Integer> {
   private static void pull(Client client, Map<String, Object> basis) {
     Map<String, Object> fields = new HashMap<>(basis);
     fields.put("pattern", PATTERN);
-    Console.print(Console.indented(Console.encode(Format.JSON, read(client, "/v1/pull", fields))));
+    Console.print(Console.indented(Format.JSON.encode(read(client, "/v1/pull", fields))));
   }
 
   private static Object read(Client client, String path, Map<String, Object> more) {

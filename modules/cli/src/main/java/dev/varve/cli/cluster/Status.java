@@ -75,7 +75,7 @@ public final class Status implements Callable<Integer> {
       status.put("recoveryUnfinished", recoveryUnfinished);
       status.put("needsMoving", overgrowth.equals(GROWTH_UNKNOWN) ? null : overgrowth.isPresent());
       status.put("nodes", rows);
-      Console.print(Format.JSON, Console.encode(Format.JSON, status));
+      Console.print(Format.JSON, Format.JSON.encode(status));
       return 0;
     }
     Console.print(

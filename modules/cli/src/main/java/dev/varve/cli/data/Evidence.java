@@ -203,7 +203,7 @@ public final class Evidence {
       shown.put("entity", export.entity());
       shown.put("complete", proven.complete());
       shown.put(open ? "partial" : "result", Format.rows(proven.changes()));
-      Console.print(Format.JSON, Console.encode(Format.JSON, shown));
+      Console.print(Format.JSON, Format.JSON.encode(shown));
       Console.note(
           "%s: the log that %s signed at t = %d holds these %d transactions%s."
               .formatted(

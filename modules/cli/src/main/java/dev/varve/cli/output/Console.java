@@ -3,7 +3,6 @@ package dev.varve.cli.output;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.server.format.Format;
-import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
@@ -52,12 +51,6 @@ public final class Console {
 
   public static String count(long number, String noun) {
     return String.format(Locale.ROOT, "%,d %s%s", number, noun, number == 1 ? "" : "s");
-  }
-
-  public static byte[] encode(Format format, Object data) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    format.write(data, bytes);
-    return bytes.toByteArray();
   }
 
   public static String indented(byte[] json) {

@@ -4,6 +4,7 @@ import dev.varve.api.Change;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -72,6 +73,13 @@ public enum Format {
   /** Writes data as one line of UTF-8. */
   public void write(Object data, OutputStream out) {
     writeLines(List.of(data), out);
+  }
+
+  /** Returns what {@link #write} would write. */
+  public byte[] encode(Object data) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    write(data, bytes);
+    return bytes.toByteArray();
   }
 
   public void writeLines(Iterable<?> lines, OutputStream out) {

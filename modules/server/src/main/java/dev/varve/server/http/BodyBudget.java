@@ -15,16 +15,12 @@ final class BodyBudget {
     this.limitBytes = limitBytes;
   }
 
-  boolean tryAcquire(int more) {
-    return change(more);
-  }
-
   void release(int fewer) {
-    change(-fewer);
+    tryAcquire(-fewer);
   }
 
-  private synchronized boolean change(int by) {
-    long next = bytes + by;
+  synchronized boolean tryAcquire(int more) {
+    long next = bytes + more;
     if (next > limitBytes
         || (next / MIB != bytes / MIB && !heap.tryHold("bodies", next / MIB * MIB))) {
       return false;

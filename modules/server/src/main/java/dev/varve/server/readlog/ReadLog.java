@@ -11,7 +11,6 @@ import dev.varve.server.format.Format;
 import dev.varve.server.format.Reply;
 import dev.varve.server.route.Request;
 import dev.varve.server.route.Route;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -63,15 +62,9 @@ public final class ReadLog implements AutoCloseable {
       return why == null ? null : "reads are not being logged, and so are refused: " + why;
     });
     gap.row(peer)
-        .map(row -> rows.add(NO_CLIENT, json(row)))
+        .map(row -> rows.add(NO_CLIENT, Format.JSON.encode(row.build())))
         .orElseGet(Unit::done)
         .thenRun(gap::forget);
-  }
-
-  private static byte[] json(Reply row) {
-    ByteArrayOutputStream line = new ByteArrayOutputStream();
-    Format.JSON.write(row.build(), line);
-    return line.toByteArray();
   }
 
   String peer() {

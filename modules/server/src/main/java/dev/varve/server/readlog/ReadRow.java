@@ -74,9 +74,8 @@ final class ReadRow {
     Bounded start = new Bounded(KEPT_BYTES);
     var _ = start.fit(request);
     Object text = Map.of("text", start.toString(StandardCharsets.UTF_8));
-    ByteArrayOutputStream cut = new ByteArrayOutputStream();
-    Format.JSON.write(row.without("spelled").with("request", text).with("cut", true).build(), cut);
-    return cut.toByteArray();
+    return Format.JSON.encode(
+        row.without("spelled").with("request", text).with("cut", true).build());
   }
 
   /** JSON cannot hold every request, such as one with the keys :a and "a". */

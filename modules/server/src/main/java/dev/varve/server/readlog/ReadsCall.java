@@ -10,7 +10,6 @@ import dev.varve.server.route.Found;
 import dev.varve.server.route.Request;
 import dev.varve.server.route.Route;
 import dev.varve.server.route.Spellings;
-import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -163,10 +162,8 @@ public record ReadsCall(ReadLog log, Others others) {
     return text.startsWith("\\", at - 2) || text.startsWith("\\u", at - 6);
   }
 
-  private static String inJson(Object value) {
-    ByteArrayOutputStream out = new ByteArrayOutputStream();
-    Format.JSON.write(String.valueOf(value), out);
-    String quoted = out.toString(StandardCharsets.UTF_8).strip();
+  private static String inJson(String text) {
+    String quoted = new String(Format.JSON.encode(text), StandardCharsets.UTF_8).strip();
     return quoted.substring(1, quoted.length() - 1);
   }
 

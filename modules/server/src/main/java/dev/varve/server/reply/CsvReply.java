@@ -8,7 +8,6 @@ import dev.varve.server.format.Format;
 import dev.varve.server.format.JsonWriter;
 import dev.varve.server.format.ReplyBuffer;
 import dev.varve.server.format.Spreadsheets;
-import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -119,11 +118,9 @@ public final class CsvReply implements StreamedReply {
       case Keyword keyword -> quote(keyword.text());
       case Instant instant -> text.append(Instants.format(instant));
       case Number _, Boolean _, LocalDate _ -> text.append(value);
-      case Map<?, ?> _, Collection<?> _ -> {
-        ByteArrayOutputStream json = new ByteArrayOutputStream();
-        Format.JSON.write(value, json);
-        quote(json.toString(StandardCharsets.UTF_8).stripTrailing(), false);
-      }
+      case Map<?, ?> _, Collection<?> _ ->
+          quote(
+              new String(Format.JSON.encode(value), StandardCharsets.UTF_8).stripTrailing(), false);
       default -> quote(value.toString());
     }
   }
