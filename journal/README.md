@@ -128,6 +128,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [Small changes to a peer's cost](peer-cost.md) | One change gained and three did not. JVM flags gain more than code |
 | [The slowest hundredth](slowest-requests.md) | Commits wait for relays' saves on a shared disk, and claims for peers' compilers and a relay's collections |
 | [Every feature of 0.5.0](every-feature-0.5.0.md) | What the new read path costs other features |
+| [Every feature of 0.7.0](every-feature-0.7.0.md) | What the short path costs other features, and embedded claims beside 0.6.0 |
 | [0.5.0 on 32 cores](figures-0.5.0.md) | The main job beside the commit before this release's last changes |
 | [0.5.0 against rivals](rivals-0.5.0.md) | Datomic and PostgreSQL, and a worklist that became slower |
 | [Admitted failures of reads](admitted-reads.md) | What was fixed, what cannot be, and what is still untraced |

@@ -74,6 +74,20 @@ A bit in each family's own piece of the reply would save those keys.
 | A bit in each run, that no ref of an attribute leaves its family | Older runs lack it, and one shared part would slow the whole database |
 | Taking a family that was born while the process watched for enclosed | It would save one search, and rest on no ref ever naming an id ahead of its entity |
 
+### A peer that follows the feed
+
+The table above left out a busy peer on a small database. It called its relay for `Key.owners` at every new t, which is [C361](bugs/C361-busy-peer-asks-for-owners.md). These are `PolicyCost`'s last rounds, from one or two runs of each. The calling peer had its spell switched off.
+
+| Times the cost with no viewer | No condition | A condition and an exception | An exception, and parties judged too |
+| --- | --- | --- | --- |
+| Following the feed, before | 1.0 | 1.7 to 2.0 | 2.5 to 2.9 |
+| It keeps the relay's word | 1.0 | **1.27 to 1.37** | **1.40 to 1.47** |
+| Calling its relay, before | 1.04 | 1.20 to 1.26 | 1.39 to 1.45 |
+| The same, once a list is judged ahead with no streams | 1.05 | **1.23 to 1.28** | **1.36 to 1.42** |
+
+The last change gained nothing that these runs can show, and was kept for its one fewer method. The aim of 1.2 is still missed. In the busy peer, the pass over the family's attributes is 11% of a read under a condition, and half of what rights cost.
+Judging parties is another 15%. The next step is to keep each layer's links and tried datoms, which do not depend on the viewer, in place of that pass.
+
 ### Scans
 
 After 4,096 datoms, a dense scan by entity reads two more streams beside it: the refs by their targets, and each condition's first attribute. They feed the same `FamilyTree`, so no family is fetched.

@@ -61,3 +61,49 @@ The second run of the new code was no better than the old, and its worklist was 
 | Large claim, now | 0.9, 0.9 | 1.8, 0.9 | 4.5 |
 | Large claim, as of | 1.7, 1.9 | 2.8, 1.7 | 5.5 |
 | Worklist | 0.7, 0.9 | 0.9, 0.3 | 33.0 |
+
+## After the short path
+
+The route was profiled again at `a97992f5`, to see whether a new design of its threads or its JSON could reach the aim. **None can, and nothing that was tried gained.**
+[`Turns.java`](experiments/read-log-cost/Turns.java) read peers in turn, on four cores of a machine at a load of 55 to 75. Figures are processor µs for a read, at the median of 5 to 11 turns.
+
+| 8 connections | Small claim | Large claim |
+| --- | --- | --- |
+| PostgreSQL 15, client and server | 15 + 51 | 65 + 150 |
+| What twice its rate allows both ends | 33 | 108 |
+| Varve's client alone, which parses HTTP and JSON | 34 to 38 | 121 to 144 |
+| The peer | 115 to 121 | 332 to 349 |
+| Varve's rate over PostgreSQL's | **0.43** | **0.46** |
+
+So a peer that cost nothing would miss the aim. One that only made system calls, with the sync, and walked the claim would take about 62 and 205 µs, which is 0.65 to 0.7 times PostgreSQL's rate.
+
+| % of the peer's time | Small | Large |
+| --- | --- | --- |
+| The log's thread, two thirds of it in `fdatasync` | 22 | 14 |
+| Reading, writing and waiting on sockets | 21 | 11 |
+| Netty's codecs, the request and its token, which is under 1 | About 28 | About 14 |
+| The pull | 10 | 32 |
+| The reply's JSON | 5 | 11 |
+| The hashes, and the rest of the row | 11 | 17 |
+
+| Tried, each beside the unchanged peer | Small | Large | Why it lost |
+| --- | --- | --- | --- |
+| [Wait up to 0.3 ms](experiments/read-log-cost/gather.patch) for as many rows as there were readers | 137 against 118 | 355 against 332 | A third fewer small reads a second, probably as more threads sleep. Waiting 1 ms was worse. These peers had a shorter warm-up |
+| [The network thread syncs](experiments/read-log-cost/sync-on-the-loop.patch), with no hand-off | 142 against 130 | 524 against 460 | Its other connections wait, and a hung disk would hang it |
+| One network thread | 93 against 117 | 355 against 349 | One core then bounds a peer: a third fewer large reads a second |
+| Both of those | 98 against 130 | 450 against 460 | Half the reads a second |
+| Huge pages | 143 against 130 | 461 against 460 | |
+| [A thread keeps its buffer for JSON](experiments/read-log-cost/less-garbage.patch), which was 28% of the garbage | 115 against 115 | 352 against 338 | |
+
+JSON straight from the layers was not built again. The walk, the hashes and the JSON are a fifth of a small read and half of a large one, and [the earlier trial](experiments/direct-json) saved an eighth of the walk and the JSON.
+
+Other loads move the cost far more than any of those did:
+
+| A small claim | The peer's µs |
+| --- | --- |
+| 8; 16; 64 connections with one token | 118; 99; 70 |
+| 16 connections, each with a token of its own, and so a file and a sync of its own | **155** |
+| 8 connections, with writes going on and a peer that calls its relay, as one of a large database does | **212** |
+
+Those two are the next steps, and `bin/rivals` shows neither. People who sign in need one sync between them, which takes the ring. And a read that calls a relay begins on the network thread,
+starts again on a virtual thread, and is woken through the JDK's pollers, which together are about a quarter of its time. A platform thread for each busy connection would save that.
