@@ -81,7 +81,7 @@ The table above left out a busy peer on a small database. It called its relay fo
 | Times the cost with no viewer | No condition | A condition and an exception | An exception, and parties judged too |
 | --- | --- | --- | --- |
 | Following the feed, before | 1.0 | 1.7 to 2.0 | 2.5 to 2.9 |
-| It keeps the relay's word | 1.0 | **1.27 to 1.37** | **1.40 to 1.47** |
+| It keeps the relay's word, with the last row's change too | 1.0 | **1.27 to 1.37** | **1.40 to 1.47** |
 | Calling its relay, before | 1.04 | 1.20 to 1.26 | 1.39 to 1.45 |
 | The same, once a list is judged ahead with no streams | 1.05 | **1.23 to 1.28** | **1.36 to 1.42** |
 

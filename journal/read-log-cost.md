@@ -75,7 +75,7 @@ The route was profiled again at `a97992f5`, to see whether a new design of its t
 | The peer | 115 to 121 | 332 to 349 |
 | Varve's rate over PostgreSQL's | **0.43** | **0.46** |
 
-So a peer that cost nothing would miss the aim. One that only made system calls, with the sync, and walked the claim would take about 62 and 205 µs, which is 0.65 to 0.7 times PostgreSQL's rate.
+So a peer that cost nothing would miss the aim. One that only made system calls, with the sync, and walked the claim would take about 62 and 195 µs, which is two thirds of PostgreSQL's rate.
 
 | % of the peer's time | Small | Large |
 | --- | --- | --- |
@@ -91,7 +91,7 @@ So a peer that cost nothing would miss the aim. One that only made system calls,
 | [Wait up to 0.3 ms](experiments/read-log-cost/gather.patch) for as many rows as there were readers | 137 against 118 | 355 against 332 | A third fewer small reads a second, probably as more threads sleep. Waiting 1 ms was worse. These peers had a shorter warm-up |
 | [The network thread syncs](experiments/read-log-cost/sync-on-the-loop.patch), with no hand-off | 142 against 130 | 524 against 460 | Its other connections wait, and a hung disk would hang it |
 | One network thread | 93 against 117 | 355 against 349 | One core then bounds a peer: a third fewer large reads a second |
-| Both of those | 98 against 130 | 450 against 460 | Half the reads a second |
+| Both of those | 98 against 130 | 450 against 460 | Up to half of the reads a second are lost |
 | Huge pages | 143 against 130 | 461 against 460 | |
 | [A thread keeps its buffer for JSON](experiments/read-log-cost/less-garbage.patch), which was 28% of the garbage | 115 against 115 | 352 against 338 | |
 
