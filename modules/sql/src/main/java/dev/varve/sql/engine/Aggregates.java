@@ -40,7 +40,6 @@ final class Aggregates {
   private final Run run;
   private final Scope scope;
   private final Expressions expressions;
-  private final Casts casts;
 
   /** The arguments and then the keys. */
   private final List<Term> inputs = new ArrayList<>();
@@ -55,7 +54,6 @@ final class Aggregates {
     this.expressions = expressions;
     this.call = call;
     groups = scope.groups;
-    casts = new Casts(run);
   }
 
   static boolean serves(Call call) {
@@ -137,7 +135,7 @@ final class Aggregates {
   private String order(List<Order> order) {
     List<String> keys = new ArrayList<>();
     for (Order each : order) {
-      Term key = casts.ordered(expressions.term(each.key()));
+      Term key = run.casts.ordered(expressions.term(each.key()));
       inputs.add(key);
       keys.add(key + direction(each));
     }
@@ -146,7 +144,7 @@ final class Aggregates {
 
   private String over(Window window, String name) {
     List<Term> partition = new ArrayList<>(expressions.terms(window.partition()));
-    partition.replaceAll(casts::ordered);
+    partition.replaceAll(run.casts::ordered);
     inputs.addAll(partition);
     String order = order(window.order());
     scope.hasWindows = true;
@@ -223,7 +221,7 @@ final class Aggregates {
     } else if ((count == 2 || count == 3) && name.matches("lag|lead")) {
       Term otherwise =
           count == 3 ? arguments.get(2) : run.constant(arguments.getFirst().type(), null);
-      List<Term> both = casts.unify(name, List.of(arguments.getFirst(), otherwise));
+      List<Term> both = run.casts.unify(name, List.of(arguments.getFirst(), otherwise));
       Term distance = distance(name, arguments.get(1), 0);
       return h2(
           both.getFirst().type(), name, kept(both.get(0)) + ", " + distance + ", " + both.get(1));
@@ -232,7 +230,7 @@ final class Aggregates {
   }
 
   private Term distance(String name, Term given, int least) {
-    Term distance = casts.require(given, INT4, name);
+    Term distance = run.casts.require(given, INT4, name);
     distance.value(name);
     return run.apply(
         INT4,
@@ -271,12 +269,12 @@ final class Aggregates {
       Term sum = run.strict(total, a -> a.values()[0], total(total, "sum", input));
       return name.equals("avg")
           ? Functions.call(run, "/", List.of(sum, total(INT8, "count", input)))
-          : casts.cast(sum, type.isWhole() && type != INT8 ? INT8 : total);
+          : run.casts.cast(sum, type.isWhole() && type != INT8 ? INT8 : total);
     } else if (name.matches("(stddev|var).*")
         && type.isNumber()
         && !type.isFloat()
         && !call.options().isDistinct()) {
-      return spread(name, casts.cast(input, NUMERIC));
+      return spread(name, run.casts.cast(input, NUMERIC));
     }
     throw missing(name, arguments);
   }
@@ -301,8 +299,8 @@ final class Aggregates {
   }
 
   private Term text(List<Term> arguments) {
-    Term value = casts.require(arguments.get(0), TEXT, "string_agg");
-    Term given = casts.require(arguments.get(1), TEXT, "string_agg");
+    Term value = run.casts.require(arguments.get(0), TEXT, "string_agg");
+    Term given = run.casts.require(arguments.get(1), TEXT, "string_agg");
     String separator =
         Objects.requireNonNullElse(given.value("string_agg's separator").getString(), "");
     Expr first = scope.resolve(call.arguments().getFirst());

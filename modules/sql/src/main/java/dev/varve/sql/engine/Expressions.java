@@ -24,14 +24,12 @@ import org.h2.value.Value;
 final class Expressions {
   private final Translator translator;
   private final Run run;
-  private final Casts casts;
   private final Scope scope;
 
   Expressions(Translator translator, Scope scope) {
     this.translator = translator;
     this.scope = scope;
     run = translator.run;
-    casts = new Casts(run);
   }
 
   static String join(List<?> parts, String separator) {
@@ -39,7 +37,7 @@ final class Expressions {
   }
 
   Term condition(Expr expression, String clause) {
-    return casts.require(term(expression), BOOL, clause);
+    return run.casts.require(term(expression), BOOL, clause);
   }
 
   List<Term> terms(List<Expr> expressions) {
@@ -60,8 +58,8 @@ final class Expressions {
       case Reference reference -> term(scope.resolve(reference));
       case Resolved resolved -> scope.use(resolved.field());
       case Cast cast -> {
-        Term value = casts.cast(term(cast.value()), cast.type());
-        yield cast.digits().isEmpty() ? value : casts.fit(value, cast.digits());
+        Term value = run.casts.cast(term(cast.value()), cast.type());
+        yield cast.digits().isEmpty() ? value : run.casts.fit(value, cast.digits());
       }
       case Subquery subquery -> subquery(subquery);
       case Call call when Aggregates.serves(call) -> new Aggregates(run, scope, this, call).term();
@@ -102,11 +100,11 @@ final class Expressions {
   }
 
   private List<Term> conditions(String name, List<Term> arguments) {
-    return arguments.stream().map(each -> casts.require(each, BOOL, name)).toList();
+    return arguments.stream().map(each -> run.casts.require(each, BOOL, name)).toList();
   }
 
   Term compare(Term left, String operator, Term right) {
-    List<Term> both = casts.comparable(left, operator, right);
+    List<Term> both = run.casts.comparable(left, operator, right);
     if (operator.equals("=")) {
       scope.relations.forEach(
           table -> both.forEach(side -> table.offerKey(side, Source.UNINDEXED)));
@@ -124,7 +122,7 @@ final class Expressions {
     boolean isList = listed.size() > 2 && Casts.widest(listed) != null;
     List<Term> tests = new ArrayList<>();
     if (isList) {
-      List<Term> alike = casts.unify("IN", listed).stream().map(casts::ordered).toList();
+      List<Term> alike = run.casts.unify("IN", listed).stream().map(run.casts::ordered).toList();
       tests.add(
           run.term(
               BOOL,
@@ -147,7 +145,7 @@ final class Expressions {
 
   private Term choice(List<Term> parts) {
     List<Term> results =
-        casts.unify(
+        run.casts.unify(
             "CASE",
             IntStream.range(0, parts.size())
                 .filter(i -> i % 2 == 1 || i == parts.size() - 1)
@@ -157,7 +155,7 @@ final class Expressions {
     for (int i = 0; i < results.size() - 1; i++) {
       sql.append(
           " WHEN %s THEN %s"
-              .formatted(casts.require(parts.get(2 * i), BOOL, "CASE"), results.get(i)));
+              .formatted(run.casts.require(parts.get(2 * i), BOOL, "CASE"), results.get(i)));
     }
     return run.opaque(
         run.term(results.getLast().type(), "CASE%s ELSE %s END", sql, results.getLast()));
@@ -167,7 +165,9 @@ final class Expressions {
   private List<Term> concatenated(List<Term> both) {
     boolean hasText = both.stream().anyMatch(each -> each.type() == TEXT);
     boolean hasBytes = both.stream().anyMatch(each -> each.type() == SqlType.BYTEA);
-    return hasText && !hasBytes ? both.stream().map(each -> casts.cast(each, TEXT)).toList() : both;
+    return hasText && !hasBytes
+        ? both.stream().map(each -> run.casts.cast(each, TEXT)).toList()
+        : both;
   }
 
   private Term ofAnyType(String name, List<Term> arguments) {
@@ -180,18 +180,18 @@ final class Expressions {
       Term first = arguments.getFirst();
       Term equal = compare(first, "=", arguments.getLast());
       SqlType compared =
-          casts
+          run.casts
               .comparable(Casts.distinguishable(first), "=", arguments.getLast())
               .getFirst()
               .type();
       boolean staysAsItIs =
           !first.isUntyped()
               && (compared.isWhole() || compared.isMoment() || first.type().isFloat());
-      Term value = staysAsItIs ? first : casts.cast(first, compared);
+      Term value = staysAsItIs ? first : run.casts.cast(first, compared);
       return choice(List.of(equal, run.constant(value.type(), null), value));
     }
     String construct = name.toUpperCase(Locale.ROOT);
-    List<Term> alike = casts.unify(construct, arguments);
+    List<Term> alike = run.casts.unify(construct, arguments);
     SqlType type = alike.getFirst().type();
     if (name.equals("coalesce")) {
       return run.opaque(run.term(type, "COALESCE(%s)", join(alike, ", ")));
@@ -227,8 +227,8 @@ final class Expressions {
     }
     boolean isCorrelated = !inner.imports.isEmpty();
     if (operand != null) {
-      Term value = casts.cast(results.getFirst(), results.getFirst().type());
-      List<Term> both = casts.comparable(operand, test, value);
+      Term value = run.casts.cast(results.getFirst(), results.getFirst().type());
+      List<Term> both = run.casts.comparable(operand, test, value);
       Term left = both.getFirst();
       // H2 would look a bare column up for = ALL too, and lose the rows that an empty set admits.
       Term local = test.equals("= ANY") ? sought(left) : run.opaque(left);

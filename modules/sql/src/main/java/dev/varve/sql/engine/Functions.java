@@ -107,12 +107,11 @@ final class Functions {
                   fitting.size() > 1 ? "is not unique: add a cast" : "does not exist in Varve"));
     }
     Signature chosen = fitting.getFirst();
-    Casts casts = new Casts(run);
     return run.strict(
         chosen.gives,
         operation,
         IntStream.range(0, arguments.size())
-            .mapToObj(i -> casts.cast(arguments.get(i), chosen.takes.get(i)))
+            .mapToObj(i -> run.casts.cast(arguments.get(i), chosen.takes.get(i)))
             .toArray(Term[]::new));
   }
 

@@ -11,7 +11,7 @@ import org.h2.engine.SessionLocal;
 import org.h2.index.Cursor;
 import org.h2.index.Index;
 import org.h2.index.IndexCondition;
-import org.h2.index.IndexType;
+import org.h2.index.VirtualTableIndex;
 import org.h2.result.Row;
 import org.h2.result.SearchRow;
 import org.h2.result.SortOrder;
@@ -37,14 +37,12 @@ final class H2Table extends VirtualTable {
         IntStream.range(0, relation.types.size())
             .mapToObj(i -> new Column("C" + i, Carrier.of(relation.types.get(i)).info))
             .toArray(Column[]::new));
-    indexes.add(new Path(this, new int[0], IndexType.createScan(false)));
+    indexes.add(new Path(this, new int[0]));
     // H2 tells an index the equalities on all its columns, and an IN on its first alone.
     relation.keys.stream()
         .mapToObj(first ->
             IntStream.concat(IntStream.of(first), relation.keys.stream().filter(c -> c != first)))
-        .forEach(columns ->
-            indexes.add(
-                new Path(this, columns.toArray(), IndexType.createNonUnique(false, true, false))));
+        .forEach(columns -> indexes.add(new Path(this, columns.toArray())));
   }
 
   @Override
@@ -86,20 +84,23 @@ final class H2Table extends VirtualTable {
   @Override
   public void removeChildrenAndResources(SessionLocal session) {}
 
-  private static final class Path extends Index {
+  private static final class Path extends VirtualTableIndex {
     private final Relation relation;
     private final int[] keys;
 
-    Path(H2Table table, int[] keys, IndexType type) {
+    Path(H2Table table, int[] keys) {
       super(
           table,
-          0,
           table.getName() + "_" + table.indexes.size(),
-          IndexColumn.wrap(Arrays.stream(keys).mapToObj(table::getColumn).toArray(Column[]::new)),
-          0,
-          type);
+          IndexColumn.wrap(Arrays.stream(keys).mapToObj(table::getColumn).toArray(Column[]::new)));
       relation = table.relation;
       this.keys = keys;
+    }
+
+    /** Otherwise H2 would take its rows to be sorted. */
+    @Override
+    public @Nullable String getCreateSQL() {
+      return null;
     }
 
     @Override
@@ -163,35 +164,5 @@ final class H2Table extends VirtualTable {
         }
       };
     }
-
-    @Override
-    public long getRowCount(SessionLocal session) {
-      return table.getRowCount(session);
-    }
-
-    @Override
-    public long getRowCountApproximation(SessionLocal session) {
-      return ROWS;
-    }
-
-    @Override
-    public boolean needRebuild() {
-      return false;
-    }
-
-    @Override
-    public void add(SessionLocal session, Row row) {}
-
-    @Override
-    public void remove(SessionLocal session, Row row) {}
-
-    @Override
-    public void remove(SessionLocal session) {}
-
-    @Override
-    public void truncate(SessionLocal session) {}
-
-    @Override
-    public void close(SessionLocal session) {}
   }
 }

@@ -1,6 +1,6 @@
 package dev.varve.sql.engine;
 
-import dev.varve.sql.engine.Session.Context;
+import dev.varve.sql.engine.Engine.Context;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.ZoneId;
@@ -22,11 +22,11 @@ final class Run {
   final Context context;
   final Memory.Account memory;
   final H2 h2 = new H2(this);
+  final Casts casts = new Casts(this);
 
   private final long startNanos = System.nanoTime();
   private final long limitNanos;
   private final List<Function<Value[], Value>> callbacks = new ArrayList<>();
-  private volatile boolean isCancelled;
   private int steps;
 
   /** The arguments of a function. Only one that takes NULL is given it. */
@@ -67,14 +67,9 @@ final class Run {
     limitNanos = TimeUnit.NANOSECONDS.convert(context.limit());
   }
 
-  /** Any thread may call it. */
-  void cancel() {
-    isCancelled = true;
-  }
-
   /** Every loop calls it, at each row or like step. */
   void check() {
-    if (isCancelled) {
+    if (Thread.currentThread().isInterrupted()) {
       throw SqlException.cancelled();
     }
     if ((++steps & 15) == 0 && System.nanoTime() - startNanos > limitNanos) {

@@ -34,7 +34,6 @@ final class Selection {
   private final Run run;
   private final Scope scope;
   private final Expressions expressions;
-  private final Casts casts;
   private final boolean isDistinct;
   private final List<String> names = new ArrayList<>();
   private final List<Expr> outputs = new ArrayList<>();
@@ -53,7 +52,6 @@ final class Selection {
     this.scope = scope;
     run = translator.run;
     expressions = new Expressions(translator, scope);
-    casts = new Casts(run);
     sorting = new Sorting(run);
     isDistinct = select.isDistinct();
     select.outputs().forEach(this::add);
@@ -133,11 +131,9 @@ final class Selection {
     } else {
       counted = scope.holdings.row(results);
     }
-    // H2 gives all long expressions one name, and would take any such result for any such key.
-    String named = Expressions.join(counted, " AS R, ") + " AS R";
     return "SELECT "
         + (isDistinct ? "DISTINCT " : "")
-        + named
+        + Expressions.join(counted, ", ")
         + clauses
         + (sorting.keys.isEmpty() ? "" : " ORDER BY ")
         + Expressions.join(sorting.keys.stream().map(this::sql).toList(), ", ")
@@ -276,7 +272,7 @@ final class Selection {
     int column = outputs.indexOf(order.key());
     if (column < 0 || values.get(column).type() == SqlType.INTERVAL) {
       column = values.size() + hidden.size();
-      hidden.add(casts.ordered(expressions.term(order.key())));
+      hidden.add(run.casts.ordered(expressions.term(order.key())));
     }
     sorting.keys.add(new Sorting.Key(column, order));
   }
@@ -290,6 +286,6 @@ final class Selection {
           }
           return a.values()[0] == null ? ifNull : Math.min(a.whole(0), ALL_ROWS);
         };
-    return run.apply(SqlType.INT8, checked, casts.require(count, SqlType.INT8, clause));
+    return run.apply(SqlType.INT8, checked, run.casts.require(count, SqlType.INT8, clause));
   }
 }

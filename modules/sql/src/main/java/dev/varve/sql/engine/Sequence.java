@@ -37,12 +37,11 @@ final class Sequence implements Source {
       throw new SqlException(
           "42883", NAME + " takes whole numbers, or two timestamps and an interval");
     }
-    Casts casts = new Casts(run);
     Term by = given.size() == 3 ? given.get(2) : run.constant(type, 1);
     zone = type == SqlType.TIMESTAMPTZ ? run.context.zone() : ZoneOffset.UTC;
-    first = casts.cast(given.get(0), type).value(NAME);
-    last = casts.cast(given.get(1), type).value(NAME);
-    step = casts.require(by, type.isWhole() ? type : SqlType.INTERVAL, NAME).value(NAME);
+    first = run.casts.cast(given.get(0), type).value(NAME);
+    last = run.casts.cast(given.get(1), type).value(NAME);
+    step = run.casts.require(by, type.isWhole() ? type : SqlType.INTERVAL, NAME).value(NAME);
   }
 
   @Override

@@ -16,7 +16,7 @@ import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
 import dev.varve.model.text.Edn;
 import dev.varve.peer.FilteredConnection;
-import dev.varve.sql.engine.Session.Column;
+import dev.varve.sql.engine.Engine.Column;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package dev.varve.sql.engine;
 
 import dev.varve.api.Database;
+import dev.varve.sql.engine.Engine.Column;
 import dev.varve.sql.engine.Scope.Field;
 import dev.varve.sql.engine.Scope.Visible;
-import dev.varve.sql.engine.Session.Column;
 import dev.varve.sql.engine.Syntax.Alias;
 import dev.varve.sql.engine.Syntax.Body;
 import dev.varve.sql.engine.Syntax.Combined;
@@ -59,7 +59,6 @@ final class Translator {
   final List<@Nullable SqlType> parameters;
 
   private final List<@Nullable Object> arguments;
-  private final Casts casts;
 
   /** These need no quotes for their capitals, also when a subquery passes them on. */
   private final Set<String> storedNames = new HashSet<>();
@@ -70,7 +69,6 @@ final class Translator {
     this.run = run;
     this.parameters = new ArrayList<>(parameters);
     this.arguments = arguments;
-    casts = new Casts(run);
   }
 
   Term parameter(int number) {
@@ -155,7 +153,7 @@ final class Translator {
     List<SqlType> types = new ArrayList<>();
     for (int i = 0; i < left.values.size(); i++) {
       Term both =
-          casts.unify(operator, List.of(left.values.get(i), right.values.get(i))).getFirst();
+          run.casts.unify(operator, List.of(left.values.get(i), right.values.get(i))).getFirst();
       types.add((operator.equals("UNION ALL") ? both : Casts.distinguishable(both)).type());
     }
     String sql =
@@ -173,7 +171,7 @@ final class Translator {
     }
     List<List<Term>> columns =
         IntStream.range(0, width)
-            .mapToObj(i -> casts.unify("VALUES", rows.stream().map(row -> row.get(i)).toList()))
+            .mapToObj(i -> run.casts.unify("VALUES", rows.stream().map(row -> row.get(i)).toList()))
             .toList();
     List<Value[]> values = new ArrayList<>();
     for (int i = 0; i < rows.size(); i++) {
@@ -250,7 +248,7 @@ final class Translator {
     String clause = "FOR SYSTEM_TIME AS OF";
     Term term = new Expressions(this, new Scope(run, null, true)).term(given);
     Term moment =
-        casts.require(term, term.type().isWhole() ? SqlType.INT8 : SqlType.TIMESTAMPTZ, clause);
+        run.casts.require(term, term.type().isWhole() ? SqlType.INT8 : SqlType.TIMESTAMPTZ, clause);
     if (term.type() == SqlType.DATE) {
       throw new SqlException(
           "42804", clause + " takes an instant, and a date could mean its start or its end");
@@ -360,7 +358,7 @@ final class Translator {
 
   private List<Term> cast(List<Term> values, List<SqlType> types) {
     return IntStream.range(0, types.size())
-        .mapToObj(i -> casts.cast(values.get(i), types.get(i)))
+        .mapToObj(i -> run.casts.cast(values.get(i), types.get(i)))
         .toList();
   }
 

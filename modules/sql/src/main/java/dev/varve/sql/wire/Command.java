@@ -1,35 +1,18 @@
 package dev.varve.sql.wire;
 
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.function.BiFunction;
 
-/** A statement about the connection itself, which the engine never sees. */
-sealed interface Command {
-  record Empty() implements Command {}
-
-  record Begin(String tag) implements Command {}
-
-  record End(boolean commit) implements Command {}
-
-  record Savepoint(String name) implements Command {}
-
-  record Release(String name) implements Command {}
-
-  record RollbackTo(String name) implements Command {}
-
-  /** Sets a transaction's modes, of which only those that always hold are taken. */
-  record SetModes() implements Command {}
-
-  /** A null value is the one that the connection began with. */
-  record Set(String name, @Nullable String value, boolean local, String tag) implements Command {}
-
-  record ResetAll() implements Command {}
-
-  record Show(String name) implements Command {}
-
-  record ShowAll() implements Command {}
-
-  record DiscardAll() implements Command {}
-
-  /** A null name means all. */
-  record Deallocate(@Nullable String name) implements Command {}
+/**
+ * A statement about the connection itself, which the engine never sees.
+ *
+ * @param columns the names of those of its rows, which are of text
+ * @param isAllowedAfterError whether a failed transaction takes it
+ * @param action does it, and returns its tag
+ */
+record Command(
+    List<String> columns,
+    boolean isAllowedAfterError,
+    BiFunction<Protocol, Portal, String> action) {
+  static final Command EMPTY = new Command(List.of(), true, (_, _) -> "");
 }

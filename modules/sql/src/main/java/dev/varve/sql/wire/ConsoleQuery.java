@@ -8,16 +8,14 @@ import dev.varve.peer.FilteredConnection;
 import dev.varve.server.format.Reply;
 import dev.varve.server.reply.Lines;
 import dev.varve.server.route.Request;
-import dev.varve.sql.engine.Session;
+import dev.varve.sql.engine.Engine;
 import dev.varve.sql.engine.SqlException;
 import dev.varve.sql.engine.Texts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +24,8 @@ final class ConsoleQuery {
   private final Request request;
   private final Connection peer;
   private final Settings settings;
-  private final Session session = new Session();
-  private final Session.Context context;
-  private List<Session.Column> columns = List.of();
+  private final Engine.Context context;
+  private List<Engine.Column> columns = List.of();
 
   private ConsoleQuery(Connection peer, Request request) {
     this.request = request;
@@ -67,7 +64,7 @@ final class ConsoleQuery {
   }
 
   private Lines lines(String sql, long limit) {
-    Session.Rows rows = run(sql);
+    Engine.Rows rows = run(sql);
     List<Object> heads =
         columns.stream()
             .map(one -> new Reply().with("name", one.name()).with("type", one.type().label()))
@@ -84,31 +81,23 @@ final class ConsoleQuery {
   }
 
   /** Runs on a platform thread, since a virtual one would keep its carrier from other calls. */
-  private Session.Rows run(String sql) {
-    CompletableFuture<Session.Rows> answer =
-        CompletableFuture.supplyAsync(
-            () -> {
-              Session.Prepared query = session.prepare(context, sql, List.of());
-              columns = query.columns();
-              // The run has only the time that is left.
-              Bookmark basis = context.db().bookmark();
-              return query.run(Reads.context(peer, settings, request, basis), List.of());
-            },
-            Thread.ofPlatform().daemon().name("sql")::start);
-    boolean isAbandoned = false;
+  private Engine.Rows run(String sql) {
+    FutureTask<Engine.Rows> answer =
+        new FutureTask<>(() -> {
+          Engine.Prepared query = Engine.SHARED.prepare(context, sql, List.of());
+          columns = query.columns();
+          // The run has only the time that is left.
+          Bookmark basis = context.db().bookmark();
+          return query.run(Reads.context(peer, settings, request, basis), List.of());
+        });
+    Thread thread = Thread.ofPlatform().daemon().name("sql").start(answer);
     while (true) {
       try {
-        return answer.get(SqlServer.WATCH_MS, TimeUnit.MILLISECONDS);
+        return answer.get();
       } catch (ExecutionException e) {
-        throw e.getCause() instanceof SqlException refusal
-            ? refusal
-            : VarveException.from(Objects.requireNonNull(e.getCause()));
+        throw e.getCause() instanceof SqlException refusal ? refusal : VarveException.from(e);
       } catch (InterruptedException _) {
-        isAbandoned = true;
-      } catch (TimeoutException _) {
-        if (isAbandoned) {
-          session.cancel();
-        }
+        thread.interrupt();
       }
     }
   }

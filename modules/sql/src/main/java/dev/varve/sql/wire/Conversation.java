@@ -3,7 +3,6 @@ package dev.varve.sql.wire;
 import dev.varve.model.VarveException;
 import dev.varve.server.auth.Access;
 import dev.varve.server.auth.Authenticator;
-import dev.varve.sql.engine.Session;
 import dev.varve.sql.engine.SqlException;
 import java.time.Duration;
 import java.util.Map;
@@ -13,14 +12,13 @@ import org.jspecify.annotations.Nullable;
  * The thread of a connection that has signed in, and the ways for other threads to stop it. It is a
  * platform thread, so that a long query holds up none of the virtual threads of HTTP calls.
  */
-final class Conversation implements Portal.Outlet {
+final class Conversation {
   /** A portal that nobody fetches from gives its memory back after this long. */
   private static final Duration IDLE = Duration.ofMinutes(10);
 
   private static final String BAD_TOKEN = "28P01";
 
   final String user;
-  final Session session = new Session();
   final Replies out = new Replies();
 
   /** What the message that is being answered takes, with a row that waits to be sent. */
@@ -112,16 +110,16 @@ final class Conversation implements Portal.Outlet {
     return why;
   }
 
-  @Override
-  public void check() {
+  /** Throws if the statement has been told to stop. */
+  void check() {
     SqlException asked = cancelled;
     if (asked != null) {
       throw asked;
     }
   }
 
-  @Override
-  public void accept(Replies rows) {
+  /** Takes rows that are in the log of reads. It may block. */
+  void accept(Replies rows) {
     int size = rows.size();
     if (out.size() + size < Link.PART_BYTES) {
       out.add(rows);
@@ -147,7 +145,6 @@ final class Conversation implements Portal.Outlet {
     if (busy) {
       cancelled = cancelled == null ? why : cancelled;
       thread.interrupt();
-      session.cancel();
     }
   }
 
@@ -161,8 +158,8 @@ final class Conversation implements Portal.Outlet {
   }
 
   /**
-   * Checks the token, on the network thread. It also repeats a cancellation, which may have come
-   * between two calls of the engine.
+   * Checks the token, on the network thread. It also repeats a cancellation, in case a wait has
+   * swallowed it.
    */
   synchronized void watch() {
     try {

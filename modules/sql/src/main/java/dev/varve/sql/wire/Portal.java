@@ -3,7 +3,7 @@ package dev.varve.sql.wire;
 import dev.varve.model.merkle.Hash;
 import dev.varve.peer.FilteredConnection;
 import dev.varve.server.route.Request;
-import dev.varve.sql.engine.Session;
+import dev.varve.sql.engine.Engine;
 import dev.varve.sql.engine.SqlException;
 import java.security.MessageDigest;
 import java.util.HashMap;
@@ -14,15 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement with its arguments, whose rows may be fetched a few at a time. */
 final class Portal implements AutoCloseable {
-  /** Where rows go. */
-  interface Outlet {
-    /** Throws if the statement has been told to stop. */
-    void check();
-
-    /** Takes rows that are in the log of reads. It may block. */
-    void accept(Replies rows);
-  }
-
   final Statement statement;
   final Message.Formats formats;
 
@@ -31,8 +22,8 @@ final class Portal implements AutoCloseable {
 
   private final List<@Nullable Object> arguments;
   private final List<@Nullable String> spelled;
-  private Session.@Nullable Context context;
-  private Session.@Nullable Rows rows;
+  private Engine.@Nullable Context context;
+  private Engine.@Nullable Rows rows;
   private long sent;
   private final MessageDigest sentHash = Hash.sha256();
 
@@ -64,8 +55,8 @@ final class Portal implements AutoCloseable {
    * Gives out rows, up to a limit unless that is 0, and returns how many. None leaves before the
    * log has the fetch, or after the token or the rights have lapsed.
    */
-  long fetch(Request request, Reads reads, int limit, Outlet outlet) {
-    Session.Context running = open(request, reads, outlet);
+  long fetch(Request request, Reads reads, int limit, Conversation outlet) {
+    Engine.Context running = open(request, reads, outlet);
     Replies part = new Replies();
     long before = sent;
     boolean logged = false;
@@ -98,20 +89,20 @@ final class Portal implements AutoCloseable {
    * The engine may hold rows that the newest rights hide. So if those may differ, the query runs
    * again at its basis, and goes on only if it starts with the rows that the client has.
    */
-  private Session.Context open(Request request, Reads reads, Outlet outlet) {
-    Session.Context old = context;
+  private Engine.Context open(Request request, Reads reads, Conversation outlet) {
+    Engine.Context old = context;
     if (old == null) {
       return run(reads.open(request));
     }
-    Session.Context now = reads.at(request, old.db().bookmark());
+    Engine.Context now = reads.at(request, old.db().bookmark());
     if (rows == null || FilteredConnection.haveSameRights(old.db(), now.db())) {
       return old;
     }
     byte[] expected = sentHash.digest();
     close();
-    Session.Context again =
+    Engine.Context again =
         run(
-            new Session.Context(
+            new Engine.Context(
                 now.db(), old.user(), old.zone(), old.start(), now.limit(), old.setting()));
     for (long i = 0; i < sent && rows != null; i++) {
       @Nullable Object[] row = next(outlet);
@@ -135,14 +126,14 @@ final class Portal implements AutoCloseable {
     }
   }
 
-  private Session.Context run(Session.Context on) {
-    Session.Prepared query = Objects.requireNonNull(statement.query());
+  private Engine.Context run(Engine.Context on) {
+    Engine.Prepared query = Objects.requireNonNull(statement.query());
     rows = query.run(on, arguments.subList(0, query.parameters().size()));
     context = on;
     return on;
   }
 
-  private @Nullable Object @Nullable [] next(Outlet outlet) {
+  private @Nullable Object @Nullable [] next(Conversation outlet) {
     outlet.check();
     @Nullable Object[] row = rows == null ? null : rows.next();
     if (row == null) {
@@ -160,7 +151,7 @@ final class Portal implements AutoCloseable {
 
   @Override
   public void close() {
-    Session.Rows open = rows;
+    Engine.Rows open = rows;
     rows = null;
     if (open != null) {
       open.close();

@@ -1,7 +1,7 @@
 package dev.varve.sql.wire;
 
 import dev.varve.server.route.Request;
-import dev.varve.sql.engine.Session;
+import dev.varve.sql.engine.Engine;
 import dev.varve.sql.engine.SqlException;
 import dev.varve.sql.engine.SqlType;
 import dev.varve.sql.engine.Texts;
@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a connection's simple and extended queries, on its own thread. */
@@ -21,14 +22,14 @@ final class Protocol implements AutoCloseable {
   private static final Kept.Kind PORTALS = new Kept.Kind("portal", 16, "42P03", "34000");
   private static final String UNNAMED = "";
 
+  final Replies out;
+  final Kept<Statement> statements;
+  final Transaction transaction;
   private final SqlServer server;
   private final Conversation conversation;
-  private final Replies out;
   private final Settings settings;
   private final Reads reads;
-  private final Kept<Statement> statements;
   private final Kept<Portal> portals;
-  private final Transaction transaction;
   private final Share working;
 
   /** After an error in an extended query, all is passed over until the next Sync. */
@@ -162,8 +163,8 @@ final class Protocol implements AutoCloseable {
     List<@Nullable SqlType> types = new ArrayList<>();
     declared.forEach(oid -> types.add(Message.type(oid)));
     Request request = reads.begin(Map.of("sql", part.sql()));
-    Session.Prepared query =
-        logged(request, () -> conversation.session.prepare(reads.open(request), part.sql(), types));
+    Engine.Prepared query =
+        logged(request, () -> Engine.SHARED.prepare(reads.open(request), part.sql(), types));
     List<Integer> oids = new ArrayList<>();
     for (int i = 0; i < Math.max(types.size(), query.parameters().size()); i++) {
       if (i < types.size() && types.get(i) != null) {
@@ -232,10 +233,6 @@ final class Protocol implements AutoCloseable {
     transaction.admit(command);
     if (command != null) {
       reads.admit();
-      if (portal.isObeyed && !(command instanceof Command.Empty)) {
-        throw new SqlException("55000", "this portal has been run");
-      }
-      portal.isObeyed = true;
       obey(command, portal);
       reads.endStatement();
       return;
@@ -261,66 +258,37 @@ final class Protocol implements AutoCloseable {
   }
 
   private void obey(Command command, Portal portal) {
-    switch (command) {
-      case Command.Empty _ -> out.add('I');
-      case Command.Begin begin -> {
-        transaction.begin(out);
-        out.complete(begin.tag());
-      }
-      case Command.End end -> out.complete(transaction.end(end.commit(), out));
-      case Command.Savepoint(String name) -> {
-        transaction.save(name);
-        out.complete("SAVEPOINT");
-      }
-      case Command.Release(String name) -> {
-        transaction.release(name);
-        out.complete("RELEASE");
-      }
-      case Command.RollbackTo(String name) -> {
-        transaction.rollBackTo(name);
-        out.complete("ROLLBACK");
-      }
-      case Command.SetModes _ -> out.complete("SET");
-      case Command.Set set -> {
-        transaction.set(Setting.named(set.name()), set.value(), set.local());
-        out.complete(set.tag());
-      }
-      case Command.ResetAll _ -> {
-        transaction.resetAll();
-        out.complete("RESET");
-      }
-      case Command.Show show -> {
-        show(portal, reads.show(show.name()));
-        out.complete("SHOW");
-      }
-      case Command.ShowAll _ -> {
-        for (Setting setting : Setting.values()) {
-          show(portal, setting.label, settings.get(setting));
-        }
-        out.complete("SHOW");
-      }
-      case Command.DiscardAll _ -> {
-        if (transaction.isExplicit()) {
-          throw new SqlException("25001", "DISCARD ALL cannot run inside a transaction block");
-        }
-        transaction.resetAll();
-        close();
-        out.complete("DISCARD ALL");
-      }
-      case Command.Deallocate(String name) -> {
-        if (name == null) {
-          statements.clear();
-        } else {
-          statements.get(name);
-          statements.remove(name);
-        }
-        out.complete(name == null ? "DEALLOCATE ALL" : "DEALLOCATE");
-      }
+    if (command.equals(Command.EMPTY)) {
+      out.add('I');
+    } else if (portal.isObeyed) {
+      throw new SqlException("55000", "this portal has been run");
+    } else {
+      portal.isObeyed = true;
+      out.complete(command.action().apply(this, portal));
     }
   }
 
-  private void show(Portal portal, Object... row) {
-    out.row(portal.statement.columns(), portal.formats, row, zone());
+  /** Shows a setting, or all for null, and returns the tag. */
+  String show(@Nullable String name, Portal portal) {
+    Stream<Object[]> rows =
+        name == null
+            ? Stream.of(Setting.values()).map(each -> new Object[] {each.label, settings.get(each)})
+            : Stream.<Object[]>of(new Object[] {reads.show(name)});
+    rows.forEach(row -> out.row(portal.statement.columns(), portal.formats, row, zone()));
+    return "SHOW";
+  }
+
+  void discardAll() {
+    if (transaction.isExplicit()) {
+      throw new SqlException("25001", "DISCARD ALL cannot run inside a transaction block");
+    }
+    transaction.resetAll();
+    close();
+  }
+
+  void deallocate(String name) {
+    statements.get(name);
+    statements.remove(name);
   }
 
   private ZoneId zone() {

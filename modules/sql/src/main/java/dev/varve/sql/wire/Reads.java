@@ -11,12 +11,11 @@ import dev.varve.server.auth.Authenticator;
 import dev.varve.server.auth.Caller;
 import dev.varve.server.route.Request;
 import dev.varve.server.route.Route;
-import dev.varve.sql.engine.Session;
+import dev.varve.sql.engine.Engine;
 import dev.varve.sql.engine.SqlException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -55,6 +54,10 @@ final class Reads {
   private final Authenticator.Visitor gate;
   private final String authorization;
   private @Nullable Bookmark transaction;
+
+  /** The last moment that settings named. It never changes, and finding a date asks a relay. */
+  private Map<List<String>, Bookmark> past = Map.of();
+
   private @Nullable Long lastT;
   private @Nullable Long beganNs;
 
@@ -122,18 +125,22 @@ final class Reads {
   }
 
   /** Returns the transaction's basis under the newest rights. The first to ask chooses it. */
-  Session.Context open(Request request) {
-    Session.Context context = at(request, transaction);
+  Engine.Context open(Request request) {
+    List<String> asked = settings.ofBasis();
+    Engine.Context context = at(request, transaction != null ? transaction : past.get(asked));
     transaction = context.db().bookmark();
+    if (request.optional("asOf") != null) {
+      past = Map.of(asked, transaction);
+    }
     return context;
   }
 
   /** Returns a basis under the newest rights. Null is the one that the settings ask for. */
-  Session.Context at(Request request, @Nullable Bookmark chosen) {
+  Engine.Context at(Request request, @Nullable Bookmark chosen) {
     return context(server.peer, settings, request, chosen);
   }
 
-  static Session.Context context(
+  static Engine.Context context(
       Connection peer, Settings settings, Request request, @Nullable Bookmark chosen) {
     Database fixed =
         new FilteredConnection(peer, request.client().viewer())
@@ -146,11 +153,8 @@ final class Reads {
     }
     Database db = fixed.within(limit);
     // A portal may go on after the settings have changed.
-    Map<Setting, String> then = new EnumMap<>(Setting.class);
-    for (Setting setting : Setting.values()) {
-      then.put(setting, settings.get(setting));
-    }
-    return new Session.Context(
+    Map<Setting, String> then = settings.now();
+    return new Engine.Context(
         db,
         request.client().name(),
         Setting.zone(settings.get(Setting.TIME_ZONE)),

@@ -1,7 +1,7 @@
 package dev.varve.sql.wire;
 
 import dev.varve.model.VarveException;
-import dev.varve.sql.engine.Session;
+import dev.varve.sql.engine.Engine;
 import dev.varve.sql.engine.SqlException;
 import dev.varve.sql.engine.Texts;
 import io.netty.buffer.ByteBuf;
@@ -123,13 +123,13 @@ final class Replies {
         });
   }
 
-  void describe(List<Session.Column> columns, Message.Formats formats) {
+  void describe(List<Engine.Column> columns, Message.Formats formats) {
     add(
         'T',
         out -> {
           out.writeShort(columns.size());
           for (int i = 0; i < columns.size(); i++) {
-            Session.Column column = columns.get(i);
+            Engine.Column column = columns.get(i);
             string(out, column.name());
             // It comes from no table's column, and its type has no modifier.
             out.writeInt(0).writeShort(0).writeInt(column.type().oid());
@@ -142,7 +142,7 @@ final class Replies {
 
   /** Adds a row, and returns a view of its bytes. */
   ByteBuf row(
-      List<Session.Column> columns, Message.Formats formats, @Nullable Object[] row, ZoneId zone) {
+      List<Engine.Column> columns, Message.Formats formats, @Nullable Object[] row, ZoneId zone) {
     int start = size();
     add(
         'D',

@@ -8,6 +8,8 @@ import dev.varve.sql.engine.Tokens;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts text into statements, and reads those that are {@link Command}s. */
@@ -38,7 +40,7 @@ final class Script {
         first = i + 1;
       }
     }
-    return parts.isEmpty() ? List.of(new Part("", new Command.Empty())) : parts;
+    return parts.isEmpty() ? List.of(new Part("", Command.EMPTY)) : parts;
   }
 
   private @Nullable Command whole() {
@@ -55,42 +57,77 @@ final class Script {
     return switch (first) {
       case "begin" -> {
         take("work", "transaction");
-        yield withModes(new Command.Begin("BEGIN"));
+        yield withModes(doing("BEGIN", on -> on.transaction.begin(on.out)));
       }
       case "start" -> {
         in.expect("transaction");
-        yield withModes(new Command.Begin("START TRANSACTION"));
+        yield withModes(doing("START TRANSACTION", on -> on.transaction.begin(on.out)));
       }
       case "commit", "end", "rollback", "abort" -> {
         take("work", "transaction");
-        yield first.equals("rollback") && take("to savepoint", "to")
-            ? new Command.RollbackTo(identifier())
-            : new Command.End(first.equals("commit") || first.equals("end"));
+        boolean commit = first.equals("commit") || first.equals("end");
+        String name = first.equals("rollback") && take("to savepoint", "to") ? identifier() : null;
+        yield new Command(
+            List.of(),
+            true,
+            (on, _) ->
+                name == null
+                    ? on.transaction.end(commit, on.out)
+                    : on.transaction.rollBackTo(name));
       }
-      case "savepoint" -> new Command.Savepoint(identifier());
+      case "savepoint" -> ofName("SAVEPOINT", (on, name) -> on.transaction.save(name));
       case "release" -> {
         take("savepoint");
-        yield new Command.Release(identifier());
+        yield ofName("RELEASE", (on, name) -> on.transaction.release(name));
       }
       case "set" -> set();
       case "reset" ->
-          take("all") ? new Command.ResetAll() : new Command.Set(name(), null, false, "RESET");
-      case "show" -> take("all") ? new Command.ShowAll() : new Command.Show(name());
+          take("all")
+              ? doing("RESET", on -> on.transaction.resetAll())
+              : set("RESET", name(), null, false);
+      case "show" -> {
+        String name = take("all") ? null : name();
+        yield new Command(
+            name == null ? List.of("name", "setting") : List.of(name),
+            false,
+            (on, portal) -> on.show(name, portal));
+      }
       case "discard" -> {
         in.expect("all");
-        yield new Command.DiscardAll();
+        yield doing("DISCARD ALL", Protocol::discardAll);
       }
       case "deallocate" -> {
         take("prepare");
-        yield new Command.Deallocate(take("all") ? null : identifier());
+        yield take("all")
+            ? doing("DEALLOCATE ALL", on -> on.statements.clear())
+            : ofName("DEALLOCATE", Protocol::deallocate);
       }
       default -> null;
     };
   }
 
+  private static Command doing(String tag, Consumer<Protocol> action) {
+    return new Command(
+        List.of(),
+        false,
+        (on, _) -> {
+          action.accept(on);
+          return tag;
+        });
+  }
+
+  private Command ofName(String tag, BiConsumer<Protocol, String> action) {
+    String name = identifier();
+    return doing(tag, on -> action.accept(on, name));
+  }
+
+  private static Command set(String tag, String name, @Nullable String value, boolean local) {
+    return doing(tag, on -> on.transaction.set(Setting.named(name), value, local));
+  }
+
   private Command set() {
     if (take("transaction", "session characteristics as transaction")) {
-      return withModes(new Command.SetModes());
+      return withModes(doing("SET", _ -> {}));
     }
     boolean local = !take("session") && take("local");
     String name;
@@ -101,10 +138,10 @@ final class Script {
       require("to", "=");
     }
     if (take("default")) {
-      return new Command.Set(name, null, local, "SET");
+      return set("SET", name, null, local);
     }
     List<String> value = in.list(() -> in.text(Kind.STRING, Kind.NUMBER, Kind.WORD, Kind.QUOTED));
-    return new Command.Set(name, String.join(", ", value), local, "SET");
+    return set("SET", name, String.join(", ", value), local);
   }
 
   /** A transaction reads one basis, which is as much as any level of isolation asks. */

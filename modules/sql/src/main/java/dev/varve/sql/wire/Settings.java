@@ -3,6 +3,7 @@ package dev.varve.sql.wire;
 import dev.varve.model.Coercion;
 import dev.varve.sql.engine.SqlException;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,16 +20,20 @@ final class Settings {
       Pattern.compile("\\G\\s*+(?:-c\\s*+|--)([\\w.-]++)=((?:[^\\s\\\\]++|\\\\.)*+)\\s*+");
 
   private final Map<Setting, String> initial = new EnumMap<>(Setting.class);
-  private final Map<Setting, String> committed = new EnumMap<>(Setting.class);
-  private final Map<Setting, String> uncommitted = new EnumMap<>(Setting.class);
-  private final Map<Setting, String> local = new EnumMap<>(Setting.class);
   private final Map<Setting, String> reported = new EnumMap<>(Setting.class);
+
+  // Each has every setting, and is replaced but never changed. Only the last has those of SET
+  // LOCAL.
+  private Map<Setting, String> committed = initial;
+  private Map<Setting, String> uncommitted = initial;
+  private Map<Setting, String> current = initial;
 
   /** Takes the parameters of a connection's first message. The token alone says who calls. */
   Settings(Map<String, String> parameters) {
     if (!DATABASE.equals(parameters.getOrDefault("database", parameters.get("user")))) {
       throw new SqlException("3D000", "the database must be " + DATABASE);
     }
+    EnumSet.allOf(Setting.class).forEach(setting -> initial.put(setting, setting.initial));
     String options = parameters.getOrDefault("options", "").stripLeading();
     Matcher option = OPTION.matcher(options);
     for (int at = 0; at < options.length(); at = option.end()) {
@@ -52,45 +57,50 @@ final class Settings {
   }
 
   String get(Setting setting) {
-    for (Map<Setting, String> layer : List.of(local, uncommitted, committed)) {
-      String value = layer.get(setting);
-      if (value != null) {
-        return value;
-      }
-    }
-    return checked(setting, null);
+    return Objects.requireNonNull(current.get(setting));
+  }
+
+  /** Returns the settings as they are now, whatever is set later. */
+  Map<Setting, String> now() {
+    return current;
   }
 
   /**
    * Returns a value as it would be kept. Null stands for the one that the connection began with.
    */
   String checked(Setting setting, @Nullable String value) {
-    return value == null ? initial.getOrDefault(setting, setting.initial) : setting.checked(value);
+    return value == null ? Objects.requireNonNull(initial.get(setting)) : setting.checked(value);
   }
 
   /** Takes a {@link #checked} value. */
   void set(Setting setting, String value, boolean isLocal) {
-    local.remove(setting);
-    (isLocal ? local : uncommitted).put(setting, value);
+    current = new EnumMap<>(current);
+    current.put(setting, value);
+    if (!isLocal) {
+      uncommitted = new EnumMap<>(uncommitted);
+      uncommitted.put(setting, value);
+    }
   }
 
   /** Returns what puts back the transaction's changes as they are now. */
   Runnable save() {
-    Map<Setting, String> lasting = new EnumMap<>(uncommitted);
-    Map<Setting, String> passing = new EnumMap<>(local);
+    Map<Setting, String> lasting = uncommitted;
+    Map<Setting, String> all = current;
     return () -> {
-      endTransaction(false);
-      uncommitted.putAll(lasting);
-      local.putAll(passing);
+      uncommitted = lasting;
+      current = all;
     };
   }
 
   void endTransaction(boolean commit) {
-    if (commit) {
-      committed.putAll(uncommitted);
-    }
-    uncommitted.clear();
-    local.clear();
+    committed = commit ? uncommitted : committed;
+    uncommitted = committed;
+    current = committed;
+  }
+
+  /** Returns those that choose a basis. */
+  List<String> ofBasis() {
+    return Setting.OF_BASIS.stream().map(this::get).toList();
   }
 
   /** Tells the client what has changed since it was last told. */

@@ -51,7 +51,7 @@ public final class SqlServer implements AutoCloseable {
   /** One read may hold thousands of messages, each of which takes more heap than it has bytes. */
   private static final int READ_BYTES = 4 << 10;
 
-  static final long WATCH_MS = 200;
+  private static final long WATCH_MS = 200;
   private static final Duration LAST_WORD = Duration.ofSeconds(2);
 
   final Authenticator gate;

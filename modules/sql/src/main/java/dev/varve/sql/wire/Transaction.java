@@ -40,10 +40,7 @@ final class Transaction {
 
   /** Throws if the transaction has failed, unless the command undoes that. Null is a query. */
   void admit(@Nullable Command command) {
-    if (state == State.FAILED
-        && !(command instanceof Command.End
-            || command instanceof Command.RollbackTo
-            || command instanceof Command.Empty)) {
+    if (state == State.FAILED && (command == null || !command.isAllowedAfterError())) {
       throw new SqlException(
           "25P02",
           "current transaction is aborted, commands ignored until end of transaction block");
@@ -95,16 +92,17 @@ final class Transaction {
     savepoints.subList(placeOf(name), savepoints.size()).clear();
   }
 
-  /** The basis stays, unless this undoes the setting that chose it. */
-  void rollBackTo(String name) {
+  /** The basis stays, unless this undoes the setting that chose it. Returns its tag. */
+  String rollBackTo(String name) {
     savepoints.subList(placeOf(name) + 1, savepoints.size()).clear();
-    List<String> chosenBy = Setting.OF_BASIS.stream().map(settings::get).toList();
+    List<String> chosenBy = settings.ofBasis();
     savepoints.getLast().restore().run();
-    if (!Setting.OF_BASIS.stream().map(settings::get).toList().equals(chosenBy)) {
+    if (!settings.ofBasis().equals(chosenBy)) {
       reads.forgetBasis();
       closePortals.run();
     }
     state = State.OPEN;
+    return "ROLLBACK";
   }
 
   private int placeOf(String name) {

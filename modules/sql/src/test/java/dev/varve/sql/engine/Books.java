@@ -2,8 +2,8 @@ package dev.varve.sql.engine;
 
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
-import dev.varve.sql.engine.Session.Column;
-import dev.varve.sql.engine.Session.Context;
+import dev.varve.sql.engine.Engine.Column;
+import dev.varve.sql.engine.Engine.Context;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -118,13 +118,13 @@ final class Books {
 
   /** Returns each row as its cells with bars between. */
   static List<String> ask(Database db, String sql, Object... arguments) {
-    return rows(new Session().prepare(context(db), sql, List.of()), context(db), arguments);
+    return rows(Engine.SHARED.prepare(context(db), sql, List.of()), context(db), arguments);
   }
 
-  static List<String> rows(Session.Prepared prepared, Context context, Object... arguments) {
+  static List<String> rows(Engine.Prepared prepared, Context context, Object... arguments) {
     List<Column> columns = prepared.columns();
     List<String> rows = new ArrayList<>();
-    try (Session.Rows answer = prepared.run(context, Arrays.asList(arguments))) {
+    try (Engine.Rows answer = prepared.run(context, Arrays.asList(arguments))) {
       for (Object[] row; (row = answer.next()) != null; ) {
         StringJoiner cells = new StringJoiner("|");
         for (int i = 0; i < row.length; i++) {

@@ -72,7 +72,7 @@ class LikePostgresTest {
     postgres.setEscapeProcessing(false);
     postgres.execute("SET TIME ZONE '" + Books.ZONE + "'");
     for (String table : List.of("claim", "claim_payments", "payment")) {
-      var all = new Session().prepare(Books.context(db), "SELECT * FROM " + table, List.of());
+      var all = Engine.SHARED.prepare(Books.context(db), "SELECT * FROM " + table, List.of());
       String columns =
           all.columns().stream().map(c -> c.name() + " " + c.type().label()).collect(joining(", "));
       postgres.execute("CREATE TEMPORARY TABLE %s (%s)".formatted(table, columns));
@@ -88,7 +88,7 @@ class LikePostgresTest {
 
   static String ofVarve(Database db, String sql) {
     try {
-      var prepared = new Session().prepare(Books.context(db), sql, List.of());
+      var prepared = Engine.SHARED.prepare(Books.context(db), sql, List.of());
       String heading =
           prepared.columns().stream()
               .map(c -> c.name() + ":" + c.type().label())

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.varve.api.Connection;
 import dev.varve.node.Embedded;
-import dev.varve.sql.engine.Session.Context;
+import dev.varve.sql.engine.Engine.Context;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,7 +20,7 @@ class RefusalsTest {
   private static final String MANY = " FROM generate_series(1, 2000000000) g";
 
   @AutoClose private final Connection varve;
-  private final Session session = new Session(new Memory(16 << 20));
+  private final Engine engine = new Engine(new Memory(16 << 20));
   private Duration limit = Duration.ofMinutes(1);
 
   RefusalsTest(@TempDir Path dir) {
@@ -132,7 +132,7 @@ class RefusalsTest {
 
   @Test
   void answersThatAreLeftOpenShareTheMemory() {
-    var large = session.prepare(context(), "SELECT g FROM generate_series(1, 70000) g", List.of());
+    var large = engine.prepare(context(), "SELECT g FROM generate_series(1, 70000) g", List.of());
     try (var _ = large.run(context(), List.of());
         var _ = large.run(context(), List.of())) {
       assertThat(catchThrowableOfType(SqlException.class, () -> large.run(context(), List.of())))
@@ -159,20 +159,19 @@ class RefusalsTest {
     String sql =
         "SELECT 1 FROM db a, db b, db c, db d, db e, db f, db g WHERE a._id = b._id"
             + " AND a._id <> 1".repeat(15_000);
-    var query = new Session(new Memory(1L << 30)).prepare(context(), sql, List.of());
+    var query = new Engine(new Memory(1L << 30)).prepare(context(), sql, List.of());
     limit = Duration.ofSeconds(1);
     assertThat(catchThrowableOfType(SqlException.class, () -> query.run(context(), List.of())))
         .hasMessageContaining("statement timeout");
   }
 
   @Test
-  void anotherThreadCanCancelIt() {
-    var outcome = CompletableFuture.supplyAsync(() -> refusal("SELECT count(*)" + MANY + ", db"));
-    while (!outcome.isDone()) {
-      session.cancel();
-      Thread.onSpinWait();
-    }
-    assertThat(outcome.join()).hasMessageContaining("user request");
+  void anotherThreadCanCancelIt() throws Exception {
+    var outcome = new FutureTask<>(() -> refusal("SELECT count(*)" + MANY + ", db"));
+    Thread thread = Thread.ofPlatform().start(outcome);
+    assertThat(thread.join(Duration.ofMillis(500))).isFalse();
+    thread.interrupt();
+    assertThat(outcome.get()).hasMessageContaining("user request");
     assertThat(ask("SELECT 1")).containsExactly("1");
   }
 
@@ -181,7 +180,7 @@ class RefusalsTest {
   }
 
   private List<String> ask(String sql) {
-    return Books.rows(session.prepare(context(), sql, List.of()), context());
+    return Books.rows(engine.prepare(context(), sql, List.of()), context());
   }
 
   private SqlException refusal(String sql) {

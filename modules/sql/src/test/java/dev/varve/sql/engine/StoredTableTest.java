@@ -63,7 +63,7 @@ class StoredTableTest {
   @Test
   void tablesFollowTheSchemaOfTheirMoment() {
     var prepared =
-        new Session().prepare(Books.context(varve.db()), "SELECT * FROM claim", List.of());
+        Engine.SHARED.prepare(Books.context(varve.db()), "SELECT * FROM claim", List.of());
     varve.transact("[[:db/add :claim/reserve :db/ident :claim/heldBack]]");
     Database now = varve.db();
     assertThat(ask(now, "SELECT sum(heldback), sum(\"heldBack\") FROM claim"))
@@ -162,7 +162,7 @@ class StoredTableTest {
     setPolicy();
     String sql =
         "SELECT number, reserve, (SELECT count(*) FROM claim WHERE number = 'C-2') FROM claim ORDER BY 1";
-    var prepared = new Session().prepare(Books.context(varve.db()), sql, List.of());
+    var prepared = Engine.SHARED.prepare(Books.context(varve.db()), sql, List.of());
     assertThat(Books.rows(prepared, Books.context(varve.db())))
         .containsExactly("C-1|10.50|1", "C-2|7|1");
     assertThat(Books.rows(prepared, Books.context(varve.db().as(ANN))))

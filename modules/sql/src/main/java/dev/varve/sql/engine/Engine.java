@@ -18,11 +18,11 @@ import org.h2.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection's queries. It is for one thread at a time, but for {@link #cancel}. Its calls
- * throw {@link SqlException}, or the {@code VarveException} of a read that failed.
+ * Runs queries within a share of memory. A call throws {@link SqlException}, or the {@code
+ * VarveException} of a read that failed, and ends if its thread is interrupted. Thread-safe.
  */
-public final class Session {
-  private static final Memory SHARED = new Memory(Runtime.getRuntime().maxMemory() / 4);
+public final class Engine {
+  public static final Engine SHARED = new Engine(new Memory(Runtime.getRuntime().maxMemory() / 4));
 
   /**
    * What a statement runs on.
@@ -44,14 +44,9 @@ public final class Session {
   public record Column(String name, SqlType type) {}
 
   private final Memory memory;
-  private volatile @Nullable Run running;
 
-  Session(Memory memory) {
+  Engine(Memory memory) {
     this.memory = memory;
-  }
-
-  public Session() {
-    this(SHARED);
   }
 
   /**
@@ -80,18 +75,9 @@ public final class Session {
         });
   }
 
-  /** Makes the call in progress throw, if there is one. Any thread may ask, again and again. */
-  public void cancel() {
-    Run run = running;
-    if (run != null) {
-      run.cancel();
-    }
-  }
-
   /** Gives back the run's memory if the work fails. */
   private <T> T within(Context context, Function<Run, T> work) {
     Run run = new Run(context, memory.new Account());
-    running = run;
     T result = null;
     try {
       result = work.apply(run);
@@ -99,7 +85,6 @@ public final class Session {
     } catch (StackOverflowError _) {
       throw new SqlException("54001", "the statement is nested too deeply");
     } finally {
-      running = null;
       if (result == null) {
         run.memory.close();
       }
