@@ -78,11 +78,6 @@ final class Aggregates {
     };
   }
 
-  static String direction(Order order) {
-    return (order.isDescending() ? " DESC" : " ASC")
-        + (order.hasNullsFirst() ? " NULLS FIRST" : " NULLS LAST");
-  }
-
   Term term() {
     Options options = call.options();
     Window window = options.over();
@@ -137,7 +132,10 @@ final class Aggregates {
     for (Order each : order) {
       Term key = run.casts.ordered(expressions.term(each.key()));
       inputs.add(key);
-      keys.add(key + direction(each));
+      keys.add(
+          key
+              + (each.isDescending() ? " DESC" : "")
+              + (each.hasNullsFirst() ? " NULLS FIRST" : " NULLS LAST"));
     }
     return String.join(", ", keys);
   }
@@ -148,7 +146,7 @@ final class Aggregates {
     inputs.addAll(partition);
     String order = order(window.order());
     scope.hasWindows = true;
-    partition.add(scope.holdings.window(inputs));
+    partition.add(scope.holdings.row(inputs));
     String frame =
         AGGREGATES.contains(name)
             ? window.frame()
@@ -203,13 +201,6 @@ final class Aggregates {
         });
   }
 
-  /**
-   * Counts a long value that a window may keep. The call also keeps the type of a constant NULL.
-   */
-  private Term kept(Term value) {
-    return over.isEmpty() ? value : scope.holdings.value(value, 2 * Holdings.SLOT_BYTES);
-  }
-
   private Term windowed(String name, List<Term> arguments) {
     int count = arguments.size();
     if (count == 0 && name.matches("row_number|rank|dense_rank|percent_rank|cume_dist")) {
@@ -217,14 +208,16 @@ final class Aggregates {
     } else if (count == 1 && name.equals("ntile")) {
       return h2(INT4, name, distance(name, arguments.getFirst(), 1));
     } else if (count == 1 && name.matches("lag|lead|first_value|last_value")) {
-      return h2(arguments.getFirst().type(), name, kept(arguments.getFirst()));
+      return h2(arguments.getFirst().type(), name, scope.holdings.kept(arguments.getFirst()));
     } else if ((count == 2 || count == 3) && name.matches("lag|lead")) {
       Term otherwise =
           count == 3 ? arguments.get(2) : run.constant(arguments.getFirst().type(), null);
       List<Term> both = run.casts.unify(name, List.of(arguments.getFirst(), otherwise));
       Term distance = distance(name, arguments.get(1), 0);
       return h2(
-          both.getFirst().type(), name, kept(both.get(0)) + ", " + distance + ", " + both.get(1));
+          both.getFirst().type(),
+          name,
+          scope.holdings.kept(both.get(0)) + ", " + distance + ", " + both.get(1));
     }
     throw missing(name, arguments);
   }
@@ -258,7 +251,7 @@ final class Aggregates {
     }
     Casts.distinguishable(value);
 
-    Term input = kept(value);
+    Term input = over.isEmpty() ? value : scope.holdings.kept(value);
     if (name.matches("min|max") && type != BOOL && type != SqlType.BYTEA) {
       return total(type, name, input);
     } else if (name.startsWith("bool_") && type == BOOL) {

@@ -8,6 +8,8 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.List;
 import org.h2.value.TypeInfo;
 import org.h2.value.Value;
 import org.h2.value.ValueBigint;
@@ -118,6 +120,13 @@ enum Carrier {
           case VARCHAR -> value.getString();
           default -> value;
         };
+  }
+
+  /** Returns the {@link #key}s of a row's first values, which are those of some terms. */
+  static List<@Nullable Object> keys(List<Term> terms, Value[] row) {
+    @Nullable Object[] keys = new Object[terms.size()];
+    Arrays.setAll(keys, i -> key(terms.get(i).type(), row[i]));
+    return Arrays.asList(keys);
   }
 
   /** Varve's years are 0 to 9999, and this leaves over a century on each side. */

@@ -235,21 +235,20 @@ final class Expressions {
       test = (isCorrelated ? inner.imported(left) : local) + " " + test;
       results = both.subList(1, 2);
     }
-    String sql = selection.sql(results);
-    if (inner.hasWindows && !isCorrelated) {
-      // H2 would run it again for each row.
-      sql = translator.runOnce(sql, results.stream().map(Term::type).toList());
-    }
+    Relation rows =
+        translator.relation(
+            results.stream().map(Term::type).toList(),
+            selection.rows(results, test.equals("EXISTS") ? 1 : Selection.ALL_ROWS));
+    rows.imports = inner.imports;
     Term outcome =
-        run.term(test.isEmpty() ? results.getFirst().type() : BOOL, "%s (%s)", test, sql);
+        run.term(test.isEmpty() ? results.getFirst().type() : BOOL, "%s (%s)", test, rows.query());
     if (!isCorrelated) {
       return outcome;
     }
-    String statement = "SELECT " + outcome;
     Function<Value[], Value> forRow =
         arguments -> {
           inner.arguments = arguments;
-          Value value = run.h2.value(statement, arguments);
+          Value value = run.h2.value(outcome, arguments);
           inner.holdings.release();
           return value;
         };

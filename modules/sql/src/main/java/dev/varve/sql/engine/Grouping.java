@@ -71,6 +71,7 @@ final class Grouping implements Source {
     run = translator.run;
     inputs = new ArrayList<>(terms);
     relation = translator.relation(terms.stream().map(Term::type).toList(), this);
+    relation.imports = scope.imports;
     scope.relations.clear();
     scope.relations.add(relation);
     if (keys.isEmpty()) {
@@ -146,15 +147,10 @@ final class Grouping implements Source {
     return inputs.indexOf(term);
   }
 
-  /** The groups of a subquery may depend on the outer row. */
-  @Override
-  public boolean isSteady() {
-    return scope.imports.isEmpty();
-  }
-
   @Override
   public Iterator<Value[]> scan(BitSet used) {
     Map<List<@Nullable Object>, Group> groups = new LinkedHashMap<>();
+    List<Term> keyTerms = List.copyOf(inputs.subList(0, keys.size()));
     Set<List<?>> seen = new HashSet<>();
     if (keys.isEmpty()) {
       groups.put(List.of(), start(0, new Value[0]));
@@ -163,12 +159,9 @@ final class Grouping implements Source {
         "SELECT " + Expressions.join(inputs, ", ") + source,
         scope.arguments,
         row -> {
-          @Nullable Object[] key = new Object[keys.size()];
-          Arrays.setAll(key, i -> Carrier.key(relation.types.get(i), row[i]));
-          add(
-              row,
-              groups.computeIfAbsent(Arrays.asList(key), _ -> start(groups.size(), row)),
-              seen);
+          List<@Nullable Object> key = Carrier.keys(keyTerms, row);
+          add(row, groups.computeIfAbsent(key, _ -> start(groups.size(), row)), seen);
+          return true;
         });
     return groups.values().stream()
         .map(group -> Stream.concat(group.keys.stream(), group.totals.stream().map(Total::result)))

@@ -6,7 +6,6 @@ import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -15,23 +14,23 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.h2.api.ErrorCode;
 import org.h2.command.query.Query;
 import org.h2.engine.SessionLocal;
 import org.h2.jdbc.JdbcConnection;
 import org.h2.message.DbException;
-import org.h2.result.ResultInterface;
 import org.h2.result.ResultTarget;
 import org.h2.value.CompareMode;
 import org.h2.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run's use of H2, which joins, filters and sorts for it. The run borrows an empty database in
- * memory, adds its tables, and takes them out again. H2 keeps no plan or result beyond that, so one
- * caller's rows cannot reach another. It is public only because H2 calls it.
+ * A run's use of H2, which joins and filters rows, and works out windows and sets. The run borrows
+ * an empty database in memory, adds its tables, and takes them out again. H2 keeps no plan or
+ * result beyond that, so one caller's rows cannot reach another. It is public only because H2 calls
+ * it.
  */
 public final class H2 {
   /** H2's rewrites of conditions are off, since they only help indexes that Varve lacks. */
@@ -55,7 +54,7 @@ public final class H2 {
     this.run = run;
   }
 
-  /** Does work that may {@link #query} these tables. */
+  /** Does work that may {@link #stream} these tables. */
   <T> T with(List<Relation> tables, Supplier<T> work) {
     JdbcConnection connection = Objects.requireNonNullElseGet(IDLE.poll(), H2::connect);
     SessionLocal local = (SessionLocal) connection.getSession();
@@ -76,60 +75,33 @@ public final class H2 {
     }
   }
 
-  /** Runs a query whose text has charged for each row that it gives. */
-  List<Value[]> query(String sql, int width) {
-    List<Value[]> rows = new ArrayList<>();
-    try (ResultInterface result = Objects.requireNonNull(session).prepare(sql).query(0)) {
-      while (result.next()) {
-        Value[] row = result.currentRow();
-        rows.add(row.length == width ? row : Arrays.copyOf(row, width));
-      }
-    }
-    return rows;
-  }
-
-  /** Hands on each row as it is made, if the query does not sort or have windows. */
-  void stream(String sql, Value[] arguments, Consumer<Value[]> taker) {
-    plan(sql, arguments)
-        .query(
-            0,
-            new ResultTarget() {
-              @Override
-              public void addRow(Value... row) {
-                taker.accept(row);
-              }
-
-              @Override
-              public long getRowCount() {
-                return 0;
-              }
-
-              @Override
-              public void limitsWereApplied() {}
-            });
-  }
-
-  int compare(Value a, Value b) {
-    return Objects.requireNonNull(session).compare(a, b);
-  }
-
-  /** Runs a query of one value. */
-  Value value(String sql, Value[] arguments) {
-    try (ResultInterface result = plan(sql, arguments).query(0)) {
-      result.next();
-      return result.currentRow()[0];
-    }
-  }
-
-  /** Keeps the plan until the run ends. */
-  private Query plan(String sql, Value[] arguments) {
+  /**
+   * Hands on each row until the taker returns false: as it is made, unless the query has windows or
+   * sets. The plan is kept until the run ends.
+   */
+  void stream(String sql, Value[] arguments, Predicate<Value[]> taker) {
     Query query = plans.get(sql);
     if (query == null) {
       query = (Query) Objects.requireNonNull(session).prepare(sql);
       plans.put(sql, query);
     }
     query.getParameters().forEach(each -> each.setValue(arguments[each.getIndex()]));
-    return query;
+    try {
+      query.query(0, new Target(taker));
+    } catch (Enough _) {
+      // H2 has no other way to stop, but for a limit, whose rows it would hold.
+    }
+  }
+
+  /** Works out an expression. */
+  Value value(Term term, Value... arguments) {
+    List<Value> found = new ArrayList<>(1);
+    stream("SELECT " + term, arguments, row -> found.add(row[0]));
+    return found.getFirst();
+  }
+
+  int compare(Value a, Value b) {
+    return Objects.requireNonNull(session).compare(a, b);
   }
 
   private static JdbcConnection connect() {
@@ -201,6 +173,31 @@ public final class H2 {
   public static byte @Nullable [] getVarbinary(int callback, Value... arguments) {
     Value result = RUN.get().callBack(callback, arguments);
     return Run.isNull(result) ? null : result.getBytesNoCopy();
+  }
+
+  private static final class Enough extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Enough() {
+      super(null, null, false, false);
+    }
+  }
+
+  private record Target(Predicate<Value[]> taker) implements ResultTarget {
+    @Override
+    public void addRow(Value... row) {
+      if (!taker.test(row)) {
+        throw new Enough();
+      }
+    }
+
+    @Override
+    public long getRowCount() {
+      return 0;
+    }
+
+    @Override
+    public void limitsWereApplied() {}
   }
 
   /** H2's own order is that of UTF-16, which puts emoji before some letters. */

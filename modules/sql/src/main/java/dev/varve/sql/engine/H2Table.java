@@ -63,7 +63,7 @@ final class H2Table extends VirtualTable {
   /** Otherwise H2 would run a subquery again for each row. */
   @Override
   public boolean isDeterministic() {
-    return relation.source.isSteady();
+    return relation.imports.isEmpty();
   }
 
   @Override

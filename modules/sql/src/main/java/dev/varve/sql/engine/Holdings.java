@@ -1,25 +1,21 @@
 package dev.varve.sql.engine;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.h2.value.Value;
 import org.h2.value.ValueBoolean;
 
 /**
- * Counts the memory that H2 holds for one SELECT. H2 has no limit of its own, so the translation
- * puts a call wherever H2 keeps something: each result, distinct row and row of a window.
+ * Counts the memory that one SELECT holds. H2 has no limit of its own, so the translation puts a
+ * call wherever its windows and sets keep something.
  */
 final class Holdings {
   /** What H2 keeps for each expression of a window's row, values of this size too. */
-  static final int SLOT_BYTES = 128;
+  private static final int SLOT_BYTES = 128;
 
   private final Run run;
   private final List<Relation> relations;
-  private final Set<List<Value>> seen = new HashSet<>();
   private long bytes;
 
   /** The window functions and results that each window's row has. */
@@ -30,39 +26,21 @@ final class Holdings {
     this.relations = relations;
   }
 
-  /** Returns the same value, and counts what it takes beyond {@code free} bytes. */
-  Term value(Term value, int free) {
+  /**
+   * Returns the same value, and counts it if it is long. The call also keeps the type of a NULL.
+   */
+  Term kept(Term value) {
     return forEachRow(
         value.type(),
         List.of(value),
         values -> {
-          add(Math.max(0, Memory.bytes(values[0]) - free));
+          add(Math.max(0, Memory.bytes(values[0]) - SLOT_BYTES));
           return values[0];
         });
   }
 
-  /** Returns the same values, and counts them as a row. */
-  List<Term> row(List<Term> values) {
-    return IntStream.range(0, values.size())
-        .mapToObj(i -> value(values.get(i), i == 0 ? -Memory.ROW_BYTES : 0))
-        .toList();
-  }
-
-  /** Returns TRUE, and counts a row that is new. */
-  Term distinct(List<Term> terms) {
-    return forEachRow(
-        SqlType.BOOL,
-        terms,
-        values -> {
-          if (seen.add(List.of(values).subList(0, terms.size()))) {
-            add(Memory.bytes(values) + 2 * Memory.ROW_BYTES);
-          }
-          return ValueBoolean.TRUE;
-        });
-  }
-
-  /** Returns TRUE, and counts a window's inputs, its slots and the rows that H2 is reading. */
-  Term window(List<Term> inputs) {
+  /** Returns TRUE, and counts some values, the slots and the rows that H2 is reading. */
+  Term row(List<Term> inputs) {
     return forEachRow(
         SqlType.BOOL,
         inputs,
@@ -84,7 +62,6 @@ final class Holdings {
   /** Forgets what one run of a subquery held. */
   void release() {
     add(-bytes);
-    seen.clear();
   }
 
   void add(long more) {

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Spliterators;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
 import org.h2.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +38,11 @@ final class Relation {
   /** The columns that the query equates with something. */
   final BitSet keys = new BitSet();
 
+  /** The outer query's values that its rows depend on. With any, no scan may serve for another. */
+  List<Term> imports = List.of();
+
   final Run run;
-  final Source source;
+  private final Source source;
   private final Map<BitSet, Hashed> hashed = new HashMap<>();
   private Value[] current = {};
 
@@ -50,8 +53,10 @@ final class Relation {
     this.source = source;
   }
 
-  static <T> Stream<T> stream(Iterator<T> items) {
-    return StreamSupport.stream(Spliterators.spliteratorUnknownSize(items, 0), false);
+  /** Returns a query of all its columns. */
+  String query() {
+    List<Term> all = IntStream.range(0, types.size()).mapToObj(this::column).toList();
+    return "SELECT " + Expressions.join(all, ", ") + " FROM " + name;
   }
 
   Term column(int index) {
@@ -110,13 +115,14 @@ final class Relation {
     Value indexed = best >= 0 && cost(best) < Source.UNINDEXED ? wanted[best] : null;
     List<@Nullable Object> key = key(given, wanted);
     Hashed table = hashed.computeIfAbsent(given, Hashed::new);
-    if (source.isSteady() && table.grow(indexed != null)) {
+    if (imports.isEmpty() && table.grow(indexed != null)) {
       return table.rows.getOrDefault(key, List.of()).iterator();
     }
     if (given.isEmpty()) {
       return source.scan(used);
     }
-    return stream(indexed == null ? source.scan(used) : source.find(best, indexed, used))
+    Iterator<Value[]> some = indexed == null ? source.scan(used) : source.find(best, indexed, used);
+    return StreamSupport.stream(Spliterators.spliteratorUnknownSize(some, 0), false)
         .filter(row -> key(given, row).equals(key))
         .iterator();
   }

@@ -14,20 +14,26 @@ import dev.varve.sql.engine.Syntax.Resolved;
 import dev.varve.sql.engine.Syntax.Select;
 import dev.varve.sql.engine.Syntax.Subquery;
 import dev.varve.sql.engine.Syntax.Window;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.h2.value.Value;
+import org.h2.value.ValueNull;
 import org.jspecify.annotations.Nullable;
 
 /** One SELECT with its order and limit, checked by PostgreSQL's rules and translated for H2. */
 final class Selection {
-  /** More rows than memory could hold, and few enough that H2 can add an offset to them. */
-  private static final long ALL_ROWS = 1_000_000_000;
+  /** More rows than memory could hold, and few enough to add an offset to. */
+  static final long ALL_ROWS = 1_000_000_000;
 
   private static final int MAX_COLUMNS = 1664;
 
@@ -44,8 +50,8 @@ final class Selection {
   private final Sorting sorting;
 
   private final List<Term> hidden = new ArrayList<>();
-  private final @Nullable Term offset;
-  private final @Nullable Term limit;
+  private final LongSupplier offset;
+  private final LongSupplier limit;
 
   /** The scope has the tables of FROM, whose translation is given. */
   Selection(Translator translator, Scope scope, Select select, Query query, String from) {
@@ -85,8 +91,8 @@ final class Selection {
       clauses.append(" QUALIFY ").append(isFirst);
     }
     Expressions constants = new Expressions(translator, new Scope(run, scope, true));
-    offset = query.offset() == null ? null : count(constants.term(query.offset()), "OFFSET", 0);
-    limit = query.limit() == null ? null : count(constants.term(query.limit()), "LIMIT", ALL_ROWS);
+    offset = count(constants, query.offset(), "OFFSET", 0);
+    limit = count(constants, query.limit(), "LIMIT", ALL_ROWS);
   }
 
   List<String> names() {
@@ -97,54 +103,45 @@ final class Selection {
     return values;
   }
 
-  /** Returns what makes its rows, for results as {@link #sql} takes them. */
-  Supplier<List<Value[]>> rows(List<Term> results) {
-    Term most = limit;
-    Term skipped = offset == null ? run.constant(SqlType.INT8, 0) : offset;
-    if (isDistinct
-        || scope.hasWindows
-        || sorting.keys.isEmpty()
-        || most == null
-        || most.constant() == null
-        || skipped.constant() == null) {
-      String sql = sql(results);
-      return () -> run.h2.query(sql, results.size());
-    }
-    List<Term> all = Stream.concat(results.stream(), hidden.stream()).toList();
+  /**
+   * Returns what makes its rows. They are sorted here, since H2 would keep them all to sort them.
+   *
+   * @param results its values, which the caller may have converted to other types
+   * @param most how many rows the caller needs
+   */
+  Source rows(List<Term> results, long most) {
+    List<Term> all =
+        Stream.concat(results.stream(), hidden.stream())
+            .map(each -> scope.hasWindows ? scope.holdings.kept(each) : each)
+            .toList();
     String sql = "SELECT " + Expressions.join(all, ", ") + clauses;
-    return () -> {
-      long start = skipped.value("OFFSET").getLong();
-      return sorting
-          .first(start + most.value("LIMIT").getLong(), sql)
-          .skip(start)
-          .map(row -> Arrays.copyOf(row, results.size()))
-          .toList();
+    return _ -> {
+      long start = offset.getAsLong();
+      long count = Math.min(most, limit.getAsLong());
+      Stream<Value[]> rows = count == 0 ? Stream.empty() : first(start + count, sql, results);
+      return rows.skip(start).map(row -> Arrays.copyOf(row, results.size())).iterator();
     };
   }
 
-  /** Returns the query, with results that the caller may have converted to other types. */
-  String sql(List<Term> results) {
-    List<Term> counted = new ArrayList<>(results);
-    if (isDistinct) {
-      Term count = scope.holdings.distinct(values);
-      counted.set(0, run.onlyIf(count, results.getFirst()));
-    } else {
-      counted = scope.holdings.row(results);
-    }
-    return "SELECT "
-        + (isDistinct ? "DISTINCT " : "")
-        + Expressions.join(counted, ", ")
-        + clauses
-        + (sorting.keys.isEmpty() ? "" : " ORDER BY ")
-        + Expressions.join(sorting.keys.stream().map(this::sql).toList(), ", ")
-        + (offset == null ? "" : " OFFSET " + offset + " ROWS")
-        + (limit == null ? "" : " FETCH NEXT " + limit + " ROWS ONLY");
-  }
-
-  private String sql(Sorting.Key key) {
-    int extra = key.column() - values.size();
-    Object column = extra < 0 ? key.column() + 1 : scope.holdings.value(hidden.get(extra), 0);
-    return column + Aggregates.direction(key.order());
+  private Stream<Value[]> first(long count, String sql, List<Term> results) {
+    boolean isSorted = !sorting.keys.isEmpty();
+    Queue<Value[]> rows = isSorted ? new PriorityQueue<>(sorting.reversed()) : new ArrayDeque<>();
+    Set<List<@Nullable Object>> seen = new HashSet<>();
+    run.h2.stream(
+        sql,
+        scope.arguments,
+        row -> {
+          if (!isDistinct || seen.add(Carrier.keys(results, row))) {
+            scope.holdings.add(Memory.bytes(row) + (isDistinct ? 2 * Memory.ROW_BYTES : 0));
+            rows.add(row);
+          }
+          if (rows.size() > count) {
+            long dropped = Memory.bytes(rows.remove());
+            scope.holdings.add(isDistinct ? 0 : -dropped);
+          }
+          return isSorted || rows.size() < count;
+        });
+    return isSorted ? rows.stream().sorted(sorting) : rows.stream();
   }
 
   private void add(Output output) {
@@ -277,15 +274,16 @@ final class Selection {
     sorting.keys.add(new Sorting.Key(column, order));
   }
 
-  private Term count(Term count, String clause, long ifNull) {
-    Run.Operation checked =
-        a -> {
-          if (a.values()[0] != null && a.whole(0) < 0) {
-            throw new SqlException(
-                ifNull == 0 ? "2201X" : "2201W", clause + " must not be negative");
-          }
-          return a.values()[0] == null ? ifNull : Math.min(a.whole(0), ALL_ROWS);
-        };
-    return run.apply(SqlType.INT8, checked, run.casts.require(count, SqlType.INT8, clause));
+  private LongSupplier count(
+      Expressions constants, @Nullable Expr given, String clause, long ifNull) {
+    Term count =
+        given == null ? null : run.casts.require(constants.term(given), SqlType.INT8, clause);
+    return () -> {
+      Value value = count == null ? ValueNull.INSTANCE : run.h2.value(count);
+      if (!Run.isNull(value) && value.getLong() < 0) {
+        throw new SqlException(ifNull == 0 ? "2201X" : "2201W", clause + " must not be negative");
+      }
+      return Run.isNull(value) ? ifNull : Math.min(value.getLong(), ALL_ROWS);
+    };
   }
 }

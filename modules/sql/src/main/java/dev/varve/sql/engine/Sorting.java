@@ -4,8 +4,6 @@ import dev.varve.sql.engine.Syntax.Order;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.stream.Stream;
 import org.h2.value.Value;
 
 /** An order of rows. */
@@ -18,22 +16,6 @@ final class Sorting implements Comparator<Value[]> {
 
   Sorting(Run run) {
     this.run = run;
-  }
-
-  /** Keeps only the first rows of a query. H2 would keep them all, and sort them afterwards. */
-  Stream<Value[]> first(long count, String sql) {
-    PriorityQueue<Value[]> lastFirst = new PriorityQueue<>(reversed());
-    run.h2.stream(
-        sql,
-        new Value[0],
-        row -> {
-          run.memory.add(Memory.bytes(row));
-          lastFirst.add(row);
-          if (lastFirst.size() > count) {
-            run.memory.add(-Memory.bytes(lastFirst.remove()));
-          }
-        });
-    return lastFirst.stream().sorted(this);
   }
 
   @Override

@@ -11,11 +11,6 @@ interface Source {
 
   Iterator<Value[]> scan(BitSet used);
 
-  /** Tells whether every scan of one run gives the same rows. */
-  default boolean isSteady() {
-    return true;
-  }
-
   /** Guesses how many rows share a value of a column, if it has an index. */
   default int cost(int column) {
     return UNINDEXED;

@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -138,7 +137,10 @@ final class Translator {
   private Draft selected(Query query, Scope scope) {
     Selection selection = select(query, scope);
     List<Term> values = selection.values();
-    return new Draft(selection.names(), values, types -> once(selection.rows(cast(values, types))));
+    return new Draft(
+        selection.names(),
+        values,
+        types -> once(selection.rows(cast(values, types), Selection.ALL_ROWS)));
   }
 
   /** Each pair of sides settles its own types, which an outer pair may then widen. */
@@ -158,9 +160,10 @@ final class Translator {
     }
     String sql =
         Stream.of(left, right)
-            .map(side -> copy(relation(types, side.maker.withTypes(types)), types))
+            .map(side -> relation(types, side.maker.withTypes(types)))
+            .map(side -> side.query() + " WHERE " + new Holdings(run, List.of(side)).row(List.of()))
             .collect(Collectors.joining(" " + operator + " "));
-    return convertible(left.names, types, once(() -> run.h2.query(sql, types.size())));
+    return convertible(left.names, types, rowsOf(sql));
   }
 
   private Draft listed(ValueList list, Expressions expressions) {
@@ -177,9 +180,10 @@ final class Translator {
     for (int i = 0; i < rows.size(); i++) {
       int row = i;
       values.add(
-          columns.stream()
-              .map(column -> held(column.get(row).value("VALUES")))
-              .toArray(Value[]::new));
+          held(
+              columns.stream()
+                  .map(column -> column.get(row).value("VALUES"))
+                  .toArray(Value[]::new)));
     }
     return convertible(
         IntStream.rangeClosed(1, width).mapToObj(i -> "column" + i).toList(),
@@ -187,9 +191,9 @@ final class Translator {
         _ -> values.iterator());
   }
 
-  private Value held(Value value) {
-    run.memory.add(Memory.bytes(value));
-    return value;
+  private Value[] held(Value[] row) {
+    run.memory.add(Memory.bytes(row));
+    return row;
   }
 
   /** Returns rows that have types of their own, and are converted if they need others. */
@@ -202,8 +206,10 @@ final class Translator {
           if (types.equals(own)) {
             return source;
           }
-          String sql = copy(relation(own, source), types);
-          return once(() -> run.h2.query(sql, types.size()));
+          Relation given = relation(own, source);
+          List<Term> columns = IntStream.range(0, own.size()).mapToObj(given::column).toList();
+          return rowsOf(
+              "SELECT " + Expressions.join(cast(columns, types), ", ") + " FROM " + given.name);
         });
   }
 
@@ -344,16 +350,12 @@ final class Translator {
     return relations.getLast();
   }
 
-  /** Returns a query that reads another's rows, which are made once. */
-  String runOnce(String sql, List<SqlType> types) {
-    return copy(relation(types, once(() -> run.h2.query(sql, types.size()))), types);
-  }
-
-  private String copy(Relation relation, List<SqlType> types) {
-    Holdings holdings = new Holdings(run, List.of(relation));
-    List<Term> columns = IntStream.range(0, types.size()).mapToObj(relation::column).toList();
-    List<Term> counted = holdings.row(cast(columns, types));
-    return "SELECT %s FROM %s".formatted(Expressions.join(counted, ", "), relation.name);
+  private Source rowsOf(String sql) {
+    return once(_ -> {
+      List<Value[]> rows = new ArrayList<>();
+      run.h2.stream(sql, new Value[0], row -> rows.add(held(row)));
+      return rows.iterator();
+    });
   }
 
   private List<Term> cast(List<Term> values, List<SqlType> types) {
@@ -380,11 +382,12 @@ final class Translator {
         .toList();
   }
 
-  private static Source once(Supplier<List<Value[]>> query) {
+  private static Source once(Source source) {
     List<List<Value[]>> made = new ArrayList<>(1);
-    return _ -> {
+    return used -> {
       if (made.isEmpty()) {
-        made.add(query.get());
+        made.add(new ArrayList<>());
+        source.scan(used).forEachRemaining(made.getFirst()::add);
       }
       return made.getFirst().iterator();
     };
