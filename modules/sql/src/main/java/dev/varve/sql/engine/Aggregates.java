@@ -15,11 +15,13 @@ import dev.varve.sql.engine.Syntax.Order;
 import dev.varve.sql.engine.Syntax.Window;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.h2.value.Value;
 import org.h2.value.ValueBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +99,9 @@ final class Aggregates {
     }
     if (filter != null && !arguments.isEmpty()) {
       // Aggregates skip NULL. H2's own FILTER fails if the first group has no row that passes.
-      arguments.set(0, run.onlyIf(filter, arguments.getFirst()));
+      Term value = arguments.getFirst();
+      arguments.set(
+          0, run.opaque(run.term(value.type(), "CASE WHEN %s THEN %s END", filter, value)));
     }
     over = window == null ? "" : over(window, call.name());
     Term result =
@@ -307,12 +311,11 @@ final class Aggregates {
     }
     List<Term> terms = new ArrayList<>(inputs.subList(1, inputs.size()));
     terms.set(0, value);
-    Sorting order = new Sorting(run);
-    call.options()
-        .order()
-        .forEach(each -> order.keys.add(new Sorting.Key(order.keys.size() + 1, each)));
-    if (isDistinct) {
-      order.keys.add(new Sorting.Key(0, new Order(first, false, false)));
+    List<Order> keys = call.options().order();
+    Comparator<Value[]> order =
+        isDistinct ? run.h2.order(0, new Order(first, false, false)) : (_, _) -> 0;
+    for (int i = keys.size(); i > 0; i--) {
+      order = run.h2.order(i, keys.get(i - 1)).thenComparing(order);
     }
     return Objects.requireNonNull(groups).joined(terms, separator, order, isDistinct);
   }

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's conversions between types, written or implied. */
@@ -81,6 +82,12 @@ final class Casts {
               .formatted(clause, type.sqlName(), term.typeName()));
     }
     return cast(term, type);
+  }
+
+  List<Term> cast(List<Term> terms, List<SqlType> types) {
+    return IntStream.range(0, types.size())
+        .mapToObj(i -> cast(terms.get(i), types.get(i)))
+        .toList();
   }
 
   Term cast(Term term, SqlType to) {

@@ -220,7 +220,7 @@ final class Expressions {
     Term operand = subquery.operand() == null ? null : term(subquery.operand());
     Scope inner = new Scope(run, scope, false);
     Selection selection = translator.select(subquery.query(), inner);
-    List<Term> results = selection.values();
+    List<Term> results = selection.values;
     String test = subquery.use();
     if (!test.equals("EXISTS") && results.size() != 1) {
       throw new SqlException("42601", "subquery must return only one column");
@@ -241,7 +241,11 @@ final class Expressions {
             selection.rows(results, test.equals("EXISTS") ? 1 : Selection.ALL_ROWS));
     rows.imports = inner.imports;
     Term outcome =
-        run.term(test.isEmpty() ? results.getFirst().type() : BOOL, "%s (%s)", test, rows.query());
+        run.term(
+            test.isEmpty() ? results.getFirst().type() : BOOL,
+            "%s (%s)",
+            test,
+            rows.query(rows.types));
     if (!isCorrelated) {
       return outcome;
     }

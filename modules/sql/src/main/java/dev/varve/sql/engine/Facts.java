@@ -7,10 +7,10 @@ import dev.varve.peer.FilteredConnection.Batches;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
-import java.util.function.LongSupplier;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,21 +22,23 @@ final class Facts extends Datoms.Source {
   /** A shorter batch is not worth a hand-over, or has large values that nothing counts. */
   private static final int LEAST_AHEAD = 256;
 
-  private static final Executor READERS =
-      Executors.newFixedThreadPool(
-          Runtime.getRuntime().availableProcessors(),
-          Thread.ofPlatform().daemon().name("sql-scan").factory());
+  private static final ThreadPoolExecutor READERS =
+      (ThreadPoolExecutor)
+          Executors.newFixedThreadPool(
+              Runtime.getRuntime().availableProcessors(),
+              Thread.ofPlatform().daemon().name("sql-scan").factory());
 
   private final Run run;
   private final Batches scan;
-  private final LongSupplier growth;
+  private final LongUnaryOperator growth;
+  private long bytes;
   private List<Datom> batch = List.of();
   private int at;
   private boolean hasMore = true;
   private @Nullable FutureTask<List<Datom>> ahead;
 
-  /** Asks {@code growth} for the size of each batch but the first. */
-  Facts(Run run, Batches scan, LongSupplier growth) {
+  /** Takes what gives a batch's size from that of the one before, or from 0. */
+  Facts(Run run, Batches scan, LongUnaryOperator growth) {
     this.run = run;
     this.scan = scan;
     this.growth = growth;
@@ -49,25 +51,22 @@ final class Facts extends Datoms.Source {
       if (ahead == null && !hasMore) {
         return null;
       }
-      batch =
-          ahead != null
-              ? await(ahead)
-              : read(at == 0 ? StoredTable.FIRST_BATCH_BYTES : growth.getAsLong());
+      // The queue would keep the batch.
+      var _ = ahead != null && READERS.remove(ahead);
+      batch = await(ahead != null ? ahead : nextBatch());
       at = 0;
-      ahead = null;
-      if (hasMore && batch.size() >= LEAST_AHEAD) {
-        long bytes = growth.getAsLong();
-        ahead = new FutureTask<>(() -> read(bytes));
+      ahead = hasMore && batch.size() >= LEAST_AHEAD ? nextBatch() : null;
+      if (ahead != null) {
         READERS.execute(ahead);
       }
     }
     return batch.get(at++);
   }
 
-  private List<Datom> read(long bytes) {
+  private FutureTask<List<Datom>> nextBatch() {
+    bytes = growth.applyAsLong(bytes);
     List<Datom> read = new ArrayList<>();
-    hasMore = scan.read(bytes, read);
-    return read;
+    return new FutureTask<>(() -> hasMore = scan.read(bytes, read), read);
   }
 
   private static List<Datom> await(FutureTask<List<Datom>> task) {

@@ -108,11 +108,7 @@ final class Functions {
     }
     Signature chosen = fitting.getFirst();
     return run.strict(
-        chosen.gives,
-        operation,
-        IntStream.range(0, arguments.size())
-            .mapToObj(i -> run.casts.cast(arguments.get(i), chosen.takes.get(i)))
-            .toArray(Term[]::new));
+        chosen.gives, operation, run.casts.cast(arguments, chosen.takes).toArray(Term[]::new));
   }
 
   private static long count(Signature of, List<Term> arguments, BiPredicate<Term, SqlType> test) {

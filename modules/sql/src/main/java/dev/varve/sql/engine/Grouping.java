@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collector;
 import java.util.stream.Stream;
 import org.h2.value.Value;
@@ -34,26 +35,36 @@ import org.jspecify.annotations.Nullable;
  * a call for each row and aggregate, which was most of a scan.
  */
 final class Grouping implements Source {
-  /**
-   * An aggregate. It is given only rows with a value at its input, and if asked each value once.
-   */
-  private record Fold(int input, boolean isDistinct, Collector<Value[], ?, Value> collector) {}
+  /** One aggregate of one group. It passes over NULL, and if asked over a value that it has had. */
+  private final class Total<A> {
+    private final int input;
+    private final Collector<Value[], A, Value> how;
+    private final A soFar;
+    private final @Nullable Set<@Nullable Object> seen;
 
-  private record Total<A>(Collector<Value[], A, Value> of, A soFar) {
-    Total(Collector<Value[], A, Value> of) {
-      this(of, of.supplier().get());
+    Total(int input, boolean isDistinct, Collector<Value[], A, Value> how) {
+      this.input = input;
+      this.how = how;
+      soFar = how.supplier().get();
+      seen = isDistinct ? new HashSet<>() : null;
+      scope.holdings.add((isDistinct ? 3 : 1) * Memory.ROW_BYTES);
     }
 
     void add(Value[] row) {
-      of.accumulator().accept(soFar, row);
+      Value value = row[input];
+      if (!Run.isNull(value)
+          && (seen == null || seen.add(Carrier.key(inputs.get(input).type(), value)))) {
+        scope.holdings.add(seen == null ? 0 : Memory.ROW_BYTES + Memory.bytes(value));
+        how.accumulator().accept(soFar, row);
+      }
     }
 
     Value result() {
-      return of.finisher().apply(soFar);
+      return how.finisher().apply(soFar);
     }
   }
 
-  private record Group(int number, List<Value> keys, List<Total<?>> totals) {}
+  private record Group(List<Value> keys, List<Total<?>> totals) {}
 
   private final List<Expr> keys;
   private final Run run;
@@ -61,7 +72,7 @@ final class Grouping implements Source {
   private final String source;
   private final Relation relation;
   private final List<Term> inputs;
-  private final List<Fold> folds = new ArrayList<>();
+  private final List<Supplier<Total<?>>> folds = new ArrayList<>();
 
   /** Takes the clauses that give the rows, and becomes the scope's one table. */
   Grouping(Translator translator, Scope scope, List<Expr> keys, List<Term> terms, String source) {
@@ -134,7 +145,8 @@ final class Grouping implements Source {
 
   private Term fold(
       SqlType type, Term value, boolean isDistinct, Collector<Value[], ?, Value> how) {
-    folds.add(new Fold(input(value), isDistinct, how));
+    int input = input(value);
+    folds.add(() -> new Total<>(input, isDistinct, how));
     return relation.column(relation.addColumn(type));
   }
 
@@ -151,16 +163,15 @@ final class Grouping implements Source {
   public Iterator<Value[]> scan(BitSet used) {
     Map<List<@Nullable Object>, Group> groups = new LinkedHashMap<>();
     List<Term> keyTerms = List.copyOf(inputs.subList(0, keys.size()));
-    Set<List<?>> seen = new HashSet<>();
     if (keys.isEmpty()) {
-      groups.put(List.of(), start(0, new Value[0]));
+      groups.put(List.of(), start(new Value[0]));
     }
     run.h2.stream(
         "SELECT " + Expressions.join(inputs, ", ") + source,
         scope.arguments,
         row -> {
-          List<@Nullable Object> key = Carrier.keys(keyTerms, row);
-          add(row, groups.computeIfAbsent(key, _ -> start(groups.size(), row)), seen);
+          Group group = groups.computeIfAbsent(Carrier.keys(keyTerms, row), _ -> start(row));
+          group.totals.forEach(total -> total.add(row));
           return true;
         });
     return groups.values().stream()
@@ -169,29 +180,9 @@ final class Grouping implements Source {
         .iterator();
   }
 
-  private Group start(int number, Value[] first) {
+  private Group start(Value[] first) {
     Value[] own = Arrays.copyOf(first, keys.size());
-    scope.holdings.add(Memory.bytes(own) + (3L + folds.size()) * Memory.ROW_BYTES);
-    return new Group(
-        number,
-        List.of(own),
-        folds.stream().<Total<?>>map(fold -> new Total<>(fold.collector)).toList());
-  }
-
-  private void add(Value[] row, Group group, Set<List<?>> seen) {
-    for (int i = 0; i < folds.size(); i++) {
-      Fold fold = folds.get(i);
-      Value value = row[fold.input];
-      if (Run.isNull(value)) {
-        continue;
-      } else if (fold.isDistinct) {
-        if (!seen.add(
-            Arrays.asList(group.number, i, Carrier.key(inputs.get(fold.input).type(), value)))) {
-          continue;
-        }
-        scope.holdings.add(2 * Memory.ROW_BYTES + Memory.bytes(value));
-      }
-      group.totals.get(i).add(row);
-    }
+    scope.holdings.add(Memory.bytes(own) + 3 * Memory.ROW_BYTES);
+    return new Group(List.of(own), folds.stream().<Total<?>>map(Supplier::get).toList());
   }
 }

@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -102,6 +103,14 @@ public final class H2 {
 
   int compare(Value a, Value b) {
     return Objects.requireNonNull(session).compare(a, b);
+  }
+
+  /** Orders rows by one column. */
+  Comparator<Value[]> order(int column, Syntax.Order order) {
+    Comparator<Value> values = order.isDescending() ? (a, b) -> compare(b, a) : this::compare;
+    Comparator<Value> nulls =
+        Comparator.comparing(value -> Run.isNull(value) != order.hasNullsFirst());
+    return Comparator.comparing(row -> row[column], nulls.thenComparing(values));
   }
 
   private static JdbcConnection connect() {

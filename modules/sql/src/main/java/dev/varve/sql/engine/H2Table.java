@@ -123,7 +123,7 @@ final class H2Table extends VirtualTable {
         return ROWS;
       }
       boolean isGiven = masks != null && (masks[keys[0]] & IndexCondition.EQUALITY) != 0;
-      return isGiven ? relation.cost(keys[0]) : Long.MAX_VALUE;
+      return isGiven ? relation.source.cost(keys[0]) : Long.MAX_VALUE;
     }
 
     @Override

@@ -42,7 +42,7 @@ final class Relation {
   List<Term> imports = List.of();
 
   final Run run;
-  private final Source source;
+  final Source source;
   private final Map<BitSet, Hashed> hashed = new HashMap<>();
   private Value[] current = {};
 
@@ -53,10 +53,10 @@ final class Relation {
     this.source = source;
   }
 
-  /** Returns a query of all its columns. */
-  String query() {
+  /** Returns a query of all its columns, as some types. */
+  String query(List<SqlType> wanted) {
     List<Term> all = IntStream.range(0, types.size()).mapToObj(this::column).toList();
-    return "SELECT " + Expressions.join(all, ", ") + " FROM " + name;
+    return "SELECT " + Expressions.join(run.casts.cast(all, wanted), ", ") + " FROM " + name;
   }
 
   Term column(int index) {
@@ -78,14 +78,10 @@ final class Relation {
         term.sql().startsWith(prefix)
             ? Integer.parseInt(term.sql().substring(prefix.length()))
             : -1;
-    if (column >= 0 && cost(column) <= mostCost && keys.cardinality() < MAX_KEYS) {
+    if (column >= 0 && source.cost(column) <= mostCost && keys.cardinality() < MAX_KEYS) {
       keys.set(column);
     }
-    return column >= 0 && cost(column) <= mostCost;
-  }
-
-  int cost(int column) {
-    return source.cost(column);
+    return column >= 0 && source.cost(column) <= mostCost;
   }
 
   /** Notes the row that H2 is about to read. */
@@ -108,11 +104,14 @@ final class Relation {
       Value value = wanted[column];
       if (value != null) {
         given.set(column);
-        best = !Run.isNull(value) && (best < 0 || cost(column) < cost(best)) ? column : best;
+        best =
+            !Run.isNull(value) && (best < 0 || source.cost(column) < source.cost(best))
+                ? column
+                : best;
       }
     }
 
-    Value indexed = best >= 0 && cost(best) < Source.UNINDEXED ? wanted[best] : null;
+    Value indexed = best >= 0 && source.cost(best) < Source.UNINDEXED ? wanted[best] : null;
     List<@Nullable Object> key = key(given, wanted);
     Hashed table = hashed.computeIfAbsent(given, Hashed::new);
     if (imports.isEmpty() && table.grow(indexed != null)) {

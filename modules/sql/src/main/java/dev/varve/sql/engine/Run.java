@@ -144,11 +144,6 @@ final class Run {
     return call(value.type(), values -> values[0], List.of(value));
   }
 
-  /** Returns a value where a condition holds, and otherwise NULL. */
-  Term onlyIf(Term condition, Term value) {
-    return opaque(term(value.type(), "CASE WHEN %s THEN %s END", condition, value));
-  }
-
   /** Makes a term of H2's own operators. */
   @SuppressWarnings("AnnotateFormatMethod")
   Term term(SqlType type, String format, Object... parts) {

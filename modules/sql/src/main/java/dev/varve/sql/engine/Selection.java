@@ -17,6 +17,7 @@ import dev.varve.sql.engine.Syntax.Window;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -37,17 +38,17 @@ final class Selection {
 
   private static final int MAX_COLUMNS = 1664;
 
+  final List<String> names = new ArrayList<>();
+  final List<Term> values;
   private final Run run;
   private final Scope scope;
   private final Expressions expressions;
   private final boolean isDistinct;
-  private final List<String> names = new ArrayList<>();
   private final List<Expr> outputs = new ArrayList<>();
-  private final List<Term> values;
   private final StringBuilder clauses = new StringBuilder();
 
   /** Each key is among the results, or among the hidden keys that follow those. */
-  private final Sorting sorting;
+  private @Nullable Comparator<Value[]> sorting;
 
   private final List<Term> hidden = new ArrayList<>();
   private final LongSupplier offset;
@@ -58,7 +59,6 @@ final class Selection {
     this.scope = scope;
     run = translator.run;
     expressions = new Expressions(translator, scope);
-    sorting = new Sorting(run);
     isDistinct = select.isDistinct();
     select.outputs().forEach(this::add);
     checkWidth(query.order().size() + select.groups().size() + select.distinctOn().size());
@@ -95,14 +95,6 @@ final class Selection {
     limit = count(constants, query.limit(), "LIMIT", ALL_ROWS);
   }
 
-  List<String> names() {
-    return names;
-  }
-
-  List<Term> values() {
-    return values;
-  }
-
   /**
    * Returns what makes its rows. They are sorted here, since H2 would keep them all to sort them.
    *
@@ -124,8 +116,8 @@ final class Selection {
   }
 
   private Stream<Value[]> first(long count, String sql, List<Term> results) {
-    boolean isSorted = !sorting.keys.isEmpty();
-    Queue<Value[]> rows = isSorted ? new PriorityQueue<>(sorting.reversed()) : new ArrayDeque<>();
+    Queue<Value[]> rows =
+        sorting == null ? new ArrayDeque<>() : new PriorityQueue<>(sorting.reversed());
     Set<List<@Nullable Object>> seen = new HashSet<>();
     run.h2.stream(
         sql,
@@ -139,9 +131,9 @@ final class Selection {
             long dropped = Memory.bytes(rows.remove());
             scope.holdings.add(isDistinct ? 0 : -dropped);
           }
-          return isSorted || rows.size() < count;
+          return sorting != null || rows.size() < count;
         });
-    return isSorted ? rows.stream().sorted(sorting) : rows.stream();
+    return sorting == null ? rows.stream() : rows.stream().sorted(sorting);
   }
 
   private void add(Output output) {
@@ -271,7 +263,8 @@ final class Selection {
       column = values.size() + hidden.size();
       hidden.add(run.casts.ordered(expressions.term(order.key())));
     }
-    sorting.keys.add(new Sorting.Key(column, order));
+    Comparator<Value[]> next = run.h2.order(column, order);
+    sorting = sorting == null ? next : sorting.thenComparing(next);
   }
 
   private LongSupplier count(

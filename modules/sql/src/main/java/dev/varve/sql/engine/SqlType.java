@@ -8,22 +8,22 @@ import java.util.Locale;
  * moments, are in the order in which they widen.
  */
 public enum SqlType {
-  BOOL(16, "boolean"),
-  BYTEA(17, "bytea"),
-  TEXT(25, "text"),
+  BOOL(16, 1, "boolean"),
+  BYTEA(17, -1, "bytea"),
+  TEXT(25, -1, "text"),
   /** Only a parameter has it. It stands for its text, which is how columns hold one. */
-  UUID(2950, "uuid"),
+  UUID(2950, 16, "uuid"),
   /** Its values are {@link Interval}s. */
-  INTERVAL(1186, "interval"),
-  INT2(21, "smallint"),
-  INT4(23, "integer"),
-  INT8(20, "bigint"),
-  NUMERIC(1700, "numeric"),
-  FLOAT4(700, "real"),
-  FLOAT8(701, "double precision"),
-  DATE(1082, "date"),
-  TIMESTAMP(1114, "timestamp without time zone"),
-  TIMESTAMPTZ(1184, "timestamp with time zone");
+  INTERVAL(1186, 16, "interval"),
+  INT2(21, 2, "smallint"),
+  INT4(23, 4, "integer"),
+  INT8(20, 8, "bigint"),
+  NUMERIC(1700, -1, "numeric"),
+  FLOAT4(700, 4, "real"),
+  FLOAT8(701, 8, "double precision"),
+  DATE(1082, 4, "date"),
+  TIMESTAMP(1114, 8, "timestamp without time zone"),
+  TIMESTAMPTZ(1184, 8, "timestamp with time zone");
 
   /** A span of time, in PostgreSQL's three parts. */
   public record Interval(int months, int days, long micros) {
@@ -43,10 +43,12 @@ public enum SqlType {
   }
 
   private final int oid;
+  private final int width;
   private final String sqlName;
 
-  SqlType(int oid, String sqlName) {
+  SqlType(int oid, int width, String sqlName) {
     this.oid = oid;
+    this.width = width;
     this.sqlName = sqlName;
   }
 
@@ -61,14 +63,7 @@ public enum SqlType {
 
   /** Returns the bytes that a value takes in PostgreSQL, or -1 if that varies. */
   public int width() {
-    return switch (this) {
-      case BOOL -> 1;
-      case INT2 -> 2;
-      case INT4, FLOAT4, DATE -> 4;
-      case INT8, FLOAT8, TIMESTAMP, TIMESTAMPTZ -> 8;
-      case UUID, INTERVAL -> 16;
-      case BYTEA, TEXT, NUMERIC -> -1;
-    };
+    return width;
   }
 
   /** Returns the name in messages. */

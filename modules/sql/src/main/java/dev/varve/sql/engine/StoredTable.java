@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * table alone, and a history's start and end.
  */
 final class StoredTable implements Source {
-  static final int FIRST_BATCH_BYTES = 1 << 10;
+  private static final int FIRST_BATCH_BYTES = 1 << 10;
 
   /** Of all the columns together. */
   private static final int MOST_BATCH_BYTES = 1 << 20;
@@ -231,13 +231,13 @@ final class StoredTable implements Source {
   }
 
   /** Batches grow while scans go on and memory is to spare. Each column may hold two. */
-  private long largerBatch() {
+  private long largerBatch(long last) {
     long all = batchBytes * attributes.size();
-    if (2 * all <= MOST_BATCH_BYTES && run.memory.hasRoom()) {
+    if (last == batchBytes && 2 * all <= MOST_BATCH_BYTES && run.memory.hasRoom()) {
       run.memory.add(2 * all);
       batchBytes *= 2;
     }
-    return batchBytes;
+    return Math.clamp(2 * last, FIRST_BATCH_BYTES, batchBytes);
   }
 
   private Iterator<Value[]> rows(Function<Attribute, Iterator<Datom>> read, BitSet used) {

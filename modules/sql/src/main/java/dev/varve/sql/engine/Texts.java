@@ -75,7 +75,7 @@ public final class Texts {
     try {
       return switch (type) {
         case TEXT -> given;
-        case BOOL -> truth(text);
+        case BOOL -> require(text, TRUTH).matches("(?i)[ty1].*|on");
         case BYTEA -> HexFormat.of().parseHex(require(given, HEX).substring(2));
         case INT2, INT4, INT8 -> type.whole(decimal(require(text, WHOLE)).longValueExact());
         case NUMERIC -> Numbers.checked(decimal(text));
@@ -104,10 +104,6 @@ public final class Texts {
       throw new IllegalArgumentException();
     }
     return text;
-  }
-
-  private static boolean truth(String text) {
-    return require(text, TRUTH).matches("(?i)[ty1].*|on");
   }
 
   private static BigDecimal decimal(String text) {

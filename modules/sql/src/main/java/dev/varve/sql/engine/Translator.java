@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,11 +45,17 @@ final class Translator {
   /** What a name in FROM stands for. */
   record Table(List<Column> columns, Source source) {}
 
-  /** A query's results, before each is given the type that its place calls for. */
-  private record Draft(List<String> names, List<Term> values, Maker maker) {}
-
-  private interface Maker {
-    Source withTypes(List<SqlType> types);
+  /**
+   * A query's results. Its maker takes the types that their place calls for, and may keep its own.
+   */
+  private record Draft(
+      List<String> names, List<Term> values, Function<List<SqlType>, Table> maker) {
+    Draft(List<String> names, List<SqlType> types, Source source) {
+      this(
+          names,
+          types.stream().map(type -> new Term("NULL", type)).toList(),
+          _ -> new Table(columns(names, types), source));
+    }
   }
 
   final Run run;
@@ -95,8 +102,7 @@ final class Translator {
 
   Table table(Body body, @Nullable Scope outer) {
     Draft draft = draft(body, outer);
-    List<SqlType> types = draft.values.stream().map(Term::type).toList();
-    return new Table(columns(draft.names, types), draft.maker.withTypes(types));
+    return draft.maker.apply(draft.values.stream().map(Term::type).toList());
   }
 
   Selection select(Query query, Scope scope) {
@@ -129,18 +135,20 @@ final class Translator {
       case Series series -> {
         Sequence sequence =
             new Sequence(run, new Expressions(this, scope).terms(series.arguments()));
-        yield convertible(List.of("generate_series"), List.of(sequence.type), sequence);
+        yield new Draft(List.of("generate_series"), List.of(sequence.type), sequence);
       }
     };
   }
 
   private Draft selected(Query query, Scope scope) {
     Selection selection = select(query, scope);
-    List<Term> values = selection.values();
     return new Draft(
-        selection.names(),
-        values,
-        types -> once(selection.rows(cast(values, types), Selection.ALL_ROWS)));
+        selection.names,
+        selection.values,
+        types -> {
+          Source rows = selection.rows(run.casts.cast(selection.values, types), Selection.ALL_ROWS);
+          return new Table(columns(selection.names, types), once(rows));
+        });
   }
 
   /** Each pair of sides settles its own types, which an outer pair may then widen. */
@@ -160,10 +168,17 @@ final class Translator {
     }
     String sql =
         Stream.of(left, right)
-            .map(side -> relation(types, side.maker.withTypes(types)))
-            .map(side -> side.query() + " WHERE " + new Holdings(run, List.of(side)).row(List.of()))
+            .map(side -> relation(side.maker.apply(types)))
+            .map(side ->
+                side.query(types) + " WHERE " + new Holdings(run, List.of(side)).row(List.of()))
             .collect(Collectors.joining(" " + operator + " "));
-    return convertible(left.names, types, rowsOf(sql));
+    Source rows =
+        _ -> {
+          List<Value[]> all = new ArrayList<>();
+          run.h2.stream(sql, new Value[0], row -> all.add(held(row)));
+          return all.iterator();
+        };
+    return new Draft(left.names, types, once(rows));
   }
 
   private Draft listed(ValueList list, Expressions expressions) {
@@ -185,7 +200,7 @@ final class Translator {
                   .map(column -> column.get(row).value("VALUES"))
                   .toArray(Value[]::new)));
     }
-    return convertible(
+    return new Draft(
         IntStream.rangeClosed(1, width).mapToObj(i -> "column" + i).toList(),
         columns.stream().map(column -> column.getFirst().type()).toList(),
         _ -> values.iterator());
@@ -194,23 +209,6 @@ final class Translator {
   private Value[] held(Value[] row) {
     run.memory.add(Memory.bytes(row));
     return row;
-  }
-
-  /** Returns rows that have types of their own, and are converted if they need others. */
-  private Draft convertible(List<String> names, List<SqlType> own, Source source) {
-    List<Term> values = own.stream().map(type -> new Term("NULL", type)).toList();
-    return new Draft(
-        names,
-        values,
-        types -> {
-          if (types.equals(own)) {
-            return source;
-          }
-          Relation given = relation(own, source);
-          List<Term> columns = IntStream.range(0, own.size()).mapToObj(given::column).toList();
-          return rowsOf(
-              "SELECT " + Expressions.join(cast(columns, types), ", ") + " FROM " + given.name);
-        });
   }
 
   /** Translates an item of FROM, and leaves in view what it alone has. */
@@ -274,7 +272,7 @@ final class Translator {
 
   private String mention(Table given, Alias alias, Scope scope) {
     List<Column> columns = renamed(given, alias).columns;
-    Relation relation = relation(columns.stream().map(Column::type).toList(), given.source);
+    Relation relation = relation(given);
     List<Field> fields =
         IntStream.range(0, columns.size())
             .mapToObj(i ->
@@ -341,6 +339,10 @@ final class Translator {
             conditions.isEmpty() ? "TRUE" : Expressions.join(conditions, " AND "));
   }
 
+  private Relation relation(Table table) {
+    return relation(table.columns.stream().map(Column::type).toList(), table.source);
+  }
+
   Relation relation(List<SqlType> types, Source source) {
     if (relations.size() == MAX_TABLES) {
       throw new SqlException(
@@ -348,20 +350,6 @@ final class Translator {
     }
     relations.add(new Relation(run, "T" + relations.size(), types, source));
     return relations.getLast();
-  }
-
-  private Source rowsOf(String sql) {
-    return once(_ -> {
-      List<Value[]> rows = new ArrayList<>();
-      run.h2.stream(sql, new Value[0], row -> rows.add(held(row)));
-      return rows.iterator();
-    });
-  }
-
-  private List<Term> cast(List<Term> values, List<SqlType> types) {
-    return IntStream.range(0, types.size())
-        .mapToObj(i -> run.casts.cast(values.get(i), types.get(i)))
-        .toList();
   }
 
   private static Table renamed(Table table, Alias alias) {

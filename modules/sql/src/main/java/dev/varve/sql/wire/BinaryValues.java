@@ -8,7 +8,6 @@ import io.netty.buffer.ByteBufUtil;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -38,7 +37,7 @@ final class BinaryValues {
       return;
     }
     switch (type) {
-      case TEXT ->
+      case TEXT, UUID ->
           out.writeCharSequence(Message.withoutNul((String) value), StandardCharsets.UTF_8);
       case BOOL -> out.writeBoolean((Boolean) value);
       case INT2 -> out.writeShort(((Number) value).shortValue());
@@ -48,13 +47,12 @@ final class BinaryValues {
       case FLOAT8 -> out.writeDouble((Double) value);
       case NUMERIC -> writeNumeric((BigDecimal) value, out);
       case BYTEA -> out.writeBytes((byte[]) value);
-      case UUID ->
-          out.writeLong(((UUID) value).getMostSignificantBits())
-              .writeLong(((UUID) value).getLeastSignificantBits());
       case DATE ->
           out.writeInt(Math.toIntExact(FIRST_DAY.until((LocalDate) value, ChronoUnit.DAYS)));
-      case TIMESTAMP -> out.writeLong(micros(((LocalDateTime) value).toInstant(ZoneOffset.UTC)));
-      case TIMESTAMPTZ -> out.writeLong(micros((Instant) value));
+      case TIMESTAMP ->
+          out.writeLong(
+              EPOCH.until(((LocalDateTime) value).toInstant(ZoneOffset.UTC), ChronoUnit.MICROS));
+      case TIMESTAMPTZ -> out.writeLong(EPOCH.until((Instant) value, ChronoUnit.MICROS));
       case INTERVAL -> {
         SqlType.Interval span = (SqlType.Interval) value;
         out.writeLong(span.micros()).writeInt(span.days()).writeInt(span.months());
@@ -106,11 +104,6 @@ final class BinaryValues {
   private static long finite(long value, long infinity) {
     require(value != infinity && value != ~infinity, "an infinite date is not supported");
     return value;
-  }
-
-  private static long micros(Instant instant) {
-    Duration since = Duration.between(EPOCH, instant);
-    return Math.addExact(Math.multiplyExact(since.getSeconds(), 1_000_000), since.getNano() / 1000);
   }
 
   private static Instant readInstant(ByteBuf in) {

@@ -227,7 +227,8 @@ final class Link extends ByteToMessageDecoder {
       }
       tls = true;
       channel.writeAndFlush(Unpooled.buffer(1).writeByte('S'));
-      channel.pipeline().addBefore(name(), null, server.tls.newHandler(channel.alloc()));
+      String own = channel.pipeline().context(this).name();
+      channel.pipeline().addBefore(own, null, server.tls.newHandler(channel.alloc()));
     } else if (version >>> 16 != 3) {
       throw new SqlException("0A000", "this port speaks version 3.0 of PostgreSQL's protocol");
     } else if (server.needsTls && !tls) {
@@ -235,10 +236,6 @@ final class Link extends ByteToMessageDecoder {
     } else {
       greet(message, (version & 0xffff) != 0);
     }
-  }
-
-  private String name() {
-    return channel.pipeline().context(this).name();
   }
 
   private void greet(Message message, boolean isNewer) {

@@ -25,7 +25,8 @@ final class Portal implements AutoCloseable {
   private Engine.@Nullable Context context;
   private Engine.@Nullable Rows rows;
   private long sent;
-  private final MessageDigest sentHash = Hash.sha256();
+  private final MessageDigest sha256 = Hash.sha256();
+  private byte[] sentHash = {};
 
   /** Takes the arguments both as values and as the log of reads is to have them. */
   Portal(
@@ -98,7 +99,8 @@ final class Portal implements AutoCloseable {
     if (rows == null || FilteredConnection.haveSameRights(old.db(), now.db())) {
       return old;
     }
-    byte[] expected = sentHash.digest();
+    byte[] expected = sentHash;
+    sentHash = new byte[0];
     close();
     Engine.Context again =
         run(
@@ -110,20 +112,12 @@ final class Portal implements AutoCloseable {
         add(row, new Replies(), true);
       }
     }
-    if (!MessageDigest.isEqual(hashSoFar(), expected)) {
+    if (!MessageDigest.isEqual(sentHash, expected)) {
       throw new SqlException(
           "40001",
           "under the newest rights, this query no longer starts with the rows that were fetched: run it again");
     }
     return again;
-  }
-
-  private byte[] hashSoFar() {
-    try {
-      return ((MessageDigest) sentHash.clone()).digest();
-    } catch (CloneNotSupportedException e) {
-      throw new IllegalStateException(e);
-    }
   }
 
   private Engine.Context run(Engine.Context on) {
@@ -145,7 +139,8 @@ final class Portal implements AutoCloseable {
   private void add(@Nullable Object[] row, Replies part, boolean mayGoOn) {
     var bytes = part.row(statement.columns(), formats, row, Objects.requireNonNull(context).zone());
     if (mayGoOn) {
-      sentHash.update(bytes.nioBuffer());
+      sha256.update(bytes.nioBuffer());
+      sentHash = sha256.digest(sentHash);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.varve.sql.engine.Engine;
 import dev.varve.sql.engine.SqlException;
 import dev.varve.sql.engine.SqlType;
 import dev.varve.sql.engine.Texts;
+import dev.varve.sql.wire.Script.Command;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;

@@ -9,11 +9,26 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts text into statements, and reads those that are {@link Command}s. */
 final class Script {
+  /**
+   * A statement about the connection itself, which the engine never sees.
+   *
+   * @param columns the names of those of its rows, which are of text
+   * @param isAllowedAfterError whether a failed transaction takes it
+   * @param action does it, and returns its tag
+   */
+  record Command(
+      List<String> columns,
+      boolean isAllowedAfterError,
+      BiFunction<Protocol, Portal, String> action) {
+    static final Command EMPTY = new Command(List.of(), true, (_, _) -> "");
+  }
+
   /** A statement's command is null if it is for the engine. */
   record Part(String sql, @Nullable Command command) {}
 

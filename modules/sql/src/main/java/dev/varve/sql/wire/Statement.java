@@ -2,6 +2,7 @@ package dev.varve.sql.wire;
 
 import dev.varve.sql.engine.Engine;
 import dev.varve.sql.engine.SqlType;
+import dev.varve.sql.wire.Script.Command;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

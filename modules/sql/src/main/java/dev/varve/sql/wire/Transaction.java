@@ -2,6 +2,7 @@ package dev.varve.sql.wire;
 
 import dev.varve.model.Coercion;
 import dev.varve.sql.engine.SqlException;
+import dev.varve.sql.wire.Script.Command;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
