@@ -35,6 +35,10 @@ class Client:
     def ask(self, sql: str, parameters: Sequence[str | None] = ()) -> Answer:
         values = [None if value is None else value.encode() for value in parameters]
         result = self.connection.exec_params(sql.encode(), values) if values else self.connection.exec_(sql.encode())
+        return self.read(result)
+
+    @staticmethod
+    def read(result: pq.abc.PGresult) -> Answer:
         if result.status == pq.ExecStatus.FATAL_ERROR:
             state = result.error_field(pq.DiagnosticField.SQLSTATE) or b"08006"
             return Answer(state=state.decode(), message=result.error_message.decode().strip())

@@ -223,7 +223,7 @@ final class Aggregates {
           name,
           scope.holdings.kept(both.get(0)) + ", " + distance + ", " + both.get(1));
     }
-    throw missing(name, arguments);
+    throw Functions.refusal(name, arguments, false);
   }
 
   private Term distance(String name, Term given, int least) {
@@ -246,7 +246,7 @@ final class Aggregates {
     if (name.equals("string_agg") && arguments.size() == 2) {
       return text(arguments);
     } else if (arguments.size() != 1) {
-      throw missing(name, arguments);
+      throw Functions.refusal(name, arguments, false);
     }
     Term value = arguments.getFirst();
     SqlType type = value.type();
@@ -273,7 +273,7 @@ final class Aggregates {
         && !call.options().isDistinct()) {
       return spread(name, run.casts.cast(input, NUMERIC));
     }
-    throw missing(name, arguments);
+    throw Functions.refusal(name, arguments, false);
   }
 
   private Term spread(String name, Term value) {
@@ -329,12 +329,5 @@ final class Aggregates {
   private Term h2(SqlType type, String name, Object arguments) {
     scope.holdings.slots++;
     return run.term(type, "%s(%s)%s", name, arguments, over);
-  }
-
-  private static SqlException missing(String name, List<Term> arguments) {
-    List<String> types = arguments.stream().map(Term::typeName).toList();
-    return new SqlException(
-        "42883",
-        "function %s(%s) does not exist in Varve".formatted(name, String.join(", ", types)));
   }
 }

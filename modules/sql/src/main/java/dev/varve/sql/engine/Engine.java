@@ -70,7 +70,7 @@ public final class Engine {
               // A parameter may have been used before it met its type.
               columns = new Translator(run, types, List.of()).table(query, null).columns();
             }
-            return new Prepared(sql, query, types, columns);
+            return new Prepared(this, sql, new SoftReference<>(query), types, columns);
           }
         });
   }
@@ -95,27 +95,12 @@ public final class Engine {
    * A query that may run many times, on any database. It keeps only its text, and its syntax while
    * memory lasts: each run translates it anew, for its own database and arguments.
    */
-  public final class Prepared {
-    private final String sql;
-    private final SoftReference<Query> parsed;
-    private final List<SqlType> parameters;
-    private final List<Column> columns;
-
-    private Prepared(String sql, Query query, List<SqlType> parameters, List<Column> columns) {
-      this.parsed = new SoftReference<>(query);
-      this.sql = sql;
-      this.parameters = parameters;
-      this.columns = columns;
-    }
-
-    public List<SqlType> parameters() {
-      return parameters;
-    }
-
-    public List<Column> columns() {
-      return columns;
-    }
-
+  public record Prepared(
+      Engine engine,
+      String sql,
+      SoftReference<Query> parsed,
+      List<SqlType> parameters,
+      List<Column> columns) {
     /**
      * Makes a whole answer, which shares nothing with any other. Several may be open at once. It
      * throws if this database's schema would give the answer other columns.
@@ -125,7 +110,7 @@ public final class Engine {
         throw new SqlException(
             "42P02", "the statement takes %d parameters".formatted(parameters.size()));
       }
-      return within(
+      return engine.within(
           context,
           run -> {
             Translator translator = new Translator(run, parameters, arguments);

@@ -51,8 +51,10 @@ final class Facts extends Datoms.Source {
       if (ahead == null && !hasMore) {
         return null;
       }
-      // The queue would keep the batch.
-      var _ = ahead != null && READERS.remove(ahead);
+      if (ahead != null) {
+        // The queue would keep its batch.
+        READERS.remove(ahead);
+      }
       batch = await(ahead != null ? ahead : nextBatch());
       at = 0;
       ahead = hasMore && batch.size() >= LEAST_AHEAD ? nextBatch() : null;

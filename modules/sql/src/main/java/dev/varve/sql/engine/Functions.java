@@ -96,19 +96,19 @@ final class Functions {
     }
     Operation operation = fitting.size() == 1 ? fitting.getFirst().operation : null;
     if (operation == null) {
-      List<String> types = arguments.stream().map(Term::typeName).toList();
-      throw new SqlException(
-          fitting.size() > 1 ? "42725" : "42883",
-          "%s %s(%s) %s"
-              .formatted(
-                  isOperator ? "operator" : "function",
-                  name,
-                  String.join(", ", types),
-                  fitting.size() > 1 ? "is not unique: add a cast" : "does not exist in Varve"));
+      throw refusal(name, arguments, fitting.size() > 1);
     }
     Signature chosen = fitting.getFirst();
     return run.strict(
         chosen.gives, operation, run.casts.cast(arguments, chosen.takes).toArray(Term[]::new));
+  }
+
+  static SqlException refusal(String name, List<Term> arguments, boolean isAmbiguous) {
+    String kind = Character.isLetter(name.charAt(0)) ? "function" : "operator";
+    String types = String.join(", ", arguments.stream().map(Term::typeName).toList());
+    String problem = isAmbiguous ? "is not unique: add a cast" : "does not exist in Varve";
+    return new SqlException(
+        isAmbiguous ? "42725" : "42883", "%s %s(%s) %s".formatted(kind, name, types, problem));
   }
 
   private static long count(Signature of, List<Term> arguments, BiPredicate<Term, SqlType> test) {

@@ -67,7 +67,7 @@ final class Conversation {
       while (ended == null) {
         Message message = link.receive(IDLE);
         if (message == null) {
-          protocol.closePortals();
+          protocol.portals.clear();
         } else {
           answer(message);
         }

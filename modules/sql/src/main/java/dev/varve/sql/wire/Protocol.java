@@ -25,12 +25,12 @@ final class Protocol implements AutoCloseable {
 
   final Replies out;
   final Kept<Statement> statements;
+  final Kept<Portal> portals;
   final Transaction transaction;
   private final SqlServer server;
   private final Conversation conversation;
   private final Settings settings;
   private final Reads reads;
-  private final Kept<Portal> portals;
   private final Share working;
 
   /** After an error in an extended query, all is passed over until the next Sync. */
@@ -80,10 +80,6 @@ final class Protocol implements AutoCloseable {
     settings.report(out);
     out.add('Z', body -> body.writeByte(status));
     conversation.flush();
-  }
-
-  void closePortals() {
-    portals.clear();
   }
 
   @Override

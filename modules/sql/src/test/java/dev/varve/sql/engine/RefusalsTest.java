@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.varve.api.Connection;
 import dev.varve.node.Embedded;
 import dev.varve.sql.engine.Engine.Context;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -104,6 +107,7 @@ class RefusalsTest {
         "SELECT count(*) OVER ()" + MANY + " LIMIT 1",
         "SELECT 1 FROM db WHERE -_id - 1 IN (SELECT g" + MANY + ")",
         "SELECT count(*) FROM (SELECT 1" + MANY + ") d",
+        "SELECT 1 INTERSECT SELECT g FROM generate_series(1, 60000) g",
         "SELECT max(repeat('x', g * 1000)) FROM generate_series(1, 1000) g GROUP BY g % 500 HAVING min(g) < 0",
         "SELECT concat(" + "repeat('x', 1000000), ".repeat(50) + "'')");
   }
@@ -127,6 +131,10 @@ class RefusalsTest {
         .containsExactly("2000");
     assertThat(ask("SELECT -g" + rows + " ORDER BY g DESC LIMIT 2 OFFSET 1"))
         .containsExactly("-199999", "-199998");
+    assertThat(ask("SELECT (SELECT g" + rows + " ORDER BY g DESC LIMIT 1)"))
+        .containsExactly("200000");
+    assertThat(ask("SELECT DISTINCT g / 2" + MANY + " LIMIT 2")).containsExactly("0", "1");
+    assertThat(ask("SELECT EXISTS (SELECT g" + MANY + ")")).containsExactly("t");
     assertThat(ask("SELECT g" + MANY + " LIMIT 2")).containsExactly("1", "2");
   }
 
@@ -150,6 +158,26 @@ class RefusalsTest {
             "SELECT repeat('a', 500000) LIKE '%' || repeat('a', 200000) || 'b'",
             "SELECT strpos(repeat('a', 900000), repeat('a', 400000) || 'b')")) {
       assertThat(refusal(sql)).hasMessageContaining("statement timeout");
+    }
+  }
+
+  /** Each is refused at its limit, and not some multiple of it later. */
+  @Test
+  void aLongListOfConstantsEndsAtTheLimitToo() {
+    Engine roomy = new Engine(new Memory(1L << 30));
+    String list = IntStream.range(1, 45_000).mapToObj(i -> ", " + i).collect(Collectors.joining());
+    for (String sql :
+        List.of(
+            "SELECT count(*)" + MANY + " WHERE g IN (0" + list + ")",
+            "SELECT count(*)" + MANY + ", db WHERE db._id IN (0" + list + ")")) {
+      limit = Duration.ofMinutes(1);
+      var query = roomy.prepare(context(), sql, List.of());
+      limit = Duration.ofSeconds(2);
+      long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+      assertThat(catchThrowableOfType(SqlException.class, () -> query.run(context(), List.of())))
+          .hasMessageContaining("statement timeout");
+      long usedNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs;
+      assertThat(Duration.ofNanos(usedNs)).isLessThan(limit.multipliedBy(3).dividedBy(2));
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -177,6 +178,28 @@ class StoredTableTest {
     assertThat(Books.rows(prepared, Books.context(moved.asOf(2)))).isEmpty();
     assertThat(ask(moved, "SELECT * FROM claim FOR SYSTEM_TIME AS OF 2")).isEmpty();
     assertThat(ask(moved, "SELECT * FROM claim_tags FOR SYSTEM_TIME ALL")).isEmpty();
+  }
+
+  /** There are enough rows that other threads read batches ahead, and whole batches are hidden. */
+  @Test
+  void aLongScanHasEachRowThatItsViewerMaySeeOnce() {
+    varve.transact(
+        IntStream.range(0, 30_000)
+            .mapToObj(i ->
+                Map.of(
+                    "claim/number",
+                    "L-" + i,
+                    "claim/region",
+                    i < 9000 || i % 3 == 0 ? "south" : "north",
+                    "claim/reserve",
+                    i))
+            .toList());
+    setPolicy();
+    String sql =
+        "SELECT region, count(*), count(DISTINCT number), sum(reserve) FROM claim WHERE number = 'L-' || reserve GROUP BY 1 ORDER BY 1";
+    String north = "north|14000|14000|273000000";
+    assertThat(ask(varve.db(), sql)).containsExactly(north, "south|16000|16000|176985000");
+    assertThat(ask(varve.db().as(ANN), sql)).containsExactly(north);
   }
 
   @Test
