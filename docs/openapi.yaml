@@ -319,6 +319,10 @@ components:
         application/edn: { schema: { $ref: "#/components/schemas/Error" } }
 
   schemas:
+    Waits:
+      type: array
+      items: { type: integer, format: int64 }
+      description: A peer's HTTP reads since it started. The first count is of those that took up to 0.125 ms, and each bound is twice the one before. The last has no bound.
     T: { type: integer, format: int64, minimum: 0, description: A transaction number. }
     Instant: { type: string, format: date-time }
     Moment: { type: [integer, string], description: "A transaction's number or entity id, or an instant with an offset." }
@@ -656,6 +660,7 @@ components:
         factsToMerge: { type: integer, format: int64 }
         peerLag: { type: integer, format: int64 }
         sqlPort: { type: integer }
+        readsByWait: { $ref: "#/components/schemas/Waits" }
         member: { type: boolean }
         voting: { type: boolean }
         misplacedSegments: { type: integer, format: int64 }
@@ -732,6 +737,7 @@ components:
         factsToMerge: { type: integer, format: int64 }
         peerLag: { type: integer, format: int64 }
         sqlPort: { type: integer }
+        readsByWait: { $ref: "#/components/schemas/Waits" }
         member: { type: boolean }
         voting: { type: boolean }
         misplacedSegments: { type: integer, format: int64 }

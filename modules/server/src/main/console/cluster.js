@@ -10,8 +10,9 @@ import { plot } from "./plot.js";
  *   indexedT?: number, unindexedFacts?: number, active?: boolean, indexing?: boolean,
  *   peerLag?: number, member?: boolean, voting?: boolean, misplacedSegments?: number,
  *   zone?: string, segmentsInOneZone?: number, logInOneZone?: boolean,
- *   zoneLossStopsWrites?: boolean}} Node
- * @typedef {{ms: number, t?: number, rate?: number, unindexed?: number, lag?: number}} Sample
+ *   zoneLossStopsWrites?: boolean, readsByWait?: number[]}} Node
+ * @typedef {{ms: number, t?: number, rate?: number, unindexed?: number, lag?: number,
+ *   reads?: number, wait?: number}} Sample
  */
 
 const ONE_ZONE = "default";
@@ -20,7 +21,10 @@ const EVERY_MS = 1000;
 const PATIENCE_MS = 4000;
 const MINUTE_MS = 60_000;
 const KEEP_MS = 10 * MINUTE_MS;
+const FIRST_WAIT_MS = 0.125;
 const PLOTS = /** @type {const} */ ([
+  ["reads", "Read rate", "HTTP reads a second, on the listed peers"],
+  ["wait", "Read wait", "ms or less, for 99 in 100 of those"],
   ["rate", "Commit rate", "transactions a second"],
   ["unindexed", "Unindexed facts", "on the writer"],
   ["lag", "Peer lag", "transactions, on the slowest peer"],
@@ -30,11 +34,15 @@ const PLOTS = /** @type {const} */ ([
 export async function clusterPage(_, left) {
   /** @type {Sample[]} */
   let samples = [];
+  /** @type {Node[]} */
+  let before = [];
   const [summary, plots, nodeTable] = [h("div"), h("div", { class: "plots" }), h("div")];
 
   /** @param {Node[]} nodes */
   function record(nodes) {
-    const next = sample(nodes, performance.now(), samples.at(-1));
+    const [ms, last] = [performance.now(), samples.at(-1)];
+    const next = { ...sample(nodes, ms, last), ...reading(nodes, before, ms - (last?.ms ?? 0)) };
+    before = nodes;
     samples = [...samples.filter(({ ms }) => next.ms - ms < KEEP_MS), next];
     plots.replaceChildren(...PLOTS.map((kind) => figure(kind, samples)));
     nodeTable.replaceChildren(nodeRows(nodes, next.t));
@@ -92,6 +100,30 @@ export function sample(nodes, ms, last) {
   };
 }
 
+/**
+ * Sums the reads between two surveys, of the peers that answered both and did not restart.
+ * @param {Node[]} nodes @param {Node[]} before @param {number} ms
+ */
+export function reading(nodes, before, ms) {
+  const peers = nodes.flatMap(({ name, readsByWait }) => {
+    const then = before.find((node) => node.name === name)?.readsByWait;
+    const more = then && readsByWait?.map((count, i) => count - then[i]);
+    return more?.every((count) => count >= 0) ? [more] : [];
+  });
+  if (peers.length === 0) {
+    return {};
+  }
+  /** @param {number} buckets */
+  const within = (buckets) =>
+    peers.flatMap((more) => more.slice(0, buckets)).reduce((a, b) => a + b);
+  const total = within(Infinity);
+  const slowest = peers[0].findIndex((_, i) => within(i + 1) >= 0.99 * total);
+  return {
+    reads: (total * 1000) / ms,
+    wait: total === 0 ? undefined : FIRST_WAIT_MS * 2 ** slowest,
+  };
+}
+
 /** Names the zones that are down, and those whose loss could lose data. @param {Node[]} nodes */
 export function zoneTroubles(nodes) {
   const zones = [...new Set(nodes.map((node) => node.zone))].filter((zone) => zone !== ONE_ZONE);
@@ -143,7 +175,11 @@ function figure([field, title, unit], samples) {
       "figcaption",
       {},
       h("h2", {}, title),
-      h("strong", {}, number(last.value) || "–"),
+      h(
+        "strong",
+        {},
+        (field === "wait" ? last.value?.toLocaleString("en") : number(last.value)) || "–",
+      ),
       h("small", {}, unit),
     ),
     plot(title, points, minutes * MINUTE_MS),

@@ -12,6 +12,7 @@ import {
   home,
   list,
   page,
+  post,
   press,
   restore,
   saved,
@@ -898,15 +899,26 @@ test("the cluster page plots commits and reports a stopped node", {
 }, async () => {
   await follow("Cluster");
   await see("All 10 nodes answer");
-  const plotted = page.locator("figure path").first();
+  const plotted = page.locator("figure path").nth(2);
   const showsRate = async () =>
-    /^[1-9][\d,]* [\d,]+ [\d,]+$/.test((await texts("figure strong")).join(" "));
+    /^[1-9][\d,]* [\d,.]+ [1-9][\d,]* [\d,]+ [\d,]+$/.test(
+      (await texts("figure strong")).join(" "),
+    );
   while (!/(L.*){5}/.test((await plotted.getAttribute("d")) ?? "") || !(await showsRate())) {
     await Promise.all(Array.from({ length: 20 }, () => transact({ data: [] })));
+    await Promise.all(
+      Array.from({ length: 5 }, () => post("pull", { entity: "db/ident", pattern: ["*"] })),
+    );
   }
   varve("down", "storage-3");
   await see("Down or failing: 1 of 10 nodes.");
-  assert.deepEqual(await texts("figure h2"), ["Commit rate", "Unindexed facts", "Peer lag"]);
+  assert.deepEqual(await texts("figure h2"), [
+    "Read rate",
+    "Read wait",
+    "Commit rate",
+    "Unindexed facts",
+    "Peer lag",
+  ]);
   await shoot("cluster");
 });
 

@@ -28,8 +28,11 @@ export function varve(...args) {
 }
 
 /** @param {object} body */
-export async function transact(body) {
-  const reply = await fetch(new URL("/v1/transact", start), {
+export const transact = (body) => post("transact", body);
+
+/** @param {string} call @param {object} body */
+export async function post(call, body) {
+  const reply = await fetch(new URL(`/v1/${call}`, start), {
     method: "POST",
     headers: { Authorization: `Bearer ${readFileSync(join(dir, "token"), "utf8").trim()}` },
     body: JSON.stringify({ timeoutMs: 60_000, ...body }),

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { send } from "../../main/console/api.js";
-import { sample, zoneTroubles } from "../../main/console/cluster.js";
+import { reading, sample, zoneTroubles } from "../../main/console/cluster.js";
 import { changesCsv, csv } from "../../main/console/csv.js";
 import { Numeral, parseEdn } from "../../main/console/edn.js";
 import { tenureBy } from "../../main/console/holders.js";
@@ -230,6 +230,21 @@ test("the plots follow the newest writer and the slowest peer", () => {
   const relay = { name: "relay", role: "relay", up: true, t: 158, peerLag: 40 };
   assert.equal(sample([...nodes, relay], 3000).lag, 42);
   assert.deepEqual(sample(nodes.slice(2), 3000), { ms: 3000 });
+});
+
+test("the cluster page sums the reads of peers that have not restarted", () => {
+  /** @param {string} name @param {number[]} readsByWait */
+  const peer = (name, ...readsByWait) => ({ name, role: "peer", up: true, readsByWait });
+  const before = [peer("a", 10, 0, 0, 0), peer("b", 0, 5, 0, 0), peer("restarted", 9, 0, 0, 0)];
+  const now = [
+    peer("a", 160, 0, 3, 0),
+    peer("b", 0, 51, 0, 1),
+    peer("restarted", 0, 0, 0, 50),
+    peer("new", 0, 0, 0, 50),
+  ];
+  assert.deepEqual(reading(now, before, 2000), { reads: 100, wait: 0.5 });
+  assert.deepEqual(reading(now, now, 1000), { reads: 0, wait: undefined });
+  assert.deepEqual(reading(now, [], 1000), {});
 });
 
 test("the cluster page names a zone that is down, and one that alone has data", () => {

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBucket;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +70,15 @@ public final class Metrics {
    */
   public LongConsumer timer(String name, String help) {
     return timers.computeIfAbsent(name, unused -> new Described<>(help, new Durations())).figure();
+  }
+
+  /**
+   * Counts a timer's waits: those up to 0.125 ms, then those up to twice each bound before, and last
+   * those over 8.192 s. The timer must exist.
+   */
+  public List<Long> waits(String name) {
+    var counts = Objects.requireNonNull(timers.get(name)).collect().getDataPoints().getFirst();
+    return counts.getClassicBuckets().stream().map(ClassicHistogramBucket::getCount).toList();
   }
 
   /** Adds a part that can break while the node runs. It gives the cause, or null if it is sound. */

@@ -78,6 +78,7 @@ record Monitor(Server.Node node, Supplier<Connection> peer) {
     if (node.role() == Role.PEER) {
       requireCurrent(peer.get().status());
       reply.with("currentDb", peer.get().info().id());
+      reply.with("readsByWait", node.metrics().waits("http_read"));
     }
     Figure.read(node.metrics(), reply);
     if (troubles.isEmpty()) {
@@ -113,7 +114,8 @@ record Monitor(Server.Node node, Supplier<Connection> peer) {
             .with("up", sighting.problem() == null)
             .withOptional(
                 "failing", "failing".equals(sighting.health().get("status")) ? true : null)
-            .withOptional("problem", sighting.problem());
+            .withOptional("problem", sighting.problem())
+            .withOptional("readsByWait", sighting.health().get("readsByWait"));
     return Figure.copy(sighting.health(), reply).build();
   }
 
