@@ -4,6 +4,7 @@ import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBucket;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,7 +19,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import io.prometheus.metrics.model.snapshots.ClassicHistogramBucket;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,8 +73,8 @@ public final class Metrics {
   }
 
   /**
-   * Counts a timer's waits: those up to 0.125 ms, then those up to twice each bound before, and last
-   * those over 8.192 s. The timer must exist.
+   * Counts a timer's waits: those up to 0.125 ms, then those up to twice each bound before, and
+   * last those over 8.192 s. The timer must exist.
    */
   public List<Long> waits(String name) {
     var counts = Objects.requireNonNull(timers.get(name)).collect().getDataPoints().getFirst();
