@@ -3,6 +3,8 @@ package dev.varve.runtime;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 
@@ -28,6 +30,10 @@ final class Durations implements LongConsumer {
     int doublings = Long.SIZE - Long.numberOfLeadingZeros(Math.max(0, nanos - 1) / FIRST_BOUND_NS);
     counts[Math.min(doublings, BOUNDS)].increment();
     sumNs.add(nanos);
+  }
+
+  List<Long> counts() {
+    return Arrays.stream(counts).map(LongAdder::sum).toList();
   }
 
   HistogramSnapshot snapshot(String name, String help) {

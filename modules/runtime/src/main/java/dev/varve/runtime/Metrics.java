@@ -4,7 +4,6 @@ import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.prometheus.metrics.model.snapshots.ClassicHistogramBucket;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -72,13 +71,9 @@ public final class Metrics {
     return timers.computeIfAbsent(name, unused -> new Described<>(help, new Durations())).figure();
   }
 
-  /**
-   * Counts a timer's waits: those up to 0.125 ms, then those up to twice each bound before, and
-   * last those over 8.192 s. The timer must exist.
-   */
+  /** Returns the count in each bucket of a timer that exists. */
   public List<Long> waits(String name) {
-    var counts = Objects.requireNonNull(timers.get(name)).collect().getDataPoints().getFirst();
-    return counts.getClassicBuckets().stream().map(ClassicHistogramBucket::getCount).toList();
+    return Objects.requireNonNull(timers.get(name)).figure().counts();
   }
 
   /** Adds a part that can break while the node runs. It gives the cause, or null if it is sound. */
