@@ -907,7 +907,7 @@ test("the cluster page plots commits and reports a stopped node", {
   while (!/(L.*){5}/.test((await plotted.getAttribute("d")) ?? "") || !(await showsRate())) {
     await Promise.all(Array.from({ length: 20 }, () => transact({ data: [] })));
     await Promise.all(
-      Array.from({ length: 5 }, () => post("pull", { entity: "db/ident", pattern: ["*"] })),
+      Array.from({ length: 5 }, () => post("pull", { entity: ":db/ident", pattern: ["*"] })),
     );
   }
   varve("down", "storage-3");
