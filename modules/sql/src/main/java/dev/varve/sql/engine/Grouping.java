@@ -47,7 +47,7 @@ final class Grouping implements Source {
       this.how = how;
       soFar = how.supplier().get();
       seen = isDistinct ? new HashSet<>() : null;
-      scope.holdings.add((isDistinct ? 3 : 1) * Memory.ROW_BYTES);
+      scope.holdings.add((isDistinct ? 3L : 1L) * Memory.ROW_BYTES);
     }
 
     void add(Value[] row) {
