@@ -124,6 +124,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [Ten times the size](ten-times.md) | Arithmetic for 50 billion facts and 5,000 peers, and what would break first |
 | [Timing the short path](timing-the-short-path.md) | The main job beside 0.6.0 on idle machines, step by step, and what its slowest reads wait for |
 | [Where the time goes](where-the-time-goes.md) | The whole store and the whole load together, beside the limits of the hardware |
+| [500 peers on 220 cores](five-hundred-peers.md) | The whole load on 400 million facts, through cold starts and the loss of a zone |
 | [Starved peers](starved-peers.md) | Why a peer that is short of cores blamed its relays, a remedy that failed and one that worked |
 | [Small changes to a peer's cost](peer-cost.md) | One change gained and three did not. JVM flags gain more than code |
 | [The slowest hundredth](slowest-requests.md) | Commits wait for relays' saves on a shared disk, and claims for peers' compilers and a relay's collections |
