@@ -15,7 +15,7 @@ The rule was to agree with PostgreSQL or refuse, within limits of time and memor
 | **A parser and type checker of PostgreSQL's subset, in front of H2** | Built |
 | That, with operators of our own and no H2 | Not built. See the end |
 
-H2 is left with joins, groups, sorts, windows and the logic of NULL. It sees six types, and a date is a number to it. Each constant and function is a numbered call back into the run, so no caller's text reaches it,
+H2 is left with joins, windows, sets and the logic of NULL. It also grouped and sorted, [until that was timed](sql-speed.md#what-each-change-gained). It sees six types, and a date is a number to it. Each constant and function is a numbered call back into the run, so no caller's text reaches it,
 and its functions for files and Java have no name that a caller could write. Each run plans anew on tables of its own, which removes the spike's leak: H2 repeating a prepared statement's last result for another viewer.
 
 **The estimate was wrong.** The engine alone is about 5,600 lines: 1,100 to parse, 1,600 to check and translate, 1,200 for PostgreSQL's functions and text forms, and the rest for tables, limits and H2.

@@ -18,10 +18,12 @@ In part. A sign-out no longer needs a tab to hear it. The token is left in the t
 So a reload may take a token that was left up to five minutes before. No other load may, which keeps [S87](S87-console-token-outlives-browser.md) fixed: Chromium was quit on a page that had run no script, and the tab that it reopened counted as `back_forward` and dropped the token.
 
 The offline case is still open. In a trial, nothing that a `pageswap` listener wrote was there after Chromium's error page, and the next load counted as `navigate`.
+A second trial logged every event. A reload that fails and a tab that closes both give `beforeunload`, `pagehide` and `visibilitychange`, and neither gives `pageswap`. So a page cannot leave the token for the one and not the other.
 
 ## Not chosen
 
 - Leaving the token at every `pagehide`, for any next load, would be simpler and should mend the offline case. But closing the browser looks the same, so S87 would be back.
+- A service worker could answer a failed reload with a page of its own, which would make it a reload that was cut short. That is the one fix seen that keeps S87. It was not built: it needs a policy of trusted types, which the console forbids, and stays in the browser.
 - A pad in a cookie would expire by itself, but a provider's token can be longer than a cookie.
 
 ## Cost
