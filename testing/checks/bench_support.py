@@ -18,8 +18,9 @@ def scenario(name: str, *flags: str, window_s: int = 10) -> tuple[str, dict[str,
     with scratch() as folder:
         parser = argparse.ArgumentParser(allow_abbrev=False)
         parser.add_argument("--dir", type=Path, default=folder)
+        parser.add_argument("--product", default=".", help="another checkout to drive")
         options, given = parser.parse_known_args()
-        command = ["bin/bench", "run", name, *flags, *given, "--dir", options.dir]
+        command = ["bin/bench", "--product", options.product, "run", name, *flags, *given, "--dir", options.dir]
         done = subprocess.run(command, stdout=subprocess.PIPE, text=True)
         print(done.stdout, end="")
         if done.returncode:
