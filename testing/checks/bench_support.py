@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from host_support import scratch
+from varve import finish
 
 
 def scenario(name: str, *flags: str, window_s: int = 10) -> tuple[str, dict[str, Any]]:
@@ -28,3 +29,20 @@ def scenario(name: str, *flags: str, window_s: int = 10) -> tuple[str, dict[str,
         report = ["bin/bench", "report", "--out", options.dir / "results", "--window", str(window_s)]
         subprocess.run(report, stdout=subprocess.DEVNULL, check=True)
         return done.stdout, json.loads((options.dir / "results/report.json").read_text())
+
+
+def failed(*stretches: dict[str, Any]) -> int:
+    """Counts the reads that failed in some stretches of a report."""
+    return sum(stretch["waits"][kind]["failed"] for stretch in stretches for kind in ("CLAIM", "DATALOG", "HISTORY"))
+
+
+def p99(stretch: dict[str, Any]) -> float:
+    """Returns that of whole claims, in ms."""
+    return stretch["waits"]["CLAIM"]["p99Ms"]
+
+
+def judge(verdicts: dict[str, bool]) -> None:
+    """Prints each figure with whether it met its target, and ends the check."""
+    for figure, holds in verdicts.items():
+        print("held  " if holds else "MISSED", figure)
+    finish(all(verdicts.values()), f"{sum(verdicts.values())} of {len(verdicts)} held")

@@ -41,6 +41,7 @@ final class Overload {
   private long allAnswers;
   private double readsPerNs;
   private double keptUpPerNs;
+  private boolean asksMore;
   private long lateForNs;
   private long calmForNs;
   private long excusedForNs;
@@ -66,6 +67,11 @@ final class Overload {
     delaysNs += delayNs;
   }
 
+  /** Tells whether the last period by itself had a surge's rate. */
+  boolean asksMore() {
+    return asksMore;
+  }
+
   /** Ends a period, and tells whether to start refusing reads. */
   boolean endPeriod(long lengthNs, int underWay, boolean isShedding, boolean isRelayFilling) {
     allAnswers += answers;
@@ -75,7 +81,9 @@ final class Overload {
             && delaysNs > answers * (crowd > CROWD ? LATE_NS : VERY_LATE_NS);
     // A period with no answer is an outage, and says nothing of the load.
     if (answers > 0 || underWay == 0) {
-      lateForNs = Math.clamp(lateForNs + (late ? lengthNs : -2 * lengthNs), 0, BORNE_NS);
+      // One long period may be a pause of this peer. Several are full cores.
+      long countedNs = Math.min(lengthNs, Math.max(lateForNs, SURGE_BORNE_NS / 2));
+      lateForNs = Math.clamp(lateForNs + (late ? countedNs : -2 * countedNs), 0, BORNE_NS);
     }
     sinceSheddingNs = isShedding ? 0 : sinceSheddingNs + lengthNs;
     calmForNs = isShedding || late ? 0 : calmForNs + lengthNs;
@@ -97,6 +105,7 @@ final class Overload {
   }
 
   private void followRate(long lengthNs) {
+    asksMore = reads > SURGE * keptUpPerNs * lengthNs;
     double kept = Math.exp(-lengthNs / RATE_MEMORY_NS);
     readsPerNs = kept * readsPerNs + (1 - kept) * reads / lengthNs;
     if (calmForNs >= SURGE_BORNE_NS) {

@@ -100,18 +100,19 @@ final class ReadQueue {
   }
 
   /** Is the watchdog's work at each tick. */
-  synchronized void review(boolean isRelayFilling) {
+  synchronized void review(boolean isRelayFilling, boolean isShortOfCores) {
     long lengthNs = host.nowNs() - reviewedNs;
     if (lengthNs < PERIOD_NS) {
       return;
     }
     reviewedNs += lengthNs;
-    // A pause of this peer counts as one slow period.
-    long countedNs = Math.min(lengthNs, 2 * PERIOD_NS);
-    boolean starts = overload.endPeriod(countedNs, underWay(), shedding, isRelayFilling);
+    boolean starts = overload.endPeriod(lengthNs, underWay(), shedding, isRelayFilling);
     boolean limited = false;
     for (Lane lane : lanes) {
-      lane.throttle.endPeriod(countedNs, lane.underWay(), shedding, starts);
+      if (isShortOfCores && overload.asksMore()) {
+        lane.throttle.doubtPace();
+      }
+      lane.throttle.endPeriod(lengthNs, lane.underWay(), shedding, starts);
       limited |= lane.throttle.isShedding();
     }
     if (limited != shedding) {

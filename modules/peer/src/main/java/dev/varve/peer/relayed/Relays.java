@@ -46,7 +46,7 @@ final class Relays {
   void start() {
     watchdog.start(() -> {
       RelayLink used = choice.inUse();
-      queue.review(used != null && used.isFilling());
+      queue.review(used != null && used.isFilling(), watchdog.hasRunLate());
       return choice.review() || queue.isHeldUp();
     });
   }

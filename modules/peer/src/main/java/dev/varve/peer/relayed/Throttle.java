@@ -57,6 +57,11 @@ final class Throttle {
     usualNs += (countedNs - usualNs) / averaged;
   }
 
+  /** Notes that a surge fills this peer's cores, so that no fetch shows what it takes alone. */
+  void doubtPace() {
+    leastForNs = 0;
+  }
+
   /** Ends a period, in which the peer may have been refusing reads or have found that it must. */
   void endPeriod(long lengthNs, int underWay, boolean overloaded, boolean starts) {
     if (answers > 0) {
@@ -84,7 +89,7 @@ final class Throttle {
     double used = room < 1 ? Math.min(limit, 2 * underWay + FIRST_LIMIT) : limit;
     // What is added to every peer's limit evens out their shares.
     limit = Math.min(used * room + LEAST_LIMIT / 2, NO_LIMIT);
-    leastForNs = limit < 1 && room < 1 ? leastForNs + lengthNs : 0;
+    leastForNs = limit < 1 && room < 1 ? leastForNs + Math.min(lengthNs, ALONE_FOR_NS / 2) : 0;
     if (leastForNs >= ALONE_FOR_NS) {
       aloneNs = usualNs = meanNs;
     }

@@ -30,6 +30,7 @@ final class Watchdog {
   private BooleanSupplier review = () -> false;
   private volatile long clockNs;
   private long tickedNs;
+  private long ranLateNs;
   private long dueNs;
   private boolean closed;
 
@@ -41,12 +42,18 @@ final class Watchdog {
   synchronized void start(BooleanSupplier eachTick) {
     review = eachTick;
     tickedNs = host.nowNs();
+    ranLateNs = tickedNs;
     tickAfter(0);
   }
 
   /** Returns its clock as of the last tick. */
   long clockNs() {
     return clockNs;
+  }
+
+  /** Tells whether a tick has come late in the last half second. */
+  synchronized boolean hasRunLate() {
+    return tickedNs - ranLateNs < 5 * TICK_NS;
   }
 
   synchronized void add(Watched call) {
@@ -86,6 +93,7 @@ final class Watchdog {
       calls = List.copyOf(watched);
       passedNs = Math.max((atNs - tickedNs) / SLOWEST, (atNs - tickedNs) - (nowNs - atNs));
       tickedNs = nowNs;
+      ranLateNs = nowNs - atNs > QUICK_TICK_NS ? nowNs : ranLateNs;
       clockNs += passedNs;
     }
     boolean soon = false;
