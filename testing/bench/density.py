@@ -229,12 +229,12 @@ def perform(host: Host, options: argparse.Namespace, plan_options: list[str]) ->
         )
         driving = subprocess.Popen([HERE / "hosts.sh", host.address, "drive", host.run])
     timed_from = epoch_seconds(options.start_at) + options.warmup
+    inflicting = concurrent.futures.ThreadPoolExecutor(len(options.fault) + 1)
+    faults = [inflicting.submit(inflict, host, fault, timed_from, seconds) for fault in options.fault]
     if options.lose_zone and host.zones.get(host.address) == options.lose_zone.zone:
         vanish(host, timed_from + options.lose_zone.second, timed_from + seconds)
         (host.folder / "vanished").touch()
         return
-    inflicting = concurrent.futures.ThreadPoolExecutor(len(options.fault) + 1)
-    faults = [inflicting.submit(inflict, host, fault, timed_from, seconds) for fault in options.fault]
     machine = {
         "address": host.address,
         "roles": host.roles,
