@@ -58,7 +58,7 @@ The random comparison ran after the groups, with 12,000 queries, and after the s
 
 ## What is still slow, or not known
 
-**A join of three whole tables** took 27 s before and 19 s with batches, beside PostgreSQL's 0.75. It fetches each claim from a relay, since a million rows outgrow the memory for a hash table.
+**A join of three whole tables** took 27 s before and 19 s with batches, beside PostgreSQL's 0.75. With every change, at a load of 200, it took 27 s beside 2.7. It fetches each claim from a relay, since a million rows outgrow the memory for a hash table.
 Walking one scan while the ids rise took the spike 3 s, and is the next thing to build.
 
 **Claims' p99 on another peer** may rise by a fifth at most. That is not shown. With that peer, the relay and storage on one crowded core, it was 31, 32 and 54 ms alone, and 117, 18 and 2,008 beside the `GROUP BY`.
