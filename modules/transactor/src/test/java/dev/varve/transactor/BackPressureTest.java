@@ -3,7 +3,6 @@ package dev.varve.transactor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.TxResult;
-import dev.varve.transactor.pipeline.TransactorConfig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +16,7 @@ class BackPressureTest {
 
   @Test
   void aFullQueueRefusesNewKeysButNotThoseInFlightOrSaved() {
-    Rig rig = new Rig(1, false, TransactorConfig.defaults().withMemory(30_000, 100 << 20));
+    Rig rig = new Rig(1, false, Rig.withMemory(30_000, 100 << 20));
     rig.a.commit("saved", LARGE);
     rig.a.link.answers.hold();
     List<CompletableFuture<TxResult>> replies = new ArrayList<>();
@@ -80,7 +79,7 @@ class BackPressureTest {
   @Test
   void aTransactionThatWouldTakeTheBacklogFarPastItsLimitWaitsForTheIndexer() {
     long limit = 8 << 20;
-    Rig rig = new Rig(1, false, TransactorConfig.defaults().withMemory(8 << 20, limit));
+    Rig rig = new Rig(1, false, Rig.withMemory(8 << 20, limit));
     rig.a.commit("long", "{:claim/text \"" + "x".repeat(3 << 20) + "\"}");
     String wide = "{:claim/notes [" + "{:claim/count 1}".repeat(40_000) + "]}";
     assertThat(rig.outcome(rig.a.send("wide", wide))).isEqualTo("overloaded");
@@ -94,7 +93,7 @@ class BackPressureTest {
   @Test
   void withoutAnIndexerWritesSlowThenStopAndWithOneTheyResume() {
     long limit = 4 << 20;
-    Rig rig = new Rig(1, false, TransactorConfig.defaults().withMemory(1 << 20, limit));
+    Rig rig = new Rig(1, false, Rig.withMemory(1 << 20, limit));
     List<Long> waitsMs = new ArrayList<>();
     String outcome;
     do {

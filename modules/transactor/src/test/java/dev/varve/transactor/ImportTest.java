@@ -420,7 +420,7 @@ class ImportTest {
   @Test
   void waitsForTheIndexerWithinItsMemory() {
     long limit = 4 << 20;
-    Rig small = new Rig(1, true, TransactorConfig.defaults().withMemory(1 << 20, limit));
+    Rig small = new Rig(1, true, Rig.withMemory(1 << 20, limit));
     CompletableFuture<Import.Progress> done = start(small, small.peer, job(story(9000)));
     small.run(30_000);
     assertThat(done).isNotDone();

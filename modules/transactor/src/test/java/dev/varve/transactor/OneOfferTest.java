@@ -11,7 +11,6 @@ import dev.varve.model.text.Edn;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Rpc;
 import dev.varve.simhost.SimNetwork;
-import dev.varve.transactor.pipeline.TransactorConfig;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.List;
@@ -62,7 +61,7 @@ class OneOfferTest {
   @Test
   void aReplacedWriterDoesNotCallItsSuccessorsKeyUnsaved() {
     String large = "{:claim/text \"" + "x".repeat(20_000) + "\"}";
-    rig = new Rig(1, false, TransactorConfig.defaults().withMemory(30_000, 100 << 20));
+    rig = new Rig(1, false, Rig.withMemory(30_000, 100 << 20));
     rig.a.link.calls.hold();
     rig.a.send("filler", large);
     rig.failOver();

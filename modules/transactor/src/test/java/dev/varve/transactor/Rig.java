@@ -24,6 +24,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
+import dev.varve.simhost.Parts;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
 import dev.varve.storage.SegmentReader;
@@ -232,6 +233,12 @@ public final class Rig {
     a.awaitWriting();
     b = new Node("b");
     a.commit("schema", SCHEMA);
+  }
+
+  static TransactorConfig withMemory(long queuedBytes, long noveltyBytes) {
+    TransactorConfig config = Parts.with(TransactorConfig.defaults(), "queuedBytes", queuedBytes);
+    config = Parts.with(config, "noveltyBytes", noveltyBytes);
+    return Parts.with(config, "importNoveltyBytes", noveltyBytes);
   }
 
   /** One peer's way to the writer. */

@@ -13,6 +13,7 @@ import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.model.TxResult;
 import dev.varve.runtime.Role;
+import dev.varve.simhost.Parts;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.simhost.SimWorld;
 import dev.varve.tx.protocol.TxProtocol;

@@ -11,6 +11,7 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
 import dev.varve.segments.SegmentConfig;
+import dev.varve.simhost.Parts;
 import dev.varve.transactor.pipeline.TransactorConfig;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -164,8 +165,10 @@ record Setup(
     config = Parts.with(config, "segments.directoryCacheBytes", 1L << 20);
     config = Parts.with(config, "segments.preloadBytes", 1L << 30);
     config = Parts.with(config, "segments.openFiles", 1 << 16);
-    config =
-        Parts.with(config, "transactor", TransactorConfig.defaults().withMemory(1 << 20, 16 << 20));
+    config = Parts.with(config, "transactor", TransactorConfig.defaults());
+    config = Parts.with(config, "transactor.queuedBytes", 1L << 20);
+    config = Parts.with(config, "transactor.noveltyBytes", 16L << 20);
+    config = Parts.with(config, "transactor.importNoveltyBytes", 16L << 20);
     config = Parts.with(config, "relay", RelayConfig.forHeap(128 << 20));
     config = Parts.with(config, "relay.saveAfter", 10L);
     config = Parts.with(config, "transactor.saveAfter", 10L);

@@ -3,6 +3,7 @@ package dev.varve.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
+import dev.varve.simhost.Parts;
 import dev.varve.simhost.SimDisk;
 import java.time.Duration;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.varve.sim;
 
 import dev.varve.api.Basis;
 import dev.varve.runtime.Cluster;
+import dev.varve.simhost.Parts;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.varve.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.simhost.Parts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -3,6 +3,7 @@ package dev.varve.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.runtime.Role;
+import dev.varve.simhost.Parts;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;

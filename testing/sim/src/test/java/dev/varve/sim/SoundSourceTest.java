@@ -11,6 +11,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
+import dev.varve.simhost.Parts;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimNetwork;
 import java.time.Duration;

@@ -3,6 +3,7 @@ package dev.varve.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.runtime.Role;
+import dev.varve.simhost.Parts;
 import dev.varve.storage.tail.Group;
 import java.time.Duration;
 import java.util.ArrayList;

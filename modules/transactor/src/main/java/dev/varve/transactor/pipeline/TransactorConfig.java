@@ -71,24 +71,6 @@ public record TransactorConfig(
     return at.live() ? noveltyBytes : importNoveltyBytes;
   }
 
-  public TransactorConfig withMemory(long newQueuedBytes, long newNoveltyBytes) {
-    return new TransactorConfig(
-        newQueuedBytes,
-        newNoveltyBytes,
-        newNoveltyBytes,
-        presentBytes,
-        saveAfter,
-        groupBytes,
-        appendsInFlight,
-        watermarkEvery,
-        acquireEvery,
-        rootEvery,
-        stallLimit,
-        db,
-        feed,
-        refusals);
-  }
-
   /**
    * Returns the settings of a transactor that has a data directory, where it saves its current
    * values. With 500,000 open claims a restart was then warm in 2.3 to 2.5 s, and in 102 s with no
@@ -111,41 +93,5 @@ public record TransactorConfig(
         db,
         feed,
         refusals);
-  }
-
-  public TransactorConfig withParts(DbConfig newDb, FeedConfig newFeed) {
-    return new TransactorConfig(
-        queuedBytes,
-        noveltyBytes,
-        importNoveltyBytes,
-        presentBytes,
-        saveAfter,
-        groupBytes,
-        appendsInFlight,
-        watermarkEvery,
-        acquireEvery,
-        rootEvery,
-        stallLimit,
-        newDb,
-        newFeed,
-        refusals);
-  }
-
-  public TransactorConfig withRefusals(RefusalConfig newRefusals) {
-    return new TransactorConfig(
-        queuedBytes,
-        noveltyBytes,
-        importNoveltyBytes,
-        presentBytes,
-        saveAfter,
-        groupBytes,
-        appendsInFlight,
-        watermarkEvery,
-        acquireEvery,
-        rootEvery,
-        stallLimit,
-        db,
-        feed,
-        newRefusals);
   }
 }

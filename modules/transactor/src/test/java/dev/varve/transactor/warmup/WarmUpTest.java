@@ -3,6 +3,7 @@ package dev.varve.transactor.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.runtime.Disk;
+import dev.varve.simhost.Parts;
 import dev.varve.transactor.DistantSegments;
 import dev.varve.transactor.Rig;
 import dev.varve.transactor.pipeline.TransactorConfig;
@@ -121,8 +122,7 @@ class WarmUpTest {
     // A follower jumps only if what it lacks would not fit its novelty.
     Rig rig =
         written(
-            false,
-            usual.withParts(usual.db(), usual.feed().forRelay(usual.feed().pace(), 16 << 20)));
+            false, Parts.with(usual, "feed", usual.feed().forRelay(usual.feed().pace(), 16 << 20)));
     Rig.Node standby = rig.restart("b");
     awaitWarm(rig, standby);
     standby.host.pause();

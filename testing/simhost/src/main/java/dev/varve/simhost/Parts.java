@@ -1,15 +1,15 @@
-package dev.varve.sim;
+package dev.varve.simhost;
 
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 
 /** Reads and replaces the components of records by name, including records that are not public. */
-final class Parts {
+public final class Parts {
   private Parts() {}
 
   /** Returns the component at a path such as {@code beat.claim}. */
-  static <T> T get(Object record, String path, Class<T> type) {
+  public static <T> T get(Object record, String path, Class<T> type) {
     Object part = record;
     for (String name : path.split("\\.", -1)) {
       try {
@@ -25,7 +25,7 @@ final class Parts {
 
   /** Returns a copy with another value at a path. */
   @SuppressWarnings("unchecked") // The constructor is that of the record's own class.
-  static <R> R with(R record, String path, Object value) {
+  public static <R> R with(R record, String path, Object value) {
     String[] names = path.split("\\.", 2);
     Object old = get(record, names[0], Object.class);
     RecordComponent[] components = record.getClass().getRecordComponents();
