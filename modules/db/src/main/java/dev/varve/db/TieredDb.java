@@ -385,7 +385,7 @@ public final class TieredDb implements LiveDb, Backend {
     return tiers;
   }
 
-  static void requireNext(Frame frame, long t) {
+  public static void requireNext(Frame frame, long t) {
     if (frame.t() != t + 1) {
       throw new VarveException(
           ErrorCode.INTERNAL, "transaction " + frame.t() + " cannot follow " + t);

@@ -57,8 +57,8 @@ public final class CurrentValueCache implements LiveDb {
   private static final int CHANGE_CELLS = 1 << 16;
   private static final int HINTED_AT_ONCE = 1 << 10;
 
-  /** Fewer transactions are appended before another thread would wake. */
-  private static final int LEAST_FORKED = 32;
+  /** Fewer facts are appended before another thread would wake. */
+  private static final int LEAST_FORKED = 800;
 
   private final Host host;
   private final long startNs;
@@ -516,35 +516,36 @@ public final class CurrentValueCache implements LiveDb {
   }
 
   @Override
-  public synchronized void append(Frame frame) {
-    Db before = live.latest();
-    if (frame.t() == before.t() + 1) {
-      changeFamilies(List.of(frame), before.nextFamily());
-      note(List.of(frame));
-    }
-    live.append(frame);
-    Schema schema = live.latest().schema();
-    if (schema.t() == frame.t()) {
-      summary = under(schema, before.schema(), summary, frame.t());
-      noteIndexes();
-    }
-    reportHeld(summary);
+  public void append(Frame frame) {
+    append(List.of(frame));
   }
 
-  /** Appends the next transactions, which must leave the schema as it is, on up to three cores. */
+  /** Appends transactions on up to three cores. Only the last of them may change the schema. */
   public synchronized void append(List<Frame> frames) {
     Db before = live.latest();
-    if (frames.size() < LEAST_FORKED || frames.getFirst().t() != before.t() + 1) {
-      frames.forEach(this::append);
-      return;
+    TieredDb.requireNext(frames.getFirst(), before.t());
+    int datoms = 0;
+    for (Frame frame : frames) {
+      datoms += frame.datomCount();
     }
-    shown = before;
-    Fork families = Fork.start(host, () -> changeFamilies(frames, before.nextFamily()));
-    Fork rest = Fork.start(host, () -> note(frames));
-    frames.forEach(live::append);
-    rest.join();
-    families.join();
-    shown = null;
+    if (datoms < LEAST_FORKED) {
+      changeFamilies(frames, before.nextFamily());
+      note(frames);
+      frames.forEach(live::append);
+    } else {
+      shown = before;
+      Fork families = Fork.start(host, () -> changeFamilies(frames, before.nextFamily()));
+      Fork rest = Fork.start(host, () -> note(frames));
+      frames.forEach(live::append);
+      rest.join();
+      families.join();
+      shown = null;
+    }
+    Schema schema = live.schema();
+    if (schema.t() > before.t()) {
+      summary = under(schema, before.schema(), summary, schema.t());
+      noteIndexes();
+    }
     reportHeld(summary);
   }
 
