@@ -7,6 +7,7 @@ import dev.varve.api.Database;
 import dev.varve.feed.RelayProtocol.Found;
 import dev.varve.feed.RelayProtocol.Reply;
 import dev.varve.feed.Timed;
+import dev.varve.relay.load.CacheChunk;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimNetwork;
 import java.time.Duration;
@@ -20,7 +21,7 @@ class RelayCacheRaceTest {
   @Test
   void aRelaysLoadLandsAfterItsNoveltyWasDropped() {
     Stage.play(stage -> {
-      stage.network.drop(Stage.from("r1", "relay.copy2").or(Stage.from("r1", "relay.pick2")));
+      stage.network.drop(Stage.from("r1", CacheChunk.COPY.name()).or(Stage.from("r1", CacheChunk.PICK.name())));
       SimNetwork.Trap late = holdALoad(stage);
       stage.world.runFor(Duration.ofMillis(20));
       late.disarm();
