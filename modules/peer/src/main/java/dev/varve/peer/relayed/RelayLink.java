@@ -42,6 +42,9 @@ final class RelayLink {
   /** The first answer needs a handshake, which is slow in a new JVM. */
   private static final long FIRST_ASK_NS = Duration.ofSeconds(1).toNanos();
 
+  /** One that is filling its cache has no core to spare, and makes calls late on purpose. */
+  private static final long FILLING_ASK_NS = Duration.ofSeconds(2).toNanos();
+
   /** A question cannot show whether a relay reaches storage, so one that has failed rests. */
   private static final long REST_NS = Duration.ofSeconds(3).toNanos();
 
@@ -192,7 +195,7 @@ final class RelayLink {
 
   /** Pings it if a reply is late, and tells whether its silence is about to be judged. */
   boolean pingIfLate(long nowNs) {
-    if (!owes || gone || watchdog.clockNs() >= watchedSilentAt) {
+    if (!owes || gone || isFilling() || watchdog.clockNs() >= watchedSilentAt) {
       return false;
     }
     long silentAt = watchdog.clockNs() + patienceNs(PING_NS);
@@ -209,7 +212,11 @@ final class RelayLink {
   }
 
   private long patienceNs(long leastNs) {
-    return load == null ? FIRST_ASK_NS : leastNs + 2 * roundTripNs;
+    RelayLoad known = load;
+    if (known == null) {
+      return FIRST_ASK_NS;
+    }
+    return known.filling() ? FILLING_ASK_NS : leastNs + 2 * roundTripNs;
   }
 
   private CompletableFuture<?> ask(@Nullable Position goal, long silentAt) {

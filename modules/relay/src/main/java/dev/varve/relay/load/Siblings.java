@@ -81,7 +81,7 @@ public final class Siblings {
         return chunk;
       }
     } catch (VarveException e) {
-      LOG.debug("{} gives no families: {}", relays.get(owner).name(), e.getMessage());
+      LOG.info("{} gives no families: {}", relays.get(owner).name(), e.getMessage());
     }
     restsUntilNs.set(owner, host.nowNs() + REST * (host.nowNs() - startNs));
     return null;

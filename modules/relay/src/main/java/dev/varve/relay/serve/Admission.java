@@ -9,6 +9,7 @@ import dev.varve.runtime.flow.WeightedSemaphore;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -16,28 +17,23 @@ import java.util.function.Supplier;
  * whose caller has given up is refused too. Thread-safe.
  */
 final class Admission {
-  /** What becomes of work that finds no room. */
-  enum Rule {
-    REFUSE,
-    WAIT,
-    /** Leaves the cores to loading, since a miss costs many times what loading its family does. */
-    WAIT_FOR_FEW
-  }
-
-  private static final int PLACES_PER_CORE = 2;
-
   private final Host host;
-  private final Supplier<Rule> rule;
+  private final BooleanSupplier waits;
   private final String kind;
-  private final int limitBytes;
+  private final int mostBytes;
   private final WeightedSemaphore room;
   private final LongAdder refusals;
 
-  Admission(Host host, String kind, int limitBytes, LongAdder refusals, Supplier<Rule> rule) {
-    this.rule = rule;
+  /**
+   * @param leastPlaces so many fit however large they are, and so find room beside others
+   * @param waits whether work that finds no room waits for its turn, for now
+   */
+  Admission(
+      Host host, String kind, int limitBytes, int leastPlaces, LongAdder refusals, BooleanSupplier waits) {
+    this.waits = waits;
     this.host = host;
     this.kind = kind;
-    this.limitBytes = limitBytes;
+    this.mostBytes = limitBytes / leastPlaces;
     this.room = new WeightedSemaphore(limitBytes);
     this.refusals = refusals;
   }
@@ -54,15 +50,12 @@ final class Admission {
   /**
    * Starts work that does not block on this thread, or fails as overloaded.
    *
-   * @param bytes what the work is likely to hold. The largest counts as a quarter of the limit, so
-   *     that it finds room beside others
+   * @param bytes what the work is likely to hold
    */
   <T> CompletableFuture<T> admit(Timed<?> call, long bytes, Supplier<CompletableFuture<T>> work) {
-    Rule now = rule.get();
-    long least = now == Rule.WAIT_FOR_FEW ? limitBytes / (PLACES_PER_CORE * host.cores()) : 0;
-    long taken = Math.max(least, Math.min(bytes, limitBytes / 4));
+    long taken = Math.min(bytes, mostBytes);
     CompletableFuture<Unit> turn = room.enter(taken);
-    if (!turn.isDone() && now == Rule.REFUSE && turn.cancel(false)) {
+    if (!turn.isDone() && !waits.getAsBoolean() && turn.cancel(false)) {
       refusals.increment();
       return CompletableFuture.failedFuture(
           VarveException.shed(host.name() + " has too many " + kind + " under way"));

@@ -17,8 +17,8 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * What a peer's call must pass before a relay works on it: it has not queued for too long, the
@@ -40,6 +40,7 @@ public final class Gate {
   private static final Duration BRIEF_CATCH_UP = Duration.ofMillis(100);
 
   private static final int ROOM_BYTES = 64 << 20;
+  private static final int LEAST_PLACES = 4;
   private static final int GUESS_SHARE = 8;
 
   /** A history is fetched as datoms, which take several times its packed size. */
@@ -54,6 +55,9 @@ public final class Gate {
 
   /** Fetches of what nobody has asked for yet. */
   final Admission guesses;
+
+  /** Leaves the cores to loading, since a miss costs many times what loading its family does. */
+  private final Admission whileFilling;
 
   private final Host host;
   private final RelayDb db;
@@ -79,12 +83,13 @@ public final class Gate {
             () -> queue.lastingNs(host.nowNs()) / 1e9);
     LongAdder skipped =
         host.metrics().counter("relay_guesses_skipped", "Fetches ahead of need that found no room");
-    Supplier<Admission.Rule> rule = this::rule;
-    claims = new Admission(host, "reads of storage", ROOM_BYTES, refusals, rule);
-    lists = new Admission(host, "lists", ROOM_BYTES, refusals, rule);
+    BooleanSupplier waits = loader::isRecovering;
+    claims = new Admission(host, "reads of storage", ROOM_BYTES, LEAST_PLACES, refusals, waits);
+    lists = new Admission(host, "lists", ROOM_BYTES, LEAST_PLACES, refusals, waits);
     guesses =
         new Admission(
-            host, "guesses", ROOM_BYTES / GUESS_SHARE, skipped, () -> Admission.Rule.REFUSE);
+            host, "guesses", ROOM_BYTES / GUESS_SHARE, LEAST_PLACES, skipped, () -> false);
+    whileFilling = new Admission(host, "calls", ROOM_BYTES, host.cores(), refusals, () -> true);
   }
 
   /** Starts answering a call, unless it has queued for too long. */
@@ -95,15 +100,10 @@ public final class Gate {
             (_, call) -> {
               Admission.requireAwaited(host, call);
               shedIfLate(call);
-              return handler.apply(call);
+              return call.sentNs() != Timed.UNKNOWN && loader.isFilling()
+                  ? whileFilling.admit(call, ROOM_BYTES, () -> handler.apply(call))
+                  : handler.apply(call);
             });
-  }
-
-  private Admission.Rule rule() {
-    if (!loader.isRecovering()) {
-      return Admission.Rule.REFUSE;
-    }
-    return loader.isFilling() ? Admission.Rule.WAIT_FOR_FEW : Admission.Rule.WAIT;
   }
 
   private void shedIfLate(Timed<?> call) {

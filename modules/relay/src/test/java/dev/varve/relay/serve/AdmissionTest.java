@@ -25,8 +25,8 @@ class AdmissionTest {
 
   private final SimWorld world = new SimWorld(1);
   private final Host host = world.host("relay", Role.RELAY);
-  private Admission.Rule rule = Admission.Rule.REFUSE;
-  private final Admission room = new Admission(host, "reads", 1000, new LongAdder(), () -> rule);
+  private boolean waits;
+  private final Admission room = new Admission(host, "reads", 1000, 4, new LongAdder(), () -> waits);
 
   @ParameterizedTest
   @CsvSource({"10, 100", "200, 5", "1000000, 4"})
@@ -42,8 +42,8 @@ class AdmissionTest {
   }
 
   @Test
-  void whileTheRelayFillsItsCacheWorkWaitsForAFewPlacesAndNoneIsRefused() {
-    rule = Admission.Rule.WAIT_FOR_FEW;
+  void workThatMayWaitTakesTurnsAndNoneIsRefused() {
+    waits = true;
     CompletableFuture<Unit> work = new CompletableFuture<>();
     LongAdder started = new LongAdder();
     List<CompletableFuture<Unit>> all = new ArrayList<>();
@@ -51,13 +51,13 @@ class AdmissionTest {
       all.add(
           room.admit(
               PATIENT,
-              1,
+              1000,
               () -> {
                 started.increment();
                 return work;
               }));
     }
-    assertThat(started.sum()).isEqualTo(2L * host.cores());
+    assertThat(started.sum()).isEqualTo(4);
     work.complete(Unit.UNIT);
     world.runFor(Duration.ofSeconds(10));
     assertThat(all).allMatch(one -> one.state() == Future.State.SUCCESS);
