@@ -1,14 +1,14 @@
 #!/usr/bin/env python3
-"""C157: relays that all start with nothing, under load, are warm and as quick as before within 180 s."""
+"""C157: when every relay starts with nothing, under the full load, no read fails and reads are normal within 60 s."""
 
 import re
 
 from bench_support import scenario
 from varve import finish
 
-LIMIT_S = 180
+LIMIT_S = 60
 
-printed, _ = scenario("cold-relays")
+printed, _ = scenario("cold-relays", "--reads", "12000")
 line = next(line for line in printed.splitlines() if line.startswith("relays:wipe"))
-seconds = [int(found) for found in re.findall(r"(?:normal|warm) after (\d+) s", line)]
-finish(len(seconds) == 2 and max(seconds) <= LIMIT_S, "Cold relays: " + line.split("; ", 1)[1])
+normal = re.search(r"normal after (\d+) s", line)
+finish(", 0 failed," in line and normal is not None and int(normal[1]) <= LIMIT_S, "Cold relays: " + line.split(": ", 1)[1])

@@ -21,7 +21,8 @@ class RelayCacheRaceTest {
   @Test
   void aRelaysLoadLandsAfterItsNoveltyWasDropped() {
     Stage.play(stage -> {
-      stage.network.drop(Stage.from("r1", CacheChunk.COPY.name()).or(Stage.from("r1", CacheChunk.PICK.name())));
+      stage.network.drop(
+          Stage.from("r1", CacheChunk.COPY.name()).or(Stage.from("r1", CacheChunk.PICK.name())));
       SimNetwork.Trap late = holdALoad(stage);
       stage.world.runFor(Duration.ofMillis(20));
       late.disarm();

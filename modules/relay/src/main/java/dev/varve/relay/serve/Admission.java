@@ -29,7 +29,12 @@ final class Admission {
    * @param waits whether work that finds no room waits for its turn, for now
    */
   Admission(
-      Host host, String kind, int limitBytes, int leastPlaces, LongAdder refusals, BooleanSupplier waits) {
+      Host host,
+      String kind,
+      int limitBytes,
+      int leastPlaces,
+      LongAdder refusals,
+      BooleanSupplier waits) {
     this.waits = waits;
     this.host = host;
     this.kind = kind;

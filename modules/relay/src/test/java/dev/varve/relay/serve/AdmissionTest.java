@@ -26,7 +26,8 @@ class AdmissionTest {
   private final SimWorld world = new SimWorld(1);
   private final Host host = world.host("relay", Role.RELAY);
   private boolean waits;
-  private final Admission room = new Admission(host, "reads", 1000, 4, new LongAdder(), () -> waits);
+  private final Admission room =
+      new Admission(host, "reads", 1000, 4, new LongAdder(), () -> waits);
 
   @ParameterizedTest
   @CsvSource({"10, 100", "200, 5", "1000000, 4"})
