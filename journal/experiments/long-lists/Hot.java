@@ -23,7 +23,7 @@ public final class Hot {
       Target peer = new EmbeddedTarget(Varve.connect(dir.resolve("cluster.json"), dir.resolve("credentials/peer.pem")));
       AtomicLong seeds = new AtomicLong();
       for (int round = 0; round < 4; round++) {
-        for (String kind : List.of("WORKLIST", "TOTALS", "PARTY", "history")) {
+        for (String kind : List.of(System.getenv().getOrDefault("KINDS", "WORKLIST TOTALS PARTY history").split(" "))) {
           if (round == 3) ap(pid, "start,event=itimer,interval=1ms");
           long before = fleet.processorTimes().get("relay-1").toNanos(), end = System.nanoTime() + (round == 3 ? 7 : 4) * 1_000_000_000L;
           double ranges = fleet.metrics(relay).join().get("varve_segment_client_ranges_total");
@@ -40,7 +40,7 @@ public final class Hot {
             }
           }));
           for (Thread t : threads) t.join();
-          System.out.printf("%s %d us, %.2f ranges (%d); ", kind, (fleet.processorTimes().get("relay-1").toNanos() - before) / 1000 / count.sum(), (fleet.metrics(relay).join().get("varve_segment_client_ranges_total") - ranges) / count.sum(), count.sum());
+          System.out.printf("%s %d us, %.3f ranges (%d); ", kind, (fleet.processorTimes().get("relay-1").toNanos() - before) / 1000 / count.sum(), (fleet.metrics(relay).join().get("varve_segment_client_ranges_total") - ranges) / count.sum(), count.sum());
           if (round == 3) ap(pid, "stop,collapsed,file=/work/scratch/lists/" + kind + ".prof");
         }
         System.out.println();

@@ -98,10 +98,8 @@ public interface Backend {
   /**
    * Fetches what holds at t for single-valued fields, without loading their families. It throws, or
    * its future fails, as too large if together they are. The caller then reads their histories.
-   *
-   * @param soon attributes that the caller is about to ask of the same entities
    */
-  CompletableFuture<Map<Field, List<Datom>>> values(List<Field> fields, int[] soon, long t);
+  CompletableFuture<Map<Field, List<Datom>>> values(List<Field> fields, long t);
 
   /** As {@link Db#sieve}, for the holders of a value at t. */
   Sieve sieve(Key value, long t, int candidates);

@@ -13,7 +13,6 @@ import dev.varve.runtime.Unit;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,11 +133,8 @@ public interface Db {
    * As {@link #prefetch}, giving this same value for one thread's brief use. That keeps what was
    * fetched, which a full cache might not. Where the scans ask many families for a few single
    * values each, only those are fetched.
-   *
-   * @param soon attributes that the caller is about to ask of the same entities
    */
-  default CompletableFuture<Db> pinned(
-      List<Scan> scans, Supplier<int[]> soon, Allowance allowance) {
+  default CompletableFuture<Db> pinned(List<Scan> scans, Allowance allowance) {
     return prefetch(scans).thenApply(unused -> this);
   }
 

@@ -25,7 +25,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -132,12 +131,8 @@ public final class Fields {
     return enough;
   }
 
-  /**
-   * Fetches what holds at t, in one call.
-   *
-   * @param soon attributes to fetch and keep as well, for the entities that need a fetch anyway
-   */
-  public CompletableFuture<Map<Field, List<Datom>>> load(List<Field> fields, int[] soon, long t) {
+  /** Fetches what holds at t, in one call. */
+  public CompletableFuture<Map<Field, List<Datom>>> load(List<Field> fields, long t) {
     Tiers now = tiers.get();
     Runs indexed = runs.get();
     long sweptT = Math.min(t, now.sweptT());
@@ -170,22 +165,13 @@ public final class Fields {
         lastSearched = e;
         costs.charge(Ids.family(e), SEARCH_COST);
         searched.increment();
-        for (int a : soon) {
-          Known other = known.kept(new Field(e, a), sweptT);
-          if (!other.reaches(sweptT, indexed) && indexed.peekValue(e, a, sweptT) == null) {
-            wanted.put(other.field, other);
-          }
-        }
       }
     }
     return wanted.isEmpty()
         ? CompletableFuture.completedFuture(found)
         : runs.read(newest -> known.extend(newest, wanted.values(), sweptT))
             .thenApply(extended -> {
-              for (Field asked : fields) {
-                found.computeIfAbsent(
-                    asked, field -> holding(Objects.requireNonNull(extended.get(field)).last));
-              }
+              extended.forEach((field, each) -> found.put(field, holding(each.last)));
               return found;
             });
   }

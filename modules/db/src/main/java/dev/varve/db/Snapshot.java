@@ -248,7 +248,7 @@ public final class Snapshot implements Db {
     if (only != null && !only.everMany() && t == baseT && Ids.isOrdinary(e)) {
       // A relay answers this too, and keeps what it found, so a party's name takes no scanner.
       Field wanted = new Field(e, a);
-      field = source.await(valuesUnlessLarge(List.of(wanted), new int[0])).get(wanted);
+      field = source.await(valuesUnlessLarge(List.of(wanted))).get(wanted);
       if (field != null) {
         return field;
       }
@@ -385,14 +385,12 @@ public final class Snapshot implements Db {
   }
 
   @Override
-  public CompletableFuture<Db> pinned(List<Scan> scans, Supplier<int[]> soon, Allowance allowance) {
+  public CompletableFuture<Db> pinned(List<Scan> scans, Allowance allowance) {
     Snapshot pinning = pinning(allowance);
     List<Scan> missing = pinning.missing(scans);
     return missing.isEmpty()
         ? CompletableFuture.completedFuture(pinning)
-        : pinning
-            .hold(missing, soon.get(), Fields.spanManyFamilies(scans))
-            .thenApply(unused -> pinning);
+        : pinning.hold(missing, Fields.spanManyFamilies(scans)).thenApply(unused -> pinning);
   }
 
   @Override
@@ -471,13 +469,13 @@ public final class Snapshot implements Db {
 
   /** Fetches these scans together and holds them, in place of those held before. */
   void pin(List<Scan> scans) {
-    Outlined.run(() -> source.await(hold(scans, new int[0], Fields.spanManyFamilies(scans))));
+    Outlined.run(() -> source.await(hold(scans, Fields.spanManyFamilies(scans))));
   }
 
   /**
    * Holds some scans: as single values if that is asked for and suits them, or else in histories.
    */
-  private CompletableFuture<Unit> hold(List<Scan> scans, int[] soon, boolean asFields) {
+  private CompletableFuture<Unit> hold(List<Scan> scans, boolean asFields) {
     Pins held = Objects.requireNonNull(pins);
     Hold room = held.startBatch();
     Fields.Split split =
@@ -487,7 +485,7 @@ public final class Snapshot implements Db {
     CompletableFuture<Map<Field, List<Datom>>> fields =
         split.narrow().isEmpty()
             ? CompletableFuture.completedFuture(Map.of())
-            : valuesUnlessLarge(split.narrow(), soon);
+            : valuesUnlessLarge(split.narrow());
     Map<Key, History> loaded = new HashMap<>();
     BiPredicate<Key, History> keeper =
         (key, history) -> {
@@ -514,11 +512,10 @@ public final class Snapshot implements Db {
   }
 
   /** A value that is not held is read from its history, when it is needed. */
-  private CompletableFuture<Map<Field, List<Datom>>> valuesUnlessLarge(
-      List<Field> fields, int[] soon) {
+  private CompletableFuture<Map<Field, List<Datom>>> valuesUnlessLarge(List<Field> fields) {
     CompletableFuture<Map<Field, List<Datom>>> values;
     try {
-      values = source.values(fields, soon, t);
+      values = source.values(fields, t);
     } catch (VarveException e) {
       values = CompletableFuture.failedFuture(e);
     }

@@ -311,8 +311,8 @@ public final class TieredDb implements LiveDb, Backend {
   }
 
   @Override
-  public CompletableFuture<Map<Field, List<Datom>>> values(List<Field> wanted, int[] soon, long t) {
-    return fields.load(wanted, soon, t);
+  public CompletableFuture<Map<Field, List<Datom>>> values(List<Field> wanted, long t) {
+    return fields.load(wanted, t);
   }
 
   @Override

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -72,9 +71,9 @@ public record ViewDb(Db whole, long afterT, boolean isHistory) implements DbSubs
   }
 
   @Override
-  public CompletableFuture<Db> pinned(List<Scan> scans, Supplier<int[]> soon, Allowance allowance) {
+  public CompletableFuture<Db> pinned(List<Scan> scans, Allowance allowance) {
     return whole
-        .pinned(scans, soon, allowance)
+        .pinned(scans, allowance)
         .thenApply(pinned -> new ViewDb(pinned, afterT, isHistory));
   }
 

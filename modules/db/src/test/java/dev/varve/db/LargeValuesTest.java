@@ -106,7 +106,7 @@ class LargeValuesTest {
     List<Scan> bodies = documents.stream().map(e -> Scan.entity(e, BODY)).toList();
     long before = storage.segments.bytesRead();
     try (Allowance allowance = db.allowance()) {
-      Db near = host.await(db.pinned(bodies, () -> new int[0], allowance));
+      Db near = host.await(db.pinned(bodies, allowance));
 
       assertThat(storage.segments.bytesRead() - before).isLessThan(ONE_BATCH);
       for (Scan body : bodies) {
@@ -132,10 +132,7 @@ class LargeValuesTest {
     Db db = storage.open(DbConfig.defaults()).latest();
     try (Allowance allowance = db.allowance()) {
       host.await(
-          db.pinned(
-              documents.stream().map(e -> Scan.entity(e, Scan.ANY)).toList(),
-              () -> new int[0],
-              allowance));
+          db.pinned(documents.stream().map(e -> Scan.entity(e, Scan.ANY)).toList(), allowance));
 
       assertThat(host.metrics().values().get("db_read_bytes")).isGreaterThan(LENGTH);
     }

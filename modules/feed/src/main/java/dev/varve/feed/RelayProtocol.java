@@ -100,7 +100,7 @@ public final class RelayProtocol {
       Head head, Status status, List<Datom> schema, List<Found> written, List<Hint> hints) {}
 
   /** Asks what holds at t for single-valued fields. See {@link dev.varve.db.Backend#values}. */
-  public record Values(List<Field> fields, List<Integer> soon, long t) {}
+  public record Values(List<Field> fields, long t) {}
 
   /** The datoms that hold, for those fields that have one. */
   public record Datoms(List<Datom> datoms) {}
@@ -228,16 +228,12 @@ public final class RelayProtocol {
     for (Field field : values.fields) {
       out.writeVarLong(field.e()).writeVarLong(field.a());
     }
-    out.writeVarLong(values.soon.size());
-    values.soon.forEach(out::writeVarLong);
     out.writeVarLong(values.t);
   }
 
   private static Values readValues(ByteReader in) {
     return new Values(
-        readList(in, unused -> new Field(in.readVarLong(), in.readVarInt())),
-        readList(in, ByteReader::readVarInt),
-        in.readVarLong());
+        readList(in, unused -> new Field(in.readVarLong(), in.readVarInt())), in.readVarLong());
   }
 
   private static void writeDatoms(ByteWriter out, List<Datom> datoms) {

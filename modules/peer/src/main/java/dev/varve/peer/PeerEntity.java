@@ -41,7 +41,7 @@ record PeerEntity(Supplier<Db> view, PeerDatabase.Lineage lineage, TimeLimit tim
     if (known == null) {
       return null;
     }
-    Db counted = time.host().await(db.pinned(List.of(), () -> new int[0], allowance));
+    Db counted = time.host().await(db.pinned(List.of(), allowance));
     List<Object> values = new ArrayList<>();
     if (reverse) {
       if (!known.isRef()) {

@@ -41,7 +41,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -237,7 +236,8 @@ public final class Datalog {
             streamed || start > 0);
 
     Page page = steering.uses(Steering.Method.PAGE, true) ? results.page() : null;
-    Stage.Plan plan = plan(context, body.head(), results, page, pullers, end);
+    Stage.Plan plan =
+        new Stage.Plan(context, null, Term.slots(body.head()), results, false, page, 0);
     Stage first = new Stage(plan, context.bodies().of(body), typed.bound(), typed.plan());
     if (oneFirstRow && (find.aggregates() || end >= MOST_ROWS)) {
       first.allow(new Split(plan, results));
@@ -257,27 +257,6 @@ public final class Datalog {
     }
     return new Answer(
         query, slice, budget, pullers, logIfSlow(first, budget, "found its rows"), typed);
-  }
-
-  private static Stage.Plan plan(
-      Context context,
-      List<Term.Variable> head,
-      Rows.Sink results,
-      @Nullable Page page,
-      List<Answer.Puller> pullers,
-      long end) {
-    return new Stage.Plan(
-        context,
-        null,
-        Term.slots(head),
-        results,
-        false,
-        page,
-        (entity, rows) ->
-            pullers.stream()
-                .filter(puller -> rows <= end && head.get(puller.column()).equals(entity))
-                .flatMapToInt(puller -> IntStream.of(Pull.selected(puller.db(), puller.pattern()))),
-        0);
   }
 
   /**

@@ -74,8 +74,8 @@ class ColdJoinTest {
     assertThat(Desk.ask(datalog, db, OPEN_CLAIMS, 1).toList()).hasSize(20);
     assertThat(count("db_fetched_keys") - keys).as("a desk and its list of claims").isEqualTo(2);
     assertThat(count("db_searched_entities") - searched)
-        .as("the numbers, and with them the pulls")
-        .isEqualTo(20);
+        .as("the numbers, and then the pulls")
+        .isEqualTo(40);
   }
 
   @Test

@@ -75,10 +75,4 @@ public final class Pull {
       return new Walker(new Engine(db, allowance)).pullMany(pattern, entities);
     }
   }
-
-  /** Returns the attributes that a pattern reads of its own entity, unless it reads them all. */
-  public static int[] selected(Db db, PullPattern pattern) {
-    PullPlan plan = PullPlan.resolve(pattern, db.schema(), () -> db);
-    return plan.wildcard ? new int[0] : plan.selected.clone();
-  }
 }

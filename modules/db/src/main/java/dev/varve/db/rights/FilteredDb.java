@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -151,13 +150,13 @@ public final class FilteredDb implements Filtering {
   }
 
   @Override
-  public CompletableFuture<Db> pinned(List<Scan> scans, Supplier<int[]> soon, Allowance allowance) {
+  public CompletableFuture<Db> pinned(List<Scan> scans, Allowance allowance) {
     rights.prefetch(
         scans.stream()
             .filter(scan -> scan.firstE() == scan.lastE() && rights.dependsOnEntity(scan.a()))
             .map(Scan::firstE)
             .toList());
-    return whole.pinned(scans, soon, allowance).thenApply(rights::filter);
+    return whole.pinned(scans, allowance).thenApply(rights::filter);
   }
 
   /** What is wholly hidden is not read, so that its size cannot fail a call. */

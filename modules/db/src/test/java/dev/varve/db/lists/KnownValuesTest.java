@@ -58,7 +58,7 @@ class KnownValuesTest {
                 ? List.of()
                 : List.of(history.getLast()));
       }
-      assertThat(db.values(fields, new int[0], t)).isCompletedWithValue(expected);
+      assertThat(db.values(fields, t)).isCompletedWithValue(expected);
     }
   }
 
@@ -68,9 +68,9 @@ class KnownValuesTest {
     ledger.set(e, Ledger.BODY, "first").commit();
     db.adopt(storage.index(ledger.t()));
     Field field = new Field(e, Ledger.BODY);
-    db.values(List.of(field), new int[0], ledger.t()).join();
+    db.values(List.of(field), ledger.t()).join();
     int fetches = storage.fetches.get();
-    assertThat(db.values(List.of(field), new int[0], ledger.t()).join().get(field))
+    assertThat(db.values(List.of(field), ledger.t()).join().get(field))
         .extracting(Datom::v)
         .containsExactly("first");
     assertThat(storage.fetches).hasValue(fetches);

@@ -28,7 +28,6 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.runtime.flow.FifoCache;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -282,15 +281,15 @@ public final class RelayedDb implements Backend {
   }
 
   @Override
-  public CompletableFuture<Map<Field, List<Datom>>> values(List<Field> fields, int[] soon, long t) {
-    Values request = new Values(fields, Arrays.stream(soon).boxed().toList(), t);
+  public CompletableFuture<Map<Field, List<Datom>>> values(List<Field> fields, long t) {
+    Values request = new Values(fields, t);
     return CompletableFuture.completedFuture(
         relays.read(
             Timed.Priority.ofValues(fields.size()),
             Timed.VALUES,
             request,
             reply -> byField(fields, reply.datoms()),
-            () -> await(direct.reaching(t).values(fields, soon, t))));
+            () -> await(direct.reaching(t).values(fields, t))));
   }
 
   /** A long list is worth opening the runs for, as a scan is. A short one is tested by value. */

@@ -231,12 +231,7 @@ public final class Budget implements AutoCloseable {
 
   /** Fetches together what some short scans need, and returns the value to read them from. */
   public Db fetch(Db db, List<Scan> scans) {
-    return fetch(db, scans, () -> new int[0]);
-  }
-
-  /** As above, with the attributes that {@link Db#pinned} may fetch early. */
-  public Db fetch(Db db, List<Scan> scans, Supplier<int[]> soon) {
-    CompletableFuture<Db> fetched = Outlined.call(() -> db.pinned(scans, soon, allowance));
+    CompletableFuture<Db> fetched = Outlined.call(() -> db.pinned(scans, allowance));
     if (fetched.isDone()) {
       return host.await(fetched);
     }

@@ -394,7 +394,7 @@ final class PatternJoin implements Step {
       scans.add(scan(probe));
     }
     firstSought = firstSought == null ? scans.getFirst() : firstSought;
-    Db near = budget.fetch(db, scans, () -> soon(probes));
+    Db near = budget.fetch(db, scans);
     for (int i = 0; i < scans.size(); i++) {
       Probe probe = probes.get(i);
       Scan scan = scans.get(i);
@@ -420,16 +420,6 @@ final class PatternJoin implements Step {
         budget.tick();
       }
     }
-  }
-
-  /** Returns the other single values that the query will read of a short list's entities. */
-  private int[] soon(List<Probe> probes) {
-    return history
-            || probes.size() < WORTH_SIEVING
-            || probes.size() >= FETCH_TOGETHER
-            || probes.getFirst().e() == Ids.NONE
-        ? new int[0]
-        : new LaterReads(db, pattern, left, bound, plan).attributes(probes.size()).toArray();
   }
 
   private void walk(Scan scan, List<Probe> probes, Sieve sieve, Rows.Out out) {

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.stream.DoubleStream;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,37 +48,26 @@ public final class Stage implements Rows.Sink {
       Rows.Sink end,
       boolean lenient,
       @Nullable Page page,
-      Pulled pulled,
       int depth) {
     private static final int TABLED = Integer.MAX_VALUE;
 
     Plan(Context context, @Nullable Fixpoint rules, BitSet wanted, Rows.Sink end, boolean lenient) {
-      this(context, rules, wanted, end, lenient, null, Pulled.NOTHING, TABLED);
+      this(context, rules, wanted, end, lenient, null, TABLED);
     }
 
     Plan forPart(Budget budget, Rows.Sink partEnd) {
       Context own = new Context(context.named(), budget, context.steering(), context.bodies());
-      return new Plan(own, null, wanted, partEnd, false, null, Pulled.NOTHING, 0);
+      return new Plan(own, null, wanted, partEnd, false, null, 0);
     }
 
     Plan inside(BitSet innerWanted, Rows.Sink innerEnd) {
-      return new Plan(
-          context, rules, innerWanted, innerEnd, false, null, Pulled.NOTHING, depth + 1);
+      return new Plan(context, rules, innerWanted, innerEnd, false, null, depth + 1);
     }
 
     /** Tells whether its stages are told when the last row has come, and so may hold rows back. */
     boolean isToldOfTheEnd() {
       return depth == 0;
     }
-  }
-
-  /**
-   * Says which attributes an answer will pull of a variable, if it shows every one of some rows.
-   */
-  public interface Pulled {
-    Pulled NOTHING = (unused, unused2) -> IntStream.empty();
-
-    IntStream attributes(Term entity, int rows);
   }
 
   private record Choice(Clause clause, Step step, Stage next, Rows.Out out) {}

@@ -74,9 +74,7 @@ public final class ListServer {
         call,
         Gate.TASK_BYTES + bytes + (long) absent.size() * FIELD_BYTES,
         () -> {
-          int[] soon = request.soon().stream().mapToInt(a -> a).toArray();
-          Map<Field, List<Datom>> searched =
-              host.await(db.tiered.values(absent, soon, request.t()));
+          Map<Field, List<Datom>> searched = host.await(db.tiered.values(absent, request.t()));
           absent.forEach(field -> datoms.addAll(searched.getOrDefault(field, List.of())));
           return new Datoms(datoms);
         });

@@ -128,8 +128,8 @@ final class QueryBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<Map<Field, List<Datom>>> values(List<Field> fields, int[] soon, long t) {
-    return tiered.values(fields, soon, t);
+  public CompletableFuture<Map<Field, List<Datom>>> values(List<Field> fields, long t) {
+    return tiered.values(fields, t);
   }
 
   @Override
