@@ -30,6 +30,8 @@ class ManualQueriesTest {
   private static final String ATTRIBUTES =
       """
       claim/number string one :db/unique :identity
+      claim/id long one
+      claim/source-at instant one
       claim/status keyword one
       claim/stage ref one
       claim/region string one
@@ -50,6 +52,7 @@ class ManualQueriesTest {
   private static final String CLAIM =
       """
       [{:claim/number "C-1" :claim/status :status/open :claim/stage :stage/new :claim/region "ne"
+        :claim/id 7 :claim/source-at "2024-03-04T10:00:00Z"
         :claim/reserve 900M :claim/loss-date "2024-03-01" :claim/lossDay "2024-03-01"
         :claim/lossDate "2024-03-01T10:00:00Z" :claim/reportedAt "2024-03-04T10:00:00Z"
         :claim/payments ["paid"] :claim/reserves ["dated" "undated"] :note/body "Hail broke the skylight."}
@@ -66,6 +69,8 @@ class ManualQueriesTest {
           "?first", "2024-01-01",
           "?number", "C-1",
           "?name", "new",
+          "?id", 7L,
+          "?moment", "2024-03-31T00:00:00Z",
           "?claim", List.of("claim/number", "C-1"));
 
   private static final Pattern QUERY = Pattern.compile("\\[:find\\s");
