@@ -49,6 +49,8 @@ A relay keeps a plain copy of a compressed layer's first member, which it does n
 | 2,560 | 9,565 | 2,743; 9.2, 6.8 |
 | **3,072** (kept) | 9,709 | 2,859; 5.8, 6.3 |
 
+A read of the past gets whole layers, so up to twice what it needs. Closing a layer at half the size of all before it saved nothing: 8,378 bytes against 8,394, at the load's mix.
+
 ## What is left
 
 By arithmetic a read at full size is now about 6.7 KB, or 90 MB/s from each of six relays. That was not run. About 0.7 KB of it is histories, whose rows are sent plain, and 0.4 closed claims.

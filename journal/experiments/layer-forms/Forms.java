@@ -31,7 +31,7 @@ public class Forms {
       long merged = layer(top).heapBytes();
       while (!parts.isEmpty()) {
         int older = sizes.getLast(); int before = sizes.stream().mapToInt(x -> x).sum() - older;
-        if (!(older < Integer.getInteger("least", 2560) ? Layer.absorbs(merged, older) : older <= merged) || older >= Math.max(4096, before)) break;
+        if (!(older < Integer.getInteger("least", 2560) ? Layer.absorbs(merged, older) : older <= merged) || older >= Math.max(4096, before * Integer.getInteger("pc", 100) / 100)) break;
         merged += older; top.addAll(0, parts.removeLast()); sizes.removeLast();
       }
       parts.add(top); sizes.add(layer(top).heapBytes());

@@ -131,7 +131,8 @@ class RelayCacheRaceTest {
           }
 
           assertThat(sent).hasSize(2);
-          assertThat(sent.getFirst().coversT()).isBetween(times[20], times[35]);
+          // A layer is about as large as all before it, so a read gets up to twice its 21 notes.
+          assertThat(sent.getFirst().coversT()).isBetween(times[20], times[41]);
           assertThat(sent.getLast().afterT()).isEqualTo(sent.getFirst().history().lastT());
           assertThat(sent.getLast().packed())
               .hasSizeLessThan(sent.getLast().history().heapBytes() / 4);
