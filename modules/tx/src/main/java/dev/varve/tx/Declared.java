@@ -14,6 +14,7 @@ import dev.varve.model.ValueType;
 import dev.varve.model.Values;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -48,6 +49,13 @@ public final class Declared {
             case ONE_OF -> allowed(schema, on, (String) v);
             case REQUIRES, TARGET_HAS -> attributeId(schema, (Keyword) v);
           });
+    }
+
+    /** Tells whether another of its kind asks for the same, as a bound of 1.5 does for 1.50. */
+    public boolean asksAs(Rule other) {
+      return operand instanceof BigDecimal bound
+          ? Values.compare(bound, other.operand) == 0
+          : operand.equals(other.operand);
     }
 
     /** Returns the attribute that it needs an entity to have, or {@link Scan#ANY}. */

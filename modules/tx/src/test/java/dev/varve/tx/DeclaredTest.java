@@ -111,6 +111,31 @@ class DeclaredTest {
     assertThat(ledger.refusal(named(operations))).startsWith("invalid").contains(words);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [:db/retract :claim/amount :db.attr/max 1000]              | [:db/add CLAIM :claim/amount 1001]
+          [:db/cas :claim/amount :db.attr/max 1000.0M 2000]          | [:db/add CLAIM :claim/amount 1001]
+          [:db/retract :claim/status :db.attr/oneOf [:closed :open]] | [:db/add CLAIM :claim/status :lost]
+          [:db/retract :claim/claimant :db.attr/targetHas :party/called] | [:db/retract [:party/id 1] :party/called]
+          [:db/retract :claim/claimant :db.attr/targetHas :party/name]   | [:db/retract [:party/id 1] :party/called]
+          """)
+  void oneIsDroppedByWhatItAsksHoweverThatIsSpelt(String drop, String breach) {
+    ledger.tx(RULES);
+    ledger.tx("{:db/id :party/name :db/ident :party/called}");
+    ledger.tx("{:db/id :claim/claimant :db.attr/targetHas [:party/called :party/id]}");
+    assertThat(ledger.tx("[:db/retract :claim/amount :db.attr/max 999]")).isEmpty();
+    assertThat(ledger.refusal(named(breach))).startsWith("check");
+    ledger.tx(drop);
+    ledger.tx(named(breach));
+    assertThat(
+            ledger.refusal(
+                named("[:db/add CLAIM :claim/claimant \"p\"] {:db/id \"p\" :party/called \"Di\"}")))
+        .contains("would lack :party/id");
+  }
+
   @Test
   void theyNeedEnablingAndAnAdminWhereTheyBindWhatExists() {
     Ledger plain = new Ledger(Ledger.CLAIMS);

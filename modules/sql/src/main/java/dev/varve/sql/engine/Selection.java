@@ -47,7 +47,7 @@ final class Selection {
   private final List<Expr> outputs = new ArrayList<>();
   private final StringBuilder clauses = new StringBuilder();
 
-  /** Each key is among the results, or among the hidden keys that follow those. */
+  /** Each key is among the values, or among the hidden keys that follow those. */
   private @Nullable Comparator<Value[]> sorting;
 
   private final List<Term> hidden = new ArrayList<>();
@@ -98,24 +98,30 @@ final class Selection {
   /**
    * Returns what makes its rows. They are sorted here, since H2 would keep them all to sort them.
    *
-   * @param results its values, which the caller may have converted to other types
+   * @param results its values, which the caller may have converted to other types. That can make
+   *     two of them equal, so rows are sorted and told apart by the values themselves
    * @param most how many rows the caller needs
    */
   Source rows(List<Term> results, long most) {
-    List<Term> all =
-        Stream.concat(results.stream(), hidden.stream())
-            .map(each -> scope.hasWindows ? scope.holdings.kept(each) : each)
-            .toList();
+    List<Term> all = new ArrayList<>(values);
+    all.addAll(hidden);
+    int resultsAt = results.equals(values) ? 0 : all.size();
+    if (resultsAt > 0) {
+      all.addAll(results);
+    }
+    all.replaceAll(each -> scope.hasWindows ? scope.holdings.kept(each) : each);
     String sql = "SELECT " + Expressions.join(all, ", ") + clauses;
     return _ -> {
       long start = offset.getAsLong();
       long count = Math.min(most, limit.getAsLong());
-      Stream<Value[]> rows = count == 0 ? Stream.empty() : first(start + count, sql, results);
-      return rows.skip(start).map(row -> Arrays.copyOf(row, results.size())).iterator();
+      Stream<Value[]> rows = count == 0 ? Stream.empty() : first(start + count, sql);
+      return rows.skip(start)
+          .map(row -> Arrays.copyOfRange(row, resultsAt, resultsAt + results.size()))
+          .iterator();
     };
   }
 
-  private Stream<Value[]> first(long count, String sql, List<Term> results) {
+  private Stream<Value[]> first(long count, String sql) {
     Queue<Value[]> rows =
         sorting == null ? new ArrayDeque<>() : new PriorityQueue<>(sorting.reversed());
     Set<List<@Nullable Object>> seen = new HashSet<>();
@@ -123,7 +129,7 @@ final class Selection {
         sql,
         scope.arguments,
         row -> {
-          if (!isDistinct || seen.add(Carrier.keys(results, row))) {
+          if (!isDistinct || seen.add(Carrier.keys(values, row))) {
             scope.holdings.add(Memory.bytes(row) + (isDistinct ? 2 * Memory.ROW_BYTES : 0));
             rows.add(row);
           }

@@ -5,11 +5,14 @@ import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
+import dev.varve.model.ConstraintKind;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.Values;
+import dev.varve.tx.Declared.Rule;
 import dev.varve.tx.Limits;
+import dev.varve.tx.Place;
 import dev.varve.tx.UniqueValue;
 import dev.varve.tx.functions.FunctionRunner;
 import java.util.ArrayList;
@@ -21,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * Works out the net facts of a plan: it checks swaps, expands retractions, refuses contradictions,
@@ -83,10 +87,32 @@ final class Changes {
     return existed(entity) ? reads.facts(resolver.id(entity), attribute.id()) : List.of();
   }
 
+  /**
+   * Returns the values that a retraction or a swap means. A constraint is stored in the words of
+   * whoever declared it, and with the names of that time, so it is found by what it asks for.
+   */
+  private List<Object> meant(Ref entity, Attribute attribute, Object given, Place place) {
+    ConstraintKind kind = ConstraintKind.named(attribute.ident());
+    if (kind == null) {
+      return List.of(given);
+    }
+    Function<Object, Rule> rule =
+        v -> Declarations.rule(db.schema(), resolver.id(entity), kind, v, place);
+    List<Object> alike =
+        held(entity, attribute).stream()
+            .map(Datom::v)
+            .filter(v -> rule.apply(v).asksAs(rule.apply(given)))
+            .toList();
+    return alike.isEmpty() ? List.of(given) : alike;
+  }
+
   private void compare(Plan.Expect swap) {
     List<Datom> held = held(swap.entity(), swap.attribute());
     Object actual = held.isEmpty() ? null : held.getFirst().v();
     Object expected = swap.value() == null ? null : resolver.value(swap.value());
+    if (expected != null) {
+      expected = meant(swap.entity(), swap.attribute(), expected, swap.place()).getFirst();
+    }
     if (Values.compare(expected, actual) != 0) {
       throw swap.place()
           .conflict(
@@ -232,10 +258,11 @@ final class Changes {
           retractions.field(e, attribute, retract.place());
         }
       } else if (e != Ids.NONE) {
-        Object v = resolver.value(retract.value());
-        asked.add(
-            new Change(
-                e, attribute, v, false, !existed(retract.entity()), false, false, retract.place()));
+        boolean isNew = !existed(retract.entity());
+        Object given = resolver.value(retract.value());
+        for (Object v : meant(retract.entity(), attribute, given, retract.place())) {
+          asked.add(new Change(e, attribute, v, false, isNew, false, false, retract.place()));
+        }
       }
     }
     for (Plan.RetractEntity retract : plan.retractEntities) {

@@ -61,10 +61,15 @@ final class Declarations {
   }
 
   private Rule rule(Change change, ConstraintKind kind) {
+    return rule(schema, change.e(), kind, change.v(), change.place());
+  }
+
+  /** Reads a declaration, or throws the invalid error that says where and why it cannot be. */
+  static Rule rule(Schema schema, long e, ConstraintKind kind, Object v, Place place) {
     try {
-      return Rule.of(schema, change.e(), kind, change.v());
-    } catch (VarveException e) {
-      throw change.place().locate(e);
+      return Rule.of(schema, e, kind, v);
+    } catch (VarveException unfit) {
+      throw place.locate(unfit);
     }
   }
 
