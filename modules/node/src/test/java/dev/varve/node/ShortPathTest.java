@@ -22,8 +22,11 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A peer that hears of no changed keys reads claims that another peer changes. */
 class ShortPathTest {
@@ -194,6 +197,29 @@ class ShortPathTest {
     reads.forEach(world::await);
     world.runFor(Duration.ofSeconds(2));
     assertThat(reader.metrics()).containsEntry("varve_peer_busy", 0.0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, 0", "10, 1"})
+  void aSpellEndsOnceACrowdOfReadsIsLate(int crowd, double staysBusy) {
+    SimHost host = world.host("crowded", Role.PEER);
+    reader = Peer.start(host, cluster, PeerConfig.defaults());
+    for (int i = 0; i < 1000; i++) {
+      reader.db().query("[:find ?c :where [?c :claim/number \"C-1\"]]");
+    }
+    assertThat(reader.metrics()).containsEntry("varve_peer_busy", 1.0);
+    world.network().delay(Duration.ofMillis(15), Duration.ofMillis(16));
+    List<CompletableFuture<Boolean>> readers = new ArrayList<>();
+    for (int i = 0; i < crowd; i++) {
+      String prefix = i + "-";
+      readers.add(
+          host.spawn(() ->
+              IntStream.range(0, 100)
+                  .allMatch(
+                      n -> reader.db().pull(WHOLE, List.of("claim/number", prefix + n)) == null)));
+    }
+    assertThat(readers).allMatch(world::await);
+    assertThat(reader.metrics()).containsEntry("varve_peer_busy", staysBusy);
   }
 
   private void guard() {

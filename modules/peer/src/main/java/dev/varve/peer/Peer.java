@@ -140,17 +140,20 @@ public final class Peer implements Connection {
     this.logFetcher = new LogFetcher(host, stored);
     this.bases = new Bases(host, info, numbering, follower, writer);
     this.viewers = new Viewers(host, follower, bases, policies, lease);
+    RelayFollower relayed = follower instanceof RelayFollower some ? some : null;
+    LongConsumer readNs =
+        host.metrics().timer("peer_read", "Waits for pulls, queries, histories and diffs");
     this.shared =
         new PeerDatabase.Shared(
             host,
             bases,
             new Patterns(),
             new Queries(host, () -> follower.view().db().allowance(), config.queryLanes()),
-            follower instanceof RelayFollower relayed ? relayed : null,
+            relayed,
             new TxRules(null, IdRanges.ALL, host, unused -> {}),
             this::frame,
             viewers,
-            host.metrics().timer("peer_read", "Waits for pulls, queries, histories and diffs"),
+            relayed == null ? readNs : readNs.andThen(relayed.db()::countRead),
             null,
             null);
   }

@@ -107,6 +107,11 @@ public final class RelayedDb implements Backend {
     return !busy.isOn();
   }
 
+  /** Takes how long one of the application's reads took. */
+  public void countRead(long ns) {
+    busy.countRead(ns);
+  }
+
   /** Sets the most heap that the cache may take. For one thread. */
   void limitCache(long bytes) {
     if (bytes != cacheLimit) {
