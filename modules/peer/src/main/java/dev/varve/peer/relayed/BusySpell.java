@@ -147,12 +147,11 @@ final class BusySpell {
   }
 
   private synchronized void review() {
+    if (calls < CALLS) {
+      return;
+    }
     long nowNs = host.nowNs();
-    if (isCalm()
-        && calls >= CALLS
-        && nowNs - countedFromNs < WITHIN_NS
-        && !isOn()
-        && starting.isDone()) {
+    if (isCalm() && nowNs - countedFromNs < WITHIN_NS && !isOn() && starting.isDone()) {
       starting = host.spawn(this::startIfSmall);
     }
     calls = 0;
