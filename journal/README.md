@@ -123,6 +123,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [Cold starts, timed](cold-starts-timed.md) | A cold writer, cold relays and the backup drill on 32 cores |
 | [5 billion facts](five-billion.md) | This release on a store of the full size |
 | [Ten times the size](ten-times.md) | Arithmetic for 50 billion facts and 5,000 peers, and what would break first |
+| [Second 34](second-34.md) | Why the p99 doubled late in every run, whose compiling a peer does, and its first answer |
 | [Timing the short path](timing-the-short-path.md) | The main job beside 0.6.0 on idle machines, step by step, and what its slowest reads wait for |
 | [Where the time goes](where-the-time-goes.md) | The whole store and the whole load together, beside the limits of the hardware |
 | [500 peers on 220 cores](five-hundred-peers.md) | The whole load on 400 million facts, through cold starts and the loss of a zone |

@@ -29,7 +29,7 @@ No read failed, no answer was wrong, and every audit passed. Each commit used it
 | A relay's | 323, 282, 303 | 234, 219, 260 |
 
 **A wrong guess.** Fewer classes were to mean less compiling, and it did not fall at all. The timed seconds are those in which a peer makes its 16,000th to 22,000th read, and that is when every method that runs once a read reaches the optimizing compiler.
-It compiles a chain of short methods once for each link, with all that lies below.
+It compiles a chain of short methods once for each link, with all that lies below. [That count proved wrong](second-34.md#the-cause) too.
 
 ## Second step: fewer units of compilation
 
@@ -75,4 +75,4 @@ In each run of 052a0357, the p99 of 2 s windows about doubled at second 34.
 
 - **The slowest hundredth waits for a core.** That was the main wait of 78, 83 and 82% of them. A reply was for 10 to 16%, and the collector for 6%. The peers' 14 cores are only half busy, but compilers take them in long bursts.
 - **Much of that compiling is the driver's,** which draws the load and checks answers in the same JVM. In one run on the crowded machine, a plain application compiled 38 µs a read where drivers compiled 189. The driver's drawing and checking were left as they are.
-- **The last ten seconds are the worst.** In the second step, the p99s of the first three windows were 3.5 to 5.4 ms, and those of the last 9.9, 4.5 and 9.2. The cause is not traced.
+- **The last ten seconds are the worst.** In the second step, the p99s of the first three windows were 3.5 to 5.4 ms, and those of the last 9.9, 4.5 and 9.2. [The cause](second-34.md) is in the driver.
