@@ -41,13 +41,13 @@ These are ms of one driver, as the mean of three, by the owner of the method tha
 | After | 130 | 960 | 190 | 40 |
 
 So three quarters of the timed compiling is the driver's own, and a tenth is Varve's. The driver's figures differ only by chance. Most of the JDK's is in the first 6 s, for linking lambdas and checking certificates.
-**The target of 3 s in three minutes is missed.** What is left of Varve's is 170 methods, of which only the walker's `row` takes over 0.2 s, since its first missing party has it compiled again.
+**The target of 3 s in three minutes is missed.** What is left of Varve's is about 200 compilations. Only `PeerCache.join` and the walker's `row` take over 0.1 s, since rare branches have them compiled again.
 
 With only the quick compiler, which the target does not allow, one run of 30 s had a p99 of 3.9 ms, and about 3 in most windows. A call then took 374 µs. So ending all compiling would not by itself reach 3 ms.
 
 | Change | Its gain |
 | --- | --- |
-| `Fetcher.fetch` is split into a lone fetch, a batch and a date, and `Call` is a unit of its own | It had loops, so it was optimized after 1,800 calls, with the whole way to the socket in it, and again after each rare branch: five times, for 0.86 s. Its successors take about 0.25 s |
+| `Fetcher.fetch` is split into a lone fetch, a batch and a date, and `Call` is a unit of its own | It had loops, so it was optimized after 1,800 calls, with the whole way to the socket in it, and again after each rare branch: five times, for 0.86 s. Its successors take about 0.2 s |
 | `Layer.find` guesses from a layer's end, where the members that were born in it lie | The search was 4% of a claim's call. With the split and the denser layers, a call took 218 µs against 222, which is within the noise |
 | No stream in `forkFrom` or over a query's arguments | They were a sixth of a query's call and a ninth of a history's: 193 and 235 µs against 220 and 276 |
 
